@@ -1,0 +1,11 @@
+version: v2
+plugins:
+  - local: protoc-gen-go
+    out: .
+    opt: module=allstop
+  - local: protoc-gen-go-grpc
+    out: .
+    opt: module=allstop
+  - local: protoc-gen-go-vtproto
+    out: .
+    opt: [module=allstop, features=marshal+unmarshal+size+clone+equal]
