@@ -1,0 +1,146 @@
+// Package client is the client of a pool's API, shared by the command line and the debugger.
+//
+// Callers never choose a controller. CallPool and CallBuild find one that can serve the request,
+// and repeat the request after a failover, so every request passed to them must be idempotent.
+// Errors from the pool keep their gRPC status code. A Client is safe for concurrent use.
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+
+	"google.golang.org/grpc"
+
+	"allstop/internal/artifact"
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// Client holds the connections to the controllers of one pool.
+type Client struct {
+	dialer *transport.Dialer
+	router *router
+	user   identity.Identity
+}
+
+// New returns a client for config. It connects on first use.
+func New(config *Config) (*Client, error) {
+	credentials, err := identity.ParseCredentials([]byte(config.Credentials))
+	if err != nil {
+		return nil, fmt.Errorf("credentials of the client configuration: %w", err)
+	}
+	dialer := transport.NewDialer(credentials)
+	connect := func(address string) (grpc.ClientConnInterface, error) {
+		return dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
+	}
+	return &Client{dialer: dialer, router: newRouter(config.Controllers, connect, defaultTimeouts), user: credentials.GetIdentity()}, nil
+}
+
+// Close closes all connections.
+func (c *Client) Close() { c.dialer.Close() }
+
+// GetIdentity returns the identity in the client's credentials.
+func (c *Client) GetIdentity() identity.Identity { return c.user }
+
+// Call is a request, or a stream from its start to its end, on a connection to a controller.
+type Call = func(ctx context.Context, connection grpc.ClientConnInterface) error
+
+// CallPool runs call against a live controller, again after each failover.
+func (c *Client) CallPool(ctx context.Context, call Call) error {
+	return c.router.route(ctx, noBuild, call)
+}
+
+// CallBuild runs call against the coordinator of build, again after each failover. For a build that
+// has ended it chooses any live controller.
+func (c *Client) CallBuild(ctx context.Context, build uint64, call Call) error {
+	return c.router.route(ctx, build, call)
+}
+
+// GetBuild returns the status of build.
+func (c *Client) GetBuild(ctx context.Context, build uint64) (status *pb.BuildStatus, err error) {
+	err = c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		status, err = pb.NewPoolServiceClient(connection).GetBuild(ctx, &pb.BuildRequest{Build: build})
+		return err
+	})
+	return status, err
+}
+
+// ListBuilds returns the builds that the user may see.
+func (c *Client) ListBuilds(ctx context.Context) ([]*pb.BuildStatus, error) {
+	var list *pb.BuildList
+	err := c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		list, err = pb.NewPoolServiceClient(connection).ListBuilds(ctx, &pb.Empty{})
+		return err
+	})
+	return list.GetBuilds(), err
+}
+
+// ListNodes returns all registered nodes.
+func (c *Client) ListNodes(ctx context.Context) ([]*pb.NodeStatus, error) {
+	var list *pb.NodeList
+	err := c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		list, err = pb.NewPoolServiceClient(connection).ListNodes(ctx, &pb.Empty{})
+		return err
+	})
+	return list.GetNodes(), err
+}
+
+// KillBuild cancels build, and returns once it has ended and its commands are dead.
+func (c *Client) KillBuild(ctx context.Context, build uint64) (status *pb.BuildStatus, err error) {
+	err = c.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		status, err = pb.NewBuildServiceClient(connection).KillBuild(ctx, &pb.BuildRequest{Build: build})
+		return err
+	})
+	return status, err
+}
+
+// WatchBuild passes the progress of a build to handle, which may be nil, and returns the last
+// status. No log line is passed twice, also across failovers.
+func (c *Client) WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error) {
+	lineCounts := map[uint32]uint64{}
+	maps.Copy(lineCounts, request.ReceivedLineCounts)
+	request = &pb.WatchBuildRequest{Build: request.Build, Logs: request.Logs, Follow: request.Follow, ReceivedLineCounts: lineCounts}
+	var lastStatus *pb.BuildStatus
+	err := c.CallBuild(ctx, request.Build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		stream, err := pb.NewBuildServiceClient(connection).WatchBuild(ctx, request.CloneVT())
+		if err != nil {
+			return err
+		}
+		for lastStatus.GetEnd() == nil {
+			progress, err := stream.Recv()
+			if err != nil {
+				return classifyStreamEnd(err, request.Follow)
+			}
+			progress.Lines = selectNewLines(progress.Lines, lineCounts)
+			if progress.Status != nil {
+				lastStatus = progress.Status
+			}
+			if handle != nil {
+				handle(progress)
+			}
+		}
+		return nil
+	})
+	return lastStatus, err
+}
+
+// selectNewLines filters lines in place, keeping those above lineCounts, which it advances.
+func selectNewLines(lines []*pb.LogLine, lineCounts map[uint32]uint64) []*pb.LogLine {
+	selected := lines[:0]
+	for _, line := range lines {
+		if line.Sequence > lineCounts[line.Shard] {
+			lineCounts[line.Shard] = line.Sequence
+			selected = append(selected, line)
+		}
+	}
+	return selected
+}
+
+// DownloadArtifact verifies the synced artifact with digest and atomically writes it to path.
+func (c *Client) DownloadArtifact(ctx context.Context, digest []byte, path string, executable bool) error {
+	return c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		return artifact.Download(ctx, connection, digest, path, executable)
+	})
+}

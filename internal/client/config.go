@@ -1,0 +1,56 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"allstop/internal/identity"
+)
+
+// ConfigVersion is the format version of a client configuration.
+const ConfigVersion = 1
+
+// ConfigVariable is the environment variable that names the default client configuration.
+const ConfigVariable = "ALLSTOP_CONFIG"
+
+// Config is a client configuration. It contains a private key.
+type Config struct {
+	Version int `json:"version"`
+	// Controllers holds HOST:PORT addresses.
+	Controllers []string `json:"controllers"`
+	// Credentials is the PEM bundle of a user or administrator.
+	Credentials string `json:"credentials"`
+}
+
+// LoadConfig reads and validates the client configuration at path.
+func LoadConfig(path string) (*Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read client configuration: %w", err)
+	}
+	config := &Config{}
+	if err := json.Unmarshal(content, config); err != nil {
+		return nil, fmt.Errorf("client configuration %s is not valid JSON: %w", path, err)
+	}
+	switch {
+	case config.Version != ConfigVersion:
+		return nil, fmt.Errorf("client configuration %s has version %d, expected %d", path, config.Version, ConfigVersion)
+	case len(config.Controllers) == 0:
+		return nil, fmt.Errorf("client configuration %s lists no controllers", path)
+	case config.Credentials == "":
+		return nil, fmt.Errorf("client configuration %s has no credentials", path)
+	}
+	return config, nil
+}
+
+// WriteConfig atomically replaces path with config in the present format version, with mode 0600.
+func WriteConfig(path string, config *Config) error {
+	versioned := *config
+	versioned.Version = ConfigVersion
+	content, err := json.MarshalIndent(versioned, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode client configuration: %w", err)
+	}
+	return identity.WriteCredentials(path, append(content, '\n'))
+}

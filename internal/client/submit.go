@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/grpc"
+
+	"allstop/internal/interpreter"
+	"allstop/internal/pb"
+	"allstop/internal/workspace"
+)
+
+// Submission describes a build on the user's machine.
+type Submission struct {
+	// File is the path of the main file.
+	File string
+	// Workspace is the workspace directory; empty for the directory of File.
+	Workspace string
+	Params    map[string]string
+	Options   *pb.BuildOptions
+}
+
+// PreparedBuild is a build program that compiles, with the snapshot of its workspace.
+type PreparedBuild struct {
+	Program *pb.Program
+	// Workspace is an absolute path.
+	Workspace string
+	// Options may be changed until Submit.
+	Options *pb.BuildOptions
+
+	snapshot *workspace.Snapshot
+}
+
+// Prepare scans the workspace, compiles the program and runs its top level, all without a cluster.
+// Every error but that of ctx is a *ProgramError.
+func Prepare(ctx context.Context, submission Submission) (*PreparedBuild, error) {
+	build, err := compileSubmission(ctx, submission)
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case err != nil:
+		return nil, &ProgramError{err}
+	}
+	return build, nil
+}
+
+func compileSubmission(ctx context.Context, submission Submission) (*PreparedBuild, error) {
+	directory, mainFile, err := resolveMainFile(submission.File, submission.Workspace)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := workspace.Scan(directory)
+	if err != nil {
+		return nil, err
+	}
+	program, err := interpreter.Compile(mainFile, snapshot.ReadFile)
+	if err != nil {
+		return nil, err
+	}
+	program.Params = submission.Params
+	if _, err := interpreter.Load(ctx, program, snapshot.GetIndex()); err != nil {
+		return nil, err
+	}
+	options := submission.Options.CloneVT()
+	if options == nil {
+		options = &pb.BuildOptions{}
+	}
+	return &PreparedBuild{Program: program, Workspace: directory, Options: options, snapshot: snapshot}, nil
+}
+
+// resolveMainFile returns the absolute workspace directory, and the path of file relative to it.
+func resolveMainFile(file, directory string) (absoluteDirectory, mainFile string, err error) {
+	info, err := os.Stat(file)
+	if err != nil {
+		return "", "", fmt.Errorf("read build program: %w", err)
+	}
+	if !info.Mode().IsRegular() {
+		return "", "", fmt.Errorf("build program %s is not a regular file", file)
+	}
+	if directory == "" {
+		directory = filepath.Dir(file)
+	}
+	if absoluteDirectory, err = filepath.Abs(directory); err != nil {
+		return "", "", err
+	}
+	resolvedDirectory, err := resolveDirectory(directory)
+	if err != nil {
+		return "", "", fmt.Errorf("read workspace: %w", err)
+	}
+	resolvedParent, err := resolveDirectory(filepath.Dir(file))
+	if err != nil {
+		return "", "", err
+	}
+	mainFile, err = filepath.Rel(resolvedDirectory, filepath.Join(resolvedParent, filepath.Base(file)))
+	if err != nil || !filepath.IsLocal(mainFile) {
+		return "", "", fmt.Errorf("build program %s is outside the workspace %s", file, directory)
+	}
+	return absoluteDirectory, filepath.ToSlash(mainFile), nil
+}
+
+func resolveDirectory(directory string) (string, error) {
+	absolute, err := filepath.Abs(directory)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+// Submit uploads the workspace and starts the build. If ctx ends during the upload, no build starts.
+// The final request ignores the end of ctx, so that no build starts without the caller learning its id.
+func (c *Client) Submit(ctx context.Context, build *PreparedBuild) (status *pb.BuildStatus, err error) {
+	request := &pb.SubmitBuildRequest{UploadId: rand.Text(), Program: build.Program, Options: build.Options}
+	err = c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		build.Program.Workspace, err = build.snapshot.Upload(ctx, connection, request.UploadId)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = c.CallPool(context.WithoutCancel(ctx), func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		status, err = pb.NewPoolServiceClient(connection).SubmitBuild(ctx, request)
+		return err
+	})
+	return status, err
+}

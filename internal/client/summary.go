@@ -1,0 +1,62 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"allstop/internal/interpreter"
+	"allstop/internal/pb"
+)
+
+const buildIDPrefix = "b-"
+
+// ParseBuildID parses an id such as "b-12". The prefix is optional.
+func ParseBuildID(text string) (uint64, error) {
+	build, err := strconv.ParseUint(strings.TrimPrefix(text, buildIDPrefix), 10, 64)
+	if err != nil || build == noBuild {
+		return 0, fmt.Errorf("invalid build id %q, expected an id such as b-12", text)
+	}
+	return build, nil
+}
+
+// FormatBuildID returns the id as users see it.
+func FormatBuildID(build uint64) string { return buildIDPrefix + strconv.FormatUint(build, 10) }
+
+// FormatBuildState returns "running", "stopped", "succeeded", "failed" or "cancelled".
+func FormatBuildState(state pb.BuildState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "BUILD_STATE_"))
+}
+
+// BuildSummary is the object that `allstop run --json` prints. Absent values are null.
+type BuildSummary struct {
+	Build  string          `json:"build"`
+	State  string          `json:"state"`
+	Result json.RawMessage `json:"result"`
+	Error  *string         `json:"error"`
+}
+
+// NewBuildSummary returns the summary of status.
+func NewBuildSummary(status *pb.BuildStatus) BuildSummary {
+	summary := BuildSummary{Build: FormatBuildID(status.Build), State: FormatBuildState(status.State)}
+	message := status.End.GetError()
+	if value := status.End.GetResult(); value != nil {
+		var err error
+		if summary.Result, err = interpreter.ConvertToJSON(value, nil); err != nil {
+			message = fmt.Sprintf("convert the result to JSON: %v", err)
+		}
+	}
+	if message != "" {
+		summary.Error = &message
+	}
+	return summary
+}
+
+// GetExitCode returns 1 for a build that failed or was cancelled, and otherwise 0.
+func GetExitCode(status *pb.BuildStatus) int {
+	if status.State == pb.BuildState_BUILD_STATE_FAILED || status.State == pb.BuildState_BUILD_STATE_CANCELLED {
+		return 1
+	}
+	return 0
+}
