@@ -1,0 +1,168 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// reloadInterval is the shortest time between two reads of a credentials file.
+const reloadInterval = time.Second
+
+// Credentials prove one identity and verify those of peers. They are safe for concurrent use.
+type Credentials struct {
+	current   atomic.Pointer[parsedBundle]
+	isRevoked atomic.Pointer[func(Identity) bool]
+
+	path string // Empty unless loaded from a file.
+
+	reloadMutex sync.Mutex
+	reloadTime  time.Time
+	content     []byte // As last read, valid or not.
+}
+
+type parsedBundle struct {
+	identity    Identity
+	certificate tls.Certificate
+	roots       *x509.CertPool
+}
+
+// ParseCredentials parses a bundle that Authority.Issue returned.
+func ParseCredentials(bundle []byte) (*Credentials, error) {
+	parsed, err := parseBundle(bundle)
+	if err != nil {
+		return nil, fmt.Errorf("parse credentials: %w", err)
+	}
+	credentials := &Credentials{}
+	credentials.current.Store(parsed)
+	return credentials, nil
+}
+
+// LoadCredentials reads the bundle at path. When the file is replaced by a valid bundle for the
+// same role and name, connections made from one second later use it.
+func LoadCredentials(path string) (*Credentials, error) {
+	bundle, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read credentials: %w", err)
+	}
+	credentials, err := ParseCredentials(bundle)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	credentials.path, credentials.content = path, bundle
+	return credentials, nil
+}
+
+func parseBundle(bundle []byte) (*parsedBundle, error) {
+	pair, err := tls.X509KeyPair(bundle, bundle)
+	if err != nil {
+		return nil, err
+	}
+	if len(pair.Certificate) != 2 {
+		return nil, fmt.Errorf("bundle has %d certificates, expected 2: the holder's and the authority's", len(pair.Certificate))
+	}
+	authority, err := x509.ParseCertificate(pair.Certificate[1])
+	if err != nil {
+		return nil, err
+	}
+	// Peers have the authority's certificate, so handshakes omit it.
+	pair.Certificate = pair.Certificate[:1]
+	parsed := &parsedBundle{certificate: pair, roots: x509.NewCertPool()}
+	parsed.roots.AddCert(authority)
+	parsed.identity, err = parsed.verifyCertificate(pair.Leaf)
+	return parsed, err
+}
+
+func (b *parsedBundle) verifyCertificate(certificate *x509.Certificate) (Identity, error) {
+	holder, err := parseIdentity(certificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	if time.Now().After(certificate.NotAfter) {
+		return Identity{}, fmt.Errorf("certificate of %s expired at %s", holder, certificate.NotAfter.Format(time.RFC3339))
+	}
+	_, err = certificate.Verify(x509.VerifyOptions{Roots: b.roots})
+	if errors.As(err, &x509.UnknownAuthorityError{}) {
+		return Identity{}, fmt.Errorf("certificate of %s was issued by the authority of another pool", holder)
+	}
+	if err != nil {
+		return Identity{}, fmt.Errorf("certificate of %s: %w", holder, err)
+	}
+	return holder, nil
+}
+
+// GetIdentity returns the identity that the credentials prove.
+func (c *Credentials) GetIdentity() Identity {
+	return c.current.Load().identity
+}
+
+// GetExpiryTime returns the time after which peers refuse the current certificate.
+func (c *Credentials) GetExpiryTime() time.Time {
+	return c.GetCertificate().Leaf.NotAfter
+}
+
+// GetCertificate returns the current certificate and key, for a TLS handshake.
+func (c *Credentials) GetCertificate() *tls.Certificate {
+	if err := c.reloadFile(); err != nil {
+		slog.Warn("keeping the previous credentials", "path", c.path, "error", err)
+	}
+	return &c.current.Load().certificate
+}
+
+func (c *Credentials) reloadFile() error {
+	// A handshake does not wait for the disk read of another.
+	if c.path == "" || !c.reloadMutex.TryLock() {
+		return nil
+	}
+	defer c.reloadMutex.Unlock()
+	if time.Since(c.reloadTime) < reloadInterval {
+		return nil
+	}
+	c.reloadTime = time.Now()
+	content, err := os.ReadFile(c.path)
+	if err != nil || bytes.Equal(content, c.content) {
+		return err
+	}
+	c.content = content
+	parsed, err := parseBundle(content)
+	if err != nil {
+		return err
+	}
+	if expected := c.GetIdentity(); parsed.identity.Role != expected.Role || parsed.identity.Name != expected.Name {
+		return fmt.Errorf("renewed certificate is for %s, expected %s", parsed.identity, expected)
+	}
+	c.current.Store(parsed)
+	return nil
+}
+
+// SetRevocationCheck makes VerifyPeer refuse the peers for which isRevoked returns true.
+// isRevoked is called from any goroutine.
+func (c *Credentials) SetRevocationCheck(isRevoked func(Identity) bool) {
+	c.isRevoked.Store(&isRevoked)
+}
+
+// IsRevoked applies the revocation check to peer.
+func (c *Credentials) IsRevoked(peer Identity) bool {
+	isRevoked := c.isRevoked.Load()
+	return isRevoked != nil && (*isRevoked)(peer)
+}
+
+// VerifyPeer returns the identity in certificate if the pool's authority issued it and it has
+// neither expired nor been revoked.
+func (c *Credentials) VerifyPeer(certificate *x509.Certificate) (Identity, error) {
+	peer, err := c.current.Load().verifyCertificate(certificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	if c.IsRevoked(peer) {
+		return Identity{}, fmt.Errorf("certificate %s of %s has been revoked", peer.Serial, peer)
+	}
+	return peer, nil
+}

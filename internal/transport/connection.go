@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"crypto/tls"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	"allstop/internal/identity"
+)
+
+// connection is a TLS connection that belongs to a connectionSet until it is closed.
+type connection struct {
+	*tls.Conn
+	set  *connectionSet
+	peer identity.Identity // Set once, by connectionSet.setPeer.
+}
+
+// Close omits the TLS closure alert, whose write can block. Framing reveals a truncated stream.
+func (c *connection) Close() error {
+	c.set.mutex.Lock()
+	delete(c.set.connections, c)
+	c.set.mutex.Unlock()
+	return c.NetConn().Close()
+}
+
+// connectionSet tracks the open connections of a Server or a Dialer.
+type connectionSet struct {
+	credentials *identity.Credentials
+
+	mutex       sync.Mutex
+	connections map[*connection]identity.Identity // The identity is zero during the handshake.
+	isClosed    bool
+}
+
+func newConnectionSet(credentials *identity.Credentials) *connectionSet {
+	return &connectionSet{credentials: credentials, connections: map[*connection]identity.Identity{}}
+}
+
+// addConnection takes ownership of tlsConnection, and closes it if the set is closed.
+func (s *connectionSet) addConnection(tlsConnection *tls.Conn) *connection {
+	added := &connection{Conn: tlsConnection, set: s}
+	s.mutex.Lock()
+	s.connections[added] = identity.Identity{}
+	isClosed := s.isClosed
+	s.mutex.Unlock()
+	if isClosed {
+		added.Close()
+	}
+	return added
+}
+
+// setPeer records the verified identity of c. It closes c if a concurrent closeRevoked has missed it.
+func (s *connectionSet) setPeer(c *connection, peer identity.Identity) {
+	c.peer = peer
+	s.mutex.Lock()
+	if _, isOpen := s.connections[c]; isOpen {
+		s.connections[c] = peer
+	}
+	s.mutex.Unlock()
+	if s.credentials.IsRevoked(peer) {
+		c.Close()
+	}
+}
+
+func (s *connectionSet) closeRevoked() {
+	s.mutex.Lock()
+	connections := maps.Clone(s.connections)
+	s.mutex.Unlock()
+	for c, peer := range connections {
+		if peer != (identity.Identity{}) && s.credentials.IsRevoked(peer) {
+			c.Close()
+		}
+	}
+}
+
+func (s *connectionSet) closeAll() {
+	s.mutex.Lock()
+	s.isClosed = true
+	connections := slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, c := range connections {
+		c.Close()
+	}
+}
+
+// streamListener is a net.Listener for connections that a Server has admitted.
+type streamListener struct {
+	address     net.Addr
+	connections chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+}
+
+func newStreamListener(address net.Addr) *streamListener {
+	return &streamListener{address: address, connections: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+func (l *streamListener) deliverConnection(c *connection) {
+	select {
+	case l.connections <- c:
+	case <-l.closed:
+		c.Close()
+	}
+}
+
+func (l *streamListener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.connections:
+		return c, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *streamListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *streamListener) Addr() net.Addr { return l.address }

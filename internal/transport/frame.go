@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+)
+
+const (
+	// MaxFrameSize bounds a frame and a gRPC message.
+	MaxFrameSize = 80 << 20
+	// A frame is its size as a big-endian uint32, followed by that many bytes.
+	frameHeaderSize = 4
+	// maxPooledSize keeps the buffers of rare large frames out of bufferPool.
+	maxPooledSize = 2 << 20
+)
+
+// Message is the encoding interface of vtprotobuf.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// rawMessage is a Message that is already encoded.
+type rawMessage []byte
+
+func (m rawMessage) SizeVT() int { return len(m) }
+
+func (m rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, m), nil }
+
+// AppendMessage appends the encoding of message to buffer.
+func AppendMessage(buffer []byte, message Message) ([]byte, error) {
+	start, size := len(buffer), message.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, err := message.MarshalToSizedBufferVT(buffer[start:])
+	return buffer, err
+}
+
+// appendFrame appends one frame that consists of prefix and the encoding of message.
+// After an error, the result has the content that buffer had.
+func appendFrame(buffer, prefix []byte, message Message) ([]byte, error) {
+	start := len(buffer)
+	buffer = append(binary.BigEndian.AppendUint32(buffer, 0), prefix...)
+	buffer, err := AppendMessage(buffer, message)
+	size := len(buffer) - start - frameHeaderSize
+	if err == nil && size > MaxFrameSize {
+		err = fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, MaxFrameSize)
+	}
+	if err != nil {
+		return buffer[:start], err
+	}
+	binary.BigEndian.PutUint32(buffer[start:], uint32(size))
+	return buffer, nil
+}
+
+// bufferPool lends buffers to links while they have frames, so that an idle link holds none.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func acquireBuffer() *[]byte {
+	return bufferPool.Get().(*[]byte)
+}
+
+func releaseBuffer(buffer *[]byte) {
+	if buffer != nil && cap(*buffer) <= maxPooledSize {
+		*buffer = (*buffer)[:0]
+		bufferPool.Put(buffer)
+	}
+}
+
+// frameDecoder splits a stream into frames. It does not read ahead: a tls.Conn buffers already.
+type frameDecoder struct {
+	reader  io.Reader
+	maxSize uint32
+	header  [frameHeaderSize]byte
+	frame   *[]byte
+}
+
+// readFrame returns a frame that is valid until the next call, or io.EOF between two frames.
+func (d *frameDecoder) readFrame() ([]byte, error) {
+	releaseBuffer(d.frame)
+	d.frame = nil
+	if _, err := io.ReadFull(d.reader, d.header[:]); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(d.header[:])
+	if size > d.maxSize {
+		return nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, d.maxSize)
+	}
+	d.frame = acquireBuffer()
+	*d.frame = slices.Grow(*d.frame, int(size))[:size]
+	if _, err := io.ReadFull(d.reader, *d.frame); err != nil {
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		return nil, fmt.Errorf("read frame of %d bytes: %w", size, err)
+	}
+	return *d.frame, nil
+}

@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"allstop/internal/identity"
+)
+
+const (
+	// maxBacklogSize bounds the bytes that wait behind the write in progress.
+	maxBacklogSize = 2 * MaxFrameSize
+	// lingerTimeout bounds the time for which a closed link writes its remaining frames.
+	lingerTimeout = time.Second
+)
+
+// Link carries frames in both directions, in order, until it is closed.
+//
+// An idle link has no buffer, timer or goroutine of its own. Send starts a goroutine that writes
+// until the backlog is empty, so frames sent during a write share the next system call, and a
+// broadcast uses all cores. journal/link-transport.md compares the alternatives.
+type Link struct {
+	connection *connection
+	decoder    frameDecoder
+
+	mutex      sync.Mutex
+	backlog    *[]byte // Nil if empty.
+	isWriting  bool
+	closeCause error // Nil while open.
+}
+
+func newLink(c *connection) *Link {
+	return &Link{connection: c, decoder: frameDecoder{reader: c.Conn, maxSize: MaxFrameSize}}
+}
+
+// GetPeer returns the verified identity of the other end.
+func (l *Link) GetPeer() identity.Identity {
+	return l.connection.peer
+}
+
+// Send encodes message and queues it as one frame. It never blocks, and does nothing on a closed
+// link. It closes the link if message exceeds MaxFrameSize or the backlog overflows.
+func (l *Link) Send(message Message) {
+	l.sendFrame(nil, message)
+}
+
+func (l *Link) sendFrame(prefix []byte, message Message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.closeCause != nil {
+		return
+	}
+	if l.backlog == nil {
+		l.backlog = acquireBuffer()
+	}
+	var err error
+	*l.backlog, err = appendFrame(*l.backlog, prefix, message)
+	if size := len(*l.backlog); size > maxBacklogSize {
+		err = fmt.Errorf("backlog of %d bytes exceeds the limit of %d bytes", size, maxBacklogSize)
+	}
+	if err != nil {
+		slog.Warn("closing link", "peer", l.GetPeer().Name, "error", err)
+		l.backlog = nil
+		l.closeLocked(err)
+	} else if !l.isWriting {
+		l.isWriting = true
+		go l.writeBacklog()
+	}
+}
+
+func (l *Link) getBacklogSize() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.backlog == nil {
+		return 0
+	}
+	return len(*l.backlog)
+}
+
+func (l *Link) writeBacklog() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.backlog != nil {
+		batch := l.backlog
+		l.backlog = nil
+		l.mutex.Unlock()
+		_, err := l.connection.Write(*batch)
+		releaseBuffer(batch)
+		l.mutex.Lock()
+		if err != nil {
+			l.backlog = nil
+			l.closeLocked(err)
+		}
+	}
+	l.isWriting = false
+	if l.closeCause != nil {
+		l.connection.Close()
+	}
+}
+
+// Receive returns the next frame, which is valid until the next call. Only one goroutine may call
+// it. An error closes the link, and names the first cause of its closing.
+func (l *Link) Receive() ([]byte, error) {
+	frame, err := l.decoder.readFrame()
+	if err == nil {
+		return frame, nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closeLocked(err)
+	return nil, l.closeCause
+}
+
+// Close interrupts Receive and returns at once. Frames that were sent before are still written,
+// for up to one second.
+func (l *Link) Close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closeLocked(net.ErrClosed)
+}
+
+func (l *Link) closeLocked(cause error) {
+	if l.closeCause != nil {
+		return
+	}
+	l.closeCause = cause
+	if !l.isWriting {
+		l.connection.Close()
+		return
+	}
+	// writeBacklog closes the connection. A deadline fails only if it is closed already.
+	_ = l.connection.SetReadDeadline(time.Now())
+	_ = l.connection.SetWriteDeadline(time.Now().Add(lingerTimeout))
+}

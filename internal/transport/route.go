@@ -1,0 +1,227 @@
+package transport
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// maxQueueSize bounds the frames that wait for a dial; one frame may cross it.
+	maxQueueSize = 32 << 20
+	// maxSuspectBacklogSize bounds the retransmissions that accumulate in the link to a paused node.
+	maxSuspectBacklogSize = 1 << 20
+)
+
+// route is the path to one node: a direct link, or a relay while the direct path is suspect.
+//
+// The route marks one sent frame at a time, and waits for its echo, which normally arrives on an
+// answer of the layer above and so costs nothing. If another frame is sent while the mark is
+// overdue, or there is no link, a monitor runs until the echo arrives (monitor.go). A lost frame
+// that nobody retransmits therefore starts nothing.
+type route struct {
+	mesh *Mesh
+
+	mutex sync.Mutex
+	peer  *pb.Peer // Where to dial.
+	// links[0] carries this node's frames. Others exist only if both nodes dialled at once.
+	links            []*Link
+	incarnation      uint64        // At the other end of links.
+	queue            []queuedFrame // Empty while there is a link.
+	queueSize        int
+	isDialing        bool
+	isEarlyDialDue   bool
+	sentSequence     uint64
+	receivedSequence uint64
+	markSequence     uint64 // Zero if no echo is awaited.
+	markTime         time.Time
+	monitor          *monitor // Nil unless the direct path is in doubt.
+}
+
+type queuedFrame struct {
+	frame   meshFrame
+	payload rawMessage
+}
+
+func newRoute(mesh *Mesh) *route {
+	// From a random start, an echo meant for an earlier incarnation of this node confirms nothing.
+	return &route{mesh: mesh, sentSequence: rand.Uint64() >> 1}
+}
+
+// sendOrGetRelay sends message over the direct path, unless it returns a relay for the caller to use.
+func (r *route) sendOrGetRelay(to *pb.Peer, protocol Protocol, message Message) *pb.Peer {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.recordDemandLocked(to)
+	if r.monitor != nil && r.monitor.relay != nil {
+		return r.monitor.relay
+	}
+	r.sendLocked(meshFrame{protocol: protocol}, message)
+	return nil
+}
+
+func (r *route) sendDirect(to *pb.Peer, frame meshFrame, message Message) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.recordDemandLocked(to)
+	r.sendLocked(frame, message)
+}
+
+func (r *route) recordDemandLocked(to *pb.Peer) {
+	r.peer = to
+	if r.monitor != nil {
+		r.monitor.demandTick = r.monitor.tick
+	} else if len(r.links) == 0 || r.markSequence != 0 && time.Since(r.markTime) > tickInterval {
+		r.startMonitorLocked()
+	}
+}
+
+func (r *route) sendLocked(frame meshFrame, message Message) {
+	if len(r.links) == 0 {
+		r.enqueueLocked(frame, message)
+		return
+	}
+	if r.isSuspectLocked() && r.links[0].getBacklogSize() > maxSuspectBacklogSize {
+		return
+	}
+	r.writeLocked(r.links[0], frame, message)
+	if r.markSequence == 0 {
+		r.markSequence, r.markTime = r.sentSequence, time.Now()
+	}
+}
+
+func (r *route) writeLocked(link *Link, frame meshFrame, message Message) {
+	r.sentSequence++
+	frame.sequence, frame.echo = r.sentSequence, r.receivedSequence
+	var header [meshHeaderSize]byte
+	link.sendFrame(frame.appendHeader(header[:0]), message)
+}
+
+func (r *route) enqueueLocked(frame meshFrame, message Message) {
+	if r.queueSize >= maxQueueSize || r.mesh.ctx.Err() != nil {
+		return
+	}
+	payload, err := AppendMessage(nil, message)
+	if err != nil {
+		slog.Warn("dropping mesh frame", "peer", r.peer.Name, "error", err)
+		return
+	}
+	r.queue = append(r.queue, queuedFrame{frame: frame, payload: payload})
+	r.queueSize += meshHeaderSize + len(payload)
+}
+
+func (r *route) takeQueueLocked() []queuedFrame {
+	queue := r.queue
+	r.queue, r.queueSize = nil, 0
+	return queue
+}
+
+// recordArrival processes the header of a frame that came over link, and answers a direct ping.
+func (r *route) recordArrival(link *Link, frame *meshFrame) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.receivedSequence = frame.sequence
+	if r.markSequence != 0 && r.markSequence <= frame.echo && frame.echo <= r.sentSequence {
+		r.confirmDirectPathLocked()
+	}
+	if frame.hop == hopDirect && frame.protocol == protocolPing {
+		r.writeLocked(link, meshFrame{protocol: protocolPong}, rawMessage(nil))
+	}
+}
+
+func (r *route) hasWorkingLink() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.links) > 0 && !r.isSuspectLocked()
+}
+
+// beginEarlyDial reports whether the caller must call finishEarlyDial.
+func (r *route) beginEarlyDial(to *pb.Peer) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.links) > 0 || r.isEarlyDialDue {
+		return false
+	}
+	r.peer, r.isEarlyDialDue = to, true
+	return true
+}
+
+// finishEarlyDial dials, unless a link or a dial has appeared since beginEarlyDial.
+func (r *route) finishEarlyDial() {
+	r.mutex.Lock()
+	r.isEarlyDialDue = false
+	to, isNeeded := r.peer, len(r.links) == 0 && !r.isDialing
+	r.isDialing = r.isDialing || isNeeded
+	r.mutex.Unlock()
+	if isNeeded {
+		r.dialLink(to)
+	}
+}
+
+// dialLink makes one attempt. The caller has set isDialing.
+func (r *route) dialLink(to *pb.Peer) {
+	link, peer, err := r.mesh.dialPeer(to)
+	if err == nil {
+		r.addLink(link, peer)
+		go r.mesh.readLink(r, link, peer)
+	} else {
+		slog.Debug("mesh dial failed", "peer", to.Name, "error", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isDialing = false
+	if err != nil && r.isSuspectLocked() {
+		// The frames are old enough to have been retransmitted, and the node may be dead.
+		r.takeQueueLocked()
+	}
+}
+
+// addLink adopts a link whose handshake has just proved the direct path.
+func (r *route) addLink(link *Link, peer *pb.Peer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.mesh.ctx.Err() != nil {
+		link.Close()
+		return
+	}
+	if peer.Incarnation != r.incarnation || r.isSuspectLocked() {
+		r.closeLinksLocked()
+	}
+	r.links, r.incarnation = append(r.links, link), peer.Incarnation
+	if len(r.links) == 1 {
+		r.confirmDirectPathLocked()
+		for _, queued := range r.takeQueueLocked() {
+			r.sendLocked(queued.frame, queued.payload)
+		}
+	}
+}
+
+func (r *route) removeLink(link *Link) {
+	link.Close()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.links = slices.DeleteFunc(r.links, func(other *Link) bool { return other == link })
+}
+
+func (r *route) closeLinksLocked() {
+	for _, link := range r.links {
+		link.Close()
+	}
+	r.links = nil
+}
+
+func (r *route) close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.resetLocked()
+}
+
+func (r *route) resetLocked() {
+	r.closeLinksLocked()
+	r.takeQueueLocked()
+	r.stopMonitorLocked()
+}
