@@ -1,0 +1,78 @@
+// Package debugger is the one debugger model that the debug adapter and the command line present.
+//
+// A Stop is one immutable revision of an epoch. It answers everything about threads and stacks
+// locally, and fetches values from the frozen nodes at most once, so two inspections of one Stop
+// are identical. A Session adds breakpoints, stepping and events to a build, and survives a
+// coordinator failover. The functions of this file act on a build without a session.
+//
+// Errors from the coordinator keep their gRPC status.
+package debugger
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"allstop/internal/pb"
+)
+
+// Caller reaches the coordinator of a build. *client.Client implements it.
+type Caller interface {
+	CallBuild(ctx context.Context, build uint64, call func(context.Context, grpc.ClientConnInterface) error) error
+}
+
+// Pause stops the build until a resume, and returns the stop once it is published.
+func Pause(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
+	return fetchStop(ctx, caller, build, pb.DebugServiceClient.Pause, &pb.SessionRequest{Build: build})
+}
+
+// GetStop returns the newest revision of a stopped build.
+func GetStop(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
+	return fetchStop(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
+}
+
+// Refresh admits the threads that confirmed late, and returns the resulting revision.
+func Refresh(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
+	return fetchStop(ctx, caller, build, pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: build})
+}
+
+// Resume ends whichever epoch is open.
+func Resume(ctx context.Context, caller Caller, build uint64) error {
+	_, err := callMethod(ctx, caller, build, pb.DebugServiceClient.Resume, &pb.ResumeRequest{Build: build})
+	return err
+}
+
+// RestartThread restarts a thread from its checkpoint. In a stopped build it takes effect at the resume.
+func RestartThread(ctx context.Context, caller Caller, build uint64, thread uint32) error {
+	request := &pb.RestartThreadRequest{Build: build, Thread: thread}
+	_, err := callMethod(ctx, caller, build, pb.DebugServiceClient.RestartThread, request)
+	return err
+}
+
+// unaryMethod is a method expression of pb.DebugServiceClient.
+type unaryMethod[Request, Response any] = func(pb.DebugServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error)
+
+func callMethod[Request, Response any](ctx context.Context, caller Caller, build uint64, method unaryMethod[Request, Response], request Request) (Response, error) {
+	var response Response
+	err := caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		response, err = method(pb.NewDebugServiceClient(connection), ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func fetchProgram(ctx context.Context, caller Caller, build uint64) (*pb.Program, error) {
+	return callMethod(ctx, caller, build, pb.DebugServiceClient.GetProgram, &pb.BuildRequest{Build: build})
+}
+
+func fetchStop[Request any](ctx context.Context, caller Caller, build uint64, method unaryMethod[Request, *pb.Snapshot], request Request) (*Stop, error) {
+	snapshot, err := callMethod(ctx, caller, build, method, request)
+	if err != nil {
+		return nil, err
+	}
+	program, err := fetchProgram(ctx, caller, build)
+	if err != nil {
+		return nil, err
+	}
+	return NewStop(caller, program, snapshot), nil
+}

@@ -1,0 +1,251 @@
+package debugger
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/client"
+	"allstop/internal/pb"
+)
+
+const (
+	// reconnectTimeout equals the time for which a coordinator keeps a vanished session.
+	reconnectTimeout = 5 * time.Minute
+	reconnectDelay   = 250 * time.Millisecond
+)
+
+// EventKind says which fields of an Event are set.
+type EventKind int
+
+// EventStopped and EventRunning alternate, starting with EventStopped. EventRevised occurs only
+// during a stop, and EventLogs never does. EventEnded or EventDisconnected is the last event.
+const (
+	// EventStopped announces a new epoch, in Stop.
+	EventStopped EventKind = iota + 1
+	// EventRevised announces a new revision of the same epoch, in Stop.
+	EventRevised
+	// EventRunning announces that the epoch has ended, by a resume or a step of any session.
+	EventRunning
+	// EventLogs carries the build's log lines, each once, in Lines.
+	EventLogs
+	// EventLogpoint carries the message of a logpoint, in Text and Thread.
+	EventLogpoint
+	// EventNotice carries a line for the console, in Text.
+	EventNotice
+	// EventEnded carries the build's final Status.
+	EventEnded
+	// EventDisconnected carries the Err for which the session gave up reconnecting.
+	EventDisconnected
+)
+
+// Event is something that a Session reports. Text and Lines are not escaped.
+type Event struct {
+	Kind   EventKind
+	Stop   *Stop
+	Lines  []*pb.LogLine
+	Text   string
+	Thread uint32
+	Status *pb.BuildStatus
+	Err    error
+}
+
+// eventStream turns the coordinator's streams, one for each connection, into a session's events.
+// One goroutine owns it, until the build ends or the session closes.
+type eventStream struct {
+	session *Session
+	handle  func(Event)
+	// attached receives the outcome of the first connection.
+	attached    chan error
+	isAttached  bool
+	hasEnded    bool
+	lastContact time.Time
+	// lineCounts holds the sequence of the last log line of each shard.
+	lineCounts map[uint32]uint64
+	// heldLines were recovered during a stop, after a failover, and wait for the resume.
+	heldLines []*pb.LogLine
+}
+
+// openStream returns once the coordinator knows the session.
+func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
+	streamContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	s.cancelStream = cancel
+	stream := &eventStream{session: s, attached: make(chan error, 1), lineCounts: map[uint32]uint64{}}
+	stream.handle = func(event Event) {
+		if streamContext.Err() == nil {
+			handle(event)
+		}
+	}
+	go stream.run(streamContext)
+	select {
+	case err := <-stream.attached:
+		if err != nil {
+			cancel()
+		}
+		return err
+	case <-ctx.Done():
+		cancel()
+		return ctx.Err()
+	}
+}
+
+func (e *eventStream) run(ctx context.Context) {
+	session := e.session
+	for {
+		err := session.pool.CallBuild(ctx, session.GetBuild(), e.receiveEvents)
+		if e.hasEnded || ctx.Err() != nil {
+			return
+		}
+		if !e.isAttached {
+			e.attached <- err
+			return
+		}
+		// The build may have ended while the session had no connection.
+		if build, err := session.pool.GetBuild(ctx, session.GetBuild()); err == nil && build.End != nil {
+			e.recoverLines(ctx)
+			e.handleEnd(build)
+			return
+		}
+		code := status.Code(err)
+		if code == codes.PermissionDenied || code == codes.Unauthenticated || code == codes.NotFound || time.Since(e.lastContact) > reconnectTimeout {
+			e.handle(Event{Kind: EventDisconnected, Err: fmt.Errorf("lost the connection to build %s: %w", client.FormatBuildID(session.GetBuild()), err)})
+			return
+		}
+		select {
+		case <-time.After(reconnectDelay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// receiveEvents reads one connection's stream. It returns nil only if the build has ended.
+func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientConnInterface) error {
+	request := &pb.AttachRequest{Build: e.session.GetBuild(), Session: e.session.id, Logs: true}
+	stream, err := pb.NewDebugServiceClient(connection).Attach(ctx, request)
+	if err != nil {
+		return err
+	}
+	event, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	defer func() { e.lastContact = time.Now() }()
+	if e.isAttached {
+		e.handleReconnection(ctx, event)
+	} else {
+		e.isAttached = true
+		e.attached <- nil
+		e.handleEvent(event)
+	}
+	if err = readStream(stream, e.handleEvent); e.hasEnded {
+		return nil
+	}
+	if err == nil {
+		err = status.Error(codes.Unavailable, "the coordinator closed the event stream")
+	}
+	return err
+}
+
+// handleReconnection repeats the requests that a failed coordinator may have acknowledged and not
+// applied, and reports what the session missed. state is the first event of the new stream.
+func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEvent) {
+	session := e.session
+	if state.GetEnded() == nil {
+		e.handle(Event{Kind: EventNotice, Text: "Reconnected to the build's coordinator."})
+		err := session.restoreBreakpoints(ctx)
+		if err == nil && session.isStarted.Load() {
+			err = session.Start(ctx)
+		}
+		if err != nil {
+			e.handle(Event{Kind: EventNotice, Text: "Could not restore the breakpoints: " + status.Convert(err).Message()})
+		}
+	}
+	e.recoverLines(ctx)
+	if resume := session.lastResume.Load(); resume != nil && resume.Epoch == state.GetStopped().GetEpoch() && session.sendResume(ctx, resume) == nil {
+		e.handleRunning()
+		return
+	}
+	e.handleEvent(state)
+}
+
+// recoverLines fetches the log lines that were published while the session had no connection. An
+// attached session cannot tell those from earlier ones in a shard of which it has seen no line.
+func (e *eventStream) recoverLines(ctx context.Context) {
+	request := &pb.WatchBuildRequest{Build: e.session.GetBuild(), Logs: true, ReceivedLineCounts: maps.Clone(e.lineCounts)}
+	_, err := e.session.pool.WatchBuild(ctx, request, func(progress *pb.BuildProgress) {
+		var lines []*pb.LogLine
+		for _, line := range progress.Lines {
+			if e.session.IsLaunched() || e.lineCounts[line.Shard] > 0 {
+				lines = append(lines, line)
+			}
+		}
+		e.handleLines(lines)
+	})
+	if err != nil {
+		e.handle(Event{Kind: EventNotice, Text: "Log lines may be missing here; `allstop logs` has all of them."})
+	}
+}
+
+func (e *eventStream) handleEvent(event *pb.DebugEvent) {
+	switch kind := event.Kind.(type) {
+	case *pb.DebugEvent_Stopped:
+		e.handleSnapshot(kind.Stopped)
+	case *pb.DebugEvent_Running:
+		e.handleRunning()
+	case *pb.DebugEvent_Logs:
+		e.handleLines(kind.Logs.Lines)
+	case *pb.DebugEvent_LogpointOutput:
+		e.handle(Event{Kind: EventLogpoint, Thread: kind.LogpointOutput.Thread, Text: kind.LogpointOutput.Text})
+	case *pb.DebugEvent_Notice:
+		e.handle(Event{Kind: EventNotice, Text: kind.Notice})
+	case *pb.DebugEvent_Ended:
+		e.handleEnd(kind.Ended)
+	}
+}
+
+func (e *eventStream) handleSnapshot(snapshot *pb.Snapshot) {
+	kind := EventStopped
+	if previous := e.session.GetStop(); previous != nil && previous.snapshot.Epoch == snapshot.Epoch {
+		if previous.snapshot.Revision == snapshot.Revision {
+			return
+		}
+		kind = EventRevised
+	} else {
+		e.handleRunning()
+	}
+	stop := NewStop(e.session.pool, e.session.program, snapshot)
+	e.session.stop.Store(stop)
+	e.handle(Event{Kind: kind, Stop: stop})
+}
+
+func (e *eventStream) handleRunning() {
+	if e.session.stop.Swap(nil) != nil {
+		e.handle(Event{Kind: EventRunning})
+		e.handleLines(nil)
+	}
+}
+
+func (e *eventStream) handleLines(lines []*pb.LogLine) {
+	for _, line := range lines {
+		if line.Sequence > e.lineCounts[line.Shard] {
+			e.lineCounts[line.Shard] = line.Sequence
+			e.heldLines = append(e.heldLines, line)
+		}
+	}
+	if len(e.heldLines) > 0 && e.session.GetStop() == nil {
+		e.handle(Event{Kind: EventLogs, Lines: e.heldLines})
+		e.heldLines = nil
+	}
+}
+
+func (e *eventStream) handleEnd(build *pb.BuildStatus) {
+	e.handleRunning()
+	e.hasEnded = true
+	e.handle(Event{Kind: EventEnded, Status: build})
+}

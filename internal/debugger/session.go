@@ -1,0 +1,182 @@
+package debugger
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"allstop/internal/client"
+	"allstop/internal/pb"
+)
+
+// Pool is the part of *client.Client that a Session uses.
+type Pool interface {
+	Caller
+	Submit(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
+	GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
+	KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
+	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
+}
+
+// Session is one debug session on a build. It owns its breakpoints and shares the build's epochs
+// with other sessions. It is safe for concurrent use.
+//
+// The usual order is Launch or Attach, SetBreakpoints, Start, and finally Detach.
+type Session struct {
+	pool         Pool
+	id           string
+	program      *pb.Program
+	status       *pb.BuildStatus
+	workspace    string
+	cancelStream context.CancelFunc
+
+	isStarted  atomic.Bool
+	stop       atomic.Pointer[Stop]
+	lastResume atomic.Pointer[pb.ResumeRequest]
+
+	// breakpointMutex orders the requests that replace the breakpoints.
+	breakpointMutex sync.Mutex
+	breakpoints     atomic.Pointer[installedBreakpoints]
+}
+
+// Launch submits a build whose main starts only at Start. The session's goroutine calls handle
+// with each event in order, possibly before Launch returns; no method of Session calls it or waits for it.
+// ctx bounds the call, not the session.
+func Launch(ctx context.Context, pool Pool, submission client.Submission, handle func(Event)) (*Session, error) {
+	session := &Session{pool: pool, id: rand.Text()}
+	if submission.Options = submission.Options.CloneVT(); submission.Options == nil {
+		submission.Options = &pb.BuildOptions{}
+	}
+	submission.Options.DebugSession = session.id
+	build, err := client.Prepare(ctx, submission)
+	if err != nil {
+		return nil, err
+	}
+	session.program, session.workspace = build.Program, build.Workspace
+	if session.status, err = pool.Submit(ctx, build); err != nil {
+		return nil, err
+	}
+	if err := session.openStream(ctx, handle); err != nil {
+		session.killAbandonedBuild(ctx)
+		return nil, err
+	}
+	return session, nil
+}
+
+// Attach opens a session on a build that has not ended. If the build is stopped, the first event
+// says so. handle and ctx are as for Launch.
+func Attach(ctx context.Context, pool Pool, build uint64, handle func(Event)) (*Session, error) {
+	status, err := pool.GetBuild(ctx, build)
+	if err != nil {
+		return nil, err
+	}
+	if status.End != nil {
+		return nil, fmt.Errorf("build %s has already ended", client.FormatBuildID(build))
+	}
+	session := &Session{pool: pool, id: rand.Text(), status: status}
+	if session.program, err = fetchProgram(ctx, pool, build); err != nil {
+		return nil, err
+	}
+	if err := session.openStream(ctx, handle); err != nil {
+		return nil, err
+	}
+	return session, nil
+}
+
+// killAbandonedBuild ends a launched build that no debugger will start, also if ctx has ended.
+func (s *Session) killAbandonedBuild(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconnectDelay*4)
+	defer cancel()
+	_, _ = s.Kill(ctx) // The launch error is the one to report.
+}
+
+// GetBuild returns the id of the build.
+func (s *Session) GetBuild() uint64 { return s.status.Build }
+
+// GetInitialStatus returns the build's status at the launch or attach.
+func (s *Session) GetInitialStatus() *pb.BuildStatus { return s.status }
+
+// GetProgram returns the submitted program, with its sources.
+func (s *Session) GetProgram() *pb.Program { return s.program }
+
+// GetWorkspace returns the absolute workspace directory of a launched build, and "" for an attached one.
+func (s *Session) GetWorkspace() string { return s.workspace }
+
+// IsLaunched reports whether this session submitted the build.
+func (s *Session) IsLaunched() bool { return s.workspace != "" }
+
+// GetStop returns the stop of the latest event, or nil while the build runs.
+func (s *Session) GetStop() *Stop { return s.stop.Load() }
+
+// Start lets a launched build run. It does nothing to an attached one.
+func (s *Session) Start(ctx context.Context) error {
+	if !s.IsLaunched() {
+		return nil
+	}
+	s.isStarted.Store(true)
+	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Start, &pb.SessionRequest{Build: s.GetBuild(), Session: s.id})
+	return err
+}
+
+// Pause stops the build. The stop arrives as an event, unless the build was stopped already.
+func (s *Session) Pause(ctx context.Context) error {
+	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Pause, &pb.SessionRequest{Build: s.GetBuild(), Session: s.id})
+	return err
+}
+
+// Resume ends the epoch of stop for all sessions. It is refused if that epoch has ended already.
+func (s *Session) Resume(ctx context.Context, stop *Stop) error {
+	return s.Step(ctx, stop, 0, pb.StepKind_STEP_KIND_UNSPECIFIED)
+}
+
+// Step ends the epoch of stop for one thread. The next stop arrives as an event.
+func (s *Session) Step(ctx context.Context, stop *Stop, thread uint32, kind pb.StepKind) error {
+	request := &pb.ResumeRequest{Build: s.GetBuild(), Session: s.id, Epoch: stop.snapshot.Epoch, StepThread: thread, StepKind: kind}
+	err := s.sendResume(ctx, request)
+	if err == nil {
+		s.lastResume.Store(request)
+	}
+	return err
+}
+
+func (s *Session) sendResume(ctx context.Context, request *pb.ResumeRequest) error {
+	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Resume, request)
+	return err
+}
+
+// Refresh admits the threads that confirmed late. A resulting revision arrives as an event.
+func (s *Session) Refresh(ctx context.Context) error {
+	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: s.GetBuild()})
+	return err
+}
+
+// RestartThread restarts a thread from its checkpoint. In a stopped build it takes effect at the resume.
+func (s *Session) RestartThread(ctx context.Context, thread uint32) error {
+	return RestartThread(ctx, s.pool, s.GetBuild(), thread)
+}
+
+// ListLiveThreads returns the threads last known to be alive, also while the build runs.
+func (s *Session) ListLiveThreads(ctx context.Context) ([]*pb.ThreadInfo, error) {
+	list, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.ListThreads, &pb.BuildRequest{Build: s.GetBuild()})
+	return list.GetThreads(), err
+}
+
+// Kill cancels the build and returns its final status, which also arrives as an event.
+func (s *Session) Kill(ctx context.Context) (*pb.BuildStatus, error) {
+	return s.pool.KillBuild(ctx, s.GetBuild())
+}
+
+// Detach removes the session and its breakpoints, and closes it. If it was the last one, a stopped
+// build resumes, unless stayStopped is set or the pause command holds it.
+func (s *Session) Detach(ctx context.Context, stayStopped bool) error {
+	s.Close()
+	request := &pb.DetachRequest{Build: s.GetBuild(), Session: s.id, StayStopped: stayStopped}
+	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Detach, request)
+	return err
+}
+
+// Close ends the events without telling the coordinator, which suffices once the build has ended.
+// A call of the handler may still be in progress.
+func (s *Session) Close() { s.cancelStream() }

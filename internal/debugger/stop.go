@@ -1,0 +1,205 @@
+package debugger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"allstop/internal/pb"
+)
+
+// Frame is one Starlark call. File is relative to the workspace.
+type Frame struct {
+	Function string `json:"function"`
+	File     string `json:"file"`
+	Line     uint32 `json:"line"`
+}
+
+func (f Frame) String() string {
+	return fmt.Sprintf("%s at %s:%d", f.Function, f.File, f.Line)
+}
+
+// Thread is a thread as one revision shows it. Its slices and maps are shared and must not be mutated.
+type Thread struct {
+	ID     uint32
+	Name   string
+	Node   string
+	Labels map[string]string
+	State  pb.ThreadState
+	// Parent is 0 for main, which has no SpawnSite.
+	Parent    uint32
+	SpawnSite Frame
+
+	// The remaining fields are meaningful only if the thread is stopped.
+	Activity     pb.Activity
+	Hit          bool
+	Attempt      uint32
+	PendingCount uint32
+	// Frames are innermost first.
+	Frames []Frame
+	// WaitsFor lists the threads of which any one can wake this thread from a join or a send.
+	WaitsFor []uint32
+	// Blocked is set if only another thread can wake this one.
+	Blocked bool
+
+	stackIndex uint32
+}
+
+// IsStopped reports whether the thread's node confirmed that the thread is stopped.
+func (t *Thread) IsStopped() bool {
+	return t.State == pb.ThreadState_THREAD_STATE_STOPPED
+}
+
+// DescribeState explains the thread's state in one line.
+func (t *Thread) DescribeState() string {
+	node := "node " + t.Node
+	if t.Node == "" {
+		node = "its node"
+	}
+	switch t.State {
+	case pb.ThreadState_THREAD_STATE_UNCONFIRMED:
+		return "unconfirmed: " + node + " has not confirmed that this thread stopped"
+	case pb.ThreadState_THREAD_STATE_UNREACHABLE:
+		return "unreachable: " + node + " sends no heartbeat"
+	case pb.ThreadState_THREAD_STATE_LOST:
+		return "lost: this thread recovers from a node failure after the resume"
+	}
+	if t.Activity == pb.Activity_ACTIVITY_QUEUED {
+		return "queued: this thread has not started"
+	}
+	return "stopped: " + FormatActivity(t.Activity) + " on " + node
+}
+
+// FormatState returns the name of a state in the snapshot, such as "unreachable".
+func FormatState(state pb.ThreadState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "THREAD_STATE_"))
+}
+
+// FormatActivity returns the name of an activity in the snapshot, such as "receive".
+func FormatActivity(activity pb.Activity) string {
+	return strings.ToLower(strings.TrimPrefix(activity.String(), "ACTIVITY_"))
+}
+
+// Stop is one immutable revision of an epoch, with its program. It is safe for concurrent use.
+type Stop struct {
+	caller   Caller
+	program  *pb.Program
+	snapshot *pb.Snapshot
+
+	// The thread table is decoded on first use, which keeps it off the path to the stopped event.
+	decodeOnce sync.Once
+	threads    []*Thread
+
+	queries  cache[queryKey, *pb.QueryResult]
+	messages cache[uint32, []*pb.PendingMessage]
+}
+
+// NewStop wraps a snapshot in constant time. Only methods that take a context use caller.
+func NewStop(caller Caller, program *pb.Program, snapshot *pb.Snapshot) *Stop {
+	return &Stop{caller: caller, program: program, snapshot: snapshot}
+}
+
+// GetSnapshot returns the revision as the coordinator published it.
+func (s *Stop) GetSnapshot() *pb.Snapshot { return s.snapshot }
+
+// GetProgram returns the submitted program, with its sources.
+func (s *Stop) GetProgram() *pb.Program { return s.program }
+
+// ListThreads returns the threads that match filter, sorted by id. The zero Filter matches all.
+// The slice must not be mutated.
+func (s *Stop) ListThreads(filter Filter) []*Thread {
+	s.decodeOnce.Do(s.decodeThreads)
+	if filter.IsEmpty() {
+		return s.threads
+	}
+	var matches []*Thread
+	for _, thread := range s.threads {
+		if filter.Matches(thread) {
+			matches = append(matches, thread)
+		}
+	}
+	return matches
+}
+
+// GetThread returns the thread with this id, or an error if it has ended or was never spawned.
+func (s *Stop) GetThread(id uint32) (*Thread, error) {
+	threads := s.ListThreads(Filter{})
+	index, found := slices.BinarySearchFunc(threads, id, func(thread *Thread, id uint32) int {
+		return cmp.Compare(thread.ID, id)
+	})
+	if !found {
+		return nil, fmt.Errorf("thread %d has ended or does not exist", id)
+	}
+	return threads[index], nil
+}
+
+// GetHit returns the reason why a thread stopped the build, or nil if it did not hit.
+func (s *Stop) GetHit(thread uint32) *pb.Hit {
+	for _, hit := range s.snapshot.Hits {
+		if hit.Thread == thread {
+			return hit
+		}
+	}
+	return nil
+}
+
+// CountHits returns the number of threads that hit in this epoch.
+func (s *Stop) CountHits() int {
+	hitCount := 0
+	for _, thread := range s.snapshot.Threads {
+		if thread.Hit {
+			hitCount++
+		}
+	}
+	return hitCount
+}
+
+// FormatThread returns a thread's id with its name, if it has not ended: "3 (src/a.c)".
+func (s *Stop) FormatThread(id uint32) string {
+	thread, err := s.GetThread(id)
+	if err != nil {
+		return fmt.Sprintf("%d (ended)", id)
+	}
+	return fmt.Sprintf("%d (%s)", id, EscapeLine(thread.Name))
+}
+
+func (s *Stop) decodeThreads() {
+	stacks := make([][]Frame, len(s.snapshot.Stacks))
+	for index, stack := range s.snapshot.Stacks {
+		for pair := stack.Frames; len(pair) >= 2; pair = pair[2:] {
+			stacks[index] = append(stacks[index], s.decodeFrame(pair[0], pair[1]))
+		}
+	}
+	storage := make([]Thread, len(s.snapshot.Threads))
+	s.threads = make([]*Thread, len(storage))
+	for index, encoded := range s.snapshot.Threads {
+		node := getElement(s.snapshot.Nodes, encoded.Node)
+		thread := &storage[index]
+		*thread = Thread{
+			ID: encoded.Info.GetId(), Name: encoded.Info.GetName(), Parent: encoded.Info.GetParent(),
+			Node: node.GetName(), Labels: node.GetLabels(), State: encoded.State,
+			Activity: encoded.Activity, Hit: encoded.Hit, Attempt: encoded.Attempt, PendingCount: encoded.PendingCount,
+			Frames: getElement(stacks, encoded.Stack), stackIndex: encoded.Stack,
+			WaitsFor: encoded.WaitsFor, Blocked: encoded.Blocked,
+		}
+		if thread.Parent != 0 {
+			thread.SpawnSite = s.decodeFrame(encoded.Info.SpawnFunction, encoded.Info.SpawnLine)
+		}
+		s.threads[index] = thread
+	}
+}
+
+func (s *Stop) decodeFrame(functionIndex, line uint32) Frame {
+	function := getElement(s.program.Functions, functionIndex)
+	return Frame{Function: function.GetName(), File: function.GetFile(), Line: line}
+}
+
+// getElement returns the zero value if index is out of range.
+func getElement[Element any](elements []Element, index uint32) (element Element) {
+	if int(index) < len(elements) {
+		element = elements[index]
+	}
+	return element
+}
