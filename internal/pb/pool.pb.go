@@ -551,7 +551,9 @@ type BuildRecord struct {
 	// An encoded DebugState.
 	DebugState []byte `protobuf:"bytes,15,opt,name=debug_state,json=debugState,proto3" json:"debug_state,omitempty"`
 	// Present once the build has ended.
-	End           *BuildEnd `protobuf:"bytes,16,opt,name=end,proto3" json:"end,omitempty"`
+	End *BuildEnd `protobuf:"bytes,16,opt,name=end,proto3" json:"end,omitempty"`
+	// The pool is at its limit of running builds, so the coordinator has not started.
+	Queued        bool `protobuf:"varint,17,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +698,13 @@ func (x *BuildRecord) GetEnd() *BuildEnd {
 		return x.End
 	}
 	return nil
+}
+
+func (x *BuildRecord) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
 }
 
 type BuildOptions struct {
@@ -1156,7 +1165,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12&\n" +
 	"\x05owner\x18\x02 \x01(\v2\x10.allstop.v1.PeerR\x05owner\x12*\n" +
-	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\"\xc7\x05\n" +
+	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\"\xdf\x05\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
@@ -1177,7 +1186,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x11saved_line_counts\x18\x0e \x03(\v2,.allstop.v1.BuildRecord.SavedLineCountsEntryR\x0fsavedLineCounts\x12\x1f\n" +
 	"\vdebug_state\x18\x0f \x01(\fR\n" +
 	"debugState\x12&\n" +
-	"\x03end\x18\x10 \x01(\v2\x14.allstop.v1.BuildEndR\x03end\x1aB\n" +
+	"\x03end\x18\x10 \x01(\v2\x14.allstop.v1.BuildEndR\x03end\x12\x16\n" +
+	"\x06queued\x18\x11 \x01(\bR\x06queued\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"|\n" +

@@ -172,12 +172,608 @@ func (x *NodeList) GetNodes() []*NodeStatus {
 	return nil
 }
 
+type ControllerList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Controllers   []*ControllerStatus    `protobuf:"bytes,1,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerList) Reset() {
+	*x = ControllerList{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerList) ProtoMessage() {}
+
+func (x *ControllerList) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerList.ProtoReflect.Descriptor instead.
+func (*ControllerList) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ControllerList) GetControllers() []*ControllerStatus {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+// ControllerStatus is the answering controller's verdict.
+type ControllerStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Leader  bool                   `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	// In contact with a quorum and caught up.
+	Ready bool `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
+	// Added, but not voting until it has caught up.
+	Learner bool `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
+	// The unended builds that it coordinates.
+	BuildCount    uint32 `protobuf:"varint,6,opt,name=build_count,json=buildCount,proto3" json:"build_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerStatus) Reset() {
+	*x = ControllerStatus{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerStatus) ProtoMessage() {}
+
+func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
+func (*ControllerStatus) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ControllerStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ControllerStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ControllerStatus) GetLeader() bool {
+	if x != nil {
+		return x.Leader
+	}
+	return false
+}
+
+func (x *ControllerStatus) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *ControllerStatus) GetLearner() bool {
+	if x != nil {
+		return x.Learner
+	}
+	return false
+}
+
+func (x *ControllerStatus) GetBuildCount() uint32 {
+	if x != nil {
+		return x.BuildCount
+	}
+	return 0
+}
+
+type ShareBuildRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	AddedUsers    []string               `protobuf:"bytes,2,rep,name=added_users,json=addedUsers,proto3" json:"added_users,omitempty"`
+	RemovedUsers  []string               `protobuf:"bytes,3,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareBuildRequest) Reset() {
+	*x = ShareBuildRequest{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareBuildRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareBuildRequest) ProtoMessage() {}
+
+func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareBuildRequest.ProtoReflect.Descriptor instead.
+func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ShareBuildRequest) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *ShareBuildRequest) GetAddedUsers() []string {
+	if x != nil {
+		return x.AddedUsers
+	}
+	return nil
+}
+
+func (x *ShareBuildRequest) GetRemovedUsers() []string {
+	if x != nil {
+		return x.RemovedUsers
+	}
+	return nil
+}
+
+type ShareBuildResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SharedWith    []string               `protobuf:"bytes,1,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareBuildResponse) Reset() {
+	*x = ShareBuildResponse{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareBuildResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareBuildResponse) ProtoMessage() {}
+
+func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareBuildResponse.ProtoReflect.Descriptor instead.
+func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShareBuildResponse) GetSharedWith() []string {
+	if x != nil {
+		return x.SharedWith
+	}
+	return nil
+}
+
+type AuditRecord struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TimeUnixMs int64                  `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	User       string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// For example pause, resume, step, restart or kill.
+	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
+	// 0 for an action on the pool.
+	Build         uint64 `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
+	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRecord) Reset() {
+	*x = AuditRecord{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRecord) ProtoMessage() {}
+
+func (x *AuditRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
+func (*AuditRecord) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AuditRecord) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *AuditRecord) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *AuditRecord) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *AuditRecord) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *AuditRecord) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+type AuditRecordList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*AuditRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRecordList) Reset() {
+	*x = AuditRecordList{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRecordList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRecordList) ProtoMessage() {}
+
+func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRecordList.ProtoReflect.Descriptor instead.
+func (*AuditRecordList) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AuditRecordList) GetRecords() []*AuditRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+type DrainNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// False returns the node to service.
+	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodeRequest) Reset() {
+	*x = DrainNodeRequest{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeRequest) ProtoMessage() {}
+
+func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
+func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DrainNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DrainNodeRequest) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+type DrainNodeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The unended builds that have a shard or a backup on the node.
+	Builds        []uint64 `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodeResponse) Reset() {
+	*x = DrainNodeResponse{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeResponse) ProtoMessage() {}
+
+func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
+func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DrainNodeResponse) GetBuilds() []uint64 {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
+type RemoveNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodeRequest) Reset() {
+	*x = RemoveNodeRequest{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodeRequest) ProtoMessage() {}
+
+func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
+func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RemoveNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type AddControllerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddControllerRequest) Reset() {
+	*x = AddControllerRequest{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddControllerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddControllerRequest) ProtoMessage() {}
+
+func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
+func (*AddControllerRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AddControllerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddControllerRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type RemoveControllerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveControllerRequest) Reset() {
+	*x = RemoveControllerRequest{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveControllerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveControllerRequest) ProtoMessage() {}
+
+func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
+func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RemoveControllerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_allstop_v1_pool_api_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/pool_api.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\"\x94\x01\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"\x94\x01\n" +
 	"\x12SubmitBuildRequest\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\tR\buploadId\x12-\n" +
 	"\aprogram\x18\x02 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x122\n" +
@@ -185,13 +781,65 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\tBuildList\x12/\n" +
 	"\x06builds\x18\x01 \x03(\v2\x17.allstop.v1.BuildStatusR\x06builds\"8\n" +
 	"\bNodeList\x12,\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x16.allstop.v1.NodeStatusR\x05nodes2\x82\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x16.allstop.v1.NodeStatusR\x05nodes\"P\n" +
+	"\x0eControllerList\x12>\n" +
+	"\vcontrollers\x18\x01 \x03(\v2\x1c.allstop.v1.ControllerStatusR\vcontrollers\"\xa9\x01\n" +
+	"\x10ControllerStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\bR\x06leader\x12\x14\n" +
+	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x18\n" +
+	"\alearner\x18\x05 \x01(\bR\alearner\x12\x1f\n" +
+	"\vbuild_count\x18\x06 \x01(\rR\n" +
+	"buildCount\"o\n" +
+	"\x11ShareBuildRequest\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x1f\n" +
+	"\vadded_users\x18\x02 \x03(\tR\n" +
+	"addedUsers\x12#\n" +
+	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"5\n" +
+	"\x12ShareBuildResponse\x12\x1f\n" +
+	"\vshared_with\x18\x01 \x03(\tR\n" +
+	"sharedWith\"\x89\x01\n" +
+	"\vAuditRecord\x12 \n" +
+	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
+	"timeUnixMs\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action\x12\x14\n" +
+	"\x05build\x18\x04 \x01(\x04R\x05build\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"D\n" +
+	"\x0fAuditRecordList\x121\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.allstop.v1.AuditRecordR\arecords\"B\n" +
+	"\x10DrainNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"+\n" +
+	"\x11DrainNodeResponse\x12\x16\n" +
+	"\x06builds\x18\x01 \x03(\x04R\x06builds\"'\n" +
+	"\x11RemoveNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"D\n" +
+	"\x14AddControllerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"-\n" +
+	"\x17RemoveControllerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xdc\x03\n" +
 	"\vPoolService\x12F\n" +
 	"\vSubmitBuild\x12\x1e.allstop.v1.SubmitBuildRequest\x1a\x17.allstop.v1.BuildStatus\x12=\n" +
 	"\bGetBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x126\n" +
 	"\n" +
 	"ListBuilds\x12\x11.allstop.v1.Empty\x1a\x15.allstop.v1.BuildList\x124\n" +
-	"\tListNodes\x12\x11.allstop.v1.Empty\x1a\x14.allstop.v1.NodeListB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\tListNodes\x12\x11.allstop.v1.Empty\x1a\x14.allstop.v1.NodeList\x12@\n" +
+	"\x0fListControllers\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.ControllerList\x12K\n" +
+	"\n" +
+	"ShareBuild\x12\x1d.allstop.v1.ShareBuildRequest\x1a\x1e.allstop.v1.ShareBuildResponse\x12I\n" +
+	"\x10ListAuditRecords\x12\x18.allstop.v1.BuildRequest\x1a\x1b.allstop.v1.AuditRecordList2\x84\x03\n" +
+	"\x15AdministrationService\x12H\n" +
+	"\tDrainNode\x12\x1c.allstop.v1.DrainNodeRequest\x1a\x1d.allstop.v1.DrainNodeResponse\x12>\n" +
+	"\n" +
+	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
+	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
+	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
+	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2]\n" +
+	"\x11ControllerService\x12H\n" +
+	"\x15ListCoordinatedBuilds\x12\x18.allstop.v1.BuildRequest\x1a\x15.allstop.v1.BuildListB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_pool_api_proto_rawDescOnce sync.Once
@@ -205,36 +853,68 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
-	(*SubmitBuildRequest)(nil), // 0: allstop.v1.SubmitBuildRequest
-	(*BuildList)(nil),          // 1: allstop.v1.BuildList
-	(*NodeList)(nil),           // 2: allstop.v1.NodeList
-	(*Program)(nil),            // 3: allstop.v1.Program
-	(*BuildOptions)(nil),       // 4: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),        // 5: allstop.v1.BuildStatus
-	(*NodeStatus)(nil),         // 6: allstop.v1.NodeStatus
-	(*BuildRequest)(nil),       // 7: allstop.v1.BuildRequest
-	(*Empty)(nil),              // 8: allstop.v1.Empty
+	(*SubmitBuildRequest)(nil),      // 0: allstop.v1.SubmitBuildRequest
+	(*BuildList)(nil),               // 1: allstop.v1.BuildList
+	(*NodeList)(nil),                // 2: allstop.v1.NodeList
+	(*ControllerList)(nil),          // 3: allstop.v1.ControllerList
+	(*ControllerStatus)(nil),        // 4: allstop.v1.ControllerStatus
+	(*ShareBuildRequest)(nil),       // 5: allstop.v1.ShareBuildRequest
+	(*ShareBuildResponse)(nil),      // 6: allstop.v1.ShareBuildResponse
+	(*AuditRecord)(nil),             // 7: allstop.v1.AuditRecord
+	(*AuditRecordList)(nil),         // 8: allstop.v1.AuditRecordList
+	(*DrainNodeRequest)(nil),        // 9: allstop.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),       // 10: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),       // 11: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),    // 12: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil), // 13: allstop.v1.RemoveControllerRequest
+	(*Program)(nil),                 // 14: allstop.v1.Program
+	(*BuildOptions)(nil),            // 15: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),             // 16: allstop.v1.BuildStatus
+	(*NodeStatus)(nil),              // 17: allstop.v1.NodeStatus
+	(*BuildRequest)(nil),            // 18: allstop.v1.BuildRequest
+	(*Empty)(nil),                   // 19: allstop.v1.Empty
+	(*Revocation)(nil),              // 20: allstop.v1.Revocation
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	3, // 0: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	4, // 1: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	5, // 2: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	6, // 3: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
-	0, // 4: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	7, // 5: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	8, // 6: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	8, // 7: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	5, // 8: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	5, // 9: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	1, // 10: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	2, // 11: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	8, // [8:12] is the sub-list for method output_type
-	4, // [4:8] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	14, // 0: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	15, // 1: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	16, // 2: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	17, // 3: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	4,  // 4: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
+	7,  // 5: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	0,  // 6: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
+	18, // 7: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	19, // 8: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	19, // 9: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	19, // 10: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	5,  // 11: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	18, // 12: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	9,  // 13: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	11, // 14: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	20, // 15: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	12, // 16: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	13, // 17: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	18, // 18: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.BuildRequest
+	16, // 19: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	16, // 20: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	1,  // 21: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	2,  // 22: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	3,  // 23: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	6,  // 24: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	8,  // 25: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	10, // 26: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	19, // 27: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	19, // 28: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	3,  // 29: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	3,  // 30: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	1,  // 31: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	19, // [19:32] is the sub-list for method output_type
+	6,  // [6:19] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_api_proto_init() }
@@ -244,6 +924,7 @@ func file_allstop_v1_pool_api_proto_init() {
 	}
 	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_interpreter_proto_init()
+	file_allstop_v1_membership_proto_init()
 	file_allstop_v1_pool_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -251,9 +932,9 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   14,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   3,
 		},
 		GoTypes:           file_allstop_v1_pool_api_proto_goTypes,
 		DependencyIndexes: file_allstop_v1_pool_api_proto_depIdxs,

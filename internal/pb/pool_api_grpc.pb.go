@@ -21,10 +21,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	PoolService_SubmitBuild_FullMethodName = "/allstop.v1.PoolService/SubmitBuild"
-	PoolService_GetBuild_FullMethodName    = "/allstop.v1.PoolService/GetBuild"
-	PoolService_ListBuilds_FullMethodName  = "/allstop.v1.PoolService/ListBuilds"
-	PoolService_ListNodes_FullMethodName   = "/allstop.v1.PoolService/ListNodes"
+	PoolService_SubmitBuild_FullMethodName      = "/allstop.v1.PoolService/SubmitBuild"
+	PoolService_GetBuild_FullMethodName         = "/allstop.v1.PoolService/GetBuild"
+	PoolService_ListBuilds_FullMethodName       = "/allstop.v1.PoolService/ListBuilds"
+	PoolService_ListNodes_FullMethodName        = "/allstop.v1.PoolService/ListNodes"
+	PoolService_ListControllers_FullMethodName  = "/allstop.v1.PoolService/ListControllers"
+	PoolService_ShareBuild_FullMethodName       = "/allstop.v1.PoolService/ShareBuild"
+	PoolService_ListAuditRecords_FullMethodName = "/allstop.v1.PoolService/ListAuditRecords"
 )
 
 // PoolServiceClient is the client API for PoolService service.
@@ -35,8 +38,14 @@ type PoolServiceClient interface {
 	SubmitBuild(ctx context.Context, in *SubmitBuildRequest, opts ...grpc.CallOption) (*BuildStatus, error)
 	// Names the coordinator of a build that has not ended. Any controller serves WatchBuild for one that has.
 	GetBuild(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildStatus, error)
+	// Lists the builds of all users by id, without results, and with only the errors that the caller may read.
 	ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*BuildList, error)
 	ListNodes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeList, error)
+	ListControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerList, error)
+	// For the build's owner and administrators.
+	ShareBuild(ctx context.Context, in *ShareBuildRequest, opts ...grpc.CallOption) (*ShareBuildResponse, error)
+	// Oldest first. Only administrators may list the records of all builds, with build 0.
+	ListAuditRecords(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*AuditRecordList, error)
 }
 
 type poolServiceClient struct {
@@ -87,6 +96,36 @@ func (c *poolServiceClient) ListNodes(ctx context.Context, in *Empty, opts ...gr
 	return out, nil
 }
 
+func (c *poolServiceClient) ListControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ControllerList)
+	err := c.cc.Invoke(ctx, PoolService_ListControllers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *poolServiceClient) ShareBuild(ctx context.Context, in *ShareBuildRequest, opts ...grpc.CallOption) (*ShareBuildResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ShareBuildResponse)
+	err := c.cc.Invoke(ctx, PoolService_ShareBuild_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *poolServiceClient) ListAuditRecords(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*AuditRecordList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AuditRecordList)
+	err := c.cc.Invoke(ctx, PoolService_ListAuditRecords_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PoolServiceServer is the server API for PoolService service.
 // All implementations must embed UnimplementedPoolServiceServer
 // for forward compatibility.
@@ -95,8 +134,14 @@ type PoolServiceServer interface {
 	SubmitBuild(context.Context, *SubmitBuildRequest) (*BuildStatus, error)
 	// Names the coordinator of a build that has not ended. Any controller serves WatchBuild for one that has.
 	GetBuild(context.Context, *BuildRequest) (*BuildStatus, error)
+	// Lists the builds of all users by id, without results, and with only the errors that the caller may read.
 	ListBuilds(context.Context, *Empty) (*BuildList, error)
 	ListNodes(context.Context, *Empty) (*NodeList, error)
+	ListControllers(context.Context, *Empty) (*ControllerList, error)
+	// For the build's owner and administrators.
+	ShareBuild(context.Context, *ShareBuildRequest) (*ShareBuildResponse, error)
+	// Oldest first. Only administrators may list the records of all builds, with build 0.
+	ListAuditRecords(context.Context, *BuildRequest) (*AuditRecordList, error)
 	mustEmbedUnimplementedPoolServiceServer()
 }
 
@@ -118,6 +163,15 @@ func (UnimplementedPoolServiceServer) ListBuilds(context.Context, *Empty) (*Buil
 }
 func (UnimplementedPoolServiceServer) ListNodes(context.Context, *Empty) (*NodeList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNodes not implemented")
+}
+func (UnimplementedPoolServiceServer) ListControllers(context.Context, *Empty) (*ControllerList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListControllers not implemented")
+}
+func (UnimplementedPoolServiceServer) ShareBuild(context.Context, *ShareBuildRequest) (*ShareBuildResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ShareBuild not implemented")
+}
+func (UnimplementedPoolServiceServer) ListAuditRecords(context.Context, *BuildRequest) (*AuditRecordList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAuditRecords not implemented")
 }
 func (UnimplementedPoolServiceServer) mustEmbedUnimplementedPoolServiceServer() {}
 func (UnimplementedPoolServiceServer) testEmbeddedByValue()                     {}
@@ -212,6 +266,60 @@ func _PoolService_ListNodes_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PoolService_ListControllers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PoolServiceServer).ListControllers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PoolService_ListControllers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PoolServiceServer).ListControllers(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PoolService_ShareBuild_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShareBuildRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PoolServiceServer).ShareBuild(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PoolService_ShareBuild_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PoolServiceServer).ShareBuild(ctx, req.(*ShareBuildRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PoolService_ListAuditRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BuildRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PoolServiceServer).ListAuditRecords(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PoolService_ListAuditRecords_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PoolServiceServer).ListAuditRecords(ctx, req.(*BuildRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PoolService_ServiceDesc is the grpc.ServiceDesc for PoolService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -234,6 +342,394 @@ var PoolService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListNodes",
 			Handler:    _PoolService_ListNodes_Handler,
+		},
+		{
+			MethodName: "ListControllers",
+			Handler:    _PoolService_ListControllers_Handler,
+		},
+		{
+			MethodName: "ShareBuild",
+			Handler:    _PoolService_ShareBuild_Handler,
+		},
+		{
+			MethodName: "ListAuditRecords",
+			Handler:    _PoolService_ListAuditRecords_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "allstop/v1/pool_api.proto",
+}
+
+const (
+	AdministrationService_DrainNode_FullMethodName        = "/allstop.v1.AdministrationService/DrainNode"
+	AdministrationService_RemoveNode_FullMethodName       = "/allstop.v1.AdministrationService/RemoveNode"
+	AdministrationService_RevokeCredential_FullMethodName = "/allstop.v1.AdministrationService/RevokeCredential"
+	AdministrationService_AddController_FullMethodName    = "/allstop.v1.AdministrationService/AddController"
+	AdministrationService_RemoveController_FullMethodName = "/allstop.v1.AdministrationService/RemoveController"
+)
+
+// AdministrationServiceClient is the client API for AdministrationService service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// AdministrationService is for administrators. Every method may be repeated.
+type AdministrationServiceClient interface {
+	// Returns at once. The node is drained when a repeated call lists no builds.
+	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
+	// FAILED_PRECONDITION while the node's agent is connected or a build uses the node.
+	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Cannot be undone.
+	RevokeCredential(ctx context.Context, in *Revocation, opts ...grpc.CallOption) (*Empty, error)
+	// Returns once the controller, started without --bootstrap, has caught up and votes.
+	AddController(ctx context.Context, in *AddControllerRequest, opts ...grpc.CallOption) (*ControllerList, error)
+	// FAILED_PRECONDITION if the remaining controllers that are ready would be no quorum.
+	RemoveController(ctx context.Context, in *RemoveControllerRequest, opts ...grpc.CallOption) (*ControllerList, error)
+}
+
+type administrationServiceClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewAdministrationServiceClient(cc grpc.ClientConnInterface) AdministrationServiceClient {
+	return &administrationServiceClient{cc}
+}
+
+func (c *administrationServiceClient) DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrainNodeResponse)
+	err := c.cc.Invoke(ctx, AdministrationService_DrainNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *administrationServiceClient) RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, AdministrationService_RemoveNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *administrationServiceClient) RevokeCredential(ctx context.Context, in *Revocation, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, AdministrationService_RevokeCredential_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *administrationServiceClient) AddController(ctx context.Context, in *AddControllerRequest, opts ...grpc.CallOption) (*ControllerList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ControllerList)
+	err := c.cc.Invoke(ctx, AdministrationService_AddController_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *administrationServiceClient) RemoveController(ctx context.Context, in *RemoveControllerRequest, opts ...grpc.CallOption) (*ControllerList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ControllerList)
+	err := c.cc.Invoke(ctx, AdministrationService_RemoveController_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// AdministrationServiceServer is the server API for AdministrationService service.
+// All implementations must embed UnimplementedAdministrationServiceServer
+// for forward compatibility.
+//
+// AdministrationService is for administrators. Every method may be repeated.
+type AdministrationServiceServer interface {
+	// Returns at once. The node is drained when a repeated call lists no builds.
+	DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error)
+	// FAILED_PRECONDITION while the node's agent is connected or a build uses the node.
+	RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error)
+	// Cannot be undone.
+	RevokeCredential(context.Context, *Revocation) (*Empty, error)
+	// Returns once the controller, started without --bootstrap, has caught up and votes.
+	AddController(context.Context, *AddControllerRequest) (*ControllerList, error)
+	// FAILED_PRECONDITION if the remaining controllers that are ready would be no quorum.
+	RemoveController(context.Context, *RemoveControllerRequest) (*ControllerList, error)
+	mustEmbedUnimplementedAdministrationServiceServer()
+}
+
+// UnimplementedAdministrationServiceServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedAdministrationServiceServer struct{}
+
+func (UnimplementedAdministrationServiceServer) DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DrainNode not implemented")
+}
+func (UnimplementedAdministrationServiceServer) RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
+}
+func (UnimplementedAdministrationServiceServer) RevokeCredential(context.Context, *Revocation) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCredential not implemented")
+}
+func (UnimplementedAdministrationServiceServer) AddController(context.Context, *AddControllerRequest) (*ControllerList, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddController not implemented")
+}
+func (UnimplementedAdministrationServiceServer) RemoveController(context.Context, *RemoveControllerRequest) (*ControllerList, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveController not implemented")
+}
+func (UnimplementedAdministrationServiceServer) mustEmbedUnimplementedAdministrationServiceServer() {}
+func (UnimplementedAdministrationServiceServer) testEmbeddedByValue()                               {}
+
+// UnsafeAdministrationServiceServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to AdministrationServiceServer will
+// result in compilation errors.
+type UnsafeAdministrationServiceServer interface {
+	mustEmbedUnimplementedAdministrationServiceServer()
+}
+
+func RegisterAdministrationServiceServer(s grpc.ServiceRegistrar, srv AdministrationServiceServer) {
+	// If the following call panics, it indicates UnimplementedAdministrationServiceServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&AdministrationService_ServiceDesc, srv)
+}
+
+func _AdministrationService_DrainNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdministrationServiceServer).DrainNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdministrationService_DrainNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdministrationServiceServer).DrainNode(ctx, req.(*DrainNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdministrationService_RemoveNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdministrationServiceServer).RemoveNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdministrationService_RemoveNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdministrationServiceServer).RemoveNode(ctx, req.(*RemoveNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdministrationService_RevokeCredential_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Revocation)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdministrationServiceServer).RevokeCredential(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdministrationService_RevokeCredential_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdministrationServiceServer).RevokeCredential(ctx, req.(*Revocation))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdministrationService_AddController_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddControllerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdministrationServiceServer).AddController(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdministrationService_AddController_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdministrationServiceServer).AddController(ctx, req.(*AddControllerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdministrationService_RemoveController_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveControllerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdministrationServiceServer).RemoveController(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdministrationService_RemoveController_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdministrationServiceServer).RemoveController(ctx, req.(*RemoveControllerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// AdministrationService_ServiceDesc is the grpc.ServiceDesc for AdministrationService service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var AdministrationService_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "allstop.v1.AdministrationService",
+	HandlerType: (*AdministrationServiceServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "DrainNode",
+			Handler:    _AdministrationService_DrainNode_Handler,
+		},
+		{
+			MethodName: "RemoveNode",
+			Handler:    _AdministrationService_RemoveNode_Handler,
+		},
+		{
+			MethodName: "RevokeCredential",
+			Handler:    _AdministrationService_RevokeCredential_Handler,
+		},
+		{
+			MethodName: "AddController",
+			Handler:    _AdministrationService_AddController_Handler,
+		},
+		{
+			MethodName: "RemoveController",
+			Handler:    _AdministrationService_RemoveController_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "allstop/v1/pool_api.proto",
+}
+
+const (
+	ControllerService_ListCoordinatedBuilds_FullMethodName = "/allstop.v1.ControllerService/ListCoordinatedBuilds"
+)
+
+// ControllerServiceClient is the client API for ControllerService service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// ControllerService is for other controllers.
+type ControllerServiceClient interface {
+	// The status of the build, or with build 0 of all builds, that this controller coordinates.
+	ListCoordinatedBuilds(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildList, error)
+}
+
+type controllerServiceClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewControllerServiceClient(cc grpc.ClientConnInterface) ControllerServiceClient {
+	return &controllerServiceClient{cc}
+}
+
+func (c *controllerServiceClient) ListCoordinatedBuilds(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BuildList)
+	err := c.cc.Invoke(ctx, ControllerService_ListCoordinatedBuilds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ControllerServiceServer is the server API for ControllerService service.
+// All implementations must embed UnimplementedControllerServiceServer
+// for forward compatibility.
+//
+// ControllerService is for other controllers.
+type ControllerServiceServer interface {
+	// The status of the build, or with build 0 of all builds, that this controller coordinates.
+	ListCoordinatedBuilds(context.Context, *BuildRequest) (*BuildList, error)
+	mustEmbedUnimplementedControllerServiceServer()
+}
+
+// UnimplementedControllerServiceServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedControllerServiceServer struct{}
+
+func (UnimplementedControllerServiceServer) ListCoordinatedBuilds(context.Context, *BuildRequest) (*BuildList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCoordinatedBuilds not implemented")
+}
+func (UnimplementedControllerServiceServer) mustEmbedUnimplementedControllerServiceServer() {}
+func (UnimplementedControllerServiceServer) testEmbeddedByValue()                           {}
+
+// UnsafeControllerServiceServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ControllerServiceServer will
+// result in compilation errors.
+type UnsafeControllerServiceServer interface {
+	mustEmbedUnimplementedControllerServiceServer()
+}
+
+func RegisterControllerServiceServer(s grpc.ServiceRegistrar, srv ControllerServiceServer) {
+	// If the following call panics, it indicates UnimplementedControllerServiceServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&ControllerService_ServiceDesc, srv)
+}
+
+func _ControllerService_ListCoordinatedBuilds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BuildRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControllerServiceServer).ListCoordinatedBuilds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControllerService_ListCoordinatedBuilds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControllerServiceServer).ListCoordinatedBuilds(ctx, req.(*BuildRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// ControllerService_ServiceDesc is the grpc.ServiceDesc for ControllerService service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var ControllerService_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "allstop.v1.ControllerService",
+	HandlerType: (*ControllerServiceServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ListCoordinatedBuilds",
+			Handler:    _ControllerService_ListCoordinatedBuilds_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -169,6 +169,7 @@ func (m *BuildRecord) CloneVT() *BuildRecord {
 	r.ThreadIdLimit = m.ThreadIdLimit
 	r.EpochLimit = m.EpochLimit
 	r.End = m.End.CloneVT()
+	r.Queued = m.Queued
 	if rhs := m.SharedWith; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -628,6 +629,9 @@ func (this *BuildRecord) EqualVT(that *BuildRecord) bool {
 		return false
 	}
 	if !this.End.EqualVT(that.End) {
+		return false
+	}
+	if this.Queued != that.Queued {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1242,6 +1246,18 @@ func (m *BuildRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Queued {
+		i--
+		if m.Queued {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.End != nil {
 		size, err := m.End.MarshalToSizedBufferVT(dAtA[:i])
@@ -1955,6 +1971,9 @@ func (m *BuildRecord) SizeVT() (n int) {
 	if m.End != nil {
 		l = m.End.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Queued {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3721,6 +3740,26 @@ func (m *BuildRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Queued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Queued = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
