@@ -437,8 +437,10 @@ type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Present in the first assignment of a node session, which lists all shards and makes the node
 	// send its whole state again. Later assignments list the changed shards.
-	Program       *Program `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
-	Shards        []*Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Program *Program `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
+	Shards  []*Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Instead of a table: the node owns no shard, and closes any that it still runs.
+	Dismiss       bool `protobuf:"varint,3,opt,name=dismiss,proto3" json:"dismiss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +487,13 @@ func (x *Assignment) GetShards() []*Shard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Assignment) GetDismiss() bool {
+	if x != nil {
+		return x.Dismiss
+	}
+	return false
 }
 
 // LeaseRequest asks for thread ids and placements, so that a spawn needs no round trip.
@@ -1058,11 +1067,12 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x12hit_count_response\x18\r \x01(\v2\x1c.allstop.v1.HitCountResponseH\x00R\x10hitCountResponse\x12Q\n" +
 	"\x13log_acknowledgement\x18\x0e \x01(\v2\x1e.allstop.v1.LogAcknowledgementH\x00R\x12logAcknowledgement\x12\x12\n" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03endB\x06\n" +
-	"\x04kind\"f\n" +
+	"\x04kind\"\x80\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
-	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\"\xb5\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\x12\x18\n" +
+	"\adismiss\x18\x03 \x01(\bR\adismiss\"\xb5\x01\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12B\n" +
 	"\bselector\x18\x02 \x03(\v2&.allstop.v1.LeaseRequest.SelectorEntryR\bselector\x12\x14\n" +

@@ -220,6 +220,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	}
 	r := new(Assignment)
 	r.Program = m.Program.CloneVT()
+	r.Dismiss = m.Dismiss
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*Shard, len(rhs))
 		for k, v := range rhs {
@@ -939,6 +940,9 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 				return false
 			}
 		}
+	}
+	if this.Dismiss != that.Dismiss {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1722,6 +1726,16 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Dismiss {
+		i--
+		if m.Dismiss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Shards) > 0 {
 		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
@@ -2550,6 +2564,9 @@ func (m *Assignment) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Dismiss {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3703,6 +3720,26 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dismiss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Dismiss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

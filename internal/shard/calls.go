@@ -1,0 +1,154 @@
+package shard
+
+import (
+	"hash/fnv"
+
+	"allstop/internal/pb"
+)
+
+// GetOperation returns the kind of request.
+func GetOperation(request *pb.Request) pb.Operation {
+	switch request.Kind.(type) {
+	case *pb.Request_Spawn:
+		return pb.Operation_OPERATION_SPAWN_THREAD
+	case *pb.Request_Join:
+		return pb.Operation_OPERATION_JOIN_THREAD
+	case *pb.Request_WaitAny:
+		return pb.Operation_OPERATION_WAIT_ANY_THREAD
+	case *pb.Request_Cancel:
+		return pb.Operation_OPERATION_CANCEL_THREAD
+	case *pb.Request_Send:
+		return pb.Operation_OPERATION_SEND_MESSAGE
+	case *pb.Request_Receive:
+		return pb.Operation_OPERATION_RECEIVE_MESSAGE
+	case *pb.Request_Command:
+		return pb.Operation_OPERATION_RUN_COMMAND
+	case *pb.Request_WriteArtifact:
+		return pb.Operation_OPERATION_WRITE_ARTIFACT
+	case *pb.Request_FlushArtifact:
+		return pb.Operation_OPERATION_FLUSH_ARTIFACT
+	case *pb.Request_SyncArtifact:
+		return pb.Operation_OPERATION_SYNC_ARTIFACT
+	case *pb.Request_ReadArtifact:
+		return pb.Operation_OPERATION_READ_ARTIFACT
+	case *pb.Request_SaveCheckpoint:
+		return pb.Operation_OPERATION_SAVE_CHECKPOINT
+	case *pb.Request_ContinueAs:
+		return pb.Operation_OPERATION_CONTINUE_AS
+	case *pb.Request_SleepNs:
+		return pb.Operation_OPERATION_SLEEP_MS
+	case *pb.Request_GetTime:
+		return pb.Operation_OPERATION_GET_TIME_MS
+	case *pb.Request_GetNode:
+		return pb.Operation_OPERATION_GET_NODE
+	case *pb.Request_Print:
+		return pb.Operation_OPERATION_PRINT
+	case *pb.Request_RecordNumber:
+		return pb.Operation_OPERATION_MATH
+	}
+	return pb.Operation_OPERATION_UNSPECIFIED
+}
+
+// applyCall carries out the effect of a call, and appends it to the thread's history.
+func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
+	step := &pb.HistoryStep{Operation: call.Operation, Outcome: call.Outcome}
+	if call.Outcome.GetError() == "" {
+		s.applyEffect(thread, call, step)
+	}
+	s.changes.outcome = GetOutcome(step)
+	appendStep(thread, step)
+	if call.Outcome.GetError() != "" {
+		return
+	}
+	switch call.Operation {
+	case pb.Operation_OPERATION_SAVE_CHECKPOINT:
+		s.setCheckpoint(thread)
+	case pb.Operation_OPERATION_CONTINUE_AS:
+		s.setCheckpoint(thread)
+		thread.Entry, thread.History = call.Request.GetContinueAs(), nil
+		thread.CheckpointOffset, thread.EffectOffset = 0, 0
+	}
+}
+
+func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *pb.HistoryStep) {
+	switch call.Operation {
+	case pb.Operation_OPERATION_SPAWN_THREAD:
+		step.Request = call.Request
+		s.spawnThread(call.Child, call.Request.GetSpawn())
+	case pb.Operation_OPERATION_CANCEL_THREAD:
+		step.Request = call.Request
+		target := call.Request.GetCancel()
+		s.send(target.Shard, &pb.Envelope{Thread: target.Id, Kind: &pb.Envelope_Cancel{Cancel: true}})
+	case pb.Operation_OPERATION_SEND_MESSAGE:
+		step.Request = call.Request
+		s.sendMessage(thread, call.Request.GetSend())
+	case pb.Operation_OPERATION_RECEIVE_MESSAGE:
+		if call.TakesMessage {
+			step.Message = s.takeMessage(thread)
+		}
+	case pb.Operation_OPERATION_JOIN_THREAD:
+		step.Outcome = s.collectResult(call.Request.GetJoin().Thread.Id)
+	case pb.Operation_OPERATION_PRINT:
+		step.TextHash = s.printLine(thread, call.Line)
+	case pb.Operation_OPERATION_RUN_COMMAND, pb.Operation_OPERATION_WRITE_ARTIFACT:
+		if call.Request != nil {
+			for _, artifact := range appendArtifacts(nil, step) {
+				s.recipes[string(artifact.Digest)] = call.Request
+			}
+		}
+	case pb.Operation_OPERATION_SYNC_ARTIFACT:
+		delete(s.recipes, string(call.Request.GetSyncArtifact().Digest))
+	}
+}
+
+// spawnThread sends a new thread to its shard. The parent's shard watches it from the start, so
+// that the usual join needs no round trip.
+func (s *state) spawnThread(placement *pb.ThreadImage, request *pb.SpawnRequest) {
+	child := &pb.ThreadImage{
+		Info: placement.Info, StartError: placement.StartError, EntryStepId: placement.EntryStepId,
+		Entry: request.Entry, RetriesLeft: request.Retries, Attempt: 1, Watchers: []uint32{s.id},
+	}
+	s.watched[child.Info.Id] = true
+	s.send(child.Info.Shard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: child}})
+	s.getEvents().Spawned = []*pb.ThreadInfo{child.Info}
+}
+
+func (s *state) collectResult(id uint32) *pb.Outcome {
+	result := s.getResult(id)
+	if isFailure(result) && !s.collected[id] {
+		s.collected[id] = true
+		s.getEvents().Collected = []uint32{id}
+	}
+	return &pb.Outcome{Value: result.Value, ThreadError: result.Error}
+}
+
+// printLine emits line, unless an earlier attempt of thread has. It returns the hash of the text.
+func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
+	hasher := fnv.New64a()
+	hasher.Write(line.Text)
+	hash := hasher.Sum64()
+	for index, printed := range thread.Printed {
+		if printed == hash {
+			// The order of the hashes does not matter, and an attempt usually matches the first.
+			thread.Printed[index] = thread.Printed[0]
+			thread.Printed = thread.Printed[1:]
+			return hash
+		}
+	}
+	s.lineCount++
+	line.Shard, line.Sequence, line.Thread, line.ThreadName = s.id, s.lineCount, thread.Info.Id, thread.Info.Name
+	s.lines = append(s.lines, line)
+	s.unsavedLogSize += GetLineSize(line.Text)
+	thread.LogSize += uint64(GetLineSize(line.Text))
+	s.getEvents().Lines = []*pb.LogLine{line}
+	return hash
+}
+
+// setCheckpoint moves the restart point of thread to its present step. The node has synced its artifacts.
+func (s *state) setCheckpoint(thread *pb.ThreadImage) {
+	for _, artifact := range ListArtifactsSinceCheckpoint(thread) {
+		delete(s.recipes, string(artifact.Digest))
+	}
+	thread.CheckpointOffset = uint64(len(thread.History))
+	thread.Printed = nil
+}

@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// TickInterval is the period at which the host calls Tick while NeedsTick is true.
+	TickInterval = 200 * time.Millisecond
+	// retransmissionTicks is how long a sender waits for an acknowledgement. It covers the lazy
+	// commit and the delayed acknowledgement of the receiver.
+	retransmissionTicks = 6
+	// linkWindow bounds the unacknowledged bytes on a link, and so the receiver's inbox.
+	linkWindow = 8 << 20
+	// promptAcknowledgementSize is the accepted size above which a receiver does not delay its acknowledgement.
+	promptAcknowledgementSize = linkWindow / 8
+	maxBatchSize              = 256 << 10
+)
+
+// peer is the progress of both links between this shard and another. The protocol is go-back-N.
+type peer struct {
+	// The envelopes up to released may be sent, and those up to transmitted have been.
+	released, transmitted uint64
+	inFlightSize          int
+	idleTicks             int
+	// receivedAcknowledgement takes effect once the gate is open.
+	receivedAcknowledgement uint64
+
+	// inbox holds the envelopes that follow the accepted ones.
+	inbox []*pb.Envelope
+	// acknowledgeable counts the envelopes whose acceptance is committed.
+	acknowledgeable    uint64
+	acknowledgementDue bool
+	unacknowledgedSize int
+
+	// listed is set while the peer is in Shard.releasedPeers.
+	listed bool
+}
+
+func (s *Shard) getPeer(id uint32) *peer {
+	if missing := int(id) + 1 - len(s.peers); missing > 0 {
+		s.peers = append(s.peers, make([]peer, missing)...)
+	}
+	return &s.peers[id]
+}
+
+// ReceiveBatch takes a batch from another shard. Batches may be lost, repeated or reordered.
+// A closed shard only buffers the envelopes, so that its report stays true.
+func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) {
+	id := batch.FromShard
+	peer, link := s.getPeer(id), s.state.getLink(id)
+	nextSequence := link.Accepted + uint64(len(peer.inbox)) + 1
+	if len(batch.Envelopes) > 0 && batch.FirstSequence <= nextSequence {
+		repeatedCount := min(nextSequence-batch.FirstSequence, uint64(len(batch.Envelopes)))
+		if repeatedCount > 0 {
+			peer.acknowledgementDue, s.needsTick = true, true
+		}
+		wasEmpty := len(peer.inbox) == 0
+		peer.inbox = append(peer.inbox, batch.Envelopes[repeatedCount:]...)
+		if wasEmpty && len(peer.inbox) > 0 {
+			s.waitingPeers = append(s.waitingPeers, id)
+		}
+	}
+	peer.receivedAcknowledgement = max(peer.receivedAcknowledgement, batch.Acknowledged)
+	if s.open {
+		s.acceptWaitingEnvelopes()
+		s.transmit(id)
+	}
+}
+
+// acceptWaitingEnvelopes accepts from every inbox until none can proceed. Accepting a spawn from
+// one peer can unblock another.
+func (s *Shard) acceptWaitingEnvelopes() {
+	for progress := true; progress; {
+		progress = s.acceptOwnEnvelopes()
+		for _, id := range s.waitingPeers {
+			progress = s.acceptInbox(id) || progress
+		}
+		s.waitingPeers = slices.DeleteFunc(s.waitingPeers, func(id uint32) bool { return len(s.peers[id].inbox) == 0 })
+	}
+}
+
+func (s *Shard) acceptInbox(id uint32) bool {
+	peer := &s.peers[id]
+	count := 0
+	for ; count < len(peer.inbox) && s.state.canAccept(peer.inbox[count]); count++ {
+		envelope := peer.inbox[count]
+		s.record(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: id, Envelope: envelope}}})
+		s.pendingEnvelopes = append(s.pendingEnvelopes, pendingEnvelope{index: s.lastIndex, peer: id, isAcknowledgement: true})
+		peer.unacknowledgedSize += envelope.SizeVT()
+	}
+	peer.inbox = dropPrefix(peer.inbox, count)
+	if count > 0 && peer.unacknowledgedSize >= promptAcknowledgementSize {
+		s.host.FlushLog()
+	}
+	return count > 0
+}
+
+func (s *Shard) acceptOwnEnvelopes() bool {
+	link := s.state.getLink(s.state.id)
+	acceptedBefore := link.Accepted
+	for s.open && len(link.Outbox) > 0 && s.state.canAccept(link.Outbox[0]) {
+		s.record(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: s.state.id}}})
+	}
+	return link.Accepted > acceptedBefore
+}
+
+// applyAcknowledgement discards the envelopes that a peer has acknowledged.
+func (s *Shard) applyAcknowledgement(id uint32) {
+	peer, link := &s.peers[id], s.state.getLink(id)
+	sequence := peer.receivedAcknowledgement
+	if sequence <= link.Acknowledged {
+		return
+	}
+	for _, envelope := range link.Outbox[:min(sequence, peer.transmitted)-link.Acknowledged] {
+		peer.inFlightSize -= envelope.SizeVT()
+	}
+	peer.transmitted, peer.idleTicks = max(peer.transmitted, sequence), 0
+	s.record(&pb.Record{Kind: &pb.Record_Acknowledge{Acknowledge: &pb.AcknowledgeRecord{ToShard: id, Sequence: sequence}}})
+}
+
+// transmit sends a peer the released envelopes that fit in the window.
+func (s *Shard) transmit(id uint32) {
+	if !s.open || !s.active || id == s.state.id {
+		return
+	}
+	s.applyAcknowledgement(id)
+	peer, link := &s.peers[id], s.state.getLink(id)
+	for peer.transmitted < peer.released && peer.inFlightSize < linkWindow {
+		envelopes := link.Outbox[peer.transmitted-link.Acknowledged : peer.released-link.Acknowledged]
+		count, size := 0, 0
+		for ; count < len(envelopes) && size < maxBatchSize; count++ {
+			size += envelopes[count].SizeVT()
+		}
+		s.sendBatch(id, envelopes[:count])
+		peer.transmitted += uint64(count)
+		peer.inFlightSize += size
+		s.needsTick = true
+	}
+	if peer.acknowledgementDue && peer.unacknowledgedSize >= promptAcknowledgementSize {
+		s.sendBatch(id, nil)
+	}
+}
+
+func (s *Shard) sendBatch(id uint32, envelopes []*pb.Envelope) {
+	peer := &s.peers[id]
+	s.host.SendBatch(&pb.EnvelopeBatch{
+		FromShard: s.state.id, ToShard: id,
+		FirstSequence: peer.transmitted + 1, Envelopes: envelopes, Acknowledged: peer.acknowledgeable,
+	})
+	peer.acknowledgementDue = false
+	if peer.acknowledgeable == s.state.getLink(id).Accepted {
+		peer.unacknowledgedSize = 0
+	}
+}
+
+// Retransmit sends a peer all unacknowledged envelopes again, as is needed when it has moved.
+func (s *Shard) Retransmit(id uint32) {
+	if int(id) >= len(s.peers) {
+		return
+	}
+	peer := &s.peers[id]
+	peer.transmitted, peer.inFlightSize, peer.idleTicks = s.state.getLink(id).Acknowledged, 0, 0
+	s.transmit(id)
+}
+
+// NeedsTick says whether an acknowledgement is due or awaited.
+func (s *Shard) NeedsTick() bool { return s.needsTick }
+
+// Tick sends the delayed acknowledgements, and retransmits to peers that have not acknowledged in time.
+func (s *Shard) Tick() {
+	if !s.open || !s.active {
+		return
+	}
+	s.needsTick = false
+	for index := range s.peers {
+		id, peer := uint32(index), &s.peers[index]
+		if id != s.state.id && peer.transmitted > s.state.getLink(id).Acknowledged {
+			s.needsTick = true
+			if peer.idleTicks++; peer.idleTicks >= retransmissionTicks {
+				s.Retransmit(id)
+			}
+		}
+		if peer.acknowledgementDue {
+			s.sendBatch(id, nil)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package shard
+
+import "allstop/internal/pb"
+
+// NewReport returns the counters and unacknowledged envelopes of the shard; the node adds its threads.
+func (s *Shard) NewReport() *pb.ShardReport {
+	links := s.state.links
+	report := &pb.ShardReport{Shard: s.state.id, Sent: make([]uint64, len(links)), Accepted: make([]uint64, len(links))}
+	for id, link := range links {
+		report.Sent[id], report.Accepted[id] = getSentCount(link), link.Accepted
+		for index, envelope := range link.Outbox {
+			header := &pb.EnvelopeHeader{ToShard: uint32(id), LinkSequence: link.Acknowledged + uint64(index) + 1}
+			if message := envelope.GetMessage(); message != nil {
+				header.FromThread, header.ToThread, header.MessageSequence = message.From.Id, envelope.Thread, message.Sequence
+			} else if spawn := envelope.GetSpawn(); spawn != nil {
+				header.Spawn, header.MailboxCount = spawn.Info, uint32(len(spawn.Mailbox))
+			}
+			report.Unacknowledged = append(report.Unacknowledged, header)
+		}
+	}
+	return report
+}
+
+// AppendMessages appends the messages in mailboxes and outboxes that are to or from thread, or all if it is 0.
+func (s *Shard) AppendMessages(messages []*pb.PendingMessage, thread uint32) []*pb.PendingMessage {
+	add := func(to uint32, message *pb.ThreadMessage, toShard uint32, linkSequence uint64) {
+		if thread == 0 || thread == to || thread == message.From.Id {
+			messages = append(messages, &pb.PendingMessage{
+				From: message.From.Id, To: to, Sequence: message.Sequence, Value: message.Value,
+				InFlight: linkSequence != 0, FromShard: s.state.id, ToShard: toShard, LinkSequence: linkSequence,
+			})
+		}
+	}
+	for id, image := range s.state.threads {
+		for _, message := range image.Mailbox {
+			add(id, message, s.state.id, 0)
+		}
+	}
+	for id, link := range s.state.links {
+		for index, envelope := range link.Outbox {
+			linkSequence := link.Acknowledged + uint64(index) + 1
+			if message := envelope.GetMessage(); message != nil {
+				add(envelope.Thread, message, uint32(id), linkSequence)
+			}
+			for _, message := range envelope.GetSpawn().GetMailbox() {
+				add(envelope.GetSpawn().Info.Id, message, uint32(id), linkSequence)
+			}
+		}
+	}
+	return messages
+}

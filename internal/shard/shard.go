@@ -1,0 +1,205 @@
+package shard
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+
+	"allstop/internal/pb"
+)
+
+// Host connects a shard to its event log, to other shards and to its threads.
+// No method may call back into the shard.
+type Host interface {
+	// AppendRecord encodes record, appends it to the event log, and returns its index.
+	AppendRecord(record *pb.Record) uint64
+	// FlushLog asks for a prompt commit, because an effect waits for one.
+	FlushLog()
+	// SendBatch sends batch on a best-effort basis. It does not keep batch.
+	SendBatch(batch *pb.EnvelopeBatch)
+	// SendEvents sends committed events to the coordinator.
+	SendEvents(events *pb.ShardEvents)
+	// StartThread runs a thread that has arrived.
+	StartThread(thread *pb.ThreadImage)
+	// WakeThread tells a thread of a message, credit or its cancellation.
+	WakeThread(id uint32)
+	// WakeJoiners tells the threads that wait for the result of thread id that it is known.
+	WakeJoiners(id uint32)
+}
+
+// Shard is a state together with what need not survive a crash: the progress of its event log and of its links.
+type Shard struct {
+	host  Host
+	state *state
+
+	// open is the gate. A closed shard accepts, acknowledges and releases no envelope.
+	open bool
+	// active is set while recovery would read the present event log, so that its commits count.
+	active                    bool
+	lastIndex, committedIndex uint64
+	// pendingEnvelopes and pendingEvents wait for a commit, in order of index.
+	pendingEnvelopes []pendingEnvelope
+	pendingEvents    []pendingEvent
+
+	// peers is indexed by the other shard's id.
+	peers []peer
+	// waitingPeers lists the peers whose inbox is not empty.
+	waitingPeers []uint32
+	// releasedPeers is scratch space for release.
+	releasedPeers []uint32
+	needsTick     bool
+}
+
+// New returns an empty shard that is closed and inactive.
+func New(id uint32, host Host) *Shard {
+	return &Shard{host: host, state: newState(id)}
+}
+
+// Restore returns the shard that an event log describes, closed and inactive. The host starts its threads.
+func Restore(id uint32, host Host, snapshot []byte, entries [][]byte) (*Shard, error) {
+	restored, err := decodeState(id, snapshot, entries)
+	if err != nil {
+		return nil, err
+	}
+	restored.apply(&pb.Record{Kind: &pb.Record_Recover{Recover: true}})
+	s := &Shard{host: host, state: restored}
+	for peerID, link := range restored.links {
+		peer := s.getPeer(uint32(peerID))
+		peer.transmitted, peer.released = link.Acknowledged, getSentCount(link)
+		peer.acknowledgeable = link.Accepted
+	}
+	return s, nil
+}
+
+// EncodeSnapshot returns the state after the last record.
+func (s *Shard) EncodeSnapshot() []byte {
+	snapshot, err := s.state.buildImage().MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode shard %d: %v", s.state.id, err))
+	}
+	return snapshot
+}
+
+// IterateThreads yields the threads that have not ended, in no particular order.
+// Their images belong to the shard; callers only read them.
+func (s *Shard) IterateThreads() iter.Seq[*pb.ThreadImage] {
+	return maps.Values(s.state.threads)
+}
+
+// StartMain creates the first thread of a build, which runs once the gate opens.
+func (s *Shard) StartMain() {
+	info := &pb.ThreadInfo{Id: MainThreadID, Shard: s.state.id, Name: "main"}
+	s.record(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: info, Attempt: 1}}})
+}
+
+// RecordCall completes a call of thread and returns its outcome.
+func (s *Shard) RecordCall(thread uint32, call *pb.CallRecord) *pb.Outcome {
+	return s.recordAndDeliver(&pb.Record{Thread: thread, Kind: &pb.Record_Call{Call: call}})
+}
+
+// RecordRedo completes a call that MatchRedo found to repeat an earlier one.
+func (s *Shard) RecordRedo(thread uint32, operation pb.Operation) *pb.Outcome {
+	return s.record(&pb.Record{Thread: thread, Kind: &pb.Record_Redo{Redo: operation}})
+}
+
+// RecordTrap notes that thread has hit a breakpoint, so that it does not hit it again after a recovery.
+func (s *Shard) RecordTrap(thread uint32) {
+	if !s.state.threads[thread].Trapped {
+		s.record(&pb.Record{Thread: thread, Kind: &pb.Record_Trap{Trap: true}})
+	}
+}
+
+// RecordWait notes that thread waits for something, which clears it of any crash of its node.
+func (s *Shard) RecordWait(thread *pb.ThreadImage) {
+	if thread.CrashCount > 0 {
+		s.record(&pb.Record{Thread: thread.Info.Id, Kind: &pb.Record_Settle{Settle: true}})
+	}
+}
+
+// RewindThread truncates the history of thread.
+func (s *Shard) RewindThread(thread uint32, rewind *pb.RewindRecord) {
+	s.record(&pb.Record{Thread: thread, Kind: &pb.Record_Rewind{Rewind: rewind}})
+}
+
+// EndThread ends result.Thread.
+func (s *Shard) EndThread(result *pb.ThreadResult) {
+	s.recordAndDeliver(&pb.Record{Thread: result.Thread, Kind: &pb.Record_End{End: result}})
+}
+
+// MoveThread hands thread, which must have this shard's address, to another shard.
+func (s *Shard) MoveThread(thread, toShard uint32) {
+	s.record(&pb.Record{Thread: thread, Kind: &pb.Record_Move{Move: toShard}})
+}
+
+// WatchThread makes sure that the result of thread will become known in this shard.
+func (s *Shard) WatchThread(thread *pb.ThreadRef) {
+	if !s.state.watched[thread.Id] && s.state.threads[thread.Id] == nil && s.state.getResult(thread.Id) == nil {
+		s.recordAndDeliver(&pb.Record{Kind: &pb.Record_Watch{Watch: thread}})
+	}
+}
+
+// FindFirstEnded returns the one of threads whose result became known first, or nil.
+func (s *Shard) FindFirstEnded(threads []*pb.ThreadRef) *pb.ThreadRef {
+	var first *pb.ThreadRef
+	firstIndex := len(s.state.results)
+	for _, thread := range threads {
+		if index, known := s.state.resultIndexes[thread.Id]; known && index < firstIndex {
+			first, firstIndex = thread, index
+		}
+	}
+	return first
+}
+
+// GetRecipe returns the request that produced digest, or nil if there is none or the artifact was synced.
+func (s *Shard) GetRecipe(digest []byte) *pb.Request {
+	return s.state.recipes[string(digest)]
+}
+
+// GetUnsavedLogSize returns the size of the log lines that the coordinator has not saved.
+func (s *Shard) GetUnsavedLogSize() int { return s.state.unsavedLogSize }
+
+// DiscardLines drops the first savedCount log lines of the shard.
+func (s *Shard) DiscardLines(savedCount uint64) {
+	if lines := s.state.lines; len(lines) > 0 && lines[0].Sequence <= savedCount {
+		s.record(&pb.Record{Kind: &pb.Record_SavedLineCount{SavedLineCount: savedCount}})
+	}
+}
+
+// recordAndDeliver also accepts what the record sends to this same shard. That needs no commit,
+// since a crash loses the sending and the accepting together.
+func (s *Shard) recordAndDeliver(record *pb.Record) *pb.Outcome {
+	outcome := s.record(record)
+	s.acceptOwnEnvelopes()
+	return outcome
+}
+
+// record is the only way in which the state changes.
+func (s *Shard) record(record *pb.Record) *pb.Outcome {
+	s.lastIndex = s.host.AppendRecord(record)
+	s.state.apply(record)
+	changes := &s.state.changes
+	urgent := false
+	for _, toShard := range changes.sentTo {
+		if toShard != s.state.id {
+			s.pendingEnvelopes = append(s.pendingEnvelopes, pendingEnvelope{index: s.lastIndex, peer: toShard})
+			urgent = true
+		}
+	}
+	if changes.events != nil {
+		s.pendingEvents = append(s.pendingEvents, pendingEvent{index: s.lastIndex, events: changes.events})
+		urgent = true
+	}
+	if urgent {
+		s.host.FlushLog()
+	}
+	if changes.started != nil {
+		s.host.StartThread(changes.started)
+	}
+	if changes.woken != 0 {
+		s.host.WakeThread(changes.woken)
+	}
+	if changes.resolved != 0 {
+		s.host.WakeJoiners(changes.resolved)
+	}
+	return changes.outcome
+}

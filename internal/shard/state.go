@@ -1,0 +1,286 @@
+// Package shard holds the state of a group of threads, and exchanges envelopes with other shards.
+// It has no I/O, goroutines or clock, and is not safe for concurrent use.
+//
+// A shard's state is a function of its event log: every change is a pb.Record, which is appended
+// to the log and applied. The log records effects as well as inputs, so a recovered shard has its
+// mailboxes and outboxes at once, and replay only has to rebuild the threads' Starlark stacks.
+//
+// Nothing leaves a shard before the log has committed the record that caused it. Recovery can
+// therefore lose only records that nobody else has seen.
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"allstop/internal/pb"
+)
+
+// imageFormatVersion is the version of pb.ShardImage and of the records that follow it.
+const imageFormatVersion = 1
+
+// state is the part of a shard that its event log determines.
+type state struct {
+	id      uint32
+	threads map[uint32]*pb.ThreadImage
+	// results holds the results of this shard's threads and of the watched ones, in order of arrival.
+	results       []*pb.ThreadResult
+	resultIndexes map[uint32]int
+	// ended, watched and collected are sets of thread ids; see pb.ShardImage.
+	ended, watched, collected map[uint32]bool
+	forwards                  map[uint32]uint32
+	// links is indexed by the other shard's id.
+	links               []*pb.LinkImage
+	lines               []*pb.LogLine
+	lineCount           uint64
+	unsavedLogSize      int
+	recipes             map[string]*pb.Request
+	droppedMessageCount uint64
+
+	// changes describes the last record applied.
+	changes changes
+}
+
+// changes is what one record means to the rest of the node and of the build.
+type changes struct {
+	// sentTo lists the receiving shard of each new envelope.
+	sentTo []uint32
+	// events is nil if the coordinator need not know.
+	events *pb.ShardEvents
+	// started is a thread that arrived.
+	started *pb.ThreadImage
+	// woken is a thread that got a message, credit or cancellation; 0 if none.
+	woken uint32
+	// resolved is a thread whose result became known; 0 if none.
+	resolved uint32
+	// outcome completes a call.
+	outcome *pb.Outcome
+}
+
+func newState(id uint32) *state {
+	return &state{
+		id:            id,
+		threads:       map[uint32]*pb.ThreadImage{},
+		resultIndexes: map[uint32]int{},
+		ended:         map[uint32]bool{},
+		watched:       map[uint32]bool{},
+		collected:     map[uint32]bool{},
+		forwards:      map[uint32]uint32{},
+		recipes:       map[string]*pb.Request{},
+	}
+}
+
+// decodeState rebuilds a state from an event log. An empty snapshot is that of a new shard.
+func decodeState(id uint32, snapshot []byte, entries [][]byte) (*state, error) {
+	s := newState(id)
+	if len(snapshot) > 0 {
+		image := &pb.ShardImage{}
+		if err := image.UnmarshalVT(snapshot); err != nil {
+			return nil, fmt.Errorf("decode snapshot of shard %d: %w", id, err)
+		}
+		if image.FormatVersion != imageFormatVersion {
+			return nil, fmt.Errorf("shard %d has format version %d, expected %d", id, image.FormatVersion, imageFormatVersion)
+		}
+		s.loadImage(image)
+	}
+	for index, entry := range entries {
+		record := &pb.Record{}
+		if err := record.UnmarshalVT(entry); err != nil {
+			return nil, fmt.Errorf("decode record %d of shard %d: %w", index+1, id, err)
+		}
+		s.apply(record)
+	}
+	return s, nil
+}
+
+func (s *state) loadImage(image *pb.ShardImage) {
+	for _, thread := range image.Threads {
+		s.threads[thread.Info.Id] = thread
+	}
+	for _, result := range image.Results {
+		s.addResult(result)
+	}
+	addToSet(s.ended, image.Ended)
+	addToSet(s.watched, image.Watched)
+	addToSet(s.collected, image.Collected)
+	maps.Copy(s.forwards, image.Forwards)
+	s.links, s.lines, s.lineCount = image.Links, image.Lines, image.LineCount
+	for _, line := range s.lines {
+		s.unsavedLogSize += GetLineSize(line.Text)
+	}
+	for _, recipe := range image.Recipes {
+		for _, digest := range recipe.Digests {
+			s.recipes[string(digest)] = recipe.Request
+		}
+	}
+	s.droppedMessageCount = image.DroppedMessageCount
+}
+
+// buildImage returns an image that shares memory with s. Equal states give equal images.
+func (s *state) buildImage() *pb.ShardImage {
+	image := &pb.ShardImage{
+		FormatVersion:       imageFormatVersion,
+		Results:             s.results,
+		Ended:               slices.Sorted(maps.Keys(s.ended)),
+		Watched:             slices.Sorted(maps.Keys(s.watched)),
+		Collected:           slices.Sorted(maps.Keys(s.collected)),
+		Forwards:            s.forwards,
+		Links:               s.links,
+		Lines:               s.lines,
+		LineCount:           s.lineCount,
+		DroppedMessageCount: s.droppedMessageCount,
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.threads)) {
+		image.Threads = append(image.Threads, s.threads[id])
+	}
+	recipes := map[*pb.Request]*pb.Recipe{}
+	for _, digest := range slices.Sorted(maps.Keys(s.recipes)) {
+		request := s.recipes[digest]
+		if recipes[request] == nil {
+			recipes[request] = &pb.Recipe{Request: request}
+			image.Recipes = append(image.Recipes, recipes[request])
+		}
+		recipes[request].Digests = append(recipes[request].Digests, []byte(digest))
+	}
+	return image
+}
+
+// apply changes the state by one record and sets s.changes.
+func (s *state) apply(record *pb.Record) {
+	s.changes = changes{sentTo: s.changes.sentTo[:0]}
+	thread := s.threads[record.Thread]
+	switch kind := record.Kind.(type) {
+	case *pb.Record_Call:
+		s.applyCall(thread, kind.Call)
+	case *pb.Record_Redo:
+		s.applyRedo(thread, kind.Redo)
+	case *pb.Record_Accept:
+		s.applyAccept(kind.Accept)
+	case *pb.Record_Acknowledge:
+		s.discardEnvelopes(kind.Acknowledge.ToShard, kind.Acknowledge.Sequence)
+	case *pb.Record_End:
+		s.endThread(thread, kind.End)
+	case *pb.Record_Rewind:
+		rewindThread(thread, kind.Rewind)
+	case *pb.Record_Watch:
+		s.watched[kind.Watch.Id] = true
+		s.send(kind.Watch.Shard, &pb.Envelope{Thread: kind.Watch.Id, Kind: &pb.Envelope_Watch{Watch: s.id}})
+	case *pb.Record_SavedLineCount:
+		s.discardLines(kind.SavedLineCount)
+	case *pb.Record_Start:
+		s.startThread(kind.Start)
+	case *pb.Record_Recover:
+		for _, thread := range s.threads {
+			thread.CrashCount++
+		}
+	case *pb.Record_Settle:
+		thread.CrashCount = 0
+	case *pb.Record_Trap:
+		thread.Trapped = true
+	case *pb.Record_Move:
+		s.moveThread(thread, kind.Move)
+	}
+}
+
+func (s *state) startThread(image *pb.ThreadImage) {
+	// The original may still be in an outbox of this process.
+	thread := image.CloneVT()
+	s.threads[thread.Info.Id] = thread
+	s.changes.started = thread
+	s.getEvents().Started = []*pb.ThreadInfo{thread.Info}
+}
+
+func (s *state) endThread(thread *pb.ThreadImage, result *pb.ThreadResult) {
+	id := thread.Info.Id
+	delete(s.threads, id)
+	s.ended[id] = true
+	s.addResult(result)
+	for _, watcher := range thread.Watchers {
+		s.sendResult(watcher, result)
+	}
+	s.dropMessages(id, thread.Mailbox...)
+	events := s.getEvents()
+	events.Ended = []uint32{id}
+	if isReported(result) {
+		events.Results = []*pb.ThreadResult{result}
+	}
+}
+
+// moveThread sends a thread to another shard. Its address stays, so its envelopes keep passing
+// through this shard, behind the thread itself and in their original order.
+func (s *state) moveThread(thread *pb.ThreadImage, toShard uint32) {
+	id := thread.Info.Id
+	delete(s.threads, id)
+	s.forwards[id] = toShard
+	if !slices.Contains(thread.Watchers, s.id) {
+		thread.Watchers = append(thread.Watchers, s.id)
+	}
+	s.watched[id] = true
+	s.send(toShard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: thread}})
+}
+
+func (s *state) addResult(result *pb.ThreadResult) {
+	if _, known := s.resultIndexes[result.Thread]; known {
+		return
+	}
+	s.resultIndexes[result.Thread] = len(s.results)
+	s.results = append(s.results, result)
+	delete(s.watched, result.Thread)
+	s.changes.resolved = result.Thread
+}
+
+func (s *state) getResult(thread uint32) *pb.ThreadResult {
+	if index, known := s.resultIndexes[thread]; known {
+		return s.results[index]
+	}
+	return nil
+}
+
+func (s *state) discardLines(savedCount uint64) {
+	count := 0
+	for ; count < len(s.lines) && s.lines[count].Sequence <= savedCount; count++ {
+		s.unsavedLogSize -= GetLineSize(s.lines[count].Text)
+	}
+	s.lines = dropPrefix(s.lines, count)
+}
+
+func (s *state) getEvents() *pb.ShardEvents {
+	if s.changes.events == nil {
+		s.changes.events = &pb.ShardEvents{}
+	}
+	return s.changes.events
+}
+
+// MainThreadID is the id of the thread that runs main, in shard 0.
+const MainThreadID = 1
+
+// isReported says whether the coordinator needs result to decide how the build ends.
+func isReported(result *pb.ThreadResult) bool {
+	return result.Thread == MainThreadID || isFailure(result)
+}
+
+func isFailure(result *pb.ThreadResult) bool {
+	return result.Error != "" && !result.Cancelled
+}
+
+// GetLineSize returns what a log line with text counts against the limits on logs.
+func GetLineSize(text []byte) int {
+	const lineOverhead = 64
+	return len(text) + lineOverhead
+}
+
+func addToSet(set map[uint32]bool, ids []uint32) {
+	for _, id := range ids {
+		set[id] = true
+	}
+}
+
+// dropPrefix removes the first count elements of a queue, so that they can be collected.
+func dropPrefix[T any](queue []T, count int) []T {
+	clear(queue[:count])
+	if count == len(queue) && cap(queue) <= 64 {
+		return queue[:0]
+	}
+	return queue[count:]
+}
