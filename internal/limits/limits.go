@@ -23,3 +23,21 @@ const (
 	// DefaultNodeCount is the number of nodes that a build spreads over unless it asks otherwise.
 	DefaultNodeCount = 300
 )
+
+// Limits on the pool's replicated state, which every controller keeps in memory.
+const (
+	// NodeRecordSize bounds a node's name, address and labels, which every other node receives.
+	NodeRecordSize = 16 << 10
+	// SubmissionSize bounds a build's Starlark modules, parameters and options, which Raft replicates.
+	SubmissionSize = 16 << 20
+	// DefaultRunningBuildCount is the number of unended builds past which new ones queue.
+	DefaultRunningBuildCount = 128
+	// QueuedBuildCount bounds the builds that wait for others to end.
+	QueuedBuildCount = 1000
+	// ReservationCount bounds the workspace uploads of one user that have no submitted build.
+	ReservationCount = 1000
+	// SharedUserCount bounds the users with whom one build is shared.
+	SharedUserCount = 1000
+	// AuditRecordCount is the number of recent audit records that can be listed. The logs have all.
+	AuditRecordCount = 100_000
+)

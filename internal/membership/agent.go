@@ -1,0 +1,218 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// The delay between attempts to start a session doubles from the first value to the second.
+const (
+	minimumRedialDelay = 10 * time.Millisecond
+	maximumRedialDelay = 500 * time.Millisecond
+)
+
+// AgentConfig describes a node to its controllers.
+type AgentConfig struct {
+	Self *pb.NodeRecord
+	// Controllers holds the addresses to dial in addition to those of the pool view.
+	Controllers []string
+	Dialer      *transport.Dialer
+	// Credentials receives the pool's revocation check.
+	Credentials *identity.Credentials
+	// GetLoad is called for every heartbeat, and must not block.
+	GetLoad func() *pb.NodeLoad
+	// HandleFrame runs in the reader goroutine of the frame's link, and may keep the frame.
+	HandleFrame func(session *Session, frame *pb.ControllerFrame)
+	// HandleViewChange runs after the pool view has changed.
+	HandleViewChange func()
+}
+
+// Agent keeps a node's sessions with all controllers, and its copy of the pool view.
+type Agent struct {
+	config AgentConfig
+	// view is always a full view. It is replaced under mu.
+	view             atomic.Pointer[pb.PoolView]
+	addressesChanged chan struct{}
+
+	mu sync.Mutex
+	// sessions is indexed by controller name.
+	sessions map[string]*Session
+	// source is the session whose view the agent follows, if any.
+	source *Session
+	// hasFullView is set once source has sent the full view that its deltas build on.
+	hasFullView bool
+}
+
+// NewAgent returns an agent with an empty view, and installs its revocation check.
+func NewAgent(config AgentConfig) *Agent {
+	a := &Agent{config: config, addressesChanged: make(chan struct{}, 1), sessions: map[string]*Session{}}
+	a.view.Store(&pb.PoolView{})
+	config.Credentials.SetRevocationCheck(func(peer identity.Identity) bool {
+		return IsRevoked(a.view.Load().Revocations, peer)
+	})
+	return a
+}
+
+// ListNodes returns all registered nodes, sorted by name and without loads. It is empty until the
+// first view arrives. The caller must not mutate the result.
+func (a *Agent) ListNodes() []*pb.NodeStatus {
+	return a.view.Load().Nodes
+}
+
+// HasBuildEnded reports whether Raft has confirmed that the build ended.
+func (a *Agent) HasBuildEnded(build uint64) bool {
+	return hasBuildEnded(a.view.Load(), build)
+}
+
+// IsPinExpired reports whether Raft has confirmed that the build ended and its retention has passed.
+func (a *Agent) IsPinExpired(build uint64) bool {
+	return isPinExpired(a.view.Load(), build)
+}
+
+// CheckHealth returns an error unless the agent follows the view of a controller that has a quorum.
+func (a *Agent) CheckHealth() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.hasFullView {
+		return errors.New("no session with a controller that has a quorum")
+	}
+	return nil
+}
+
+// Run keeps the sessions until ctx ends. No handler runs after it has returned.
+func (a *Agent) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { runTicker(ctx, heartbeatInterval, a.tickSessions) })
+	cancelByAddress := map[string]context.CancelFunc{}
+	for {
+		addresses := slices.Concat(a.config.Controllers, a.view.Load().ControllerAddresses)
+		for address, cancel := range cancelByAddress {
+			if !slices.Contains(addresses, address) {
+				cancel()
+				delete(cancelByAddress, address)
+			}
+		}
+		for _, address := range addresses {
+			if cancelByAddress[address] == nil {
+				addressCtx, cancel := context.WithCancel(ctx)
+				cancelByAddress[address] = cancel
+				group.Go(func() { a.keepSession(addressCtx, address) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.addressesChanged:
+		}
+	}
+}
+
+// keepSession starts one session after another with the controller at address, until ctx ends.
+func (a *Agent) keepSession(ctx context.Context, address string) {
+	for delay := minimumRedialDelay; ; delay = min(2*delay, maximumRedialDelay) {
+		startTime := time.Now()
+		err := a.runSession(ctx, address)
+		if ctx.Err() != nil {
+			return
+		}
+		// One warning for each outage: when a lasting session ends, or when the delay reaches its maximum.
+		lasted := time.Since(startTime) > 2*handshakeTimeout
+		if lasted || delay < maximumRedialDelay && 2*delay >= maximumRedialDelay {
+			slog.Warn("no session with controller", "address", address, "error", err)
+		}
+		if lasted {
+			delay = minimumRedialDelay
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		}
+	}
+}
+
+// addSession records session, unless its controller has one already, which it then returns.
+func (a *Agent) addSession(session *Session) (existing *Session) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if existing = a.sessions[session.controller]; existing == nil {
+		a.sessions[session.controller] = session
+	}
+	return existing
+}
+
+func (a *Agent) removeSession(session *Session) {
+	a.setReady(session, false)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.sessions, session.controller)
+	close(session.removed)
+}
+
+func (a *Agent) tickSessions(elapsed time.Duration) {
+	heartbeat := &pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Heartbeat{Heartbeat: a.config.GetLoad()}}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, session := range a.sessions {
+		session.tick(elapsed, heartbeat)
+	}
+}
+
+// setReady records whether the session's controller has a quorum, and keeps the view's source on one that has.
+func (a *Agent) setReady(session *Session, ready bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	session.ready = ready
+	if a.source != nil {
+		if a.source.ready {
+			return
+		}
+		a.source.sendSubscription(&pb.ViewSubscription{})
+		a.source, a.hasFullView = nil, false
+	}
+	for _, candidate := range a.sessions {
+		if candidate.ready {
+			a.source = candidate
+			candidate.sendSubscription(&pb.ViewSubscription{Enabled: true, MinimumIndex: a.view.Load().Index})
+			return
+		}
+	}
+}
+
+// acceptView installs a view or delta that session has received, and reports whether it did.
+func (a *Agent) acceptView(session *Session, view *pb.PoolView) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	previous := a.view.Load()
+	if session != a.source || view.Index < previous.Index || view.Delta && !a.hasFullView {
+		return false
+	}
+	if view.Delta {
+		view = applyDelta(previous, view)
+	}
+	a.view.Store(view)
+	a.hasFullView = true
+	if !slices.Equal(previous.ControllerAddresses, view.ControllerAddresses) {
+		signalChange(a.addressesChanged)
+	}
+	return true
+}
+
+// signalChange wakes the receiver of changed, which has a buffer of one.
+func signalChange(changed chan<- struct{}) {
+	select {
+	case changed <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,139 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// Session is the node's end of one session with one controller.
+type Session struct {
+	controller string
+	control    *transport.Link
+	// bulk is set before the controller can send a frame of a build.
+	bulk atomic.Pointer[transport.Link]
+	// cancel closes both links.
+	cancel context.CancelCauseFunc
+	// removed closes when the last handler has returned.
+	removed chan struct{}
+
+	controlSilence, bulkSilence silenceTimer
+
+	// Agent.mu guards the following fields.
+	ready              bool
+	sinceBulkHeartbeat time.Duration
+}
+
+// Send encodes frame and queues it on the link for its kind. It never blocks, and drops the frame if
+// the session has closed.
+func (s *Session) Send(frame *pb.NodeFrame) {
+	link := s.bulk.Load()
+	switch frame.Kind.(type) {
+	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report:
+		link = s.control
+	}
+	link.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}})
+}
+
+func (s *Session) sendSubscription(subscription *pb.ViewSubscription) {
+	s.control.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Subscription{Subscription: subscription}})
+}
+
+// tick sends the heartbeats that are due, and closes the session if a link is silent.
+func (s *Session) tick(elapsed time.Duration, heartbeat *pb.NodeSessionFrame) {
+	if s.controlSilence.advance(elapsed) >= UnreachableTimeout {
+		s.cancel(fmt.Errorf("control link silent for %v", UnreachableTimeout))
+	}
+	bulk := s.bulk.Load()
+	if bulk == nil {
+		return
+	}
+	s.control.Send(heartbeat)
+	if s.sinceBulkHeartbeat += elapsed; s.sinceBulkHeartbeat >= bulkHeartbeatInterval {
+		s.sinceBulkHeartbeat = 0
+		bulk.Send(heartbeat)
+	}
+	if s.bulkSilence.advance(elapsed) >= bulkSilenceTimeout {
+		s.cancel(fmt.Errorf("bulk link silent for %v", bulkSilenceTimeout))
+	}
+}
+
+// runSession starts a session with the controller at address, and returns the reason why it ended.
+func (a *Agent) runSession(ctx context.Context, address string) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	target := transport.Target{Address: address, Role: identity.RoleController}
+	control, err := a.dialLink(ctx, target, transport.LaneControl)
+	if err != nil {
+		return err
+	}
+	target.Name = control.GetPeer().Name
+	session := &Session{controller: target.Name, control: control, cancel: cancel, removed: make(chan struct{})}
+	if existing := a.addSession(session); existing != nil {
+		// Two addresses lead to one controller. This one is the fallback.
+		control.Close()
+		select {
+		case <-ctx.Done():
+		case <-existing.removed:
+		}
+		return errors.New("the session through the controller's other address ended")
+	}
+	defer a.removeSession(session)
+
+	hello := &pb.SessionHello{Session: rand.Uint64(), Record: a.config.Self}
+	control.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: hello}})
+	firstFrame, err := receiveFirstFrame[pb.ControllerSessionFrame](control)
+	if err != nil {
+		return fmt.Errorf("wait for the first heartbeat: %w", err)
+	}
+	session.controlSilence.reset()
+	bulk, err := a.dialLink(ctx, target, transport.LaneBulk)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock() // No heartbeat may precede the hello.
+	session.bulk.Store(bulk)
+	bulk.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: &pb.SessionHello{Session: hello.Session}}})
+	a.mu.Unlock()
+
+	handle := func(frame *pb.ControllerSessionFrame) { a.handleSessionFrame(session, frame) }
+	handle(firstFrame)
+	var readers sync.WaitGroup
+	readers.Go(func() { cancel(readFrames(bulk, &session.bulkSilence, handle)) })
+	cancel(readFrames(control, &session.controlSilence, handle))
+	readers.Wait()
+	return context.Cause(ctx)
+}
+
+// dialLink returns a link that closes when ctx ends.
+func (a *Agent) dialLink(ctx context.Context, target transport.Target, lane transport.Lane) (*transport.Link, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	link, err := a.config.Dialer.DialLink(dialCtx, target, lane)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, link.Close)
+	return link, nil
+}
+
+func (a *Agent) handleSessionFrame(session *Session, frame *pb.ControllerSessionFrame) {
+	switch kind := frame.Kind.(type) {
+	case *pb.ControllerSessionFrame_Build:
+		a.config.HandleFrame(session, kind.Build)
+	case *pb.ControllerSessionFrame_Heartbeat:
+		a.setReady(session, kind.Heartbeat.GetReady())
+	case *pb.ControllerSessionFrame_View:
+		if a.acceptView(session, kind.View) {
+			a.config.HandleViewChange()
+		}
+	}
+}

@@ -1,0 +1,249 @@
+package membership
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// verdictInterval is the resolution of health verdicts, and the age limit of the loads in ListNodes.
+const verdictInterval = 125 * time.Millisecond
+
+var verdictCount = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "allstop_node_verdicts_total",
+	Help: "Changes of a node's health, by the new health.",
+}, []string{"health"})
+
+// RegistryConfig connects a Registry to its controller. No handler runs under a lock of the registry.
+type RegistryConfig struct {
+	// HandleSessionStart runs after all frames of the node's previous session and before any of the new one.
+	HandleSessionStart func(node string)
+	// HandleFrame runs in the reader goroutine of the frame's link, and may keep the frame.
+	HandleFrame func(node string, frame *pb.NodeFrame)
+	// HandleNodeChange runs after the health or the record of some node has changed. It must not block.
+	HandleNodeChange func()
+}
+
+// Registry is a controller's end of all node sessions. It judges the health of nodes, and sends them
+// the pool view.
+type Registry struct {
+	config RegistryConfig
+	// statuses caches the result of ListNodes. It is nil after a change.
+	statuses    atomic.Pointer[[]*pb.NodeStatus]
+	viewChanged chan struct{}
+
+	mu sync.RWMutex
+	// nodes holds the nodes that are registered or have a session, by name.
+	nodes map[string]*nodeEntry
+	// pool is the replicated part of the view. Its nodes have no health.
+	pool  *pb.PoolView
+	ready bool
+	// viewIsStale is set if pool or a node has changed since publishView last ran.
+	viewIsStale bool
+}
+
+// nodeEntry is guarded by Registry.mu, apart from its atomic fields.
+type nodeEntry struct {
+	// registered is the record in Raft. announced is the record of the latest session, until Raft has
+	// a newer one. Either may be nil.
+	registered, announced *pb.NodeRecord
+	health                pb.NodeHealth
+	session               *nodeSession
+	// silence covers the control links of all sessions.
+	silence silenceTimer
+	load    atomic.Pointer[pb.NodeLoad]
+}
+
+// NewRegistry returns a registry that accepts node sessions once server serves.
+func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
+	r := &Registry{config: config, viewChanged: make(chan struct{}, 1), nodes: map[string]*nodeEntry{}, pool: &pb.PoolView{}}
+	roles := []identity.Role{identity.RoleNode}
+	server.HandleLinks(transport.LaneControl, roles, r.serveControlLink)
+	server.HandleLinks(transport.LaneBulk, roles, r.serveBulkLink)
+	return r
+}
+
+// Run sends heartbeats and views, and judges health, until ctx ends.
+func (r *Registry) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { r.publishViews(ctx) })
+	group.Go(func() { runTicker(ctx, heartbeatInterval, r.tickSessions) })
+	runTicker(ctx, verdictInterval, r.judgeNodes)
+}
+
+// SetPool replaces the replicated part of the view with pool, a full view that nobody mutates and
+// whose index is not below the previous one.
+func (r *Registry) SetPool(pool *pb.PoolView) {
+	r.mu.Lock()
+	changed := len(pool.Nodes) != len(r.pool.Nodes)
+	for _, node := range r.pool.Nodes {
+		if _, found := findNode(pool.Nodes, getNodeName(node)); !found {
+			r.nodes[getNodeName(node)].registered = nil
+		}
+	}
+	for _, node := range pool.Nodes {
+		entry := r.getEntryLocked(getNodeName(node))
+		if entry.registered.EqualVT(node.Record) {
+			continue
+		}
+		if entry.session == nil && entry.registered.GetPeer().GetIncarnation() != node.Record.Peer.Incarnation {
+			entry.announced = nil
+		}
+		entry.registered, changed = node.Record, true
+	}
+	r.pool = pool
+	r.invalidateLocked()
+	r.mu.Unlock()
+	if changed {
+		r.config.HandleNodeChange()
+	}
+}
+
+// SetReady tells the nodes whether this controller has a quorum, so that they may follow its view.
+func (r *Registry) SetReady(ready bool) {
+	r.mu.Lock()
+	changed := r.ready != ready
+	r.ready = ready
+	r.mu.Unlock()
+	if changed {
+		r.tickSessions(0)
+	}
+}
+
+// ListNodes returns the registered nodes, sorted by name, with this controller's verdicts and the
+// incarnations that it last heard. The caller must not mutate the result.
+func (r *Registry) ListNodes() []*pb.NodeStatus {
+	if statuses := r.statuses.Load(); statuses != nil {
+		return *statuses
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	statuses := r.buildStatusesLocked()
+	for _, status := range statuses {
+		status.Load = r.nodes[getNodeName(status)].load.Load()
+	}
+	r.statuses.Store(&statuses)
+	return statuses
+}
+
+// ListUnregistered returns the records of the connected nodes that Raft lacks or has in another form.
+func (r *Registry) ListUnregistered() []*pb.NodeRecord {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	var records []*pb.NodeRecord
+	for _, entry := range r.nodes {
+		if entry.session != nil && !entry.announced.Peer.EqualVT(entry.registered.GetPeer()) {
+			records = append(records, entry.announced)
+		}
+	}
+	return records
+}
+
+// HasSession reports whether the node is connected to this controller.
+func (r *Registry) HasSession(node string) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.nodes[node] != nil && r.nodes[node].session != nil
+}
+
+// SendFrame encodes frame and queues it on the link for its kind. It never blocks or calls a handler,
+// and drops the frame if the node has no session.
+func (r *Registry) SendFrame(node string, frame *pb.ControllerFrame) {
+	var link *transport.Link
+	r.mu.RLock()
+	if entry := r.nodes[node]; entry != nil && entry.session != nil && entry.session.bulk != nil {
+		link = entry.session.bulk
+		if frame.GetDirective() != nil {
+			link = entry.session.control
+		}
+	}
+	r.mu.RUnlock()
+	if link != nil {
+		link.Send(&pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}})
+	}
+}
+
+// getEntryLocked creates a missing entry, which has the full timeout ahead of it.
+func (r *Registry) getEntryLocked(name string) *nodeEntry {
+	if r.nodes[name] == nil {
+		r.nodes[name] = &nodeEntry{health: pb.NodeHealth_NODE_HEALTH_ALIVE}
+	}
+	return r.nodes[name]
+}
+
+func (r *Registry) invalidateLocked() {
+	r.statuses.Store(nil)
+	r.viewIsStale = true
+	signalChange(r.viewChanged)
+}
+
+// buildStatusesLocked returns new statuses, without loads, for the registered nodes.
+func (r *Registry) buildStatusesLocked() []*pb.NodeStatus {
+	statuses := make([]*pb.NodeStatus, len(r.pool.Nodes))
+	for index, node := range r.pool.Nodes {
+		entry := r.nodes[getNodeName(node)]
+		record := entry.registered
+		if entry.announced != nil && !entry.announced.Peer.EqualVT(record.Peer) {
+			record = entry.announced.CloneVT()
+			record.Draining = entry.registered.Draining
+		}
+		statuses[index] = &pb.NodeStatus{Record: record, Health: entry.health}
+	}
+	return statuses
+}
+
+// judgeNodes adds elapsed to the silence of every node and derives its health.
+func (r *Registry) judgeNodes(elapsed time.Duration) {
+	verdicts := map[string]pb.NodeHealth{}
+	r.mu.Lock()
+	for name, entry := range r.nodes {
+		if entry.registered == nil && entry.session == nil {
+			delete(r.nodes, name)
+			continue
+		}
+		health := pb.NodeHealth_NODE_HEALTH_ALIVE
+		switch silence := entry.silence.advance(elapsed); {
+		case silence >= DeadTimeout:
+			health = pb.NodeHealth_NODE_HEALTH_DEAD
+		case silence >= UnreachableTimeout:
+			health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+		}
+		if health == entry.health {
+			continue
+		}
+		entry.health, verdicts[name] = health, health
+		if health != pb.NodeHealth_NODE_HEALTH_ALIVE && entry.session != nil {
+			entry.session.close()
+		}
+		r.invalidateLocked()
+	}
+	r.statuses.Store(nil) // The loads have changed.
+	r.mu.Unlock()
+	if len(verdicts) > 0 {
+		r.config.HandleNodeChange()
+	}
+	for name, health := range verdicts {
+		reportVerdict(name, health)
+	}
+}
+
+func reportVerdict(node string, health pb.NodeHealth) {
+	verdictCount.WithLabelValues(FormatHealth(health)).Inc()
+	slog.Info("node health changed", "node", node, "health", FormatHealth(health))
+}
+
+// FormatHealth returns the lowercase name of health, for logs and metric labels.
+func FormatHealth(health pb.NodeHealth) string {
+	return strings.ToLower(strings.TrimPrefix(health.String(), "NODE_HEALTH_"))
+}

@@ -1,0 +1,50 @@
+// Package metrics serves a daemon's Prometheus metrics and its health check over plain HTTP.
+//
+// It is the only listener without authentication, so it is off unless the operator gives an address,
+// and it exposes the default Prometheus registry and nothing else.
+package metrics
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// requestTimeout bounds how long a client can hold a connection without making progress.
+const requestTimeout = 30 * time.Second
+
+// Serve answers /metrics and /healthz on address until ctx ends, and then returns nil. With an empty
+// address it returns nil at once. /healthz answers 503 with the error text if checkHealth fails.
+func Serve(ctx context.Context, address string, checkHealth func() error) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("listen for metrics: %w", err)
+	}
+	return serveListener(ctx, listener, checkHealth)
+}
+
+func serveListener(ctx context.Context, listener net.Listener, checkHealth func() error) error {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		if err := checkHealth(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	})
+	server := &http.Server{Handler: mux, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve metrics on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
