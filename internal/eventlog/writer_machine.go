@@ -1,0 +1,232 @@
+package eventlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+const (
+	// Entries become due without a flush after lazyDelay, or once they amount to lazySize.
+	lazyDelay = 50 * time.Millisecond
+	lazySize  = 32 << 10
+	// maxSecondaryLag bounds what a hedge must send beside the flushed entries.
+	maxSecondaryLag = 32 << 10
+	// A hedge follows two smoothed round trips without an acknowledgement, within these bounds.
+	minHedgeDelay    = 2 * time.Millisecond
+	maxHedgeDelay    = 15 * time.Millisecond
+	initialRoundTrip = 3 * time.Millisecond
+	// compactionFloor keeps small snapshots from being rewritten often.
+	compactionFloor = 1 << 20
+)
+
+// sendFunc encodes and transmits a frame. It retains nothing and does not call the state machine.
+type sendFunc func(to *pb.Peer, frame *pb.EventLogFrame)
+
+// writerMachine is the writer's side of the protocol. It has no lock, clock or I/O. After each
+// input the caller runs advance, and runs it again at the deadline that it returns.
+//
+// Due entries go to the primary: the backup that last advanced the commit offset. The other backup
+// receives them only while the primary is overdue, or when it lags by maxSecondaryLag. That is safe
+// because recovery reads every backup.
+type writerMachine struct {
+	writerID uint64
+	send     sendFunc
+	replicas []*replica
+	primary  *replica
+
+	// buffer is the entry stream from bufferOffset to its end. It has all that is uncommitted, and
+	// all that a backup needs after the newest snapshot.
+	buffer       []byte
+	bufferOffset uint64
+	trimmedSize  int // Unreachable bytes that may precede buffer in its array.
+
+	dueOffset    uint64 // The stream before it must be committed now.
+	lazyDeadline time.Duration
+	commitOffset uint64
+	commitIndex  uint64
+	entryEnds    []uint64 // The end offsets of the entries after commitIndex.
+
+	snapshot        *pb.EventLogSnapshot // The newest; its number is 0 if there is none.
+	snapshotContent []byte               // Nil once every backup has it.
+	// firstSnapshotNumber is 1 if the log starts from a snapshot, without which entries mean nothing.
+	firstSnapshotNumber uint64
+}
+
+// replica is the writer's knowledge of one backup.
+type replica struct {
+	peer           *pb.Peer
+	address        *pb.EventLogAddress
+	entries        window
+	snapshotChunks window // Of the newest snapshot.
+	snapshotNumber uint64 // The newest that the backup has completely.
+	roundTrip      time.Duration
+}
+
+func newWriterMachine(id ID, writerID uint64, backups []*pb.Peer, snapshot []byte, send sendFunc) *writerMachine {
+	m := &writerMachine{writerID: writerID, send: send, lazyDeadline: never, snapshot: &pb.EventLogSnapshot{}}
+	for _, backup := range backups {
+		m.replicas = append(m.replicas, &replica{peer: backup, address: newAddress(id, backup), roundTrip: initialRoundTrip})
+	}
+	m.primary = m.replicas[0]
+	if snapshot != nil {
+		m.compactLog(snapshot)
+		m.firstSnapshotNumber = m.snapshot.Number
+	}
+	return m
+}
+
+func (m *writerMachine) getEndOffset() uint64 {
+	return m.bufferOffset + uint64(len(m.buffer))
+}
+
+func (m *writerMachine) appendEntry(now time.Duration, entry transport.Message) (index uint64) {
+	var err error
+	m.buffer, err = transport.AppendMessage(binary.AppendUvarint(m.buffer, uint64(entry.SizeVT())), entry)
+	if err != nil {
+		panic(fmt.Sprintf("encode event log entry of type %T: %v", entry, err))
+	}
+	m.entryEnds = append(m.entryEnds, m.getEndOffset())
+	m.lazyDeadline = min(m.lazyDeadline, now+lazyDelay)
+	return m.commitIndex + uint64(len(m.entryEnds))
+}
+
+func (m *writerMachine) flushEntries() {
+	m.dueOffset, m.lazyDeadline = m.getEndOffset(), never
+}
+
+func (m *writerMachine) shouldCompact() bool {
+	return m.getEndOffset()-m.snapshot.BaseOffset > max(m.snapshot.Size, compactionFloor)
+}
+
+func (m *writerMachine) compactLog(snapshot []byte) {
+	m.snapshot = &pb.EventLogSnapshot{Number: m.snapshot.Number + 1, BaseOffset: m.getEndOffset(), Size: uint64(len(snapshot))}
+	m.snapshotContent = snapshot
+	for _, r := range m.replicas {
+		r.snapshotChunks = window{timeoutCount: r.snapshotChunks.timeoutCount}
+	}
+	m.trimBuffer()
+}
+
+// isReady reports whether every backup holds the first snapshot or a later one.
+func (m *writerMachine) isReady() bool {
+	return !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.snapshotNumber < m.firstSnapshotNumber })
+}
+
+func (m *writerMachine) handleAcknowledgement(now time.Duration, from *pb.Peer, state *pb.EventLogWriteAcknowledgement) {
+	index := slices.IndexFunc(m.replicas, func(r *replica) bool {
+		return r.peer.Name == from.Name && r.peer.Incarnation == from.Incarnation
+	})
+	if index < 0 || state.EndOffset > m.getEndOffset() {
+		return
+	}
+	r := m.replicas[index]
+	r.snapshotNumber = max(r.snapshotNumber, state.SnapshotNumber)
+	if r.snapshotNumber == m.snapshot.Number {
+		r.snapshotChunks = window{}
+	} else if state.PartialNumber == m.snapshot.Number {
+		r.snapshotChunks.acknowledgeOffset(now, state.PartialSize)
+	}
+	if sample := r.entries.acknowledgeOffset(now, state.EndOffset); sample > 0 {
+		r.roundTrip += (min(sample, maxHedgeDelay) - r.roundTrip) / 4
+	}
+	if state.EndOffset > m.commitOffset {
+		m.commitOffset, m.primary = state.EndOffset, r
+		count, _ := slices.BinarySearch(m.entryEnds, m.commitOffset+1)
+		m.commitIndex, m.entryEnds = m.commitIndex+uint64(count), m.entryEnds[count:]
+	}
+	m.trimBuffer()
+}
+
+// trimBuffer drops what every backup has, and what is both committed and replaced by the snapshot.
+// The latter bounds the memory that a dead backup holds.
+func (m *writerMachine) trimBuffer() {
+	sharedOffset, sharedSnapshot := m.commitOffset, m.snapshot.Number
+	for _, r := range m.replicas {
+		sharedOffset, sharedSnapshot = min(sharedOffset, r.entries.acknowledged), min(sharedSnapshot, r.snapshotNumber)
+	}
+	if sharedSnapshot == m.snapshot.Number {
+		m.snapshotContent = nil
+	}
+	offset := max(m.bufferOffset, sharedOffset, min(m.commitOffset, m.snapshot.BaseOffset))
+	size := int(offset - m.bufferOffset)
+	m.buffer, m.bufferOffset, m.trimmedSize = m.buffer[size:], offset, m.trimmedSize+size
+	if m.trimmedSize > max(len(m.buffer), compactionFloor) {
+		m.buffer, m.trimmedSize = bytes.Clone(m.buffer), 0
+	}
+}
+
+// advance sends whatever is due at now, and returns the next deadline.
+func (m *writerMachine) advance(now time.Duration) time.Duration {
+	if now >= m.lazyDeadline || m.getEndOffset() >= m.dueOffset+lazySize {
+		m.flushEntries()
+	}
+	for _, r := range m.replicas {
+		r.entries.rewindIfExpired(now)
+		r.snapshotChunks.rewindIfExpired(now)
+	}
+	m.sendEntries(now, m.primary)
+	deadline, hedgeTime := m.lazyDeadline, m.getHedgeTime()
+	for _, r := range m.replicas {
+		if r != m.primary {
+			if now >= hedgeTime || m.dueOffset >= r.entries.sent+maxSecondaryLag {
+				m.sendEntries(now, r)
+			}
+			if now < hedgeTime {
+				deadline = min(deadline, hedgeTime)
+			}
+		}
+		m.sendSnapshot(now, r)
+		deadline = min(deadline, r.entries.getDeadline(), r.snapshotChunks.getDeadline())
+	}
+	return deadline
+}
+
+// getHedgeTime returns the time from which the primary is overdue.
+func (m *writerMachine) getHedgeTime() time.Duration {
+	entries := &m.primary.entries
+	switch {
+	case m.commitOffset >= m.dueOffset:
+		return never
+	case entries.timeoutCount > 0 || len(entries.inFlight) == 0:
+		// With nothing in flight, the primary still lacks the first snapshot.
+		return 0
+	default:
+		return entries.inFlight[0].sendTime + min(max(2*m.primary.roundTrip, minHedgeDelay), maxHedgeDelay)
+	}
+}
+
+func (m *writerMachine) sendEntries(now time.Duration, r *replica) {
+	if r.snapshotNumber < m.firstSnapshotNumber || r.entries.sent < m.bufferOffset {
+		return // The backup continues from the snapshot, once it has it.
+	}
+	for {
+		start, end, found := r.entries.takeChunk(now, m.dueOffset, m.getEndOffset())
+		if !found {
+			return
+		}
+		m.sendChunk(r, nil, start, m.buffer[start-m.bufferOffset:end-m.bufferOffset])
+	}
+}
+
+func (m *writerMachine) sendSnapshot(now time.Duration, r *replica) {
+	// The window covers one more byte than the snapshot has, so that an empty one takes a frame too.
+	size := m.snapshot.Size
+	for r.snapshotNumber < m.snapshot.Number {
+		start, end, found := r.snapshotChunks.takeChunk(now, size+1, size+1)
+		if !found {
+			return
+		}
+		m.sendChunk(r, m.snapshot, start, m.snapshotContent[start:min(end, size)])
+	}
+}
+
+func (m *writerMachine) sendChunk(r *replica, snapshot *pb.EventLogSnapshot, offset uint64, data []byte) {
+	write := &pb.EventLogWrite{Address: r.address, WriterId: m.writerID, Snapshot: snapshot, Offset: offset, Data: data}
+	m.send(r.peer, &pb.EventLogFrame{Kind: &pb.EventLogFrame_Write{Write: write}})
+}
