@@ -1,0 +1,16 @@
+// Allstop runs a distributed build as one process that a debugger can stop, inspect and resume.
+// This one binary is the client, the debugger, the controller and the node agent.
+package main
+
+import (
+	"context"
+	"os"
+
+	"allstop/internal/cli"
+	"allstop/internal/command"
+)
+
+func main() {
+	command.RunHelperIfRequested()
+	os.Exit(cli.Execute(context.Background(), os.Args[1:], cli.Streams{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
+}

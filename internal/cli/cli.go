@@ -1,0 +1,162 @@
+// Package cli implements the allstop command.
+//
+// Results go to stdout; progress, build logs and errors go to stderr. Text that comes from a build
+// passes through package safetext before it reaches either. errors.go maps errors to exit codes.
+// docs/cli.md is generated from the commands in this package.
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/client"
+)
+
+// Streams are the standard streams of one invocation.
+type Streams struct {
+	Stdin  io.Reader
+	Stdout io.Writer
+	Stderr io.Writer
+}
+
+// application holds the streams and the flags that commands share.
+type application struct {
+	Streams
+	configFlag string
+	json       bool
+	// hasStarted is set once cobra has accepted the arguments; any earlier error is a usage error.
+	hasStarted bool
+}
+
+// Execute runs the command in arguments and returns the exit code.
+func Execute(ctx context.Context, arguments []string, streams Streams) int {
+	app := &application{Streams: streams}
+	root := app.newRootCommand()
+	root.SetArgs(arguments)
+	command, err := root.ExecuteContextC(ctx)
+	return app.reportError(command, err)
+}
+
+func (app *application) newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "allstop",
+		Short: "Run a distributed build as one process that a debugger can stop",
+		Long: `Allstop runs a distributed build as one process, whose threads a debugger can stop,
+inspect and resume on all machines at once.`,
+		Version:       getVersion().Version,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetIn(app.Stdin)
+	root.SetOut(app.Stdout)
+	root.SetErr(app.Stderr)
+	root.PersistentFlags().StringVar(&app.configFlag, "config", "", "client configuration `FILE` (default $"+client.ConfigVariable+")")
+	addGroup(root, "Builds", app.newRunCommand(), app.newPsCommand(), app.newWaitCommand(), app.newLogsCommand(),
+		app.newKillCommand(), app.newArtifactCommand())
+	addGroup(root, "Debugging", app.newDAPCommand(), app.newPauseCommand(), app.newInspectCommand(),
+		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())
+	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllerCommand(), app.newNodeCommand())
+	root.AddCommand(app.newVersionCommand())
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newParentCommand returns a command that only holds subcommands. Unlike cobra's default, a missing
+// or unknown subcommand is a usage error.
+func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return newUsageError("%s needs a subcommand", command.CommandPath())
+		},
+	}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+type runFunction = func(command *cobra.Command, arguments []string) error
+
+// wrapRun adapts run to cobra. The first SIGINT or SIGTERM ends its context, and a second ends the process.
+func (app *application) wrapRun(run func(ctx context.Context, arguments []string) error) runFunction {
+	return func(command *cobra.Command, arguments []string) error {
+		app.hasStarted = true
+		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		context.AfterFunc(ctx, stop)
+		err := run(ctx, arguments)
+		if err != nil && ctx.Err() != nil && !hasExitCode(err) {
+			return errInterrupted
+		}
+		return err
+	}
+}
+
+// wrapPoolRun is wrapRun for a command that needs the configured pool.
+func (app *application) wrapPoolRun(run func(ctx context.Context, pool *client.Client, arguments []string) error) runFunction {
+	return app.wrapRun(func(ctx context.Context, arguments []string) error {
+		pool, err := openClient(app.getConfigPath())
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
+		return run(ctx, pool, arguments)
+	})
+}
+
+// setBuildRun makes command take a build id as its first argument, and passes the others to run.
+func (app *application) setBuildRun(command *cobra.Command, run func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error) {
+	if command.Args == nil {
+		command.Args = cobra.ExactArgs(1)
+	}
+	command.ValidArgsFunction = app.completeBuildID
+	command.RunE = app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
+		build, err := client.ParseBuildID(arguments[0])
+		if err != nil {
+			return withExitCode(exitUsage, err)
+		}
+		return run(ctx, pool, build, arguments[1:])
+	})
+}
+
+func (app *application) addJSONFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&app.json, "json", false, "print JSON")
+}
+
+// getConfigPath returns the path of the client configuration, or "" if there is none.
+func (app *application) getConfigPath() string {
+	if app.configFlag != "" {
+		return app.configFlag
+	}
+	return os.Getenv(client.ConfigVariable)
+}
+
+func openClient(configPath string) (*client.Client, error) {
+	if configPath == "" {
+		return nil, newUsageError("no client configuration: pass --config FILE or set %s\n"+
+			"`allstop cluster up --directory DIR --nodes 8` starts a local cluster and writes DIR/client.json", client.ConfigVariable)
+	}
+	config, err := client.LoadConfig(configPath)
+	if err != nil {
+		return nil, withExitCode(exitUsage, err)
+	}
+	pool, err := client.New(config)
+	if err != nil {
+		return nil, withExitCode(exitUsage, err)
+	}
+	return pool, nil
+}

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/controller"
+	"allstop/internal/node"
+)
+
+const defaultRetention = 7 * 24 * time.Hour
+
+// daemonFlags are the flags that controllers and nodes share.
+type daemonFlags struct {
+	listenAddress, advertiseAddress, metricsAddress string
+	dataDirectory, credentialsFile                  string
+	controllers                                     []string
+	logLevel                                        string
+}
+
+func (f *daemonFlags) register(command *cobra.Command, controllersUsage string) {
+	flags := command.Flags()
+	flags.StringVar(&f.listenAddress, "listen", "", "`HOST:PORT` to listen on, with mutual TLS")
+	flags.StringVar(&f.advertiseAddress, "advertise", "", "`HOST:PORT` at which others reach this member (default --listen)")
+	flags.StringVar(&f.dataDirectory, "data-directory", "", "`DIR` for this member's state")
+	flags.StringVar(&f.credentialsFile, "credentials", "", "credentials `FILE`, which gives this member its name")
+	flags.StringSliceVar(&f.controllers, "controllers", nil, controllersUsage)
+	flags.StringVar(&f.metricsAddress, "metrics", "", "`HOST:PORT` for /metrics and /healthz, without authentication (default none)")
+	f.logLevel = "info"
+	addChoiceFlag(command, "log-level", &f.logLevel, "lowest level of the JSON log on stderr", "debug", "info", "warn", "error")
+	markRequired(command, "listen", "data-directory", "credentials", "controllers")
+	command.Args = cobra.NoArgs
+}
+
+// runDaemon validates the addresses, installs the structured log and calls run until ctx ends.
+func (app *application) runDaemon(ctx context.Context, flags *daemonFlags, controllerAddresses []string, run func() error) error {
+	for _, address := range append(controllerAddresses, flags.listenAddress) {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return newUsageError("invalid address %q, expected HOST:PORT", address)
+		}
+	}
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(flags.logLevel)); err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	slog.SetDefault(slog.New(slog.NewJSONHandler(app.Stderr, &slog.HandlerOptions{Level: level})))
+	if err := run(); err != nil && ctx.Err() == nil {
+		slog.Error("exiting", "error", err)
+		return &exitError{code: exitCluster}
+	}
+	return nil
+}
+
+func (app *application) newControllerCommand() *cobra.Command {
+	var flags daemonFlags
+	var config controller.Config
+	command := &cobra.Command{
+		Use:   "controller",
+		Short: "Run a controller in the foreground",
+		Long: `Run one controller of a pool until SIGTERM. A pool has three or five.
+
+Pass --bootstrap to each of the first controllers, at the very first start of the pool only. A
+controller that starts with an empty data directory and without --bootstrap catches up from the others.`,
+		RunE: app.wrapRun(func(ctx context.Context, _ []string) (err error) {
+			if config.Controllers, err = parseAssignments("controllers", flags.controllers); err != nil {
+				return err
+			}
+			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
+			config.DataDirectory, config.CredentialsFile = flags.dataDirectory, flags.credentialsFile
+			return app.runDaemon(ctx, &flags, slices.Collect(maps.Values(config.Controllers)), func() error { return controller.Run(ctx, config) })
+		}),
+	}
+	flags.register(command, "all controllers, as `NAME=HOST:PORT,...`")
+	command.Flags().BoolVar(&config.Bootstrap, "bootstrap", false, "create a new pool")
+	command.Flags().DurationVar(&config.Retention, "retention", defaultRetention, "how long an ended build keeps its log and artifacts")
+	command.Flags().DurationVar(&config.MaxStopDuration, "max-stop-duration", 0, "resume a build that has been stopped for this long (default no limit)")
+	return command
+}
+
+func (app *application) newNodeCommand() *cobra.Command {
+	var flags daemonFlags
+	var config node.Config
+	var labels []string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a node agent in the foreground",
+		Long:  "Run the agent of one build machine until SIGTERM. Its commands die with it.",
+		RunE: app.wrapRun(func(ctx context.Context, _ []string) (err error) {
+			if config.Labels, err = parseAssignments("label", labels); err != nil {
+				return err
+			}
+			if config.Slots < 0 {
+				return newUsageError("--slots is %d, expected at least 1", config.Slots)
+			}
+			config.Slots = cmp.Or(config.Slots, runtime.NumCPU())
+			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
+			config.DataDirectory, config.CredentialsFile, config.Controllers = flags.dataDirectory, flags.credentialsFile, flags.controllers
+			return app.runDaemon(ctx, &flags, config.Controllers, func() error { return node.Run(ctx, config) })
+		}),
+	}
+	flags.register(command, "the controllers, as `HOST:PORT,...`")
+	command.Flags().StringArrayVar(&labels, "label", nil, "`KEY=VALUE` for placement; repeatable; zone names the failure domain")
+	command.Flags().IntVar(&config.Slots, "slots", 0, "number `N` of CPU slots for commands (default the number of CPUs)")
+	command.Flags().StringVar(&config.CommandUser, "command-user", "", "`USER` that runs commands, if the agent runs as root")
+	addFreezerFlag(command, &config.Freezer, "auto")
+	return command
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/client"
+	"allstop/internal/pb"
+)
+
+// nodeListing is one element of `nodes --json`.
+type nodeListing struct {
+	Name        string            `json:"name"`
+	State       string            `json:"state"`
+	Draining    bool              `json:"draining"`
+	Address     string            `json:"address"`
+	Labels      map[string]string `json:"labels"`
+	Slots       uint32            `json:"slots"`
+	SlotDemand  uint32            `json:"slot_demand"`
+	ThreadCount uint32            `json:"thread_count"`
+	BuildCount  uint32            `json:"build_count"`
+}
+
+func (app *application) newNodesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "nodes",
+		Short: "List the nodes of the pool",
+		Long: `List the registered nodes. The state is alive, unreachable (silent for 2 s) or dead (4 s). SLOTS
+shows the CPU slots in use or waited for, and the node's total.
+
+With --json, the output is {"nodes": [{"name", "state", "address", "labels", "slots", ...}]}.`,
+		Args: cobra.NoArgs,
+		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, _ []string) error {
+			nodes, err := pool.ListNodes(ctx)
+			if err != nil {
+				return err
+			}
+			listings := make([]nodeListing, len(nodes))
+			for index, node := range nodes {
+				listings[index] = newNodeListing(node)
+			}
+			if app.json {
+				return writeJSON(app.Stdout, map[string]any{"nodes": listings})
+			}
+			return writeTable(app.Stdout, newNodeTable(listings))
+		}),
+	}
+	app.addJSONFlag(command)
+	return command
+}
+
+func newNodeListing(node *pb.NodeStatus) nodeListing {
+	record, load := node.GetRecord(), node.GetLoad()
+	labels := map[string]string{}
+	maps.Copy(labels, record.GetLabels())
+	return nodeListing{
+		Name: record.GetPeer().GetName(), State: strings.ToLower(strings.TrimPrefix(node.Health.String(), "NODE_HEALTH_")),
+		Draining: record.GetDraining(), Address: record.GetPeer().GetAddress(), Labels: labels, Slots: record.GetSlots(),
+		SlotDemand: load.GetSlotDemand(), ThreadCount: load.GetThreadCount(), BuildCount: load.GetBuildCount(),
+	}
+}
+
+func newNodeTable(nodes []nodeListing) [][]string {
+	rows := [][]string{{"NODE", "STATE", "ADDRESS", "SLOTS", "THREADS", "BUILDS", "LABELS"}}
+	for _, node := range nodes {
+		if node.Draining {
+			node.State += ", draining"
+		}
+		rows = append(rows, []string{node.Name, node.State, node.Address, fmt.Sprintf("%d/%d", node.SlotDemand, node.Slots),
+			strconv.Itoa(int(node.ThreadCount)), strconv.Itoa(int(node.BuildCount)), formatLabels(node.Labels)})
+	}
+	return rows
+}

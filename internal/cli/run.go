@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/client"
+	"allstop/internal/interpreter"
+	"allstop/internal/pb"
+)
+
+type runFlags struct {
+	submissionFlags
+	outputDirectory string
+	detach          bool
+}
+
+func (app *application) newRunCommand() *cobra.Command {
+	var flags runFlags
+	command := &cobra.Command{
+		Use:   "run FILE",
+		Short: "Run a build",
+		Long: `Run the build program FILE, show its progress and log, and print its result.
+
+Without a client configuration, run starts a temporary local cluster and removes it afterwards.
+Ctrl-C kills the build and its commands.
+
+With --json, the output is {"build", "state", "result", "error"}. state is running, stopped,
+succeeded, failed or cancelled. An artifact in result is {"digest", "size"}.`,
+		Example: `  allstop run build.star --param jobs=40 --output-directory out
+  allstop run build.star --config client.json --detach --json`,
+		Args: cobra.ExactArgs(1),
+		RunE: app.wrapRun(func(ctx context.Context, arguments []string) error {
+			err := app.runBuild(ctx, arguments[0], &flags)
+			if err != nil && ctx.Err() != nil && !hasExitCode(err) {
+				return withExitCode(exitBuildFailed, errors.New("interrupted"))
+			}
+			return err
+		}),
+	}
+	flags.register(command)
+	addOutputDirectoryFlag(command, &flags.outputDirectory)
+	command.Flags().BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and leave it running")
+	app.addJSONFlag(command)
+	return command
+}
+
+func (app *application) runBuild(ctx context.Context, file string, flags *runFlags) error {
+	if flags.detach && app.getConfigPath() == "" {
+		return newUsageError("--detach needs a cluster that outlives this command: pass --config FILE or set %s", client.ConfigVariable)
+	}
+	if flags.detach && flags.outputDirectory != "" {
+		return newUsageError("--detach writes no outputs: pass --output-directory to `allstop wait` instead")
+	}
+	build, err := flags.prepareBuild(ctx, file)
+	if err != nil {
+		return err
+	}
+	if err := createOutputDirectory(flags.outputDirectory); err != nil {
+		return err
+	}
+	pool, closePool, err := app.openPool(ctx, flags.nodeCount)
+	if err != nil {
+		return err
+	}
+	defer closePool()
+	status, err := pool.Submit(ctx, build)
+	if err != nil {
+		return err
+	}
+	id := client.FormatBuildID(status.Build)
+	if flags.detach && ctx.Err() == nil {
+		return writeJSON(app.Stdout, client.NewBuildSummary(status))
+	}
+	fmt.Fprintf(app.Stderr, "%s: started\n", id)
+	endStatus, err := app.followBuild(ctx, pool, status.Build)
+	if ctx.Err() != nil {
+		fmt.Fprintf(app.Stderr, "%s: interrupted, killing the build\n", id)
+		ctx = context.WithoutCancel(ctx)
+		endStatus, err = pool.KillBuild(ctx, status.Build)
+	}
+	if err != nil {
+		return withExitCode(exitCluster, fmt.Errorf("%w\nBuild %s may still be running; see `allstop wait %[2]s`", err, id))
+	}
+	return app.reportResult(ctx, pool, endStatus, flags.outputDirectory)
+}
+
+func (app *application) newWaitCommand() *cobra.Command {
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:   "wait BUILD",
+		Short: "Wait for a build, and print what run prints",
+		Long:  "Wait until BUILD has ended, with the output and the exit code of run. Ctrl-C leaves the build running.",
+	}
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+		if err := createOutputDirectory(outputDirectory); err != nil {
+			return err
+		}
+		status, err := app.followBuild(ctx, pool, build)
+		if err != nil {
+			return err
+		}
+		return app.reportResult(ctx, pool, status, outputDirectory)
+	})
+	addOutputDirectoryFlag(command, &outputDirectory)
+	app.addJSONFlag(command)
+	return command
+}
+
+// followBuild shows the log and the progress of build on stderr until the build has ended.
+func (app *application) followBuild(ctx context.Context, pool *client.Client, build uint64) (*pb.BuildStatus, error) {
+	printer := newProgressPrinter(app.Stderr, time.Now())
+	defer printer.startRefreshing()()
+	return pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Logs: true, Follow: true}, func(progress *pb.BuildProgress) {
+		printer.handleProgress(progress, time.Now())
+	})
+}
+
+// reportResult writes the outputs of a build that has ended, prints its result or its error, and
+// returns an error that carries the exit code.
+func (app *application) reportResult(ctx context.Context, pool *client.Client, status *pb.BuildStatus, outputDirectory string) error {
+	summary := client.NewBuildSummary(status)
+	if status.End.GetError() != "" {
+		_ = writeText(app.Stderr, status.End.Error)
+	}
+	fmt.Fprintf(app.Stderr, "%s: %s after %s, %s\n", summary.Build, summary.State,
+		formatDuration(getBuildDuration(status, time.Now())), formatCount(status.End.GetThreadCount(), "thread"))
+	if count := status.End.GetDroppedMessageCount(); count > 0 {
+		fmt.Fprintf(app.Stderr, "%s: dropped %s to threads that had ended\n", summary.Build, formatCount(count, "message"))
+	}
+	result := status.End.GetResult()
+	var outputErr, printErr error
+	if result != nil {
+		outputErr = app.saveOutputs(ctx, pool, result, outputDirectory)
+	}
+	if app.json {
+		printErr = writeJSON(app.Stdout, summary)
+	} else if result != nil {
+		printErr = app.printValue(result)
+	}
+	if exitCode := client.GetExitCode(status); exitCode != exitSuccess {
+		return &exitError{code: exitCode, err: printErr}
+	}
+	return errors.Join(outputErr, printErr)
+}
+
+// printValue prints the repr of value, unless it is None.
+func (app *application) printValue(value *pb.Value) error {
+	text, err := interpreter.FormatValue(value, nil)
+	if err != nil || text == "None" {
+		return err
+	}
+	return writeText(app.Stdout, text)
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/client"
+	"allstop/internal/debugger"
+)
+
+func (app *application) newPauseCommand() *cobra.Command {
+	return app.newStopCommand(debugger.Pause, &cobra.Command{
+		Use:   "pause BUILD",
+		Short: "Stop every thread and command of a build",
+		Long: `Stop every thread and command of BUILD, and return once the stop is reported. The build stays
+stopped until a resume. Pausing a stopped build changes nothing. With --json, print the snapshot.`,
+	})
+}
+
+func (app *application) newRefreshCommand() *cobra.Command {
+	return app.newStopCommand(debugger.Refresh, &cobra.Command{
+		Use:   "refresh BUILD",
+		Short: "Add the threads that confirmed late to the snapshot",
+		Long:  "Publish a new revision of the snapshot if threads have confirmed the stop late. With --json, print the snapshot.",
+	})
+}
+
+// newStopCommand completes a command that obtains a stop with getStop and prints its summary.
+func (app *application) newStopCommand(getStop func(context.Context, *client.Client, uint64) (*debugger.Stop, error), command *cobra.Command) *cobra.Command {
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+		stop, err := getStop(ctx, pool, build)
+		if err != nil {
+			return err
+		}
+		return app.printStop(ctx, stop, "summary")
+	})
+	app.addJSONFlag(command)
+	return command
+}
+
+func (app *application) newInspectCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "inspect BUILD [REPORT [ARGUMENT]...]",
+		Short: "Show the threads, stacks and messages of a stopped build",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
+		stop, err := debugger.GetStop(ctx, pool, build)
+		if err != nil {
+			return err
+		}
+		if len(arguments) > 0 {
+			return app.printStop(ctx, stop, strings.Join(arguments, " "))
+		}
+		return app.printStop(ctx, stop, "summary", "stacks")
+	})
+	app.addJSONFlag(command)
+	return command
+}
+
+// printStop prints the snapshot under --json, and otherwise the named reports.
+func (app *application) printStop(ctx context.Context, stop *debugger.Stop, reports ...string) error {
+	if app.json {
+		snapshot, err := stop.MarshalSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		return writeJSON(app.Stdout, json.RawMessage(snapshot))
+	}
+	var texts []string
+	for _, report := range reports {
+		text, err := stop.RunReport(ctx, report)
+		if err != nil {
+			return err
+		}
+		texts = append(texts, strings.TrimRight(text, "\n"))
+	}
+	return writeText(app.Stdout, strings.Join(texts, "\n\n"))
+}
+
+func (app *application) newResumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resume BUILD",
+		Short: "Resume a stopped build",
+		Long:  `Resume BUILD, for all debug sessions. With --json, print the object of "run --json".`,
+	}
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
+		if err := debugger.Resume(ctx, pool, build); err != nil {
+			return err
+		}
+		return app.confirmAction(ctx, pool, build, "resumed")
+	})
+	app.addJSONFlag(command)
+	return command
+}
+
+func (app *application) newRestartCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restart BUILD THREAD",
+		Short: "Restart a thread from its checkpoint",
+		Long: `Restart the thread with the id THREAD from its last checkpoint, or from its start. The thread must
+not have ended; it may be stopped at its failure. In a stopped build it restarts on resume.`,
+		Args: cobra.ExactArgs(2),
+	}
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
+		thread, err := strconv.ParseUint(arguments[0], 10, 31)
+		if err != nil || thread == 0 {
+			return newUsageError("invalid thread id %q, expected a positive integer", arguments[0])
+		}
+		if err := debugger.RestartThread(ctx, pool, build, uint32(thread)); err != nil {
+			return err
+		}
+		return app.confirmAction(ctx, pool, build, "thread "+arguments[0]+" restarts from its checkpoint")
+	})
+	app.addJSONFlag(command)
+	return command
+}
+
+// confirmAction prints the summary of build under --json, and otherwise message.
+func (app *application) confirmAction(ctx context.Context, pool *client.Client, build uint64, message string) error {
+	if !app.json {
+		return writeText(app.Stdout, client.FormatBuildID(build)+": "+message)
+	}
+	status, err := pool.GetBuild(ctx, build)
+	if err != nil {
+		return err
+	}
+	return writeJSON(app.Stdout, client.NewBuildSummary(status))
+}

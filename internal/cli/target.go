@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/client"
+	"allstop/internal/localcluster"
+	"allstop/internal/pb"
+)
+
+const (
+	defaultNodeCount = 8
+	// minimumNodeCount is one node for an event log and two for its backups.
+	minimumNodeCount = 3
+)
+
+// submissionFlags are the flags that `run` and `debug` share: what to build, and where.
+type submissionFlags struct {
+	params       []string
+	workspace    string
+	nodeCount    int
+	maxNodeCount uint32
+}
+
+func (f *submissionFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringArrayVar(&f.params, "param", nil, "`KEY=VALUE` for get_param; repeatable")
+	flags.StringVar(&f.workspace, "workspace", "", "workspace `DIR` (default the directory of FILE)")
+	flags.IntVar(&f.nodeCount, "nodes", defaultNodeCount, "size `N` of the temporary cluster, at least 3")
+	flags.Uint32Var(&f.maxNodeCount, "max-nodes", 0, "spread threads over at most `N` nodes (default 300)")
+	command.ValidArgsFunction = cobra.FixedCompletions([]string{"star"}, cobra.ShellCompDirectiveFilterFileExt)
+}
+
+// prepareBuild validates the flags and compiles file, before any cluster is involved.
+func (f *submissionFlags) prepareBuild(ctx context.Context, file string) (*client.PreparedBuild, error) {
+	if err := validateNodeCount(f.nodeCount); err != nil {
+		return nil, err
+	}
+	params, err := parseAssignments("param", f.params)
+	if err != nil {
+		return nil, err
+	}
+	return client.Prepare(ctx, client.Submission{
+		File: file, Workspace: f.workspace, Params: params, Options: &pb.BuildOptions{MaxNodes: f.maxNodeCount},
+	})
+}
+
+func validateNodeCount(nodeCount int) error {
+	if nodeCount < minimumNodeCount {
+		return newUsageError("--nodes is %d, expected at least %d", nodeCount, minimumNodeCount)
+	}
+	return nil
+}
+
+// openPool connects to the configured pool or, without a configuration, to a new temporary cluster
+// of nodeCount nodes. closePool closes the client and removes that cluster.
+func (app *application) openPool(ctx context.Context, nodeCount int) (pool *client.Client, closePool func(), err error) {
+	configPath, stopCluster := app.getConfigPath(), func() {}
+	if configPath == "" {
+		fmt.Fprintf(app.Stderr, "Starting a temporary cluster of %d nodes.\n", nodeCount)
+		if configPath, stopCluster, err = localcluster.StartTemporary(ctx, nodeCount); err != nil {
+			return nil, nil, fmt.Errorf("start a temporary cluster: %w", err)
+		}
+	}
+	if pool, err = openClient(configPath); err != nil {
+		stopCluster()
+		return nil, nil, err
+	}
+	return pool, func() { pool.Close(); stopCluster() }, nil
+}
