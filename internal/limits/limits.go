@@ -41,3 +41,27 @@ const (
 	// AuditRecordCount is the number of recent audit records that can be listed. The logs have all.
 	AuditRecordCount = 100_000
 )
+
+// Limits on what one thread can take from its node. A thread that exceeds one fails alone.
+const (
+	// SourceSize bounds one file of a build program.
+	SourceSize = 4 << 20
+	// CallDepth bounds the call stack of a thread, which takes about 1.5 KB of Go stack for each call.
+	CallDepth = 10_000
+	// NestingDepth bounds the nesting of a value that is printed, compared, hashed or converted.
+	NestingDepth = 1000
+	// ObjectSize bounds one string or collection, and thereby the time of an operation that copies it.
+	ObjectSize = 256 << 20
+	// ThreadMemory bounds the values that one thread can reach.
+	ThreadMemory = 1 << 30
+	// IntegerBits bounds a product of integers, whose multiplication and printing take superlinear time.
+	IntegerBits = 1 << 20
+	// TopLevelSteps bounds the top-level code of a build program, which every node of the build runs.
+	TopLevelSteps = 500_000_000
+	// EvaluationSteps bounds a debugger's expression or breakpoint condition.
+	EvaluationSteps = 5_000_000
+)
+
+// CommandOutputSize bounds each of a command's stdout and stderr, which are copied into event logs.
+// Of a longer stream, the beginning and the last 64 KiB are kept.
+const CommandOutputSize = 4 << 20

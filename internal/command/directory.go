@@ -1,0 +1,111 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+// staleRemovalTimeout bounds the wait for the supervisors of an earlier agent to kill their commands.
+const staleRemovalTimeout = 5 * time.Second
+
+// commandDirectory is the path of the directory that holds a command's working, home and temporary
+// directories. It always belongs to the agent.
+type commandDirectory string
+
+func createCommandDirectory(parent string) (commandDirectory, error) {
+	path, err := os.MkdirTemp(parent, "")
+	if err != nil {
+		return "", err
+	}
+	directory := commandDirectory(path)
+	for _, child := range directory.listChildren() {
+		if err := os.Mkdir(child, 0o700); err != nil {
+			return "", errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return directory, nil
+}
+
+func (d commandDirectory) getWorkPath() string      { return filepath.Join(string(d), "work") }
+func (d commandDirectory) getHomePath() string      { return filepath.Join(string(d), "home") }
+func (d commandDirectory) getTemporaryPath() string { return filepath.Join(string(d), "tmp") }
+
+func (d commandDirectory) listChildren() []string {
+	return []string{d.getWorkPath(), d.getHomePath(), d.getTemporaryPath()}
+}
+
+func (d commandDirectory) openOutput(path string) (*os.File, error) {
+	// A command may have replaced its working directory with a link.
+	if info, err := os.Lstat(d.getWorkPath()); err != nil || !info.IsDir() {
+		return nil, fmt.Errorf("output %q: the command removed its working directory: %w", path, fs.ErrNotExist)
+	}
+	root, err := os.OpenRoot(d.getWorkPath())
+	if err != nil {
+		return nil, fmt.Errorf("output %q: %w", path, err)
+	}
+	defer root.Close()
+	// Without O_NONBLOCK, opening a FIFO waits for a writer.
+	file, err := root.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, syscall.ENOTDIR) {
+		err = fs.ErrNotExist
+	}
+	if err != nil {
+		return nil, fmt.Errorf("output %q: %w", path, err)
+	}
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("mode is %s, expected a regular file", info.Mode())
+	}
+	if err != nil {
+		file.Close()
+		return nil, fmt.Errorf("output %q: %w", path, err)
+	}
+	return file, nil
+}
+
+// removeTree is os.RemoveAll for trees that may contain read-only directories, such as Go's module cache.
+func removeTree(path string) error {
+	if os.RemoveAll(path) == nil {
+		return nil
+	}
+	// The second RemoveAll reports whatever the walk could not repair.
+	_ = filepath.WalkDir(path, func(child string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			_ = os.Chmod(child, 0o700)
+		}
+		return nil
+	})
+	return os.RemoveAll(path)
+}
+
+// emptyDirectory removes the content of path, in which dying commands may still create files.
+func emptyDirectory(path string) error {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		remove := func() error { return removeTree(filepath.Join(path, entry.Name())) }
+		if err := retryWhile(syscall.ENOTEMPTY, staleRemovalTimeout, remove); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retryWhile repeats operation while it fails with transientError, for at most timeout.
+func retryWhile(transientError error, timeout time.Duration, operation func() error) error {
+	deadline := time.Now().Add(timeout)
+	for {
+		err := operation()
+		if !errors.Is(err, transientError) || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+}

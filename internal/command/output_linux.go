@@ -1,0 +1,134 @@
+package command
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/limits"
+)
+
+const (
+	// outputTailSize is how much of the end of a truncated stream is kept, where errors usually are.
+	outputTailSize = 64 << 10
+	// outputHeadSize leaves room for the tail and the truncation notice.
+	outputHeadSize = limits.CommandOutputSize - outputTailSize - 128
+	// pipeCapacity is the most that a pipe holds: the default of /proc/sys/fs/pipe-max-size.
+	pipeCapacity = 1 << 20
+)
+
+var readBuffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
+
+// outputPipe captures one output stream of a command in bounded memory.
+type outputPipe struct {
+	reader     *os.File
+	connection syscall.RawConn
+	// writer is the command's end, which blocks as programs expect.
+	writer *os.File
+
+	// mutex makes reading the pipe and storing the bytes one step.
+	mutex      sync.Mutex
+	head, tail []byte
+	totalSize  int64
+}
+
+func newOutputPipe() (*outputPipe, error) {
+	var descriptors [2]int
+	if err := unix.Pipe2(descriptors[:], unix.O_CLOEXEC); err != nil {
+		return nil, fmt.Errorf("create output pipe: %w", err)
+	}
+	err := unix.SetNonblock(descriptors[0], true)
+	pipe := &outputPipe{
+		reader: os.NewFile(uintptr(descriptors[0]), "output reader"),
+		writer: os.NewFile(uintptr(descriptors[1]), "output writer"),
+	}
+	if err == nil {
+		pipe.connection, err = pipe.reader.SyscallConn()
+	}
+	if err != nil {
+		pipe.reader.Close()
+		pipe.writer.Close()
+		return nil, fmt.Errorf("configure output pipe: %w", err)
+	}
+	go pipe.captureUntilClosed()
+	return pipe, nil
+}
+
+func (p *outputPipe) captureUntilClosed() {
+	// Read fails only after close.
+	_ = p.connection.Read(func(descriptor uintptr) bool {
+		for {
+			if size, err := p.captureChunk(descriptor); size <= 0 {
+				return err != unix.EAGAIN
+			}
+		}
+	})
+}
+
+// captureChunk has the results of one read system call, which never blocks.
+func (p *outputPipe) captureChunk(descriptor uintptr) (int, error) {
+	buffer := readBuffers.Get().(*[64 << 10]byte)
+	defer readBuffers.Put(buffer)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	size, err := unix.Read(int(descriptor), buffer[:])
+	if size > 0 {
+		p.appendLocked(buffer[:size])
+	}
+	return size, err
+}
+
+func (p *outputPipe) appendLocked(chunk []byte) {
+	p.totalSize += int64(len(chunk))
+	headSize := min(len(chunk), outputHeadSize-len(p.head))
+	p.head = append(p.head, chunk[:headSize]...)
+	p.tail = append(p.tail, chunk[headSize:]...)
+	if excess := len(p.tail) - outputTailSize; excess > 0 {
+		p.tail = slices.Delete(p.tail, 0, excess)
+	}
+}
+
+// capturePending captures what the pipe holds now, and returns even if the command keeps writing.
+func (p *outputPipe) capturePending() {
+	// Control fails only after close, which has captured everything.
+	_ = p.connection.Control(func(descriptor uintptr) {
+		for capturedSize := 0; capturedSize < pipeCapacity; {
+			size, _ := p.captureChunk(descriptor)
+			if size <= 0 {
+				return
+			}
+			capturedSize += size
+		}
+	})
+}
+
+// readContent returns everything that the command has written, or its head and tail.
+func (p *outputPipe) readContent() []byte {
+	p.capturePending()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var notice []byte
+	if omittedSize := p.totalSize - int64(len(p.head)+len(p.tail)); omittedSize > 0 {
+		notice = fmt.Appendf(nil, "\n[allstop: %d bytes omitted; the limit of an output stream is %d bytes]\n",
+			omittedSize, limits.CommandOutputSize)
+	}
+	return slices.Concat(p.head, notice, p.tail)
+}
+
+// appendNotice adds a line from the agent to the stream.
+func (p *outputPipe) appendNotice(text string) {
+	p.capturePending()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.appendLocked([]byte("\n[allstop: " + text + "]\n"))
+}
+
+func (p *outputPipe) close() {
+	p.capturePending()
+	p.writer.Close()
+	p.reader.Close()
+}

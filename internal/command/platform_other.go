@@ -1,0 +1,15 @@
+//go:build !linux
+
+package command
+
+import (
+	"fmt"
+	"runtime"
+)
+
+// RunHelperIfRequested returns at once: only Linux has helper processes.
+func RunHelperIfRequested() {}
+
+func newPlatform(Config) (platform, error) {
+	return nil, fmt.Errorf("nodes run on Linux only, and this system is %s", runtime.GOOS)
+}

@@ -1,0 +1,146 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// threadStatus is what /proc says about one thread.
+type threadStatus struct {
+	pid, tid int
+	// isStopped is true if the thread cannot run before a SIGCONT.
+	isStopped bool
+}
+
+// checkProcChildren reports whether the kernel lists the children of a thread.
+func checkProcChildren() error {
+	if _, err := os.Stat(fmt.Sprintf("/proc/%d/task/%[1]d/children", os.Getpid())); err != nil {
+		return fmt.Errorf("commands require /proc and a kernel with CONFIG_PROC_CHILDREN: %w", err)
+	}
+	return nil
+}
+
+// listDescendantThreads returns the threads of all descendants of rootPID, parents first. It may miss a
+// process while others fork or exit.
+func listDescendantThreads(rootPID int) ([]threadStatus, error) {
+	var threads []threadStatus
+	for queue := []int{rootPID}; len(queue) > 0; queue = queue[1:] {
+		pid := queue[0]
+		tids, err := listThreadIDs(pid)
+		if err != nil && !isProcessGone(err) {
+			return threads, err
+		}
+		for _, tid := range tids {
+			path := fmt.Sprintf("/proc/%d/task/%d/", pid, tid)
+			thread := threadStatus{pid: pid, tid: tid}
+			var children []int
+			// The state is read first: the children of a thread that is already stopped are complete.
+			if pid != rootPID {
+				thread.isStopped, err = isThreadStopped(path)
+			}
+			if err == nil {
+				children, err = readIntegers(path + "children")
+			}
+			if err != nil && !isProcessGone(err) {
+				return threads, err
+			}
+			if pid != rootPID {
+				threads = append(threads, thread)
+			}
+			queue, err = append(queue, children...), nil
+		}
+	}
+	return threads, nil
+}
+
+func isProcessGone(err error) bool {
+	return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH)
+}
+
+func listThreadIDs(pid int) ([]int, error) {
+	directory, err := os.OpenFile(fmt.Sprintf("/proc/%d/task", pid), os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	names, err := directory.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	return parseIntegers(names)
+}
+
+// isThreadStopped examines the thread whose /proc directory, with a final slash, is path.
+func isThreadStopped(path string) (bool, error) {
+	stat, err := readKernelFile(path + "stat")
+	if err != nil {
+		return false, err
+	}
+	// The state follows the name, which is in parentheses and may contain any character.
+	stateIndex := bytes.LastIndexByte(stat, ')') + 2
+	if stateIndex >= len(stat) {
+		return false, fmt.Errorf("%sstat has no state: %q", path, stat)
+	}
+	switch stat[stateIndex] {
+	case 'T', 't', 'Z', 'X':
+		return true, nil
+	case 'D':
+		return isWaitingForVfork(path), nil
+	default:
+		return false, nil
+	}
+}
+
+// isWaitingForVfork is true for a thread that waits for its vfork child to call exec. It cannot take a
+// signal, and cannot run while the child is stopped.
+func isWaitingForVfork(path string) bool {
+	function, _ := readKernelFile(path + "wchan")
+	return slices.Contains([]string{"kernel_clone", "wait_for_vfork_done", "_do_fork"}, string(function))
+}
+
+func readIntegers(path string) ([]int, error) {
+	content, err := readKernelFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseIntegers(strings.Fields(string(content)))
+}
+
+func parseIntegers(fields []string) ([]int, error) {
+	integers := make([]int, len(fields))
+	for index, field := range fields {
+		var err error
+		if integers[index], err = strconv.Atoi(field); err != nil {
+			return nil, err
+		}
+	}
+	return integers, nil
+}
+
+// readKernelFile is os.ReadFile without the system calls that register a file with the poller.
+func readKernelFile(path string) ([]byte, error) {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(descriptor)
+	var content []byte
+	for {
+		content = slices.Grow(content, 512)
+		size, err := unix.Read(descriptor, content[len(content):cap(content)])
+		if err != nil {
+			return nil, &os.PathError{Op: "read", Path: path, Err: err}
+		}
+		if size == 0 {
+			return content, nil
+		}
+		content = content[:len(content)+size]
+	}
+}

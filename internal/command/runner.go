@@ -1,0 +1,123 @@
+// Package command runs native commands as process trees that can be frozen, thawed and killed as a whole.
+//
+// A Runner serves one agent, a Group one build, and a Command one process tree. The package guarantees:
+//
+//   - When the channel of Group.Freeze closes, the kernel has reported every thread of every process
+//     of the group as stopped, and no command of the group starts until Group.Thaw.
+//   - No descendant outlives the first process of its command, Kill, Close or the agent, even if it has
+//     called setsid, is frozen, or the agent receives SIGKILL.
+//   - A command inherits no environment variable, descriptor or terminal, and runs at low priority.
+//   - Runner.mutex is never held during a system call, so Freeze and Thaw never block.
+//
+// Each running command has a supervisor: a helper process that is the subreaper of the tree, and kills
+// it when the agent's socket closes. Supervisors are reused, and an idle Runner has none.
+package command
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// Values of Config.Freezer.
+const (
+	// FreezerAuto selects FreezerCgroup if the agent may create cgroups, and otherwise FreezerSignal.
+	FreezerAuto = "auto"
+	// FreezerCgroup is the cgroup v2 freezer, which commands cannot observe.
+	FreezerCgroup = "cgroup"
+	// FreezerSignal sends SIGSTOP to every descendant, and needs no privilege.
+	FreezerSignal = "signal"
+)
+
+// ErrKilled is returned by operations on a command that was killed, or whose group or runner was closed.
+var ErrKilled = errors.New("command was killed")
+
+// Config configures a Runner.
+type Config struct {
+	// Directory holds the commands' directories. The Runner owns its whole content.
+	Directory string
+	// Freezer is FreezerAuto (also if empty), FreezerCgroup or FreezerSignal.
+	Freezer string
+	// Slots is the number of CPU slots, at least 1.
+	Slots int
+	// User is the account that commands run as; empty for the agent's own. Another account requires
+	// root, and makes Directory and its parent searchable by all users.
+	User string
+}
+
+// Runner runs the commands of one agent. All methods are safe for concurrent use.
+type Runner struct {
+	directory string
+	platform  platform
+
+	// mutex also guards the mutable fields of every Group and Command.
+	mutex  sync.Mutex
+	slots  slotScheduler
+	groups map[*Group]struct{}
+	closed bool
+}
+
+// NewRunner returns a Runner, after removing what an earlier agent left in config.Directory.
+func NewRunner(config Config) (*Runner, error) {
+	if config.Slots < 1 {
+		return nil, fmt.Errorf("slot count is %d, expected at least 1", config.Slots)
+	}
+	if config.Directory == "" {
+		return nil, errors.New("command directory is empty, expected a path")
+	}
+	directory, err := filepath.Abs(config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("resolve command directory %s: %w", config.Directory, err)
+	}
+	config.Directory = directory
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create command directory: %w", err)
+	}
+	platform, err := newPlatform(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := emptyDirectory(directory); err != nil {
+		return nil, fmt.Errorf("remove the commands of an earlier agent: %w", err)
+	}
+	return &Runner{
+		directory: directory,
+		platform:  platform,
+		slots:     newSlotScheduler(config.Slots),
+		groups:    map[*Group]struct{}{},
+	}, nil
+}
+
+// GetFreezer returns the freezer in use: FreezerCgroup or FreezerSignal.
+func (r *Runner) GetFreezer() string {
+	return r.platform.getFreezer()
+}
+
+// GetSlotDemand returns the number of slots in use or waited for by groups that are not frozen.
+func (r *Runner) GetSlotDemand() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.slots.getDemand()
+}
+
+// GetFreeSlots returns the number of slots that no running command uses.
+func (r *Runner) GetFreeSlots() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.slots.getFreeCount()
+}
+
+// Close closes every group, and waits until all commands and supervisors have exited.
+func (r *Runner) Close() {
+	var closing sync.WaitGroup
+	r.mutex.Lock()
+	r.closed = true
+	for group := range r.groups {
+		closing.Go(group.Close)
+	}
+	r.mutex.Unlock()
+	closing.Wait()
+	r.platform.close()
+}
