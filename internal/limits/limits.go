@@ -65,3 +65,13 @@ const (
 // CommandOutputSize bounds each of a command's stdout and stderr, which are copied into event logs.
 // Of a longer stream, the beginning and the last 64 KiB are kept.
 const CommandOutputSize = 4 << 20
+
+// Limits on artifacts and the workspace.
+const (
+	// ArtifactSize bounds one artifact, so that one output cannot fill the disks of several nodes.
+	ArtifactSize = 16 << 30
+	// WorkspaceSize bounds the sum of the sizes of a workspace's files.
+	WorkspaceSize = 16 << 30
+	// WorkspaceFileCount bounds the files of a workspace, whose manifest nodes hold in memory.
+	WorkspaceFileCount = 400_000
+)

@@ -1,0 +1,124 @@
+// Package artifact stores, transfers and replicates content-addressed files.
+//
+// A Service runs on each node and owns its disk. A Remote gives a controller access to the nodes'
+// stores, and the gateway offers that access to users. There is no catalogue: rendezvous hashing
+// predicts where replicas are, each holder records its own pins, and a reader that finds nothing
+// at the predicted nodes asks all nodes.
+//
+// Invariants:
+//   - Content is verified against its digest before it reaches a thread, command or client.
+//     A copy that fails verification is deleted; its pins remain, so that it is restored.
+//   - A sync returns only after two failure domains have run fsync on the file, its directory and
+//     a pin for the build.
+//   - An intact copy is deleted only after all its pins have expired. Copies never move, so a
+//     query of all nodes cannot miss one.
+//   - ErrLost is returned only after every node that is not dead has answered.
+package artifact
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+)
+
+// Pool is a member's view of the pool.
+type Pool interface {
+	// ListNodes returns all registered nodes, sorted by name. The result is immutable.
+	ListNodes() []*pb.NodeStatus
+	// IsPinExpired reports whether Raft has confirmed that build ended and its retention has passed.
+	IsPinExpired(build uint64) bool
+}
+
+var (
+	// ErrLost reports that no node that is not dead has an intact copy.
+	ErrLost = errors.New("artifact is lost")
+	// ErrCorrupt reports content that does not match its digest or size.
+	ErrCorrupt = errors.New("artifact is corrupt")
+
+	errAbsent       = errors.New("node has no copy of the artifact")
+	errInvalid      = errors.New("invalid artifact")
+	errDisksRefused = errors.New("too few nodes can store the artifact")
+)
+
+const (
+	// chunkSize is the content in one stream message, and the size of copy buffers.
+	chunkSize = 256 << 10
+	// inlineSize bounds the artifacts whose content travels inside a Persist or UploadBatch request.
+	inlineSize = 1 << 20
+	// retryInterval is the delay before an operation that found no usable node tries again.
+	retryInterval = 100 * time.Millisecond
+)
+
+type digest [sha256.Size]byte
+
+func (d digest) String() string { return hex.EncodeToString(d[:]) }
+
+func parseDigest(raw []byte) (digest, error) {
+	if len(raw) != sha256.Size {
+		return digest{}, fmt.Errorf("%w: digest has %d bytes, expected %d", errInvalid, len(raw), sha256.Size)
+	}
+	return digest(raw), nil
+}
+
+// contentID identifies content. A reference with the right digest and another size matches no copy.
+type contentID struct {
+	digest digest
+	size   int64
+}
+
+func computeID(content []byte) contentID {
+	return contentID{sha256.Sum256(content), int64(len(content))}
+}
+
+func parseRef(ref *pb.ArtifactRef) (contentID, error) {
+	parsed, err := parseDigest(ref.GetDigest())
+	if err != nil {
+		return contentID{}, err
+	}
+	return contentID{parsed, ref.GetSize()}, checkSize(ref.GetSize(), limits.ArtifactSize)
+}
+
+func checkSize(size, limit int64) error {
+	if size < 0 || size > limit {
+		return fmt.Errorf("%w: size is %d bytes, the limit is %d", errInvalid, size, limit)
+	}
+	return nil
+}
+
+func (id contentID) newRef(node string) *pb.ArtifactRef {
+	return &pb.ArtifactRef{Digest: id.digest[:], Size: id.size, Node: node}
+}
+
+// checkMatch returns ErrCorrupt unless actual equals id.
+func (id contentID) checkMatch(actual contentID) error {
+	if actual != id {
+		return fmt.Errorf("%w: content has digest %s and %d bytes, expected %s and %d bytes",
+			ErrCorrupt, actual.digest, actual.size, id.digest, id.size)
+	}
+	return nil
+}
+
+// estimateTransferTime is the time that size bytes take at a rate that a healthy node exceeds.
+func estimateTransferTime(size int64) time.Duration {
+	const bytesPerMillisecond = 50_000
+	return time.Duration(size/bytesPerMillisecond) * time.Millisecond
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func newLostError(name digest) error {
+	return fmt.Errorf("%w: no live node has an intact copy of %s", ErrLost, name)
+}

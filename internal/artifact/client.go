@@ -1,0 +1,211 @@
+package artifact
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// reuseBatchCount bounds the artifacts of one gateway request.
+	reuseBatchCount = 4096
+	// uploadBatchCount and uploadBatchSize end an UploadBatch request.
+	uploadBatchCount = 1024
+	uploadBatchSize  = 4 << 20
+	// uploadConcurrency bounds the requests of one upload that are in flight.
+	uploadConcurrency = 4
+	// reuseSize is the largest upload that is sent without first asking what the pool has.
+	reuseSize = 32 << 10
+)
+
+// Download writes the artifact with digest to path, through a gateway, and creates the parent
+// directories. The file appears atomically, after verification. The error has the gRPC code
+// NOT_FOUND if no build that the user may read has the artifact.
+func Download(ctx context.Context, connection grpc.ClientConnInterface, digest []byte, path string, executable bool) error {
+	expected, err := parseDigest(digest)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewArtifactGatewayServiceClient(connection).Download(ctx, &pb.DownloadRequest{Digest: digest})
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	temporaryPath := filepath.Join(filepath.Dir(path), ".allstop-download-"+rand.Text())
+	err = createFile(temporaryPath, executable, func(file io.Writer) error {
+		hashed := newHashingWriter(file)
+		err := receiveChunks(stream, func(chunk *pb.ArtifactChunk) error {
+			_, err := hashed.Write(chunk.GetContent())
+			return err
+		})
+		if actual := hashed.getID().digest; err == nil && actual != expected {
+			err = fmt.Errorf("%w: download has digest %s, expected %s", ErrCorrupt, actual, expected)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return nil
+}
+
+// Source is content for Upload.
+type Source struct {
+	// Name identifies the source in errors.
+	Name     string
+	Artifact *pb.ArtifactRef
+	Open     func() (io.ReadCloser, error)
+}
+
+// Upload syncs sources, through a gateway, for the build that uploadID reserves. It sends only
+// what the pool lacks, so it may be repeated after the gRPC code UNAVAILABLE. It returns ErrCorrupt
+// if the content of a source does not match its reference.
+func Upload(ctx context.Context, connection grpc.ClientConnInterface, uploadID string, sources []Source) error {
+	u := &uploader{pb.NewArtifactGatewayServiceClient(connection), uploadID}
+	var distinct []Source
+	var totalSize int64
+	seen := map[contentID]bool{}
+	for _, source := range sources {
+		id, err := parseRef(source.Artifact)
+		if err != nil {
+			return fmt.Errorf("%s: %w", source.Name, err)
+		}
+		if !seen[id] {
+			seen[id] = true
+			distinct = append(distinct, source)
+			totalSize += id.size
+		}
+	}
+	if totalSize <= reuseSize {
+		return u.sendSources(ctx, distinct)
+	}
+	missing, err := u.reuseSources(ctx, distinct)
+	if err != nil {
+		return err
+	}
+	return u.sendSources(ctx, missing)
+}
+
+type uploader struct {
+	client   pb.ArtifactGatewayServiceClient
+	uploadID string
+}
+
+// reuseSources returns the sources that the pool could not reuse.
+func (u *uploader) reuseSources(ctx context.Context, sources []Source) ([]Source, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(uploadConcurrency)
+	batches := slices.Collect(slices.Chunk(sources, reuseBatchCount))
+	missing := make([][]Source, len(batches))
+	for batchIndex, batch := range batches {
+		group.Go(func() error {
+			request := &pb.UploadRequest{UploadId: u.uploadID}
+			for _, source := range batch {
+				request.Artifacts = append(request.Artifacts, &pb.UploadedArtifact{Artifact: source.Artifact})
+			}
+			response, err := u.client.Reuse(ctx, request)
+			for _, index := range response.GetMissingIndexes() {
+				if int(index) >= len(batch) {
+					return fmt.Errorf("gateway reported artifact %d of %d as missing", index, len(batch))
+				}
+				missing[batchIndex] = append(missing[batchIndex], batch[index])
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(missing...), err
+}
+
+func (u *uploader) sendSources(ctx context.Context, sources []Source) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(uploadConcurrency)
+	var batch []Source
+	var batchSize int64
+	for index, source := range sources {
+		if ctx.Err() != nil {
+			return cmp.Or(group.Wait(), ctx.Err())
+		}
+		if size := source.Artifact.GetSize(); size > inlineSize {
+			group.Go(func() error { return u.sendStream(ctx, source) })
+		} else {
+			batch, batchSize = append(batch, source), batchSize+size
+		}
+		if len(batch) == uploadBatchCount || batchSize >= uploadBatchSize || len(batch) > 0 && index == len(sources)-1 {
+			fullBatch := batch
+			group.Go(func() error { return u.sendBatch(ctx, fullBatch) })
+			batch, batchSize = nil, 0
+		}
+	}
+	return group.Wait()
+}
+
+func (u *uploader) sendBatch(ctx context.Context, sources []Source) error {
+	request := &pb.UploadRequest{UploadId: u.uploadID}
+	for _, source := range sources {
+		uploaded := &pb.UploadedArtifact{Artifact: source.Artifact}
+		err := readSource(source, func(content io.Reader) error {
+			buffer := bytes.NewBuffer(make([]byte, 0, source.Artifact.GetSize()))
+			err := copyChunks(buffer, content)
+			uploaded.Content = buffer.Bytes()
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		request.Artifacts = append(request.Artifacts, uploaded)
+	}
+	_, err := u.client.UploadBatch(ctx, request)
+	return err
+}
+
+func (u *uploader) sendStream(ctx context.Context, source Source) error {
+	return readSource(source, func(content io.Reader) error {
+		stream, err := u.client.UploadStream(ctx)
+		if err != nil {
+			return err
+		}
+		return sendArtifact(stream, &pb.WriteArtifactRequest{Artifact: source.Artifact, UploadId: u.uploadID}, content)
+	})
+}
+
+// readSource calls use with a reader that fails with ErrCorrupt, instead of ending or exceeding the
+// announced size, if the content does not match the source's reference.
+func readSource(source Source, use func(content io.Reader) error) error {
+	file, err := source.Open()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	id := contentID{digest(source.Artifact.GetDigest()), source.Artifact.GetSize()}
+	hashed := newHashingWriter(io.Discard)
+	content := io.TeeReader(file, hashed)
+	return use(readerFunc(func(buffer []byte) (int, error) {
+		size, err := content.Read(buffer)
+		if errors.Is(err, io.EOF) || hashed.size > id.size {
+			if mismatch := id.checkMatch(hashed.getID()); mismatch != nil {
+				return 0, fmt.Errorf("%s changed during the upload: %w", source.Name, mismatch)
+			}
+		}
+		return size, err
+	}))
+}

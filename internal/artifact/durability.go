@@ -1,0 +1,111 @@
+package artifact
+
+import (
+	"cmp"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// syncConcurrency bounds the fsync calls of one batch. Concurrent calls share journal commits.
+const syncConcurrency = 64
+
+// replicaPins names a copy and the builds that need it as a replica.
+type replicaPins struct {
+	id     contentID
+	builds []uint64
+}
+
+// isDurable reports whether the copy and all the pins are known to be on disk.
+func (s *store) isDurable(replica replicaPins) (isDurable bool) {
+	s.visitObject(replica.id.digest, func(o *object) {
+		isDurable = o.size == replica.id.size && o.copy != nil && o.copy.isDurable
+		for _, build := range replica.builds {
+			found := o.findPin(build)
+			isDurable = isDurable && found != nil && found.isDurable
+		}
+	})
+	return isDurable
+}
+
+// makeDurable runs fsync on the copies, their directory and a pinSynced record for each build.
+// The caller has verified and pinned the copies. The calls need no order, since nothing is
+// confirmed until all have returned.
+func (s *store) makeDurable(replicas []replicaPins) error {
+	copies := make([]*storedCopy, len(replicas))
+	var volatileIndexes []int
+	records := map[uint64][]pinRecord{}
+	for index, replica := range replicas {
+		s.visitObject(replica.id.digest, func(o *object) {
+			copies[index] = o.copy
+			if o.copy != nil && !o.copy.isDurable {
+				volatileIndexes = append(volatileIndexes, index)
+			}
+			for _, build := range replica.builds {
+				// A record that a failed fsync covered may be gone, so it is always written again.
+				if found := o.findPin(build); found == nil || !found.isDurable {
+					records[build] = append(records[build], pinRecord{replica.id, pinSynced})
+				}
+			}
+		})
+		if copies[index] == nil {
+			return errAbsent
+		}
+	}
+
+	var group errgroup.Group
+	group.SetLimit(syncConcurrency)
+	for build, buildRecords := range records {
+		group.Go(func() error {
+			log := s.getPinLog(build)
+			if err := log.appendRecords(buildRecords...); err != nil {
+				return err
+			}
+			return log.syncRecords()
+		})
+	}
+	if len(volatileIndexes) > 0 {
+		group.Go(func() error { return s.disk.syncPath(s.disk.objectDirectory) })
+	}
+	for _, index := range volatileIndexes {
+		group.Go(func() error { return s.syncCopy(replicas[index].id, copies[index]) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+
+	var firstError error
+	for index, replica := range replicas {
+		firstError = cmp.Or(firstError, s.recordDurability(replica, copies[index]))
+	}
+	return firstError
+}
+
+// syncCopy discards the copy if fsync fails: the kernel may then have dropped its dirty pages, and
+// would let a second fsync succeed.
+func (s *store) syncCopy(id contentID, stored *storedCopy) error {
+	opened, err := s.openCopy(id)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	if err = s.disk.syncFile(opened.File); err != nil {
+		s.discardCopy(id, stored, err)
+	}
+	return err
+}
+
+// recordDurability returns errAbsent if stored has been discarded since its fsync.
+func (s *store) recordDurability(replica replicaPins, stored *storedCopy) error {
+	err := errAbsent
+	s.visitObject(replica.id.digest, func(o *object) {
+		if o.copy != stored {
+			return
+		}
+		stored.isDurable, err = true, nil
+		for _, build := range replica.builds {
+			o.raisePin(build, pinSynced).isDurable = true
+		}
+		s.markChanged(replica.id.digest)
+	})
+	return err
+}

@@ -1,0 +1,75 @@
+package artifact
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+)
+
+// fetch is a transfer to this node, which concurrent callers share.
+type fetch struct {
+	temporary atomic.Pointer[temporaryFile] // the content so far
+	done      chan struct{}
+}
+
+// fetchTable holds the fetches in progress. The zero value is empty.
+type fetchTable struct {
+	fetches sync.Map // contentID -> *fetch
+}
+
+// findTemporary returns the file into which id is being fetched, or nil.
+func (t *fetchTable) findTemporary(id contentID) *temporaryFile {
+	if found, ok := t.fetches.Load(id); ok {
+		return found.(*fetch).temporary.Load()
+	}
+	return nil
+}
+
+// fetchCopy transfers id to this node and pins it for build, or waits for another caller's
+// transfer. Unless isVerified is true or there is an error, the caller must look for the copy again.
+func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint string) (isVerified bool, err error) {
+	own := &fetch{done: make(chan struct{})}
+	if found, isShared := s.fetches.fetches.LoadOrStore(id, own); isShared {
+		select {
+		case <-found.(*fetch).done:
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+		// An error is not shared: a loss may have been determined before the artifact was written again.
+		return false, nil
+	}
+	defer func() {
+		s.fetches.fetches.Delete(id)
+		close(own.done)
+	}()
+	if s.store.findCopy(id) != nil {
+		return false, nil
+	}
+	err = s.transferCopy(ctx, own, id, build, readOptions{hint: hint, reader: s.name})
+	if errors.Is(err, ErrCorrupt) {
+		// Sources now verify, so that the one with the corrupt copy discards it.
+		err = s.transferCopy(ctx, own, id, build, readOptions{hint: hint, verifyFirst: true})
+	}
+	if err != nil && !errors.Is(err, ErrLost) {
+		err = fmt.Errorf("fetch artifact %s to %s: %w", id.digest, s.name, err)
+	}
+	return err == nil, err
+}
+
+func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, build uint64, options readOptions) error {
+	temporary, err := s.store.disk.createTemporary()
+	if err != nil {
+		return err
+	}
+	defer temporary.close()
+	own.temporary.Store(temporary)
+	if err := s.remote.readContent(ctx, id, options, temporary); err != nil {
+		return err
+	}
+	if err := id.checkMatch(temporary.getID()); err != nil {
+		return err
+	}
+	return s.store.commitCopy(temporary, build, pinFetched)
+}

@@ -1,0 +1,29 @@
+package artifact
+
+import (
+	"errors"
+	"io"
+	"os"
+)
+
+// createFile creates path with the content that write produces, and deletes it after an error.
+// An executable file can be run as soon as createFile returns.
+func createFile(path string, executable bool, write func(io.Writer) error) error {
+	mode, closeFile := os.FileMode(0o644), (*os.File).Close
+	if executable {
+		mode, closeFile = 0o755, closeExecutable
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = closeFile(file)
+	} else {
+		_ = file.Close()
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package artifact
+
+import "os"
+
+func closeExecutable(file *os.File) error { return file.Close() }

@@ -1,0 +1,224 @@
+package artifact
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// predictionTimeout bounds the wait for the nodes that rendezvous hashing predicts.
+	predictionTimeout = time.Second
+	// locateTimeout bounds one Locate call in a search of all nodes, which then repeats it.
+	locateTimeout = 5 * time.Second
+	// lossGracePeriod delays a loss report if the pool view itself is doubtful; see isLossDoubtful.
+	lossGracePeriod = 10 * time.Second
+)
+
+// holder is a node that has an acceptable copy.
+type holder struct {
+	path route
+	size int64
+}
+
+// search finds a holder for each of several digests. One goroutine uses it.
+type search struct {
+	remote  *Remote
+	digests []digest
+	// buildLimit and build are as in pb.LocateRequest.
+	buildLimit uint32
+	build      uint64
+	// accept filters the copies of digests[index].
+	accept func(index int, location *pb.ArtifactLocation) bool
+
+	holders map[int]holder // by index into digests
+}
+
+func (s *search) isComplete() bool { return len(s.holders) == len(s.digests) }
+
+// askPredicted asks the nodes where replicas belong, for at most predictionTimeout.
+func (s *search) askPredicted(ctx context.Context) {
+	view := s.remote.getView()
+	questions := map[*member][]int{}
+	for index, name := range s.digests {
+		for _, m := range view.selectReplicas(name, (*member).acceptsReplicas) {
+			if s.remote.isResponsive(m) {
+				questions[m] = append(questions[m], index)
+			}
+		}
+	}
+	s.askMembers(ctx, questions, predictionTimeout)
+}
+
+// askAll returns once the search is complete, or at least two nodes and every node that is not
+// dead have answered. Dead nodes are asked once too, since the verdict may be out of date.
+func (s *search) askAll(ctx context.Context) error {
+	answered := map[uint64]bool{} // by fingerprint, so that a new incarnation is asked again
+	for isFirstRound := true; !s.isComplete(); isFirstRound = false {
+		var indexes []int
+		for index := range s.digests {
+			if _, found := s.holders[index]; !found {
+				indexes = append(indexes, index)
+			}
+		}
+		questions := map[*member][]int{}
+		for _, m := range s.remote.getView().members {
+			if !answered[computeFingerprint(m)] && (isFirstRound || !m.isDead()) {
+				questions[m] = indexes
+			}
+		}
+		if len(questions) == 0 && len(answered) >= 2 {
+			return nil
+		}
+		if !isFirstRound {
+			if err := sleepContext(ctx, retryInterval); err != nil {
+				return err
+			}
+		}
+		for _, m := range s.askMembers(ctx, questions, locateTimeout) {
+			answered[computeFingerprint(m)] = true
+		}
+	}
+	return nil
+}
+
+// askMembers asks each member about the digests with the given indexes, until the search is
+// complete. It returns the members that answered.
+func (s *search) askMembers(ctx context.Context, questions map[*member][]int, timeout time.Duration) (answered []*member) {
+	type answer struct {
+		source   *member
+		response *pb.LocateResponse
+		path     route
+		err      error
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answers := make(chan answer, len(questions))
+	for m, indexes := range questions {
+		go func() {
+			digests := make([][]byte, len(indexes))
+			for position, index := range indexes {
+				digests[position] = s.digests[index][:]
+			}
+			response, path, err := callNode(ctx, s.remote, m, 0,
+				func(ctx context.Context, client pb.ArtifactStoreServiceClient, forwardTo string) (*pb.LocateResponse, error) {
+					return client.Locate(ctx, &pb.LocateRequest{ForwardTo: forwardTo, Digests: digests, BuildLimit: s.buildLimit, Build: s.build})
+				})
+			answers <- answer{m, response, path, err}
+		}()
+	}
+	if s.holders == nil {
+		s.holders = map[int]holder{}
+	}
+	for range questions {
+		next := <-answers
+		if next.err != nil {
+			continue
+		}
+		answered = append(answered, next.source)
+		indexes := questions[next.source]
+		for _, location := range next.response.GetLocations() {
+			if position := int(location.GetIndex()); position < len(indexes) && s.accept(indexes[position], location) {
+				s.holders[indexes[position]] = holder{next.path, location.GetSize()}
+			}
+		}
+		if s.isComplete() {
+			break
+		}
+	}
+	return answered
+}
+
+// findHolder asks all nodes for id. It returns ErrLost if none has a copy.
+func (r *Remote) findHolder(ctx context.Context, id contentID, hint string) (route, error) {
+	for startTime := time.Now(); ; {
+		s := &search{remote: r, digests: []digest{id.digest}, buildLimit: 1,
+			accept: func(_ int, location *pb.ArtifactLocation) bool { return location.GetSize() == id.size }}
+		if err := s.askAll(ctx); err != nil {
+			return route{}, err
+		}
+		if s.isComplete() {
+			return s.holders[0].path, nil
+		}
+		if !isLossDoubtful(r.getView(), id.digest, hint) || time.Since(startTime) > lossGracePeriod {
+			lostArtifacts.Inc()
+			return route{}, newLostError(id.digest)
+		}
+		if err := sleepContext(ctx, 10*retryInterval); err != nil {
+			return route{}, err
+		}
+	}
+}
+
+// isLossDoubtful reports whether the producing node may be newer than view, or two likely holders
+// are dead at once, as while a whole pool restarts.
+func isLossDoubtful(view *poolView, name digest, hint string) bool {
+	likely := view.selectReplicas(name, func(*member) bool { return true })
+	if hint != "" {
+		producer := view.membersByName[hint]
+		if producer == nil {
+			return true
+		}
+		if !slices.Contains(likely, producer) {
+			likely = append(likely, producer)
+		}
+	}
+	return len(slices.DeleteFunc(likely, func(m *member) bool { return !m.isDead() })) >= 2
+}
+
+func parseRefs(refs []*pb.ArtifactRef) (digests []digest, err error) {
+	for _, ref := range refs {
+		id, err := parseRef(ref)
+		if err != nil {
+			return nil, err
+		}
+		digests = append(digests, id.digest)
+	}
+	return digests, nil
+}
+
+// CheckWorkspace verifies that manifest and every file that it lists were uploaded for build.
+// Without this check, a forged manifest would give a build any artifact whose digest its owner
+// knows. The error is a gRPC status error.
+func (r *Remote) CheckWorkspace(ctx context.Context, build uint64, manifest *pb.ArtifactRef) error {
+	if err := r.checkPinned(ctx, build, manifest); err != nil {
+		return convertToStatus(err)
+	}
+	encoded, err := r.Read(ctx, build, manifest)
+	if err != nil {
+		return convertToStatus(err)
+	}
+	var decoded pb.WorkspaceManifest
+	if err := decoded.UnmarshalVT(encoded); err != nil {
+		return convertToStatus(fmt.Errorf("%w: decode workspace manifest: %w", errInvalid, err))
+	}
+	refs := make([]*pb.ArtifactRef, len(decoded.GetFiles()))
+	for index, file := range decoded.GetFiles() {
+		refs[index] = file.GetArtifact()
+	}
+	return convertToStatus(r.checkPinned(ctx, build, refs...))
+}
+
+func (r *Remote) checkPinned(ctx context.Context, build uint64, refs ...*pb.ArtifactRef) error {
+	digests, err := parseRefs(refs)
+	if err != nil {
+		return err
+	}
+	s := &search{remote: r, digests: digests, build: build,
+		accept: func(index int, location *pb.ArtifactLocation) bool {
+			return location.GetSize() == refs[index].GetSize()
+		}}
+	s.askPredicted(ctx)
+	if err := s.askAll(ctx); err != nil {
+		return err
+	}
+	for index, name := range digests {
+		if _, found := s.holders[index]; !found {
+			return fmt.Errorf("%w: %s was not uploaded for this build", errInvalid, name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package artifact
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	storedBytes    = newGauge("stored_bytes", "Size of the artifacts on this node's disk.")
+	storedFiles    = newGauge("stored_files", "Number of artifacts on this node's disk.")
+	pendingRepairs = newGauge("pending_repairs", "Artifacts of this node whose replicas are not confirmed.")
+	collectedBytes = newCounter("collected_bytes_total", "Bytes deleted by garbage collection.")
+	corruptCopies  = newCounter("corrupt_copies_total", "Copies that were found corrupt, truncated or missing.")
+	servedBytes    = newCounter("served_bytes_total", "Bytes streamed to other members.")
+	lostArtifacts  = newCounter("lost_total", "Reads that found no copy on any node.")
+	syncDuration   = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name:    "allstop_artifact_sync_duration_seconds",
+		Help:    "Time until two failure domains held a batch of artifacts.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
+	})
+)
+
+func newGauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: "allstop_artifact_" + name, Help: help})
+}
+
+func newCounter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: "allstop_artifact_" + name, Help: help})
+}

@@ -1,0 +1,81 @@
+package artifact
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/pb"
+)
+
+// persistConcurrency bounds the copies that one Persist request writes, fetches or verifies at once.
+const persistConcurrency = 8
+
+// persistReplicas makes this node a durable holder of replicas, and lists those for which it failed.
+func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactReplica) (*pb.PersistResponse, error) {
+	pins := make([]replicaPins, len(replicas))
+	for index, replica := range replicas {
+		id, err := parseRef(replica.GetArtifact())
+		if err != nil {
+			return nil, err
+		}
+		if len(replica.GetBuilds()) == 0 {
+			return nil, fmt.Errorf("%w: replica of %s names no build", errInvalid, id.digest)
+		}
+		pins[index] = replicaPins{id, replica.GetBuilds()}
+	}
+
+	results := make([]error, len(replicas))
+	var volatileIndexes []int
+	var group errgroup.Group
+	group.SetLimit(persistConcurrency)
+	for index, replica := range replicas {
+		if s.store.isDurable(pins[index]) {
+			continue
+		}
+		volatileIndexes = append(volatileIndexes, index)
+		group.Go(func() error {
+			results[index] = s.obtainCopy(ctx, pins[index].id, replica)
+			return ctx.Err()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+
+	var obtained []replicaPins
+	for _, index := range volatileIndexes {
+		if results[index] == nil {
+			obtained = append(obtained, pins[index])
+		}
+	}
+	durabilityError := s.store.makeDurable(obtained)
+	if errors.Is(durabilityError, errAbsent) {
+		return nil, durabilityError // a copy was discarded meanwhile, so a repeated request succeeds
+	}
+	response := &pb.PersistResponse{}
+	for _, index := range volatileIndexes {
+		if err := cmp.Or(results[index], durabilityError); err != nil {
+			response.Failures = append(response.Failures,
+				&pb.PersistFailure{Index: uint32(index), Lost: errors.Is(err, ErrLost), Message: err.Error()})
+		}
+	}
+	return response, nil
+}
+
+// obtainCopy ensures a verified and pinned copy, from the inline content if there is any.
+func (s *Service) obtainCopy(ctx context.Context, id contentID, replica *pb.ArtifactReplica) error {
+	build := replica.GetBuilds()[0]
+	if replica.Content == nil {
+		return s.Fetch(ctx, build, replica.GetArtifact())
+	}
+	err := s.verifyLocalCopy(id, build)
+	if errors.Is(err, errAbsent) {
+		_, err = s.store.writeCopy(bytes.NewReader(replica.GetContent()), &id, build, pinFetched)
+	}
+	return err
+}

@@ -1,0 +1,114 @@
+package artifact
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+)
+
+// pinKind says why a build pins a copy. A pin only changes to a higher kind.
+type pinKind uint8
+
+const (
+	pinFetched  pinKind = iota + 1 // a copy of what another node holds
+	pinProduced                    // possibly the only copy
+	pinSynced                      // a replica, which repair maintains
+)
+
+// pinRecordSize covers digest, size, kind and the CRC-32 of those three.
+const pinRecordSize = len(digest{}) + 8 + 1 + 4
+
+type pinRecord struct {
+	id   contentID
+	kind pinKind
+}
+
+func encodePinRecords(records []pinRecord) []byte {
+	encoded := make([]byte, 0, len(records)*pinRecordSize)
+	for _, record := range records {
+		start := len(encoded)
+		encoded = append(encoded, record.id.digest[:]...)
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(record.id.size))
+		encoded = append(encoded, byte(record.kind))
+		encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded[start:]))
+	}
+	return encoded
+}
+
+// decodePinRecords skips damaged records. Records have a fixed size, so one hides no other.
+func decodePinRecords(encoded []byte) []pinRecord {
+	var records []pinRecord
+	for raw := range slices.Chunk(encoded, pinRecordSize) {
+		if len(raw) < pinRecordSize {
+			break
+		}
+		body, checksum := raw[:pinRecordSize-4], raw[pinRecordSize-4:]
+		if crc32.ChecksumIEEE(body) == binary.LittleEndian.Uint32(checksum) {
+			id := contentID{digest(body), int64(binary.LittleEndian.Uint64(body[len(digest{}):]))}
+			records = append(records, pinRecord{id, pinKind(body[len(body)-1])})
+		}
+	}
+	return records
+}
+
+// pinLog is the append-only file of one build's pins. It holds no descriptor between calls, since
+// a node retains the pins of thousands of builds.
+type pinLog struct {
+	disk           *disk
+	path           string
+	isEntryDurable atomic.Bool // the directory entry has been synced
+	mutex          sync.Mutex
+	endOffset      int64 // after the last complete record
+}
+
+func newPinLog(d *disk, build uint64) *pinLog {
+	return &pinLog{disk: d, path: filepath.Join(d.pinDirectory, strconv.FormatUint(build, 10))}
+}
+
+func (l *pinLog) loadRecords() ([]pinRecord, error) {
+	encoded, err := os.ReadFile(l.path)
+	l.endOffset = int64(len(encoded) - len(encoded)%pinRecordSize)
+	return decodePinRecords(encoded), err
+}
+
+// appendRecords writes records without fsync. The next call overwrites a partial write.
+func (l *pinLog) appendRecords(records ...pinRecord) error {
+	encoded := encodePinRecords(records)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = l.disk.writeAt(file, encoded, l.endOffset)
+	if err = errors.Join(err, file.Close()); err == nil {
+		l.endOffset += int64(len(encoded))
+	}
+	return err
+}
+
+// syncRecords makes all appended records durable.
+func (l *pinLog) syncRecords() error {
+	if err := l.disk.syncPath(l.path); err != nil || l.isEntryDurable.Load() {
+		return err
+	}
+	if err := l.disk.syncPath(l.disk.pinDirectory); err != nil {
+		return err
+	}
+	l.isEntryDurable.Store(true)
+	return nil
+}
+
+func removeFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package artifact
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// replicaCount is the number of copies that repair maintains.
+	replicaCount = 3
+	zoneLabel    = "zone"
+)
+
+// member is a node as of one poolView.
+type member struct {
+	*pb.Peer
+	zone       string
+	health     pb.NodeHealth
+	isDraining bool
+	nameHash   uint64
+}
+
+func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_ALIVE }
+
+func (m *member) isDead() bool { return m.health == pb.NodeHealth_NODE_HEALTH_DEAD }
+
+// acceptsReplicas includes unreachable nodes, so that a short pause moves no data.
+func (m *member) acceptsReplicas() bool { return !m.isDead() && !m.isDraining }
+
+// poolView is an immutable index of one result of Pool.ListNodes.
+type poolView struct {
+	nodes         []*pb.NodeStatus
+	members       []*member
+	membersByName map[string]*member
+	// hasZones is true if the nodes that accept replicas have at least two zone labels.
+	hasZones bool
+	// fingerprint changes whenever placement or the validity of a confirmed replica may.
+	fingerprint uint64
+}
+
+func newPoolView(nodes []*pb.NodeStatus) *poolView {
+	view := &poolView{nodes: slices.Clone(nodes), membersByName: make(map[string]*member, len(nodes))}
+	zones := map[string]bool{}
+	for _, node := range nodes {
+		record := node.GetRecord()
+		nameDigest := sha256.Sum256([]byte(record.GetPeer().GetName()))
+		m := &member{
+			Peer:       record.GetPeer(),
+			zone:       record.GetLabels()[zoneLabel],
+			health:     node.GetHealth(),
+			isDraining: record.GetDraining(),
+			nameHash:   binary.LittleEndian.Uint64(nameDigest[:]),
+		}
+		view.members = append(view.members, m)
+		view.membersByName[m.GetName()] = m
+		if m.acceptsReplicas() {
+			view.fingerprint += computeFingerprint(m)
+			if m.zone != "" {
+				zones[m.zone] = true
+			}
+		}
+	}
+	view.hasZones = len(zones) > 1
+	return view
+}
+
+// computeFingerprint hashes a set of incarnations.
+func computeFingerprint(members ...*member) (fingerprint uint64) {
+	for _, m := range members {
+		fingerprint += mixBits(m.nameHash ^ m.GetIncarnation())
+	}
+	return fingerprint
+}
+
+// mixBits is the SplitMix64 finalizer.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+// isCurrent reports whether m, from an earlier view, is still the node's incarnation and not dead.
+func (v *poolView) isCurrent(m *member) bool {
+	current := v.membersByName[m.GetName()]
+	return current != nil && !current.isDead() && current.GetIncarnation() == m.GetIncarnation()
+}
+
+func (v *poolView) shareDomain(a, b *member) bool {
+	return a.nameHash == b.nameHash || v.hasZones && a.zone == b.zone
+}
+
+// selectMember returns the eligible member with the highest rendezvous score for name, or nil.
+func (v *poolView) selectMember(name digest, isEligible func(*member) bool) *member {
+	key := binary.LittleEndian.Uint64(name[:])
+	var best *member
+	var bestScore uint64
+	for _, m := range v.members {
+		if score := mixBits(key ^ m.nameHash); score >= bestScore && isEligible(m) {
+			best, bestScore = m, score
+		}
+	}
+	return best
+}
+
+// selectReplicas returns up to replicaCount eligible members, in as many failure domains as possible.
+func (v *poolView) selectReplicas(name digest, isEligible func(*member) bool) []*member {
+	selected := make([]*member, 0, replicaCount)
+	for len(selected) < replicaCount {
+		next := v.selectMember(name, func(m *member) bool {
+			return isEligible(m) && !slices.ContainsFunc(selected, func(other *member) bool { return v.shareDomain(m, other) })
+		})
+		if next == nil {
+			next = v.selectMember(name, func(m *member) bool { return isEligible(m) && !slices.Contains(selected, m) })
+		}
+		if next == nil {
+			break
+		}
+		selected = append(selected, next)
+	}
+	return selected
+}

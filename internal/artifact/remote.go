@@ -1,0 +1,111 @@
+package artifact
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// Remote reads, writes and syncs artifacts on the nodes, and stores nothing itself.
+// Its methods are safe for concurrent use, and wait while too few nodes are alive.
+type Remote struct {
+	dialer *transport.Dialer
+	pool   Pool
+	// local is the Service that this Remote is part of; nil on a controller.
+	local *Service
+
+	view     atomic.Pointer[poolView]
+	suspects expiringSet // nodes whose direct link recently failed
+	synced   syncCache
+}
+
+// NewRemote returns a Remote that reaches the nodes of pool through dialer.
+func NewRemote(dialer *transport.Dialer, pool Pool) *Remote {
+	return &Remote{dialer: dialer, pool: pool}
+}
+
+// Write stores content, of up to limits.ReadSize bytes, and syncs it for build.
+func (r *Remote) Write(ctx context.Context, build uint64, content []byte) (*pb.ArtifactRef, error) {
+	if err := checkSize(int64(len(content)), limits.ReadSize); err != nil {
+		return nil, err
+	}
+	ref := computeID(content).newRef("")
+	if err := r.syncReplicas(ctx, newInlineReplica(ref, build, content)); err != nil {
+		return nil, err
+	}
+	return ref, nil
+}
+
+// Read returns the verified content of ref, of up to limits.ReadSize bytes. It adds no pin.
+func (r *Remote) Read(ctx context.Context, _ uint64, ref *pb.ArtifactRef) ([]byte, error) {
+	id, buffer, err := prepareRead(ref)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.readContent(ctx, id, readOptions{hint: ref.GetNode(), verifyFirst: true}, buffer); err != nil {
+		return nil, err
+	}
+	if err := id.checkMatch(computeID(buffer.Bytes())); err != nil {
+		return nil, err
+	}
+	return buffer.Bytes(), nil
+}
+
+// prepareRead checks that ref may be read into memory, and allocates the buffer for it.
+func prepareRead(ref *pb.ArtifactRef) (contentID, *bytes.Buffer, error) {
+	id, err := parseRef(ref)
+	if err == nil {
+		err = checkSize(id.size, limits.ReadSize)
+	}
+	if err != nil {
+		return contentID{}, nil, err
+	}
+	return id, bytes.NewBuffer(make([]byte, 0, id.size)), nil
+}
+
+// Sync returns once two failure domains hold ref durably for build. It is cheap when repeated.
+func (r *Remote) Sync(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+	id, err := parseRef(ref)
+	if err != nil {
+		return err
+	}
+	key, fingerprint := syncKey{build, id}, r.getView().fingerprint
+	if r.synced.containsKey(key, fingerprint) {
+		return nil
+	}
+	replica := &pb.ArtifactReplica{Artifact: id.newRef(ref.GetNode()), Builds: []uint64{build}}
+	if r.local != nil {
+		r.local.offerLocalCopy(id, replica)
+	}
+	if err := r.syncReplicas(ctx, replica); err != nil {
+		return err
+	}
+	r.synced.addKey(key, fingerprint)
+	return nil
+}
+
+func newInlineReplica(ref *pb.ArtifactRef, build uint64, content []byte) *pb.ArtifactReplica {
+	if content == nil {
+		content = []byte{} // nil would mean that the content is absent
+	}
+	return &pb.ArtifactReplica{Artifact: ref, Builds: []uint64{build}, Content: content}
+}
+
+func (r *Remote) getView() *poolView {
+	nodes := r.pool.ListNodes()
+	view := r.view.Load()
+	if view == nil || !slices.Equal(view.nodes, nodes) {
+		view = newPoolView(nodes)
+		r.view.Store(view)
+	}
+	return view
+}
+
+func (r *Remote) isSelf(m *member) bool {
+	return r.local != nil && m.GetName() == r.local.name
+}

@@ -1,0 +1,62 @@
+package artifact
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	scrubInterval = 10 * time.Second
+	// scrubSize is the average number of bytes that one pass hashes without a reason: 1 MiB/s.
+	scrubSize = 10 << 20
+	// scrubFileCost is the least that one file counts towards scrubSize.
+	scrubFileCost = 16 << 10
+	// scrubStatCount is about the largest number of files whose metadata one pass checks.
+	scrubStatCount = 20_000
+)
+
+// scrubber finds damaged replicas that nobody reads. It verifies at once a file whose size or
+// modification time has changed, and all others in rotation, at a bounded rate.
+type scrubber struct {
+	store  *store
+	budget int64 // bytes; negative after a large file
+}
+
+func (s *scrubber) scrubCopies(ctx context.Context) {
+	type candidate struct {
+		id contentID
+		storedCopy
+	}
+	var candidates []candidate
+	s.store.visitObjects(func(name digest, o *object) {
+		if o.copy != nil && slices.ContainsFunc(o.pins, func(p pin) bool { return p.kind == pinSynced }) {
+			candidates = append(candidates, candidate{contentID{name, o.size}, *o.copy})
+		}
+	})
+	slices.SortFunc(candidates, func(a, b candidate) int { return a.verifiedTime.Compare(b.verifiedTime) })
+	s.budget = min(s.budget+scrubSize, scrubSize)
+	for _, c := range candidates {
+		switch {
+		case ctx.Err() != nil:
+			return
+		case s.budget > 0:
+			s.budget -= max(c.id.size, scrubFileCost)
+		case rand.IntN(len(candidates)) >= scrubStatCount || s.isUnchanged(c.id, c.modifiedTime):
+			continue
+		}
+		if err := s.store.readCopy(c.id, io.Discard); err != nil && !errors.Is(err, errAbsent) {
+			slog.Error("cannot verify artifact", "digest", c.id.digest, "error", err)
+		}
+	}
+}
+
+func (s *scrubber) isUnchanged(id contentID, modifiedTime time.Time) bool {
+	info, err := os.Stat(s.store.disk.getObjectPath(id.digest))
+	return err == nil && info.Size() == id.size && info.ModTime().Equal(modifiedTime)
+}

@@ -1,0 +1,184 @@
+package artifact
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+const (
+	repairInterval     = 500 * time.Millisecond
+	collectionInterval = 2 * time.Second
+	// orphanLifetime is how long after a start the files whose pins a crash lost remain readable.
+	orphanLifetime = time.Hour
+)
+
+// ServiceConfig configures a Service.
+type ServiceConfig struct {
+	// Directory holds the store, and nothing else.
+	Directory string
+	Self      *pb.Peer
+	// Server must not be serving yet.
+	Server *transport.Server
+	Dialer *transport.Dialer
+	Pool   Pool
+}
+
+// Service is a node's artifact store. Every artifact that a build puts, fetches or reads here is
+// pinned for that build. The methods are safe for concurrent use. Those with a context wait while
+// too few nodes are alive, and return ErrLost if no node has the artifact.
+type Service struct {
+	name     string
+	store    *store
+	remote   *Remote
+	fetches  fetchTable
+	repairer *repairer
+}
+
+// NewService opens or creates the store, and registers its gRPC service.
+func NewService(config ServiceConfig) (*Service, error) {
+	opened, err := openStore(config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("open artifact store %s: %w", config.Directory, err)
+	}
+	s := &Service{name: config.Self.GetName(), store: opened}
+	s.remote = &Remote{dialer: config.Dialer, pool: config.Pool, local: s}
+	s.repairer = &repairer{service: s}
+	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})
+	return s, nil
+}
+
+// Run repairs, scrubs and collects garbage until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	startTask := func(interval time.Duration, task func()) {
+		group.Go(func() {
+			for sleepContext(ctx, interval) == nil {
+				task()
+			}
+		})
+	}
+	scrub := scrubber{store: s.store}
+	startTask(repairInterval, func() { s.repairer.repairReplicas(ctx) })
+	startTask(scrubInterval, func() { scrub.scrubCopies(ctx) })
+	startTask(collectionInterval, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, false) })
+	startTask(orphanLifetime, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, true) })
+	group.Wait()
+}
+
+// IsDrained reports whether this node is draining, and other nodes have confirmed replicas of all
+// that it produced or held as a replica.
+func (s *Service) IsDrained() bool {
+	return s.repairer.isDrained.Load()
+}
+
+// Put stores content on this node, without fsync.
+func (s *Service) Put(build uint64, content io.Reader, executable bool) (*pb.ArtifactRef, error) {
+	id, err := s.store.writeCopy(content, nil, build, pinProduced)
+	if err != nil {
+		return nil, fmt.Errorf("store artifact on %s: %w", s.name, err)
+	}
+	ref := id.newRef(s.name)
+	ref.Executable = executable
+	return ref, nil
+}
+
+// Fetch ensures that this node has an intact copy of ref.
+func (s *Service) Fetch(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+	id, err := parseRef(ref)
+	if err != nil {
+		return err
+	}
+	for {
+		if err := s.verifyLocalCopy(id, build); !errors.Is(err, errAbsent) {
+			return err
+		}
+		if isVerified, err := s.fetchCopy(ctx, id, build, ref.GetNode()); isVerified || err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) verifyLocalCopy(id contentID, build uint64) error {
+	if err := s.store.pinCopy(id, build, pinFetched); err != nil {
+		return err
+	}
+	return s.store.readCopy(id, io.Discard)
+}
+
+// Read returns the verified content of ref, of up to limits.ReadSize bytes.
+func (s *Service) Read(ctx context.Context, build uint64, ref *pb.ArtifactRef) ([]byte, error) {
+	id, buffer, err := prepareRead(ref)
+	if err != nil {
+		return nil, err
+	}
+	err = s.useCopy(ctx, id, build, ref.GetNode(), func() error {
+		buffer.Reset()
+		return s.store.readCopy(id, buffer)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return buffer.Bytes(), nil
+}
+
+// CopyToFile writes the verified content of ref to path, which must not exist, and creates its
+// parent directories. The file shares no storage with the stored copy. After an error it is absent.
+func (s *Service) CopyToFile(ctx context.Context, build uint64, ref *pb.ArtifactRef, path string) error {
+	id, err := parseRef(ref)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return s.useCopy(ctx, id, build, ref.GetNode(), func() error {
+		return createFile(path, ref.GetExecutable(), func(file io.Writer) error { return s.store.readCopy(id, file) })
+	})
+}
+
+// useCopy pins the local copy and calls use, fetching a copy for as long as there is no intact one.
+func (s *Service) useCopy(ctx context.Context, id contentID, build uint64, hint string, use func() error) error {
+	for {
+		err := s.store.pinCopy(id, build, pinFetched)
+		if err == nil {
+			err = use()
+		}
+		if !errors.Is(err, errAbsent) {
+			return err
+		}
+		if _, err := s.fetchCopy(ctx, id, build, hint); err != nil {
+			return err
+		}
+	}
+}
+
+// Sync returns once two failure domains hold ref durably for build. It is cheap when repeated, and
+// does not copy the artifact to this node unless this node is chosen as a replica.
+func (s *Service) Sync(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+	return s.remote.Sync(ctx, build, ref)
+}
+
+// offerLocalCopy makes this node the source of replica if it has a copy, and inlines small content.
+func (s *Service) offerLocalCopy(id contentID, replica *pb.ArtifactReplica) {
+	if s.store.findCopy(id) == nil {
+		return
+	}
+	if id.size <= inlineSize {
+		buffer := bytes.NewBuffer(make([]byte, 0, id.size))
+		if s.store.readCopy(id, buffer) != nil {
+			return
+		}
+		replica.Content = buffer.Bytes()
+	}
+	replica.Artifact.Node = s.name
+}

@@ -1,0 +1,116 @@
+package artifact
+
+import (
+	"crypto/sha256"
+	"hash"
+	"io"
+	"os"
+	"sync"
+
+	"allstop/internal/limits"
+)
+
+var bufferPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+
+// copyChunks copies source to destination in writes of up to chunkSize bytes.
+func copyChunks(destination io.Writer, source io.Reader) error {
+	buffer := bufferPool.Get().(*[chunkSize]byte)
+	defer bufferPool.Put(buffer)
+	// The wrappers hide WriteTo and ReadFrom, which would use their own, smaller buffers.
+	_, err := io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer[:])
+	return err
+}
+
+// writerFunc adapts a function to io.Writer.
+type writerFunc func(content []byte) error
+
+func (write writerFunc) Write(content []byte) (int, error) {
+	if err := write(content); err != nil {
+		return 0, err
+	}
+	return len(content), nil
+}
+
+// hashingWriter computes the contentID of what passes through it. It is unusable after an error.
+type hashingWriter struct {
+	destination io.Writer
+	hash        hash.Hash
+	size        int64
+}
+
+func newHashingWriter(destination io.Writer) *hashingWriter {
+	return &hashingWriter{destination: destination, hash: sha256.New()}
+}
+
+func (w *hashingWriter) Write(content []byte) (int, error) {
+	w.size += int64(len(content))
+	if err := checkSize(w.size, limits.ArtifactSize); err != nil {
+		return 0, err
+	}
+	w.hash.Write(content)
+	return w.destination.Write(content)
+}
+
+func (w *hashingWriter) getID() contentID {
+	return contentID{digest(w.hash.Sum(nil)), w.size}
+}
+
+// temporaryFile receives content before it has a name in the store. One goroutine writes; others
+// may follow its progress, to forward content that is still arriving.
+type temporaryFile struct {
+	*hashingWriter
+	disk *disk
+	file *os.File
+
+	mutex       sync.Mutex
+	writtenSize int64
+	isClosed    bool
+	changed     chan struct{} // nil until a follower waits
+}
+
+func (d *disk) createTemporary() (*temporaryFile, error) {
+	file, err := os.CreateTemp(d.temporaryDirectory, "")
+	if err != nil {
+		return nil, err
+	}
+	t := &temporaryFile{disk: d, file: file}
+	t.hashingWriter = newHashingWriter(writerFunc(t.appendContent))
+	return t, nil
+}
+
+func (t *temporaryFile) appendContent(content []byte) error {
+	if _, err := t.disk.writeAt(t.file, content, t.writtenSize); err != nil {
+		return err
+	}
+	t.publishProgress(int64(len(content)), false)
+	return nil
+}
+
+func (t *temporaryFile) publishProgress(addedSize int64, isClosed bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.writtenSize += addedSize
+	t.isClosed = isClosed
+	if t.changed != nil {
+		close(t.changed)
+		t.changed = nil
+	}
+}
+
+// getProgress returns the readable size, and a channel that closes when it changes. The channel is
+// nil once nothing more will be written.
+func (t *temporaryFile) getProgress() (int64, <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.changed == nil && !t.isClosed {
+		t.changed = make(chan struct{})
+	}
+	return t.writtenSize, t.changed
+}
+
+// close deletes the file unless the store has renamed it.
+func (t *temporaryFile) close() {
+	t.publishProgress(0, true)
+	_ = t.file.Close()
+	_ = os.Remove(t.file.Name())
+}

@@ -1,0 +1,46 @@
+package workspace
+
+import (
+	"bytes"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// isMetadataName reports whether name holds a version control system's data. Case is ignored for
+// the sake of file systems that ignore it.
+func isMetadataName(name string) bool {
+	return slices.Contains([]string{".git", ".hg", ".svn", ".jj"}, strings.ToLower(name))
+}
+
+// isCredentialName reports whether name conventionally holds secrets.
+func isCredentialName(name string) bool {
+	return slices.Contains([]string{".ssh", ".gnupg", ".aws", ".env", ".netrc", ".git-credentials"}, strings.ToLower(name))
+}
+
+const privateKeyHeader = `-----BEGIN [A-Z0-9 ]*PRIVATE KEY( BLOCK)?-----`
+
+var (
+	// pemKeyPattern does not match source code that merely quotes the header.
+	pemKeyPattern  = regexp.MustCompile(`(?m)^[ \t]*` + privateKeyHeader + `\r?$`)
+	jsonKeyPattern = regexp.MustCompile(privateKeyHeader + `(\\r)?\\n[A-Za-z0-9+/\\]{20}`)
+)
+
+// isCredentialContent reports whether head, the start of a file, has a private key in PEM format,
+// directly or in a JSON object such as an Allstop client configuration.
+func isCredentialContent(head []byte) bool {
+	if !bytes.Contains(head, []byte("PRIVATE KEY")) {
+		return false
+	}
+	isJSON := bytes.HasPrefix(bytes.TrimLeft(head, "\ufeff \t\r\n"), []byte("{"))
+	return pemKeyPattern.Match(head) || isJSON && jsonKeyPattern.Match(head)
+}
+
+// removeClusterData returns no entries if they are those of a local cluster's directory.
+func removeClusterData(entries []fs.DirEntry) []fs.DirEntry {
+	if hasRegularFile(entries, "cluster.json") && hasRegularFile(entries, "client.json") {
+		return nil
+	}
+	return entries
+}

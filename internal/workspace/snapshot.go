@@ -1,0 +1,154 @@
+// Package workspace snapshots the directory of a build program, uploads the snapshot, and answers
+// get_source and glob_sources from its manifest.
+//
+// A snapshot holds the regular files that no .gitignore or .allstopignore excludes. It never holds
+// version control metadata, the data of a local cluster, or anything outside the directory, and it
+// holds a credential only if .allstopignore names that file. Paths are relative, with forward slashes.
+package workspace
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"google.golang.org/grpc"
+
+	"allstop/internal/artifact"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+)
+
+// Snapshot lists the files of a workspace with their digests. The content stays on disk; an
+// operation that finds it changed fails. A Snapshot is immutable.
+type Snapshot struct {
+	directory       string // absolute, without symbolic links
+	manifest        *pb.WorkspaceManifest
+	encodedManifest []byte
+	regularFiles    []*pb.WorkspaceFile // the files of manifest whose path has no link
+}
+
+// Scan lists and hashes the files below directory. It checks the limits before it hashes.
+func Scan(directory string) (*Snapshot, error) {
+	snapshot, err := scanDirectory(directory, scanLimits{limits.WorkspaceFileCount, limits.WorkspaceSize})
+	if err != nil {
+		return nil, fmt.Errorf("scan workspace %s: %w", directory, err)
+	}
+	return snapshot, nil
+}
+
+// GetIndex returns the index of the snapshot's files.
+func (s *Snapshot) GetIndex() *Index {
+	return &Index{manifest: s.manifest}
+}
+
+// ReadFile returns the content of a program file inside the workspace. The file may be an ignored
+// one, since program files travel with the program.
+func (s *Snapshot) ReadFile(path string) ([]byte, error) {
+	cleaned, err := cleanPath(path)
+	if err != nil {
+		return nil, err
+	}
+	target, err := resolveLinks(s.directory, cleaned)
+	if err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	content, err := readRegularFile(root, target)
+	if err != nil {
+		return nil, err
+	}
+	if index, found := findFile(s.manifest.GetFiles(), cleaned); found {
+		if digest := sha256.Sum256(content); !bytes.Equal(digest[:], s.manifest.GetFiles()[index].GetArtifact().GetDigest()) {
+			return nil, newChangeError(cleaned)
+		}
+	}
+	return content, nil
+}
+
+// Upload syncs the files and the manifest for the build that uploadID reserves, and returns the
+// manifest's artifact. It sends only what the pool lacks, and may be repeated.
+func (s *Snapshot) Upload(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (*pb.ArtifactRef, error) {
+	root, err := os.OpenRoot(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	digest := sha256.Sum256(s.encodedManifest)
+	manifest := &pb.ArtifactRef{Digest: digest[:], Size: int64(len(s.encodedManifest))}
+	sources := []artifact.Source{{
+		Name:     "workspace manifest",
+		Artifact: manifest,
+		Open:     func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(s.encodedManifest)), nil },
+	}}
+	// A path that leads through a link has the content of one of these.
+	for _, file := range s.regularFiles {
+		sources = append(sources, artifact.Source{
+			Name:     fmt.Sprintf("workspace file %q", file.GetPath()),
+			Artifact: file.GetArtifact(),
+			Open: func() (io.ReadCloser, error) {
+				opened, _, err := openRegularFile(root, file.GetPath())
+				return opened, err
+			},
+		})
+	}
+	if err := artifact.Upload(ctx, connection, uploadID, sources); err != nil {
+		return nil, err
+	}
+	return manifest, nil
+}
+
+// resolveLinks returns the path without symbolic links that path leads to, relative to directory.
+// Unlike os.Root, it accepts an absolute link that stays inside.
+func resolveLinks(directory, path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(filepath.Join(directory, filepath.FromSlash(path)))
+	if err != nil {
+		return "", err
+	}
+	relative, err := filepath.Rel(directory, resolved)
+	if err != nil || !filepath.IsLocal(relative) {
+		return "", fmt.Errorf("path %q leads outside the workspace by a symbolic link", path)
+	}
+	return filepath.ToSlash(relative), nil
+}
+
+// openRegularFile refuses other files, without blocking on a named pipe.
+func openRegularFile(root *os.Root, path string) (*os.File, os.FileInfo, error) {
+	file, err := root.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%q is not a regular file", path)
+	}
+	if err != nil {
+		_ = file.Close()
+		return nil, nil, err
+	}
+	return file, info, nil
+}
+
+func readRegularFile(root *os.Root, path string) ([]byte, error) {
+	file, info, err := openRegularFile(root, path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if info.Size() > limits.ReadSize {
+		return nil, fmt.Errorf("%q has %d bytes, the limit is %d", path, info.Size(), limits.ReadSize)
+	}
+	return io.ReadAll(file)
+}
+
+func newChangeError(path string) error {
+	return fmt.Errorf("workspace file %q changed while it was being read", path)
+}
