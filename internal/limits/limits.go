@@ -75,3 +75,32 @@ const (
 	// WorkspaceFileCount bounds the files of a workspace, whose manifest nodes hold in memory.
 	WorkspaceFileCount = 400_000
 )
+
+// Limits on debugging, which keep the state that a coordinator saves in Raft small.
+const (
+	// DebugSessionCount bounds the debug sessions of one build, vanished ones included.
+	DebugSessionCount = 128
+	// BreakpointSetSize bounds the encoded breakpoints of one session: about 2,000 plain ones.
+	BreakpointSetSize = 64 << 10
+	// QuerySize bounds one request for variables, with its expression.
+	QuerySize = 64 << 10
+)
+
+// Limits on the requests of a Debug Adapter Protocol client.
+const (
+	// DebugRequestSize bounds one request. A full set of breakpoints takes a small fraction of it.
+	DebugRequestSize = 4 << 20
+	// BreakpointCount bounds the breakpoints of one client, unverified ones included.
+	BreakpointCount = 2000
+)
+
+// ThreadLogSize bounds the text of all prints of one thread, so that a flood of lines fails that thread alone.
+const ThreadLogSize = 64 << 20
+
+// Limits on what each stop reports about a thread.
+const (
+	// ThreadDescriptionSize bounds the name and labels of a thread.
+	ThreadDescriptionSize = 8 << 10
+	// ReportedFrameCount bounds the innermost frames that a debugger is shown.
+	ReportedFrameCount = 2000
+)

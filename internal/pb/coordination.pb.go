@@ -763,11 +763,8 @@ type ShardEvents struct {
 	Collected []uint32      `protobuf:"varint,9,rep,packed,name=collected,proto3" json:"collected,omitempty"`
 	Lines     []*LogLine    `protobuf:"bytes,10,rep,name=lines,proto3" json:"lines,omitempty"`
 	Passive   *PassiveState `protobuf:"bytes,11,opt,name=passive,proto3" json:"passive,omitempty"`
-	// Threads that moved from this shard to another.
-	Departed []uint32 `protobuf:"varint,12,rep,packed,name=departed,proto3" json:"departed,omitempty"`
-	// The numbers of threads that have ended in this shard and of messages that it has dropped.
-	EndedCount          uint64 `protobuf:"varint,13,opt,name=ended_count,json=endedCount,proto3" json:"ended_count,omitempty"`
-	DroppedMessageCount uint64 `protobuf:"varint,14,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
+	// The number of messages that the shard has dropped so far.
+	DroppedMessageCount uint64 `protobuf:"varint,12,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -877,20 +874,6 @@ func (x *ShardEvents) GetPassive() *PassiveState {
 		return x.Passive
 	}
 	return nil
-}
-
-func (x *ShardEvents) GetDeparted() []uint32 {
-	if x != nil {
-		return x.Departed
-	}
-	return nil
-}
-
-func (x *ShardEvents) GetEndedCount() uint64 {
-	if x != nil {
-		return x.EndedCount
-	}
-	return 0
 }
 
 func (x *ShardEvents) GetDroppedMessageCount() uint64 {
@@ -1092,7 +1075,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
-	"fatalError\"\x89\x04\n" +
+	"fatalError\"\xcc\x03\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -1107,11 +1090,8 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\tcollected\x18\t \x03(\rR\tcollected\x12)\n" +
 	"\x05lines\x18\n" +
 	" \x03(\v2\x13.allstop.v1.LogLineR\x05lines\x122\n" +
-	"\apassive\x18\v \x01(\v2\x18.allstop.v1.PassiveStateR\apassive\x12\x1a\n" +
-	"\bdeparted\x18\f \x03(\rR\bdeparted\x12\x1f\n" +
-	"\vended_count\x18\r \x01(\x04R\n" +
-	"endedCount\x122\n" +
-	"\x15dropped_message_count\x18\x0e \x01(\x04R\x13droppedMessageCount\"a\n" +
+	"\apassive\x18\v \x01(\v2\x18.allstop.v1.PassiveStateR\apassive\x122\n" +
+	"\x15dropped_message_count\x18\f \x01(\x04R\x13droppedMessageCount\"a\n" +
 	"\fPassiveState\x12!\n" +
 	"\fthread_count\x18\x01 \x01(\rR\vthreadCount\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\x04R\x04sent\x12\x1a\n" +

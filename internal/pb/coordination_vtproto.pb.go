@@ -341,7 +341,6 @@ func (m *ShardEvents) CloneVT() *ShardEvents {
 	r.Ready = m.Ready
 	r.Full = m.Full
 	r.Passive = m.Passive.CloneVT()
-	r.EndedCount = m.EndedCount
 	r.DroppedMessageCount = m.DroppedMessageCount
 	if rhs := m.Spawned; rhs != nil {
 		tmpContainer := make([]*ThreadInfo, len(rhs))
@@ -380,11 +379,6 @@ func (m *ShardEvents) CloneVT() *ShardEvents {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Lines = tmpContainer
-	}
-	if rhs := m.Departed; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Departed = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1188,18 +1182,6 @@ func (this *ShardEvents) EqualVT(that *ShardEvents) bool {
 		}
 	}
 	if !this.Passive.EqualVT(that.Passive) {
-		return false
-	}
-	if len(this.Departed) != len(that.Departed) {
-		return false
-	}
-	for i, vx := range this.Departed {
-		vy := that.Departed[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.EndedCount != that.EndedCount {
 		return false
 	}
 	if this.DroppedMessageCount != that.DroppedMessageCount {
@@ -2027,32 +2009,7 @@ func (m *ShardEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.DroppedMessageCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedMessageCount))
 		i--
-		dAtA[i] = 0x70
-	}
-	if m.EndedCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedCount))
-		i--
-		dAtA[i] = 0x68
-	}
-	if len(m.Departed) > 0 {
-		var pksize2 int
-		for _, num := range m.Departed {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Departed {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x62
+		dAtA[i] = 0x60
 	}
 	if m.Passive != nil {
 		size, err := m.Passive.MarshalToSizedBufferVT(dAtA[:i])
@@ -2077,22 +2034,22 @@ func (m *ShardEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.Collected) > 0 {
-		var pksize4 int
+		var pksize2 int
 		for _, num := range m.Collected {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize4
-		j3 := i
+		i -= pksize2
+		j1 := i
 		for _, num := range m.Collected {
 			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j3++
+				j1++
 			}
-			dAtA[j3] = uint8(num)
-			j3++
+			dAtA[j1] = uint8(num)
+			j1++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -2109,22 +2066,22 @@ func (m *ShardEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.Ended) > 0 {
-		var pksize6 int
+		var pksize4 int
 		for _, num := range m.Ended {
-			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize6
-		j5 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.Ended {
 			for num >= 1<<7 {
-				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j5++
+				j3++
 			}
-			dAtA[j5] = uint8(num)
-			j5++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -2721,16 +2678,6 @@ func (m *ShardEvents) SizeVT() (n int) {
 	if m.Passive != nil {
 		l = m.Passive.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Departed) > 0 {
-		l = 0
-		for _, e := range m.Departed {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.EndedCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedCount))
 	}
 	if m.DroppedMessageCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedMessageCount))
@@ -4832,101 +4779,6 @@ func (m *ShardEvents) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 12:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.Departed = append(m.Departed, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Departed) == 0 {
-					m.Departed = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Departed = append(m.Departed, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Departed", wireType)
-			}
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndedCount", wireType)
-			}
-			m.EndedCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EndedCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DroppedMessageCount", wireType)
 			}

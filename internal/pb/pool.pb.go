@@ -712,11 +712,9 @@ type BuildOptions struct {
 	// If set, main starts only once this debug session has set its breakpoints and called Start.
 	DebugSession string `protobuf:"bytes,1,opt,name=debug_session,json=debugSession,proto3" json:"debug_session,omitempty"`
 	// The largest number of nodes to spread threads over; 0 for the default.
-	MaxNodes uint32 `protobuf:"varint,2,opt,name=max_nodes,json=maxNodes,proto3" json:"max_nodes,omitempty"`
-	// If set, the build keeps a snapshot of its first thread failure.
-	ReportOnFailure bool `protobuf:"varint,3,opt,name=report_on_failure,json=reportOnFailure,proto3" json:"report_on_failure,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	MaxNodes      uint32 `protobuf:"varint,2,opt,name=max_nodes,json=maxNodes,proto3" json:"max_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildOptions) Reset() {
@@ -761,13 +759,6 @@ func (x *BuildOptions) GetMaxNodes() uint32 {
 		return x.MaxNodes
 	}
 	return 0
-}
-
-func (x *BuildOptions) GetReportOnFailure() bool {
-	if x != nil {
-		return x.ReportOnFailure
-	}
-	return false
 }
 
 type BuildEnd struct {
@@ -1190,11 +1181,10 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x06queued\x18\x11 \x01(\bR\x06queued\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"P\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
-	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x12*\n" +
-	"\x11report_on_failure\x18\x03 \x01(\bR\x0freportOnFailure\"\xf9\x01\n" +
+	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\"\xf9\x01\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +

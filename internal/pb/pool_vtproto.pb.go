@@ -219,7 +219,6 @@ func (m *BuildOptions) CloneVT() *BuildOptions {
 	r := new(BuildOptions)
 	r.DebugSession = m.DebugSession
 	r.MaxNodes = m.MaxNodes
-	r.ReportOnFailure = m.ReportOnFailure
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -654,9 +653,6 @@ func (this *BuildOptions) EqualVT(that *BuildOptions) bool {
 		return false
 	}
 	if this.MaxNodes != that.MaxNodes {
-		return false
-	}
-	if this.ReportOnFailure != that.ReportOnFailure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1425,16 +1421,6 @@ func (m *BuildOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReportOnFailure {
-		i--
-		if m.ReportOnFailure {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.MaxNodes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxNodes))
 		i--
@@ -1991,9 +1977,6 @@ func (m *BuildOptions) SizeVT() (n int) {
 	}
 	if m.MaxNodes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxNodes))
-	}
-	if m.ReportOnFailure {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3862,26 +3845,6 @@ func (m *BuildOptions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportOnFailure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReportOnFailure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

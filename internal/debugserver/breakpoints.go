@@ -1,0 +1,162 @@
+package debugserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/hitcondition"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+)
+
+// maxAnswerCount bounds the answers to hit count requests that are kept for each node.
+const maxAnswerCount = 256
+
+// activeBreakpoint is a breakpoint of a session.
+type activeBreakpoint struct {
+	session *session
+	// hitCondition is the zero value for a breakpoint without one, for which no node asks.
+	hitCondition hitcondition.Condition
+	passCount    uint64
+}
+
+// answerHistory lets a request that a node repeats after a lost connection count once.
+type answerHistory struct {
+	incarnation uint64
+	answers     []*pb.HitCountResponse
+}
+
+// SetBreakpoints replaces the session's breakpoints. An unchanged one keeps its id and pass count.
+// It returns once Raft holds them and the reachable nodes will honour them.
+func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.SetBreakpointsRequest) (*pb.SetBreakpointsResponse, error) {
+	if err := validateBreakpoints(request); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.waitForTakeoverLocked(ctx); err != nil {
+		return nil, err
+	}
+	session, err := s.findSessionLocked(user, request.Session)
+	if err != nil {
+		return nil, err
+	}
+	session.saved = &pb.DebugSession{
+		Id: request.Session, User: user, StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
+		Breakpoints: s.assignBreakpointIDsLocked(request.Breakpoints, session.saved.Breakpoints),
+	}
+	response := &pb.SetBreakpointsResponse{}
+	for _, breakpoint := range session.saved.Breakpoints {
+		response.Ids = append(response.Ids, breakpoint.Id)
+	}
+	s.applyBreakpointsLocked()
+	version := s.requestSaveLocked()
+	err = s.waitUntilLocked(ctx, func() bool {
+		return s.hasEndedLocked() || s.isSavedLocked(version) && s.machine.AreBreakpointsApplied()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func validateBreakpoints(request *pb.SetBreakpointsRequest) error {
+	if size := request.SizeVT(); size > limits.BreakpointSetSize {
+		return status.Errorf(codes.InvalidArgument, "the %d breakpoints take %d bytes, above the limit of %d", len(request.Breakpoints), size, limits.BreakpointSetSize)
+	}
+	for index, breakpoint := range request.Breakpoints {
+		if (breakpoint.File == "" || breakpoint.Line == 0) && breakpoint.Function == "" {
+			return status.Errorf(codes.InvalidArgument, "breakpoint %d has neither a file and line nor a function", index)
+		}
+		if breakpoint.HitCondition != "" {
+			if _, err := hitcondition.Parse(breakpoint.HitCondition); err != nil {
+				return status.Error(codes.InvalidArgument, err.Error())
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Server) assignBreakpointIDsLocked(requested, previous []*pb.Breakpoint) []*pb.Breakpoint {
+	type definition struct {
+		file, function, condition, hitCondition, logMessage string
+		line                                                uint32
+	}
+	getDefinition := func(b *pb.Breakpoint) definition {
+		return definition{b.File, b.Function, b.Condition, b.HitCondition, b.LogMessage, b.Line}
+	}
+	previousIDs := map[definition][]uint32{}
+	for _, breakpoint := range previous {
+		key := getDefinition(breakpoint)
+		previousIDs[key] = append(previousIDs[key], breakpoint.Id)
+	}
+	assigned := make([]*pb.Breakpoint, len(requested))
+	for index, breakpoint := range requested {
+		assigned[index] = breakpoint.CloneVT()
+		if key := getDefinition(breakpoint); len(previousIDs[key]) > 0 {
+			assigned[index].Id, previousIDs[key] = previousIDs[key][0], previousIDs[key][1:]
+		} else {
+			s.lastBreakpointID++
+			assigned[index].Id = s.lastBreakpointID
+		}
+	}
+	return assigned
+}
+
+// applyBreakpointsLocked passes a change of the sessions on to the nodes.
+func (s *Server) applyBreakpointsLocked() {
+	s.indexBreakpointsLocked()
+	s.machine.SetBreakpoints(s.mergeBreakpointsLocked(), time.Now())
+	s.flushLocked()
+}
+
+func (s *Server) indexBreakpointsLocked() {
+	previous := s.breakpoints
+	s.breakpoints = map[uint32]*activeBreakpoint{}
+	for _, session := range s.sessions {
+		for _, breakpoint := range session.saved.Breakpoints {
+			active := previous[breakpoint.Id]
+			if active == nil {
+				// validateBreakpoints has refused every error but that for an empty condition.
+				condition, _ := hitcondition.Parse(breakpoint.HitCondition)
+				active = &activeBreakpoint{session: session, hitCondition: condition}
+			}
+			s.breakpoints[breakpoint.Id] = active
+		}
+	}
+}
+
+func (s *Server) mergeBreakpointsLocked() *pb.BreakpointSet {
+	merged := &pb.BreakpointSet{Attached: len(s.sessions) > 0}
+	for _, session := range s.sessions {
+		merged.StopOnFailure = merged.StopOnFailure || session.saved.StopOnFailure
+		merged.StopOnEntry = merged.StopOnEntry || session.saved.StopOnEntry
+		merged.Breakpoints = append(merged.Breakpoints, session.saved.Breakpoints...)
+	}
+	slices.SortFunc(merged.Breakpoints, func(a, b *pb.Breakpoint) int { return cmp.Compare(a.Id, b.Id) })
+	return merged
+}
+
+func (s *Server) answerHitCountLocked(node string, request *pb.HitCountRequest) {
+	incarnation, history := s.machine.GetIncarnation(node), s.hitCountAnswers[node]
+	if history == nil || history.incarnation != incarnation {
+		history = &answerHistory{incarnation: incarnation}
+		s.hitCountAnswers[node] = history
+	}
+	index := slices.IndexFunc(history.answers, func(answer *pb.HitCountResponse) bool { return answer.Id == request.Id })
+	if index < 0 {
+		answer := &pb.HitCountResponse{Id: request.Id}
+		if breakpoint := s.breakpoints[request.BreakpointId]; breakpoint != nil {
+			breakpoint.passCount++
+			answer.Satisfied = breakpoint.hitCondition.IsSatisfied(breakpoint.passCount)
+		}
+		history.answers = append(history.answers[max(len(history.answers)-maxAnswerCount+1, 0):], answer)
+		index = len(history.answers) - 1
+	}
+	s.host.SendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_HitCountResponse{HitCountResponse: history.answers[index]}})
+}

@@ -1,0 +1,212 @@
+package debugserver
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/snapshot"
+)
+
+const (
+	// maxInspectionCount bounds the inspections that are in progress for one user; others wait.
+	maxInspectionCount = 16
+	// restartTimeout exceeds the time after which a silent node is declared dead.
+	restartTimeout = 5 * time.Second
+)
+
+var (
+	errRevisionEnded   = status.Error(codes.Aborted, "the revision was replaced or the build resumed")
+	errTooManyMessages = status.Errorf(codes.ResourceExhausted, "the pending messages exceed the limit of %d MiB for one listing: list those of one thread", maxReceivingSize>>20)
+)
+
+// ListMessages sends the pending messages of a revision in batches, sorted by receiver, sender and sequence.
+func (s *Server) ListMessages(ctx context.Context, user string, request *pb.ListMessagesRequest, send func(*pb.MessageList) error) error {
+	messages, err := s.fetchMessages(ctx, user, request)
+	if err != nil {
+		return err
+	}
+	for _, batch := range splitBatches(messages) {
+		if err := send(&pb.MessageList{Messages: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// QueryThread reads values of a stopped thread. A thread whose spawn is in flight has none.
+func (s *Server) QueryThread(ctx context.Context, user string, request *pb.QueryThreadRequest) (*pb.QueryResult, error) {
+	if size := request.Query.SizeVT(); size == 0 || size > limits.QuerySize {
+		return nil, status.Errorf(codes.InvalidArgument, "the query has %d bytes, expected 1 to %d", size, limits.QuerySize)
+	}
+	release, err := s.acquireInspectionSlot(ctx, user)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	for {
+		inspection, revisionEnded, err := s.startQuery(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if inspection == nil {
+			return &pb.QueryResult{Variable: &pb.Variable{}}, nil
+		}
+		if err = s.waitForAnswer(ctx, inspection, revisionEnded); err == nil {
+			return inspection.query, nil
+		}
+		// A revision for the sake of another node does not concern this query.
+		if status.Code(err) != codes.Aborted || !s.isThreadStopped(request.Epoch, request.Query.Thread) {
+			return nil, err
+		}
+	}
+}
+
+// RestartThread restarts a thread from its checkpoint, at once or when the build next runs.
+func (s *Server) RestartThread(ctx context.Context, user string, request *pb.RestartThreadRequest) error {
+	restart, err := s.startRestart(ctx, request.Thread)
+	if err != nil {
+		return err
+	}
+	s.log.Info("thread restart requested", "user", user, "thread", request.Thread)
+	answerContext, cancel := context.WithTimeout(ctx, restartTimeout)
+	defer cancel()
+	err = s.waitForAnswer(answerContext, restart, nil)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requests.removePending(restart)
+	if status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {
+		return status.Errorf(codes.FailedPrecondition, "node %s did not confirm the restart of thread %d within %v", restart.node, request.Thread, restartTimeout)
+	}
+	return err
+}
+
+func (s *Server) startRestart(ctx context.Context, thread uint32) (*nodeRequest, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.waitForTakeoverLocked(ctx); err != nil {
+		return nil, err
+	}
+	if s.hasEndedLocked() {
+		return nil, errBuildEnded
+	}
+	shard, found := s.host.FindThread(thread)
+	if revision := s.machine.GetRevision(); !found && revision != nil {
+		shard, found = revision.FindReportingShard(thread)
+	}
+	if !found {
+		return nil, status.Errorf(codes.NotFound, "thread %d does not exist or has ended", thread)
+	}
+	node, found := s.machine.FindOwner(shard)
+	if !found {
+		return nil, status.Errorf(codes.FailedPrecondition, "thread %d is unreachable or lost, and recovers by itself", thread)
+	}
+	restart := &nodeRequest{node: node, request: &pb.NodeRequest{Kind: &pb.NodeRequest_RestartThread{RestartThread: thread}}, done: make(chan struct{})}
+	s.sendRequestLocked(restart)
+	return restart, nil
+}
+
+// startQuery returns no request for a thread that is on no node yet.
+func (s *Server) startQuery(ctx context.Context, request *pb.QueryThreadRequest) (*nodeRequest, <-chan struct{}, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	revision, err := s.waitForRevisionLocked(ctx, request.Epoch)
+	if err != nil {
+		return nil, nil, err
+	}
+	id := request.Query.Thread
+	thread := revision.FindThread(id)
+	if thread == nil {
+		return nil, nil, status.Errorf(codes.NotFound, "thread %d is not in epoch %d", id, revision.Snapshot.Epoch)
+	}
+	if thread.State != pb.ThreadState_THREAD_STATE_STOPPED {
+		return nil, nil, status.Errorf(codes.FailedPrecondition, "thread %d is not stopped in epoch %d", id, revision.Snapshot.Epoch)
+	}
+	if _, found := revision.FindReportingShard(id); !found {
+		return nil, nil, nil
+	}
+	inspection, err := s.inspectLocked(thread.Node, &pb.NodeRequest{Kind: &pb.NodeRequest_Query{Query: request.Query}})
+	return inspection, s.requests.revisionEnded, err
+}
+
+func (s *Server) isThreadStopped(epoch uint64, thread uint32) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.CheckEpoch(epoch) == nil && s.machine.GetRevision().FindThread(thread).GetState() == pb.ThreadState_THREAD_STATE_STOPPED
+}
+
+// messageFetch is one listing in progress. inspections is keyed by the index of the node.
+type messageFetch struct {
+	revision      *snapshot.Revision
+	revisionEnded <-chan struct{}
+	inspections   map[uint32]*nodeRequest
+}
+
+func (s *Server) fetchMessages(ctx context.Context, user string, request *pb.ListMessagesRequest) ([]*pb.PendingMessage, error) {
+	release, err := s.acquireInspectionSlot(ctx, user)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	fetch, err := s.startMessageFetch(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	messagesByNode, size := map[uint32][]*pb.PendingMessage{}, 0
+	for node, inspection := range fetch.inspections {
+		if err := s.waitForAnswer(ctx, inspection, fetch.revisionEnded); err != nil {
+			return nil, err
+		}
+		if size += inspection.size; size > maxReceivingSize {
+			return nil, errTooManyMessages
+		}
+		messagesByNode[node] = inspection.messages
+	}
+	messages, err := fetch.revision.SelectMessages(messagesByNode, request.Thread)
+	if err != nil {
+		s.log.Error("the pending messages contradict the snapshot", "epoch", fetch.revision.Snapshot.Epoch, "error", err)
+		return nil, status.Error(codes.Internal, err.Error())
+	}
+	return messages, nil
+}
+
+func (s *Server) startMessageFetch(ctx context.Context, request *pb.ListMessagesRequest) (*messageFetch, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	revision, err := s.waitForRevisionLocked(ctx, request.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if present := revision.Snapshot.Revision; request.Revision != 0 && request.Revision != present {
+		return nil, status.Errorf(codes.Aborted, "revision %d was replaced by revision %d", request.Revision, present)
+	}
+	fetch := &messageFetch{revision, s.requests.revisionEnded, map[uint32]*nodeRequest{}}
+	for _, node := range revision.ListMessageHolders() {
+		filter := &pb.NodeRequest_Messages{Messages: &pb.MessageFilter{Thread: request.Thread}}
+		if fetch.inspections[node], err = s.inspectLocked(node, &pb.NodeRequest{Kind: filter}); err != nil {
+			return nil, err
+		}
+	}
+	return fetch, nil
+}
+
+// acquireInspectionSlot bounds the work of one user, whatever the number of sessions.
+func (s *Server) acquireInspectionSlot(ctx context.Context, user string) (release func(), err error) {
+	s.mutex.Lock()
+	slots := s.inspectionSlots[user]
+	if slots == nil {
+		slots = make(chan struct{}, maxInspectionCount)
+		s.inspectionSlots[user] = slots
+	}
+	s.mutex.Unlock()
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}

@@ -1,0 +1,104 @@
+package debugserver
+
+import (
+	"allstop/internal/pb"
+)
+
+const (
+	// batchSize bounds the encoded size of one message of a stream, unless it has a single element.
+	batchSize = 1 << 20
+	// maxHeldLogpointCount bounds the logpoint outputs that wait for a resume; later ones are dropped.
+	maxHeldLogpointCount = 1024
+)
+
+// outputGate holds log lines and logpoint outputs from the publication of a stop until its end.
+// The limit on a build's log bounds the held lines.
+type outputGate struct {
+	closed        bool
+	heldLines     []*pb.LogLine
+	heldLogpoints []*pb.LogpointOutput
+	// publishedLineCounts also covers lines that an earlier term published before the open stop,
+	// which are not held when the nodes send them again.
+	publishedLineCounts map[uint32]uint64
+}
+
+func newOutputGate(state *pb.DebugState, term uint64) outputGate {
+	gate := outputGate{closed: term > 1, publishedLineCounts: state.PublishedLineCounts}
+	if gate.publishedLineCounts == nil {
+		gate.publishedLineCounts = map[uint32]uint64{}
+	}
+	return gate
+}
+
+// AdmitLogs passes lines to Host.PublishLogs and to the sessions: now, or when the published stop ends.
+func (s *Server) AdmitLogs(lines []*pb.LogLine) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.output.closed {
+		s.publishLinesLocked(lines)
+		return
+	}
+	var repeated []*pb.LogLine
+	for _, line := range lines {
+		if line.Sequence <= s.output.publishedLineCounts[line.Shard] {
+			repeated = append(repeated, line)
+		} else {
+			s.output.heldLines = append(s.output.heldLines, line)
+		}
+	}
+	if len(repeated) > 0 {
+		s.host.PublishLogs(repeated)
+	}
+}
+
+func (s *Server) admitLogpointOutputLocked(output *pb.LogpointOutput) {
+	if s.output.closed {
+		if len(s.output.heldLogpoints) < maxHeldLogpointCount {
+			s.output.heldLogpoints = append(s.output.heldLogpoints, output)
+		}
+	} else if breakpoint := s.breakpoints[output.BreakpointId]; breakpoint != nil {
+		s.enqueueLocked(breakpoint.session, &pb.DebugEvent{Kind: &pb.DebugEvent_LogpointOutput{LogpointOutput: output}})
+	}
+}
+
+func (s *Server) releaseOutputLocked() {
+	lines, logpoints := s.output.heldLines, s.output.heldLogpoints
+	s.output.closed, s.output.heldLines, s.output.heldLogpoints = false, nil, nil
+	s.publishLinesLocked(lines)
+	for _, output := range logpoints {
+		s.admitLogpointOutputLocked(output)
+	}
+}
+
+func (s *Server) publishLinesLocked(lines []*pb.LogLine) {
+	if len(lines) == 0 {
+		return
+	}
+	for _, line := range lines {
+		s.output.publishedLineCounts[line.Shard] = max(s.output.publishedLineCounts[line.Shard], line.Sequence)
+	}
+	s.host.PublishLogs(lines)
+	if len(s.sessions) == 0 {
+		return
+	}
+	for _, batch := range splitBatches(lines) {
+		event := &pb.DebugEvent{Kind: &pb.DebugEvent_Logs{Logs: &pb.LogSegment{Lines: batch}}}
+		for _, session := range s.sessions {
+			if session.stream != nil && session.stream.carriesLogs {
+				s.enqueueLocked(session, event)
+			}
+		}
+	}
+}
+
+func splitBatches[Element interface{ SizeVT() int }](elements []Element) (batches [][]Element) {
+	start, size := 0, 0
+	for index, element := range elements {
+		size += element.SizeVT()
+		if size >= batchSize || index == len(elements)-1 {
+			batches = append(batches, elements[start:index+1:index+1])
+			start, size = index+1, 0
+		}
+	}
+	return batches
+}

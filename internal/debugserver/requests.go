@@ -1,0 +1,178 @@
+package debugserver
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/pb"
+	"allstop/internal/snapshot"
+)
+
+const (
+	// maxCacheSize bounds the cached answers of one epoch. A frozen node gives an evicted answer again.
+	maxCacheSize = 64 << 20
+	// maxCachedRequestCount bounds the requests that are cached or unanswered.
+	maxCachedRequestCount = 100_000
+	// maxReceivingSize bounds the answers that are partly received.
+	maxReceivingSize = 1 << 30
+)
+
+// nodeRequest is a request to a node. Its results are immutable once done is closed.
+type nodeRequest struct {
+	node    string
+	request *pb.NodeRequest
+	// key is the zero value for a request that is not an inspection.
+	key  requestKey
+	done chan struct{}
+
+	err      error
+	query    *pb.QueryResult
+	messages []*pb.PendingMessage
+	size     int
+}
+
+// requestKey identifies an inspection: the encoded request includes the node's run count.
+type requestKey struct {
+	node, encoded string
+}
+
+// requestTable holds the unanswered requests and the inspections of the published epoch. Equal
+// inspections share one request, so any number of sessions cost a node one answer.
+type requestTable struct {
+	lastID      uint64
+	pending     map[uint64]*nodeRequest
+	inspections map[requestKey]*nodeRequest
+	// cachedSize and receivingSize are the bytes of answered and of unanswered requests.
+	cachedSize, receivingSize int
+	// revisionEnded is closed when shown is no longer the published snapshot.
+	shown         *pb.Snapshot
+	revisionEnded chan struct{}
+}
+
+func newRequestTable() requestTable {
+	return requestTable{pending: map[uint64]*nodeRequest{}, inspections: map[requestKey]*nodeRequest{}, revisionEnded: make(chan struct{})}
+}
+
+// retainRevision drops the inspections of other revisions. revision is nil while the build runs.
+func (t *requestTable) retainRevision(revision *snapshot.Revision) {
+	var shown *pb.Snapshot
+	if revision != nil {
+		shown = revision.Snapshot
+	}
+	if shown == t.shown {
+		return
+	}
+	close(t.revisionEnded)
+	t.shown, t.revisionEnded = shown, make(chan struct{})
+	for _, request := range t.inspections {
+		t.removePending(request)
+	}
+	t.inspections, t.cachedSize = map[requestKey]*nodeRequest{}, 0
+}
+
+func (t *requestTable) removePending(request *nodeRequest) {
+	if t.pending[request.request.Id] == request {
+		delete(t.pending, request.request.Id)
+		t.receivingSize -= request.size
+	}
+}
+
+func (t *requestTable) evictAnswers() {
+	for key, request := range t.inspections {
+		if t.pending[request.request.Id] != request {
+			delete(t.inspections, key)
+		}
+	}
+	t.cachedSize = 0
+}
+
+// inspectLocked returns the request for an inspection of a stopped node, and sends it unless it is cached.
+func (s *Server) inspectLocked(nodeIndex uint32, request *pb.NodeRequest) (*nodeRequest, error) {
+	t := &s.requests
+	request.RunCount = s.machine.GetRunCount(nodeIndex)
+	encoded, err := request.MarshalVT()
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	key := requestKey{t.shown.Nodes[nodeIndex].Name, string(encoded)}
+	if cached := t.inspections[key]; cached != nil {
+		return cached, nil
+	}
+	if len(t.pending) >= maxCachedRequestCount/2 {
+		return nil, status.Errorf(codes.ResourceExhausted, "%d requests to nodes are unanswered, which is the limit", len(t.pending))
+	}
+	if t.cachedSize > maxCacheSize || len(t.inspections) >= maxCachedRequestCount {
+		t.evictAnswers()
+	}
+	inspection := &nodeRequest{node: key.node, request: request, key: key, done: make(chan struct{})}
+	t.inspections[key] = inspection
+	s.sendRequestLocked(inspection)
+	return inspection, nil
+}
+
+// sendRequestLocked sends the request under a new id, so that parts of an earlier answer are ignored.
+func (s *Server) sendRequestLocked(request *nodeRequest) {
+	t := &s.requests
+	t.removePending(request)
+	t.lastID++
+	request.request = &pb.NodeRequest{Id: t.lastID, RunCount: request.request.RunCount, Kind: request.request.Kind}
+	request.messages, request.size = nil, 0
+	t.pending[t.lastID] = request
+	s.host.SendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Request{Request: request.request}})
+}
+
+func (s *Server) repeatRequestsLocked(node string) {
+	var lost []*nodeRequest
+	for _, request := range s.requests.pending {
+		if request.node == node {
+			lost = append(lost, request)
+		}
+	}
+	for _, request := range lost {
+		s.sendRequestLocked(request)
+	}
+}
+
+func (s *Server) handleResponseLocked(node string, response *pb.NodeResponse) {
+	t := &s.requests
+	request := t.pending[response.Id]
+	if request == nil || request.node != node {
+		return
+	}
+	size := response.SizeVT()
+	request.size += size
+	t.receivingSize += size
+	request.query, request.messages = response.Query, append(request.messages, response.Messages...)
+	switch {
+	case response.Error != "":
+		request.err = status.Errorf(codes.FailedPrecondition, "node %s: %s", node, response.Error)
+	case t.receivingSize > maxReceivingSize:
+		request.err = errTooManyMessages
+	case response.More:
+		return
+	}
+	t.removePending(request)
+	if request.err != nil {
+		request.messages = nil
+		delete(t.inspections, request.key)
+	} else {
+		t.cachedSize += request.size + len(request.key.encoded)
+	}
+	close(request.done)
+}
+
+// waitForAnswer needs no timeout: if the node stays silent, a new revision replaces this one.
+func (s *Server) waitForAnswer(ctx context.Context, request *nodeRequest, revisionEnded <-chan struct{}) error {
+	select {
+	case <-request.done:
+		return request.err
+	case <-revisionEnded:
+		return errRevisionEnded
+	case <-s.closed:
+		return s.closeError
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}

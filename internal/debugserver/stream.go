@@ -1,0 +1,132 @@
+package debugserver
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// maxQueueSize bounds the memory that the unread events of one session keep alive.
+	maxQueueSize = 32 << 20
+	// eventOverhead and snapshotThreadSize approximate that memory without encoding a snapshot.
+	eventOverhead      = 256
+	snapshotThreadSize = 256
+)
+
+// eventStream is the queue of one Attach call.
+type eventStream struct {
+	carriesLogs bool
+	events      []*pb.DebugEvent
+	size        int
+	// endError ends the call once events is empty; finished does so without an error.
+	endError error
+	finished bool
+	ready    chan struct{}
+}
+
+func (e *eventStream) push(event *pb.DebugEvent) {
+	e.events = append(e.events, event)
+	e.size += estimateEventSize(event)
+	e.finished = e.finished || event.GetEnded() != nil
+	e.signal()
+}
+
+func (e *eventStream) end(err error) {
+	e.finished, e.endError = true, err
+	e.signal()
+}
+
+func (e *eventStream) signal() {
+	select {
+	case e.ready <- struct{}{}:
+	default:
+	}
+}
+
+func estimateEventSize(event *pb.DebugEvent) int {
+	if stopped := event.GetStopped(); stopped != nil {
+		return eventOverhead + len(stopped.Threads)*snapshotThreadSize
+	}
+	return eventOverhead + event.SizeVT()
+}
+
+func (s *Server) broadcastLocked(event *pb.DebugEvent) {
+	for _, session := range s.sessions {
+		s.enqueueLocked(session, event)
+	}
+}
+
+// enqueueLocked never waits. At the limit it replaces the queue with a notice and the present state.
+func (s *Server) enqueueLocked(session *session, event *pb.DebugEvent) {
+	stream := session.stream
+	if stream == nil || stream.finished {
+		return
+	}
+	if stream.size <= maxQueueSize || event.GetEnded() != nil {
+		stream.push(event)
+		return
+	}
+	queueOverflowCounter.Inc()
+	notice := newNotice("This debugger reads too slowly: %d events were dropped at the limit of %d MiB.", len(stream.events)+1, maxQueueSize>>20)
+	stream.events, stream.size = nil, 0
+	stream.push(notice)
+	stream.push(s.describeStateLocked())
+}
+
+func (s *Server) describeStateLocked() *pb.DebugEvent {
+	if s.finalStatus != nil {
+		return &pb.DebugEvent{Kind: &pb.DebugEvent_Ended{Ended: s.finalStatus}}
+	}
+	if revision := s.machine.GetRevision(); revision != nil {
+		return &pb.DebugEvent{Kind: &pb.DebugEvent_Stopped{Stopped: revision.Snapshot}}
+	}
+	return &pb.DebugEvent{Kind: &pb.DebugEvent_Running{Running: s.machine.GetEndedEpoch()}}
+}
+
+// forwardEvents passes the stream's events to send until it ends. It delivers the end of the build even if the server has closed.
+func (s *Server) forwardEvents(ctx context.Context, stream *eventStream, send func(*pb.DebugEvent) error) error {
+	for {
+		event, done, err := s.takeEvent(stream)
+		switch {
+		case done:
+			return err
+		case event != nil:
+			if err := send(event); err != nil {
+				return err
+			}
+		default:
+			select {
+			case <-stream.ready:
+			case <-s.closed:
+			case <-ctx.Done():
+				return status.FromContextError(ctx.Err()).Err()
+			}
+		}
+	}
+}
+
+func (s *Server) takeEvent(stream *eventStream) (event *pb.DebugEvent, done bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closeError != nil && !stream.finished {
+		return nil, true, s.closeError
+	}
+	if len(stream.events) == 0 {
+		return nil, stream.finished, stream.endError
+	}
+	event, stream.events[0] = stream.events[0], nil
+	stream.events = stream.events[1:]
+	stream.size -= estimateEventSize(event)
+	return event, false, nil
+}
+
+func newNotice(format string, arguments ...any) *pb.DebugEvent {
+	return &pb.DebugEvent{Kind: &pb.DebugEvent_Notice{Notice: fmt.Sprintf(format, arguments...)}}
+}
+
+var errStreamReplaced = status.Error(codes.Aborted, "another connection has attached to this debug session")

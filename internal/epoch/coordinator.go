@@ -1,0 +1,237 @@
+// Package epoch holds both sides of the all-stop protocol as pure state machines: Coordinator for a
+// build's coordinator, and Participant for each of its nodes. Events go in, with the time where it
+// matters, and effects come out. There is no I/O, clock or goroutine.
+//
+// The protocol's invariants:
+//
+//   - A thread is shown as stopped only if its node confirmed that in this term and incarnation, is
+//     in contact, and has not been told to run since.
+//   - A revision is immutable. Another follows only if a node falls silent or loses a shard, or on refresh.
+//   - A hit is consumed when the epoch that published it ends, so it is visible in exactly one epoch.
+//   - Directives are absolute, so repeating the present one repairs any loss.
+//   - The build clock does not advance during an epoch and never runs backwards.
+//   - The number of a published epoch is never used for another.
+package epoch
+
+import (
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// StopTimeout bounds the wait for reports, so that a client has a partial stop within 300 ms.
+	StopTimeout = 230 * time.Millisecond
+	// TakeoverTimeout bounds a successor's wait for answers to its probe, and then for reports,
+	// which follow each node's whole state.
+	TakeoverTimeout = time.Second
+	// ReservationSize is the number of epochs that one Raft write reserves.
+	ReservationSize = 1000
+)
+
+// Phase is the state of a Coordinator.
+type Phase uint8
+
+// The phases of a Coordinator.
+const (
+	// PhaseProbing asks the nodes what an earlier coordinator left them doing.
+	PhaseProbing Phase = iota
+	// PhaseRunning includes the wait for Start, and a step that has blocked.
+	PhaseRunning
+	// PhaseStepping lets one thread run.
+	PhaseStepping
+	// PhaseStopping collects reports.
+	PhaseStopping
+	// PhaseStopped has a published revision.
+	PhaseStopped
+	// PhaseEnded ignores all events.
+	PhaseEnded
+)
+
+// Config describes one term of one build.
+type Config struct {
+	Build uint64
+	Term  uint64
+	// EpochLimit is the highest epoch that earlier terms may have published.
+	EpochLimit uint64
+	// State is the last saved result of ExportState, or the state of a new build.
+	State       *pb.EpochState
+	Breakpoints *pb.BreakpointSet
+	// MaxStopDuration is the time after which a stop ends by itself; 0 for no limit.
+	MaxStopDuration time.Duration
+	// ListThreads returns the threads last known to be alive in a shard.
+	ListThreads func(shard uint32) []*pb.ThreadInfo
+}
+
+// NodeDirective is a directive to send.
+type NodeDirective struct {
+	Node      string
+	Directive *pb.Directive
+}
+
+// Effects is what the caller must carry out, in order.
+type Effects struct {
+	Directives []NodeDirective
+	// Events go to every debug session.
+	Events []*pb.DebugEvent
+}
+
+// Coordinator is the coordinator's side of the protocol for one term. The first event must be
+// SetTopology. It is not safe for concurrent use.
+type Coordinator struct {
+	config  Config
+	phase   Phase
+	effects Effects
+
+	members       []*member // sorted by name
+	membersByName map[string]*member
+	shards        []shardEntry
+	// consumedHits outlives membership, since a node keeps its hits if it leaves and returns.
+	consumedHits map[nodeRun]uint64
+	sequence     uint64
+	breakpoints  *pb.BreakpointSet
+
+	started bool
+	heldBy  string
+	clock   buildClock
+
+	nextEpoch  uint64
+	epochLimit uint64
+	// endedEpoch is the last epoch that a step or resume ended, and resumedEpoch the last that a resume ended.
+	endedEpoch   uint64
+	resumedEpoch uint64
+
+	takeover *takeover // in PhaseProbing
+	stop     *stop     // in PhaseStopping and PhaseStopped
+	step     *step     // until the next publication
+}
+
+// NewCoordinator returns a coordinator that probes, unless its term is the first.
+func NewCoordinator(config Config, now time.Time) *Coordinator {
+	state := config.State
+	c := &Coordinator{
+		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
+		consumedHits: map[nodeRun]uint64{},
+		started:      state.Started, heldBy: state.HeldBy,
+		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,
+		endedEpoch: state.ResumedEpoch, resumedEpoch: state.ResumedEpoch,
+	}
+	c.consumeHits(state.ConsumedHits)
+	if config.Term > 1 {
+		c.phase, c.takeover = PhaseProbing, &takeover{deadline: now.Add(TakeoverTimeout)}
+	} else if c.started {
+		c.clock.start(now)
+	}
+	return c
+}
+
+// TakeEffects returns the effects of the events since the last call.
+func (c *Coordinator) TakeEffects() Effects {
+	effects := c.effects
+	c.effects = Effects{}
+	return effects
+}
+
+// GetPhase returns the present phase.
+func (c *Coordinator) GetPhase() Phase { return c.phase }
+
+// GetEndedEpoch returns the last epoch that a step or resume ended.
+func (c *Coordinator) GetEndedEpoch() uint64 { return c.endedEpoch }
+
+// IsStarted reports whether main may start.
+func (c *Coordinator) IsStarted() bool { return c.started }
+
+// GetHolder returns the user who holds the build without a session, if any.
+func (c *Coordinator) GetHolder() string { return c.heldBy }
+
+// GetDeadline returns the time at which HandleTimeout is due; zero if it is not.
+func (c *Coordinator) GetDeadline() time.Time {
+	switch {
+	case c.phase == PhaseProbing:
+		return c.takeover.deadline
+	case c.phase == PhaseStopping && !c.stop.overdue:
+		return c.stop.deadline
+	case c.phase == PhaseStopped && c.config.MaxStopDuration > 0:
+		return c.GetStopTime().Add(c.config.MaxStopDuration)
+	}
+	return time.Time{}
+}
+
+// HandleTimeout does nothing before the deadline.
+func (c *Coordinator) HandleTimeout(now time.Time) {
+	if deadline := c.GetDeadline(); deadline.IsZero() || now.Before(deadline) {
+		return
+	}
+	switch c.phase {
+	case PhaseProbing:
+		c.finishProbing(now)
+	case PhaseStopping:
+		c.stop.overdue = true
+		c.publishIfReady(now)
+	default:
+		c.emitNotice("The build resumed because it was stopped for the pool's limit of %v.", c.config.MaxStopDuration)
+		c.resumeAll(now)
+	}
+}
+
+// GetRequiredEpochLimit returns the limit that Raft should hold. A build that nobody debugs needs none.
+func (c *Coordinator) GetRequiredEpochLimit() uint64 {
+	if c.isDebugged() && c.nextEpoch+ReservationSize/2 > c.epochLimit {
+		return c.nextEpoch - 1 + ReservationSize
+	}
+	return c.epochLimit
+}
+
+// HandleReservation notes that Raft holds epochLimit.
+func (c *Coordinator) HandleReservation(epochLimit uint64, now time.Time) {
+	c.epochLimit = max(c.epochLimit, epochLimit)
+	c.publishIfReady(now)
+}
+
+// Start lets main start, at once or at the next resume.
+func (c *Coordinator) Start(now time.Time) {
+	if c.started {
+		return
+	}
+	c.started = true
+	if c.phase == PhaseRunning {
+		c.runAll(now)
+	}
+}
+
+// End makes the coordinator ignore all later events. The nodes stay as they are.
+func (c *Coordinator) End() {
+	c.phase, c.takeover, c.stop, c.step = PhaseEnded, nil, nil, nil
+}
+
+// SetBreakpoints replaces the breakpoints. When the last session has gone, the build resumes unless it is held.
+func (c *Coordinator) SetBreakpoints(breakpoints *pb.BreakpointSet, now time.Time) {
+	if c.phase == PhaseEnded || breakpoints.EqualVT(c.breakpoints) {
+		return
+	}
+	c.breakpoints = breakpoints
+	for _, m := range c.members {
+		m.invalidateBreakpoints()
+	}
+	if !c.isDebugged() && (c.stop != nil || c.step != nil) {
+		c.resumeAll(now)
+		return
+	}
+	// A stopped node gets them with the directive that lets it run.
+	for _, m := range c.members {
+		if m.mayRun() {
+			c.direct(m, now)
+		}
+	}
+}
+
+// AreBreakpointsApplied reports whether no reachable node can run without the present breakpoints.
+func (c *Coordinator) AreBreakpointsApplied() bool {
+	return c.phase != PhaseProbing && !slices.ContainsFunc(c.members, func(m *member) bool {
+		return m.isAlive() && (m.mayRun() && !m.hasBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE)
+	})
+}
+
+// isDebugged reports whether anybody would resume a stop.
+func (c *Coordinator) isDebugged() bool { return c.breakpoints.Attached || c.heldBy != "" }

@@ -1,0 +1,250 @@
+package epoch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+	"allstop/internal/snapshot"
+)
+
+// nodeRun identifies one run of a node agent.
+type nodeRun struct {
+	name        string
+	incarnation uint64
+}
+
+func getNodeRun(peer *pb.Peer) nodeRun { return nodeRun{peer.GetName(), peer.GetIncarnation()} }
+
+// member is a node of the build. A restarted node is another member.
+type member struct {
+	nodeRun
+	labels map[string]string
+	health pb.NodeHealth
+
+	// mode is that of the last directive, and modeSequence the first sequence with that mode.
+	// Answers to earlier directives are stale.
+	mode         pb.Mode
+	modeSequence uint64
+	// Each directive carries the breakpoints until the node acknowledges one from breakpointSequence on.
+	hasBreakpoints     bool
+	breakpointSequence uint64
+
+	// unprobed is set while the node may be in a stop that an earlier term published.
+	unprobed bool
+	// report is present only while the node is in contact and has not been told to run since.
+	report *snapshot.Report
+	// awaited is set while the open epoch waits for the node's full report.
+	awaited bool
+}
+
+func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_ALIVE }
+
+func (m *member) mayRun() bool { return m.mode == pb.Mode_MODE_RUN || m.mode == pb.Mode_MODE_STEP }
+
+func (m *member) invalidateBreakpoints() { m.hasBreakpoints, m.breakpointSequence = false, 0 }
+
+// getSilentState returns the state of the threads of a member that has no report.
+func (m *member) getSilentState() pb.ThreadState {
+	switch m.health {
+	case pb.NodeHealth_NODE_HEALTH_ALIVE:
+		return pb.ThreadState_THREAD_STATE_UNCONFIRMED
+	case pb.NodeHealth_NODE_HEALTH_UNREACHABLE:
+		return pb.ThreadState_THREAD_STATE_UNREACHABLE
+	default:
+		return pb.ThreadState_THREAD_STATE_LOST
+	}
+}
+
+// shardOwnership is an unbroken series of generations of a shard with one owner. A new generation
+// that only replaces a backup continues it.
+type shardOwnership struct {
+	owner           nodeRun
+	firstGeneration uint32
+}
+
+// shardEntry is the coordinator's knowledge of a shard.
+type shardEntry struct {
+	shardOwnership
+	generation uint32
+	// unlisted is set while the thread table may lack the shard's threads, because a successor has not heard of them.
+	unlisted bool
+}
+
+// SetTopology makes the owners of shards the members, with the health and incarnation in nodes.
+func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, now time.Time) {
+	if c.phase == PhaseEnded {
+		return
+	}
+	c.updateOwnership(shards)
+	for _, m := range c.updateMembers(nodes) {
+		c.direct(m, now)
+	}
+	if c.step != nil && c.stop == nil && !c.isStepReachable() {
+		c.openEpoch(&stop{required: true}, now)
+	}
+	c.finishProbingIfAnswered(now)
+	c.publishIfReady(now)
+	c.reviseSilentShards()
+}
+
+// HandleSessionStart repeats the node's directive, since any frame may have been lost.
+func (c *Coordinator) HandleSessionStart(node string, now time.Time) {
+	if m := c.findMember(node); m != nil {
+		m.invalidateBreakpoints()
+		c.direct(m, now)
+	}
+}
+
+// GetIncarnation returns 0 unless node is a member that is in contact.
+func (c *Coordinator) GetIncarnation(node string) uint64 {
+	if m := c.findMember(node); m != nil && m.isAlive() {
+		return m.incarnation
+	}
+	return 0
+}
+
+// FindOwner returns the node that hosts the shard, if it is in contact.
+func (c *Coordinator) FindOwner(shard uint32) (node string, found bool) {
+	if m := c.findOwner(shard); m != nil && m.isAlive() {
+		return m.name, true
+	}
+	return "", false
+}
+
+func (c *Coordinator) findMember(node string) *member {
+	if c.phase == PhaseEnded {
+		return nil
+	}
+	return c.membersByName[node]
+}
+
+// findOwner returns nil if the shard has no owner or its owner has restarted.
+func (c *Coordinator) findOwner(shard uint32) *member {
+	if int(shard) >= len(c.shards) {
+		return nil
+	}
+	owner := c.shards[shard].owner
+	if m := c.findMember(owner.name); m != nil && m.nodeRun == owner {
+		return m
+	}
+	return nil
+}
+
+func (c *Coordinator) updateOwnership(shards []*pb.Shard) {
+	inherited := c.config.Term > 1 && len(c.shards) == 0
+	for index, shard := range shards {
+		ownership := shardOwnership{getNodeRun(shard.Current.GetOwner()), shard.Current.GetGeneration()}
+		switch {
+		case index >= len(c.shards):
+			if shard.Active != nil && getNodeRun(shard.Active.Owner) == ownership.owner {
+				ownership.firstGeneration = shard.Active.Generation
+			}
+			c.shards = append(c.shards, shardEntry{shardOwnership: ownership, unlisted: inherited && shard.Active != nil})
+		case c.shards[index].owner != ownership.owner:
+			c.shards[index].shardOwnership = ownership
+		}
+		c.shards[index].generation = shard.Current.GetGeneration()
+	}
+}
+
+// updateMembers returns the members that have joined or come back into contact.
+func (c *Coordinator) updateMembers(nodes []*pb.NodeStatus) (contacted []*member) {
+	statuses := make(map[string]*pb.NodeStatus, len(nodes))
+	for _, status := range nodes {
+		statuses[status.Record.GetPeer().GetName()] = status
+	}
+	previousMembers := c.membersByName
+	c.members, c.membersByName = nil, make(map[string]*member, len(previousMembers))
+	for _, shard := range c.shards {
+		owner, status := shard.owner, statuses[shard.owner.name]
+		if status == nil || getNodeRun(status.Record.Peer) != owner || c.membersByName[owner.name] != nil {
+			continue
+		}
+		m := previousMembers[owner.name]
+		if m == nil || m.nodeRun != owner {
+			m = &member{nodeRun: owner, unprobed: c.phase == PhaseProbing}
+		}
+		wasAlive := m.isAlive()
+		m.labels, m.health = status.Record.Labels, status.Health
+		if !m.isAlive() {
+			m.report, m.awaited = nil, false
+		} else if !wasAlive {
+			contacted = append(contacted, m)
+		}
+		c.members, c.membersByName[owner.name] = append(c.members, m), m
+	}
+	slices.SortFunc(c.members, func(a, b *member) int { return cmp.Compare(a.name, b.name) })
+	return contacted
+}
+
+// chooseMode returns the mode that the member must be in; unspecified while the build waits for Start.
+func (c *Coordinator) chooseMode(m *member) pb.Mode {
+	switch {
+	case c.phase == PhaseStepping && m.nodeRun == c.step.ownership.owner:
+		return pb.Mode_MODE_STEP
+	case c.phase == PhaseStepping || c.stop != nil:
+		return pb.Mode_MODE_STOP
+	case c.phase == PhaseProbing || m.unprobed:
+		return pb.Mode_MODE_PROBE
+	case c.started:
+		return pb.Mode_MODE_RUN
+	}
+	return pb.Mode_MODE_UNSPECIFIED
+}
+
+// directChanged directs the members whose mode must change. The others keep their reports.
+func (c *Coordinator) directChanged(now time.Time) {
+	c.effects.Directives = slices.Grow(c.effects.Directives, len(c.members))
+	for _, m := range c.members {
+		if c.chooseMode(m) != m.mode {
+			c.direct(m, now)
+		}
+	}
+}
+
+// direct sends the member its absolute state, under a new sequence.
+func (c *Coordinator) direct(m *member, now time.Time) {
+	mode := c.chooseMode(m)
+	if mode == pb.Mode_MODE_UNSPECIFIED {
+		return
+	}
+	c.sequence++
+	if mode != m.mode {
+		m.mode, m.modeSequence, m.report, m.awaited = mode, c.sequence, nil, false
+	}
+	directive := &pb.Directive{Sequence: c.sequence, Mode: mode, Epoch: c.endedEpoch}
+	c.effects.Directives = append(c.effects.Directives, NodeDirective{m.name, directive})
+	if mode == pb.Mode_MODE_PROBE {
+		return
+	}
+	directive.ConsumedHitId = c.consumedHits[m.nodeRun]
+	if c.step != nil {
+		directive.Step = c.step.request
+	}
+	if !m.hasBreakpoints {
+		directive.Breakpoints = c.breakpoints
+		m.breakpointSequence = cmp.Or(m.breakpointSequence, c.sequence)
+	}
+	switch {
+	case mode != pb.Mode_MODE_STOP:
+		directive.ClockNs = c.clock.read(now)
+	case c.phase == PhaseStepping:
+		// A node that joins now is stopped for the epoch that the step leads to.
+		directive.Epoch = c.nextEpoch
+	default:
+		directive.Epoch = c.stop.epoch
+		m.awaited = c.phase == PhaseStopping && m.isAlive() && (m.report == nil || m.awaited)
+		if c.stop.coalesce {
+			directive.Coalesce, directive.ClockNs = true, c.stop.hitClockNs
+		}
+	}
+}
+
+func (c *Coordinator) consumeHits(cursors []*pb.HitCursor) {
+	for _, cursor := range cursors {
+		node := nodeRun{cursor.Node, cursor.Incarnation}
+		c.consumedHits[node] = max(c.consumedHits[node], cursor.HitId)
+	}
+}

@@ -1,0 +1,109 @@
+package epoch
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"allstop/internal/pb"
+)
+
+// step is a step in progress.
+type step struct {
+	request   *pb.Step
+	shard     uint32
+	ownership shardOwnership
+	// blocked is set once the whole build runs for the step.
+	blocked bool
+}
+
+// Resume ends the published epoch, which must be epoch unless that is 0.
+func (c *Coordinator) Resume(epoch uint64, now time.Time) error {
+	if err := c.CheckEpoch(epoch); err != nil {
+		return err
+	}
+	c.resumeAll(now)
+	return nil
+}
+
+// Step ends the published epoch, as Resume does, for one thread. Only its node gets a directive;
+// the next epoch reuses the reports of all others.
+func (c *Coordinator) Step(epoch uint64, thread uint32, kind pb.StepKind, now time.Time) error {
+	if err := c.CheckEpoch(epoch); err != nil {
+		return err
+	}
+	v := c.stop.view
+	if v.FindThread(thread).GetState() != stateStopped {
+		return fmt.Errorf("thread %d is not stopped in epoch %d", thread, v.Snapshot.Epoch)
+	}
+	shard, found := v.FindReportingShard(thread)
+	if !found || !c.started {
+		return fmt.Errorf("thread %d has not started: set a breakpoint in its function and continue", thread)
+	}
+	c.endEpoch()
+	c.sequence++
+	id := c.config.Term<<40 | c.sequence
+	c.phase, c.step = PhaseStepping, &step{request: &pb.Step{Id: id, Thread: thread, Kind: kind}, shard: shard, ownership: v.ownerships[shard]}
+	c.directChanged(now)
+	return nil
+}
+
+// HandleStepBlocked resumes the whole build and keeps the step.
+func (c *Coordinator) HandleStepBlocked(blocked *pb.StepBlocked, now time.Time) {
+	if c.phase == PhaseStepping && blocked.StepId == c.step.request.Id {
+		c.step.blocked = true
+		c.clearUnprobed()
+		c.runAll(now)
+	}
+}
+
+// CheckEpoch fails unless epoch is the published one, or is 0 and one is published.
+func (c *Coordinator) CheckEpoch(epoch uint64) error {
+	if c.phase != PhaseStopped {
+		return errors.New("the build is not stopped")
+	}
+	if open := c.stop.view.Snapshot.Epoch; epoch != 0 && epoch != open {
+		return fmt.Errorf("epoch %d is not open: the build is stopped in epoch %d", epoch, open)
+	}
+	return nil
+}
+
+func (c *Coordinator) isStepReachable() bool {
+	owner := c.findOwner(c.step.shard)
+	return owner != nil && owner.isAlive() && c.shards[c.step.shard].shardOwnership == c.step.ownership
+}
+
+// resumeAll ends any stop and cancels any step.
+func (c *Coordinator) resumeAll(now time.Time) {
+	if c.phase == PhaseStopped {
+		c.endEpoch()
+	}
+	c.stop, c.step = nil, nil
+	c.clearUnprobed()
+	c.runAll(now)
+}
+
+// endEpoch consumes the published hits.
+func (c *Coordinator) endEpoch() {
+	s := c.stop
+	c.consumeHits(s.view.hitCursors)
+	c.stop, c.heldBy, c.endedEpoch = nil, "", s.epoch
+	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Running{Running: s.view.Snapshot.Epoch}})
+}
+
+func (c *Coordinator) runAll(now time.Time) {
+	c.phase, c.resumedEpoch = PhaseRunning, c.endedEpoch
+	if c.started {
+		c.clock.start(now)
+	}
+	for _, m := range c.members {
+		c.direct(m, now)
+	}
+}
+
+// clearUnprobed notes that a user has ended whatever stop an earlier term published.
+func (c *Coordinator) clearUnprobed() {
+	for _, m := range c.members {
+		m.unprobed = false
+	}
+}

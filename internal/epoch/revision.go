@@ -1,0 +1,287 @@
+package epoch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+	"allstop/internal/snapshot"
+)
+
+const (
+	stateStopped     = pb.ThreadState_THREAD_STATE_STOPPED
+	stateUnconfirmed = pb.ThreadState_THREAD_STATE_UNCONFIRMED
+	stateLost        = pb.ThreadState_THREAD_STATE_LOST
+)
+
+// view is a revision with the protocol state behind it. It is immutable once it is published.
+type view struct {
+	*snapshot.Revision
+	// nodes is parallel to Snapshot.Nodes, and ownerships to Shards.
+	nodes      []viewNode
+	ownerships []shardOwnership
+	// hitCursors covers every hit in the nodes' reports, stale ones included.
+	hitCursors []*pb.HitCursor
+}
+
+type viewNode struct {
+	nodeRun
+	labels map[string]string
+	state  pb.ThreadState
+	// report is the one that the view shows. It stays if the node falls silent.
+	report *snapshot.Report
+}
+
+// GetRevision returns the published revision; nil outside PhaseStopped.
+func (c *Coordinator) GetRevision() *snapshot.Revision {
+	if c.phase != PhaseStopped {
+		return nil
+	}
+	return c.stop.view.Revision
+}
+
+// GetRunCount returns the run count in the report that the published revision shows for a stopped node.
+func (c *Coordinator) GetRunCount(nodeIndex uint32) uint64 {
+	return c.stop.view.nodes[nodeIndex].report.RunCount
+}
+
+// GetStopTime returns the time at which the published epoch opened.
+func (c *Coordinator) GetStopTime() time.Time {
+	return time.Unix(0, c.stop.view.Snapshot.Timing.OpenUnixNs)
+}
+
+// Refresh publishes a revision that admits the late reports, if there is a stop and that shows anything new.
+func (c *Coordinator) Refresh() {
+	if c.phase != PhaseStopped {
+		return
+	}
+	previous := c.stop.view
+	nodes := slices.Clone(previous.nodes)
+	for index, node := range previous.nodes {
+		if m := c.membersByName[node.name]; m != nil && node.isImprovedBy(m) {
+			nodes[index].state, nodes[index].report = stateStopped, m.report
+		}
+	}
+	for {
+		v := c.reviseView(nodes)
+		if !rejectViolators(v, previous, nodes) {
+			c.publishRevision(v)
+			return
+		}
+	}
+}
+
+// rejectViolators takes the newly admitted reports that break the cut out of nodes, and reports whether there were any.
+func rejectViolators(v, previous *view, nodes []viewNode) (rejected bool) {
+	for _, violation := range v.Violations {
+		for _, shard := range []uint32{violation.FromShard, violation.ToShard} {
+			index := v.Shards[shard].Node
+			if old := previous.nodes[index]; nodes[index].report != old.report || nodes[index].state != old.state {
+				nodes[index], rejected = old, true
+			}
+		}
+	}
+	return rejected
+}
+
+func (n *viewNode) isImprovedBy(m *member) bool {
+	return m.nodeRun == n.nodeRun && m.report != nil &&
+		(n.state != stateStopped || m.report.UnconfirmedCount < n.report.UnconfirmedCount)
+}
+
+func (c *Coordinator) announceLateReport(m *member) {
+	if c.phase != PhaseStopped || c.stop.lateNoticeSent {
+		return
+	}
+	v := c.stop.view
+	for shard, ownership := range v.ownerships {
+		if ownership == c.shards[shard].shardOwnership && v.nodes[v.Shards[shard].Node].isImprovedBy(m) {
+			c.stop.lateNoticeSent = true
+			c.emitNotice("Node %s has confirmed the stop late. Use refresh to see its threads.", m.name)
+			return
+		}
+	}
+}
+
+// reviseSilentShards publishes a revision if a node has fallen silent or lost a shard.
+func (c *Coordinator) reviseSilentShards() {
+	if c.phase != PhaseStopped {
+		return
+	}
+	previous := c.stop.view
+	nodes, changed := slices.Clone(previous.nodes), false
+	for index, node := range nodes {
+		state := stateLost
+		if m := c.membersByName[node.name]; m != nil && m.nodeRun == node.nodeRun {
+			state = m.getSilentState()
+		}
+		if state != stateUnconfirmed && state > node.state {
+			nodes[index].state, changed = state, true
+		}
+	}
+	for shard, ownership := range previous.ownerships {
+		changed = changed || ownership != c.shards[shard].shardOwnership && previous.Shards[shard].State != stateLost
+	}
+	if changed {
+		c.publishRevision(c.reviseView(nodes))
+	}
+}
+
+// buildView merges the members' present reports.
+func (c *Coordinator) buildView() *view {
+	v := &view{ownerships: make([]shardOwnership, len(c.shards)), nodes: make([]viewNode, 0, len(c.members))}
+	indexes := make(map[nodeRun]uint32, len(c.members))
+	for _, m := range c.members {
+		node := viewNode{m.nodeRun, m.labels, stateStopped, m.report}
+		if m.report == nil {
+			node.state = m.getSilentState()
+		}
+		indexes[m.nodeRun] = uint32(len(v.nodes))
+		v.nodes = append(v.nodes, node)
+	}
+	shards := make([]snapshot.Shard, len(c.shards))
+	for id, entry := range c.shards {
+		v.ownerships[id] = entry.shardOwnership
+		index, found := indexes[entry.owner]
+		if !found {
+			index = uint32(len(v.nodes))
+			indexes[entry.owner] = index
+			v.nodes = append(v.nodes, viewNode{nodeRun: entry.owner, state: stateLost})
+		}
+		shards[id] = c.describeShard(uint32(id), index, v.nodes[index])
+		if shards[id].Report == nil {
+			shards[id].KnownThreads = c.config.ListThreads(uint32(id))
+		}
+	}
+	c.mergeView(v, shards, nil)
+	return v
+}
+
+// reviseView merges the published view again, with nodes in place of its own. Shards that have moved are lost.
+func (c *Coordinator) reviseView(nodes []viewNode) *view {
+	previous := c.stop.view
+	v := &view{ownerships: previous.ownerships, nodes: nodes}
+	shards := slices.Clone(previous.Shards)
+	for id, old := range previous.Shards {
+		switch node := nodes[old.Node]; {
+		case v.ownerships[id] != c.shards[id].shardOwnership:
+			shards[id].State = stateLost
+		case node.report == previous.nodes[old.Node].report:
+			shards[id].State = max(old.State, node.state)
+		default:
+			shards[id] = c.describeShard(uint32(id), old.Node, node)
+			shards[id].KnownThreads = old.KnownThreads
+		}
+	}
+	c.mergeView(v, shards, previous.Snapshot.Hits)
+	next, last := v.Snapshot, previous.Snapshot
+	next.Epoch, next.Revision, next.PausedBy = last.Epoch, last.Revision+1, last.PausedBy
+	next.ClockNs, next.Timing, next.StepCancelled = last.ClockNs, last.Timing, last.StepCancelled
+	return v
+}
+
+// describeShard takes a shard that its owner does not report as lost, unless it is new and so merely not open yet.
+func (c *Coordinator) describeShard(id, nodeIndex uint32, node viewNode) snapshot.Shard {
+	shard := snapshot.Shard{Node: nodeIndex, State: node.state}
+	if node.report == nil {
+		return shard
+	}
+	if report := node.report.FindShard(id); report != nil && report.Generation >= c.shards[id].firstGeneration {
+		shard.Report = report
+	} else if c.shards[id].generation > 1 {
+		shard.State = stateLost
+	}
+	return shard
+}
+
+// mergeView completes v. The hits in publishedHits stay, whatever has become of their breakpoints and nodes.
+func (c *Coordinator) mergeView(v *view, shards []snapshot.Shard, publishedHits []*pb.Hit) {
+	hits := slices.Clone(publishedHits)
+	nodes := make([]*pb.SnapshotNode, len(v.nodes))
+	for index, node := range v.nodes {
+		nodes[index] = &pb.SnapshotNode{Name: node.name, Labels: node.labels, State: node.state}
+		if node.report == nil || len(node.report.Hits) == 0 {
+			continue
+		}
+		reported := node.report.Hits
+		v.hitCursors = append(v.hitCursors, &pb.HitCursor{Node: node.name, Incarnation: node.incarnation, HitId: reported[len(reported)-1].Id})
+		seenID := max(c.consumedHits[node.nodeRun], c.stop.getPublishedHitID(index))
+		for _, hit := range reported {
+			if hit.Id > seenID && c.isHitCurrent(hit) && isHitOnNode(hit, node.report, uint32(index), shards) {
+				hits = append(hits, c.dropCancelledStep(hit))
+			}
+		}
+	}
+	v.Revision = snapshot.Merge(shards, hits)
+	v.Snapshot.Build, v.Snapshot.Nodes = c.config.Build, nodes
+	for id, shard := range shards {
+		if shard.Report != nil {
+			c.shards[id].unlisted = false
+		} else if c.shards[id].unlisted && shard.State != stateStopped {
+			v.Snapshot.Complete = false
+		}
+	}
+}
+
+// dropCancelledStep keeps a hit that is current for another reason from appearing to complete a step.
+func (c *Coordinator) dropCancelledStep(hit *pb.Hit) *pb.Hit {
+	if hit.StepId != 0 && hit.StepId != c.stop.stepID {
+		hit = hit.CloneVT()
+		hit.StepId = 0
+	}
+	return hit
+}
+
+// getPublishedHitID returns the last hit in the node's report that the published view shows.
+func (s *stop) getPublishedHitID(nodeIndex int) uint64 {
+	if s.view == nil || s.view.nodes[nodeIndex].report == nil {
+		return 0
+	}
+	if hits := s.view.nodes[nodeIndex].report.Hits; len(hits) > 0 {
+		return hits[len(hits)-1].Id
+	}
+	return 0
+}
+
+// isHitOnNode is false for the hit of a thread whose shard has left the node.
+func isHitOnNode(hit *pb.Hit, report *snapshot.Report, nodeIndex uint32, shards []snapshot.Shard) bool {
+	if hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED {
+		return true
+	}
+	for _, reported := range report.Shards {
+		if int(reported.Shard) >= len(shards) {
+			continue
+		}
+		if shard := shards[reported.Shard]; shard.Node == nodeIndex && shard.State == stateStopped && shard.Report.HasThread(hit.Thread) {
+			return true
+		}
+	}
+	return false
+}
+
+// publishRevision replaces the published view, under the same revision if no thread has changed.
+func (c *Coordinator) publishRevision(v *view) {
+	previous := c.stop.view
+	c.stop.lateNoticeSent = false
+	if haveSameContent(v.Snapshot, previous.Snapshot) {
+		v.Snapshot = previous.Snapshot
+		c.stop.view = v
+		return
+	}
+	c.publishView(v)
+}
+
+func haveSameContent(a, b *pb.Snapshot) bool {
+	return a.Complete == b.Complete && slices.EqualFunc(a.Threads, b.Threads, (*pb.SnapshotThread).EqualVT) &&
+		slices.EqualFunc(a.Hits, b.Hits, (*pb.Hit).EqualVT)
+}
+
+func (c *Coordinator) publishView(v *view) {
+	c.stop.view = v
+	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Stopped{Stopped: v.Snapshot}})
+}
+
+func (c *Coordinator) emitNotice(format string, arguments ...any) {
+	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Notice{Notice: fmt.Sprintf(format, arguments...)}})
+}

@@ -1,0 +1,225 @@
+package epoch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+	"allstop/internal/snapshot"
+)
+
+// stop is the open epoch.
+type stop struct {
+	// epoch is the number in directives. It differs from the snapshot's only if an earlier term's revision stands.
+	epoch    uint64
+	openTime time.Time
+	deadline time.Time
+	overdue  bool
+	// clock is the estimate from before the stop, which bounds the reported clocks that count.
+	clock buildClock
+
+	// required is set if the stop is published even without a hit.
+	required bool
+	pausedBy string
+	// requester is the node whose hit opened the epoch, if any.
+	requester *member
+	// coalesce is set only while the first directives go out.
+	coalesce   bool
+	hitClockNs int64
+	// inherited is set if an earlier term may have published this stop; record describes its revision, if known.
+	inherited bool
+	record    *pb.StopRecord
+
+	// stepID names the step that this stop completes or cancels.
+	stepID        uint64
+	stepCancelled bool
+
+	reportDurations []time.Duration
+	timing          *pb.StopTiming
+	view            *view // in PhaseStopped
+	// lateNoticeSent is set once the sessions know that a refresh would show more.
+	lateNoticeSent bool
+}
+
+// HandleStopRequest opens an epoch for the first request of a running node, and folds the others into it.
+func (c *Coordinator) HandleStopRequest(node string, request *pb.StopRequest, now time.Time) {
+	m := c.findMember(node)
+	// A node repeats its request after every directive to run, and gets one when it comes back into contact.
+	if m == nil || !m.isAlive() || !m.mayRun() || request.Sequence < m.modeSequence {
+		return
+	}
+	c.openEpoch(&stop{requester: m, coalesce: c.phase == PhaseRunning, hitClockNs: request.ClockNs}, now)
+}
+
+// Pause opens an epoch unless one is open. It must not be called in PhaseProbing.
+func (c *Coordinator) Pause(user string, now time.Time) {
+	switch c.phase {
+	case PhaseRunning, PhaseStepping:
+		c.openEpoch(&stop{required: true, pausedBy: user}, now)
+	case PhaseStopping:
+		c.stop.required, c.stop.pausedBy = true, cmp.Or(c.stop.pausedBy, user)
+		c.publishIfReady(now)
+	default:
+	}
+}
+
+// Hold keeps the open epoch, if there is one, from ending when the last session leaves.
+func (c *Coordinator) Hold(user string) {
+	if c.stop != nil {
+		c.heldBy = cmp.Or(c.heldBy, user)
+	}
+}
+
+// HandleReport notes that the node has stopped.
+func (c *Coordinator) HandleReport(node string, report *snapshot.Report, now time.Time) {
+	m := c.findMember(node)
+	if m == nil || !m.isAlive() || m.mode != pb.Mode_MODE_STOP || report.Sequence < m.modeSequence {
+		return
+	}
+	if m.report != nil && m.report.Sequence >= report.Sequence && m.report.UnconfirmedCount <= report.UnconfirmedCount {
+		return
+	}
+	m.report = report
+	if c.phase == PhaseStopping && m.awaited && report.UnconfirmedCount == 0 {
+		m.awaited = false
+		c.stop.recordReport(node, report, now)
+	}
+	c.publishIfReady(now)
+	c.announceLateReport(m)
+}
+
+func (c *Coordinator) openEpoch(s *stop, now time.Time) {
+	s.epoch, s.clock = c.nextEpoch, c.clock
+	s.inherited = s.inherited || slices.ContainsFunc(c.members, func(m *member) bool { return m.unprobed && m.isAlive() })
+	s.openTime, s.deadline = now, now.Add(StopTimeout)
+	if c.phase == PhaseProbing {
+		s.deadline = now.Add(TakeoverTimeout)
+	}
+	s.timing = &pb.StopTiming{OpenUnixNs: now.UnixNano()}
+	if c.step != nil {
+		s.stepID = c.step.request.Id
+	}
+	c.phase, c.stop = PhaseStopping, s
+	c.clock.stop(now)
+	// After a step, the nodes that missed the previous deadline are not awaited again.
+	for _, m := range c.members {
+		m.awaited = false
+	}
+	c.directChanged(now)
+	s.coalesce = false
+	c.publishIfReady(now)
+}
+
+func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time) {
+	s.reportDurations = append(s.reportDurations, now.Sub(s.openTime))
+	timing := s.timing
+	timing.MedianReportNs = int64(s.reportDurations[len(s.reportDurations)/2])
+	timing.LastReportNs, timing.SlowestNode = int64(now.Sub(s.openTime)), node
+	timing.SlowestParkNs, timing.SlowestFreezeNs, timing.SlowestTotalNs = report.ParkNs, report.FreezeNs, report.TotalNs
+}
+
+// publishIfReady publishes the first revision, or abandons a stop whose hits are all stale.
+func (c *Coordinator) publishIfReady(now time.Time) {
+	s := c.stop
+	if c.phase != PhaseStopping || !s.overdue && c.isAnyMemberAwaited() {
+		return
+	}
+	v := c.buildView()
+	if len(v.Snapshot.Hits) == 0 && !c.isStopRequired() {
+		// The hit of a slow requester is not stale, and resuming would repeat this stop without end.
+		if m := s.requester; m == nil || !m.awaited || c.membersByName[m.name] != m {
+			c.abandonStop(v, now)
+		}
+		return
+	}
+	if s.epoch > c.epochLimit {
+		return
+	}
+	c.advanceClock(v, now)
+	c.describeStop(v.Snapshot)
+	if s.record != nil {
+		restoreRevision(v, s.record)
+	}
+	c.nextEpoch++
+	c.phase, c.step = PhaseStopped, nil
+	c.publishView(v)
+	if v.Snapshot.StepCancelled {
+		c.emitNotice("This stop cancelled the step in progress.")
+	}
+}
+
+// isAnyMemberAwaited scans from the member that was directed last, which is the most likely to be.
+func (c *Coordinator) isAnyMemberAwaited() bool {
+	for _, m := range slices.Backward(c.members) {
+		if m.awaited {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coordinator) isStopRequired() bool {
+	return c.stop.required || c.heldBy != "" || c.stop.inherited && c.isDebugged()
+}
+
+// abandonStop continues as before the stop. Nobody saw its epoch number, so the next stop takes it.
+func (c *Coordinator) abandonStop(v *view, now time.Time) {
+	c.advanceClock(v, now)
+	c.consumeHits(v.hitCursors)
+	c.stop = nil
+	switch {
+	case c.step != nil && !c.isStepReachable():
+		c.openEpoch(&stop{required: true}, now)
+	case c.step != nil && !c.step.blocked:
+		c.phase = PhaseStepping
+		c.directChanged(now)
+	default:
+		c.runAll(now)
+	}
+}
+
+// advanceClock moves to the highest reported clock. It ignores clocks above what the build's could
+// be, so that a node that once stopped late does not make the timeouts of all others fire.
+func (c *Coordinator) advanceClock(v *view, now time.Time) {
+	limitNs := c.stop.clock.read(now)
+	for _, node := range v.nodes {
+		if node.report != nil && node.report.ClockNs <= limitNs {
+			c.clock.baseNs = max(c.clock.baseNs, node.report.ClockNs)
+		}
+	}
+}
+
+// describeStop fills the fields that all revisions of the epoch share.
+func (c *Coordinator) describeStop(first *pb.Snapshot) {
+	s := c.stop
+	first.Epoch, first.Revision, first.PausedBy = s.epoch, 1, s.pausedBy
+	first.ClockNs, first.Timing, first.StepCancelled = c.clock.baseNs, s.timing, s.stepCancelled || c.step != nil
+	for _, hit := range first.Hits {
+		if hit.StepId != 0 {
+			first.StepCancelled = false
+		}
+		if s.timing.FirstHitUnixNs == 0 || hit.TimeUnixNs < s.timing.FirstHitUnixNs {
+			s.timing.FirstHitUnixNs = hit.TimeUnixNs
+		}
+	}
+}
+
+// isHitCurrent reports whether the cause of the hit still exists.
+func (c *Coordinator) isHitCurrent(hit *pb.Hit) bool {
+	if hit.StepId != 0 && hit.StepId == c.stop.stepID {
+		return true
+	}
+	switch hit.Reason {
+	case pb.HitReason_HIT_REASON_BUILTIN:
+		return c.breakpoints.Attached
+	case pb.HitReason_HIT_REASON_ENTRY:
+		return c.breakpoints.StopOnEntry
+	case pb.HitReason_HIT_REASON_FAILURE:
+		return c.breakpoints.StopOnFailure
+	default:
+		return slices.ContainsFunc(c.breakpoints.Breakpoints, func(breakpoint *pb.Breakpoint) bool {
+			return slices.Contains(hit.BreakpointIds, breakpoint.Id)
+		})
+	}
+}

@@ -1,0 +1,194 @@
+package epoch
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+)
+
+// takeover collects the answers to a successor's probe.
+type takeover struct {
+	deadline time.Time
+	statuses []*pb.GateStatus
+	// clocks holds the build clock of each node that has ever run.
+	clocks []buildClock
+}
+
+func (t *takeover) addStatus(status *pb.GateStatus, now time.Time) {
+	t.statuses = append(t.statuses, status)
+	if status.RunCount == 0 {
+		return
+	}
+	clock := buildClock{baseNs: status.ClockNs}
+	if status.Mode == pb.Mode_MODE_RUN && !status.HasHits {
+		clock.start(now)
+	}
+	t.clocks = append(t.clocks, clock)
+}
+
+// HandleGateStatus takes the answer to a probe, or the acknowledgement of breakpoints.
+func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now time.Time) {
+	m := c.findMember(node)
+	if m == nil {
+		return
+	}
+	if m.breakpointSequence != 0 && status.Sequence >= m.breakpointSequence {
+		m.hasBreakpoints = true
+	}
+	if !m.unprobed || m.mode != pb.Mode_MODE_PROBE || status.Sequence < m.modeSequence {
+		return
+	}
+	m.unprobed = false
+	for index, shard := range c.shards {
+		if shard.owner == m.nodeRun && status.RunCount > 0 {
+			c.shards[index].unlisted = false
+		}
+	}
+	switch {
+	case c.phase == PhaseProbing:
+		c.takeover.addStatus(status, now)
+		c.finishProbingIfAnswered(now)
+	case c.isDebugged() && c.isInterrupted(status):
+		c.openEpoch(&stop{inherited: true, stepCancelled: status.HasStep}, now)
+	default:
+		c.direct(m, now)
+	}
+}
+
+// IsTakingOver reports whether the coordinator has yet to establish the state that its predecessor left.
+func (c *Coordinator) IsTakingOver() bool {
+	return c.phase == PhaseProbing || c.phase == PhaseStopping && c.stop.inherited
+}
+
+// isInterrupted reports whether the node is in a stop or step that no resume is known to have ended.
+func (c *Coordinator) isInterrupted(status *pb.GateStatus) bool {
+	if status.Mode == pb.Mode_MODE_RUN {
+		return status.HasStep && status.Epoch >= c.resumedEpoch
+	}
+	return status.Epoch > c.resumedEpoch
+}
+
+func (c *Coordinator) finishProbingIfAnswered(now time.Time) {
+	if c.phase == PhaseProbing && !slices.ContainsFunc(c.members, func(m *member) bool { return m.unprobed && m.isAlive() }) {
+		c.finishProbing(now)
+	}
+}
+
+// finishProbing stops the build in this term if an epoch or step may be open, and otherwise lets it run.
+// A node that has not answered stays as it is until it does.
+func (c *Coordinator) finishProbing(now time.Time) {
+	statuses, record := c.takeover.statuses, c.config.State.Stop
+	c.clock, c.takeover = buildClock{baseNs: c.estimateInheritedClock(now)}, nil
+	endedEpoch := c.resumedEpoch
+	for _, status := range statuses {
+		c.started = c.started || status.RunCount > 0
+		if status.Mode == pb.Mode_MODE_RUN {
+			c.resumedEpoch = max(c.resumedEpoch, status.Epoch)
+		}
+		if status.Mode != pb.Mode_MODE_STOP {
+			endedEpoch = max(endedEpoch, status.Epoch)
+		}
+	}
+	c.endedEpoch = c.resumedEpoch
+	if record != nil && record.Epoch <= endedEpoch {
+		c.consumeHits(record.PublishedHits)
+		record = nil
+	}
+
+	s := &stop{inherited: true, record: record, stepID: record.GetStepId(), pausedBy: c.heldBy}
+	interrupted := record != nil || c.heldBy != ""
+	for _, status := range statuses {
+		if c.isInterrupted(status) {
+			interrupted = true
+			s.stepCancelled = s.stepCancelled || status.HasStep && record == nil
+		}
+	}
+	if interrupted && c.isDebugged() {
+		c.openEpoch(s, now)
+		return
+	}
+	c.runAll(now)
+}
+
+// estimateInheritedClock takes the median of the nodes' clocks, which ignores those that stopped
+// late. Without any, it extrapolates the saved clock.
+func (c *Coordinator) estimateInheritedClock(now time.Time) int64 {
+	saved := buildClock{baseNs: c.config.State.ClockNs}
+	var clocks []int64
+	for _, clock := range c.takeover.clocks {
+		clocks = append(clocks, clock.read(now))
+	}
+	if len(clocks) > 0 {
+		slices.Sort(clocks)
+		return max(saved.baseNs, clocks[len(clocks)/2])
+	}
+	if c.config.State.ClockUnixNs != 0 {
+		saved.startTime = time.Unix(0, c.config.State.ClockUnixNs)
+	}
+	return saved.read(now)
+}
+
+// ExportState returns a function that computes the present state for a successor. The function
+// hashes the snapshot, and may run concurrently with later events.
+func (c *Coordinator) ExportState() func() *pb.EpochState {
+	state := &pb.EpochState{Started: c.started, HeldBy: c.heldBy, ResumedEpoch: c.resumedEpoch, ClockNs: c.clock.baseNs}
+	if !c.clock.startTime.IsZero() {
+		state.ClockUnixNs = c.clock.startTime.UnixNano()
+	}
+	for _, m := range c.members {
+		if hitID := c.consumedHits[m.nodeRun]; hitID != 0 {
+			state.ConsumedHits = append(state.ConsumedHits, &pb.HitCursor{Node: m.name, Incarnation: m.incarnation, HitId: hitID})
+		}
+	}
+	switch c.phase {
+	case PhaseProbing:
+		state.Stop, state.ClockNs, state.ClockUnixNs = c.config.State.Stop, c.config.State.ClockNs, c.config.State.ClockUnixNs
+	case PhaseStopping:
+		state.Stop = c.stop.record
+	case PhaseStopped:
+		v, stepID := c.stop.view, c.stop.stepID
+		return func() *pb.EpochState {
+			state.Stop = &pb.StopRecord{
+				Epoch: v.Snapshot.Epoch, Revision: v.Snapshot.Revision, Digest: v.computeDigest(), PublishedHits: v.hitCursors,
+				StepId: stepID, StepCancelled: v.Snapshot.StepCancelled, PausedBy: v.Snapshot.PausedBy,
+				ClockNs: v.Snapshot.ClockNs, Timing: v.Snapshot.Timing,
+			}
+			return state
+		}
+	default:
+	}
+	return func() *pb.EpochState { return state }
+}
+
+// restoreRevision gives v the epoch and revision of record, if no node has run since and v shows the same.
+func restoreRevision(v *view, record *pb.StopRecord) {
+	if !bytes.Equal(v.computeDigest(), record.Digest) {
+		return
+	}
+	restored := v.Snapshot
+	restored.Epoch, restored.Revision, restored.PausedBy = record.Epoch, record.Revision, record.PausedBy
+	restored.ClockNs, restored.Timing, restored.StepCancelled = record.ClockNs, record.Timing, record.StepCancelled
+}
+
+func (v *view) computeDigest() []byte {
+	hash := sha256.New()
+	shown := v.Snapshot
+	content := &pb.Snapshot{
+		Complete: shown.Complete, Threads: shown.Threads, Stacks: shown.Stacks, Hits: shown.Hits,
+		InFlightCount: shown.InFlightCount, CutViolations: shown.CutViolations,
+	}
+	// Without maps the encoding is deterministic, and it cannot fail.
+	encoded, _ := content.MarshalVT()
+	hash.Write(encoded)
+	for index, node := range v.nodes {
+		hash.Write(fmt.Appendf(nil, "%q %d %d", node.name, node.incarnation, shown.Nodes[index].State))
+		if node.state == stateStopped {
+			hash.Write(fmt.Appendf(nil, " %d", node.report.RunCount))
+		}
+	}
+	return hash.Sum(nil)
+}
