@@ -1,0 +1,113 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+const (
+	// terminationTimeout is the time between SIGTERM and SIGKILL.
+	terminationTimeout = 5 * time.Second
+	// killTimeout bounds the wait after SIGKILL.
+	killTimeout = 30 * time.Second
+)
+
+// Stop ends all members of the cluster in directory, suspended ones too, and waits for them and their
+// commands. It keeps the data.
+func Stop(ctx context.Context, directory string) error {
+	lock, err := lockDirectory(ctx, directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	c, err := loadCluster(directory)
+	if err != nil {
+		return err
+	}
+	return c.stopMembers(ctx, terminationTimeout)
+}
+
+// listAliveProcesses includes processes that are still exiting.
+func (c *cluster) listAliveProcesses() ([]process, error) {
+	var processes []process
+	for _, m := range c.listMembers() {
+		process, err := m.loadProcess()
+		if err != nil {
+			return nil, err
+		}
+		if process.getState() != stateExited {
+			processes = append(processes, process)
+		}
+	}
+	return processes, nil
+}
+
+// stopMembers gives the members gracePeriod, which may be 0, to end on SIGTERM, and then kills them.
+func (c *cluster) stopMembers(ctx context.Context, gracePeriod time.Duration) error {
+	processes, err := c.listAliveProcesses()
+	if err != nil {
+		return err
+	}
+	if gracePeriod > 0 {
+		if err := errors.Join(signalProcesses(processes, syscall.SIGTERM), signalProcesses(processes, syscall.SIGCONT)); err != nil {
+			return err
+		}
+		if waitForSessions(ctx, processes, gracePeriod) == nil {
+			return nil
+		}
+	}
+	if err := signalProcesses(processes, syscall.SIGKILL); err != nil {
+		return err
+	}
+	return waitForSessions(ctx, processes, killTimeout)
+}
+
+func signalProcesses(processes []process, signal syscall.Signal) (err error) {
+	for _, process := range processes {
+		err = errors.Join(err, process.sendSignal(signal))
+	}
+	return err
+}
+
+// waitForSessions waits until the sessions of leaders are empty. A node's session holds the supervisors
+// of its commands, and each of those exits only after the whole process tree of its command.
+func waitForSessions(ctx context.Context, leaders []process, timeout time.Duration) error {
+	sessions := map[int]bool{}
+	for _, leader := range leaders {
+		sessions[leader.PID] = true
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %v", timeout))
+	defer cancel()
+	for {
+		pid, err := findSessionMember(sessions)
+		if err != nil || pid == 0 {
+			return err
+		}
+		if err := sleepContext(ctx, pollInterval); err != nil {
+			return fmt.Errorf("wait for pid %d to exit: %w", pid, err)
+		}
+	}
+}
+
+// findSessionMember returns the pid of a process in one of sessions, or 0 if all have exited.
+func findSessionMember(sessions map[int]bool) (int, error) {
+	entries, err := os.ReadDir("/proc")
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		if stat, err := readProcessStat(pid); err == nil && sessions[stat.session] && stat.state != stateExited {
+			return pid, nil
+		}
+	}
+	return 0, nil
+}
