@@ -12,16 +12,17 @@ import (
 type fetch struct {
 	temporary atomic.Pointer[temporaryFile] // the content so far
 	done      chan struct{}
+	err       error // valid once done is closed
 }
 
 // fetchTable holds the fetches in progress. The zero value is empty.
 type fetchTable struct {
-	fetches sync.Map // contentID -> *fetch
+	active sync.Map // contentID -> *fetch
 }
 
 // findTemporary returns the file into which id is being fetched, or nil.
 func (t *fetchTable) findTemporary(id contentID) *temporaryFile {
-	if found, ok := t.fetches.Load(id); ok {
+	if found, ok := t.active.Load(id); ok {
 		return found.(*fetch).temporary.Load()
 	}
 	return nil
@@ -31,17 +32,25 @@ func (t *fetchTable) findTemporary(id contentID) *temporaryFile {
 // transfer. Unless isVerified is true or there is an error, the caller must look for the copy again.
 func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint string) (isVerified bool, err error) {
 	own := &fetch{done: make(chan struct{})}
-	if found, isShared := s.fetches.fetches.LoadOrStore(id, own); isShared {
+	for waitCount := 0; ; waitCount++ {
+		found, isShared := s.fetches.active.LoadOrStore(id, own)
+		if !isShared {
+			break
+		}
+		shared := found.(*fetch)
 		select {
-		case <-found.(*fetch).done:
+		case <-shared.done:
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
-		// An error is not shared: a loss may have been determined before the artifact was written again.
-		return false, nil
+		// The first fetch began before this call, so the artifact may have been written since it searched.
+		if shared.err == nil || waitCount > 0 && errors.Is(shared.err, ErrLost) {
+			return false, shared.err
+		}
 	}
 	defer func() {
-		s.fetches.fetches.Delete(id)
+		own.err = err
+		s.fetches.active.Delete(id)
 		close(own.done)
 	}()
 	if s.store.findCopy(id) != nil {

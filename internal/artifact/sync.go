@@ -15,6 +15,8 @@ const (
 	eagerSize = 64 << 10
 	// thirdCopyDelay is the hedge delay of the third copy, which repair would make anyway.
 	thirdCopyDelay = 25 * time.Millisecond
+	// maxThirdCopyDelay bounds that delay for large artifacts.
+	maxThirdCopyDelay = 2 * time.Second
 	// extraCopyDelay is the hedge delay of each further copy.
 	extraCopyDelay = 500 * time.Millisecond
 	// maxPendingCopyCount bounds the unanswered requests for one artifact.
@@ -106,10 +108,12 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 		}
 	}
 	startTime, expectedDuration := time.Now(), estimatePersistTime(replicas)
-	hedgeTimer := time.NewTimer(thirdCopyDelay + expectedDuration)
+	hedgeTimer := time.NewTimer(min(thirdCopyDelay+expectedDuration, maxThirdCopyDelay))
 	defer hedgeTimer.Stop()
+	retryTicker := time.NewTicker(retryInterval)
+	defer retryTicker.Stop()
 	outcomes := make(chan persistOutcome)
-	for maxGoal := replicaCount; ; {
+	for hedgedGoal := replicaCount; ; {
 		view := r.getView()
 		if tasks = slices.DeleteFunc(tasks, func(t *syncTask) bool { return t.isSynced(view) }); len(tasks) == 0 {
 			syncDuration.Observe(time.Since(startTime).Seconds())
@@ -125,11 +129,14 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 			}
 		case <-hedgeTimer.C:
 			for _, t := range tasks {
-				t.goal = maxGoal
+				t.goal = hedgedGoal
+			}
+			hedgedGoal++
+			hedgeTimer.Reset(extraCopyDelay + expectedDuration)
+		case <-retryTicker.C:
+			for _, t := range tasks {
 				t.attempts = slices.DeleteFunc(t.attempts, func(a *attempt) bool { return a.state == attemptUnreachable })
 			}
-			maxGoal++
-			hedgeTimer.Reset(extraCopyDelay + expectedDuration)
 		case <-ctx.Done():
 			return ctx.Err()
 		}

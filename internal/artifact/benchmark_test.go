@@ -1,0 +1,141 @@
+package artifact
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+func benchmarkSizes(b *testing.B, run func(b *testing.B, content []byte)) {
+	for _, size := range []struct {
+		name  string
+		value int
+	}{{"4KB", 4_000}, {"300KB", 300_000}, {"300MB", 300_000_000}} {
+		b.Run(size.name, func(b *testing.B) {
+			b.SetBytes(int64(size.value))
+			run(b, generateContent(1, size.value))
+		})
+	}
+}
+
+// benchmarkOperation times operation on new content from the first node. Connections are open.
+func benchmarkOperation(b *testing.B, c *testCluster, content []byte, operation func(*pb.ArtifactRef) error) {
+	require.NoError(b, operation(c.nodes[0].putContent(content[:min(len(content), 1<<20)])))
+	for iteration := uint64(0); b.Loop(); iteration++ {
+		b.StopTimer()
+		binary.LittleEndian.PutUint64(content, iteration)
+		ref := c.nodes[0].putContent(content)
+		b.StartTimer()
+		require.NoError(b, operation(ref))
+		b.StopTimer()
+		if len(content) > inlineSize {
+			for _, n := range c.nodes {
+				n.store.collectGarbage(func(uint64) bool { return true }, false)
+			}
+		}
+		b.StartTimer()
+	}
+}
+
+func BenchmarkSync(b *testing.B) {
+	benchmarkSizes(b, func(b *testing.B, content []byte) {
+		c := startCluster(b, 3)
+		benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error { return c.nodes[0].Sync(c.ctx, testBuild, ref) })
+	})
+}
+
+func BenchmarkFetch(b *testing.B) {
+	benchmarkSizes(b, func(b *testing.B, content []byte) {
+		c := startCluster(b, 3)
+		benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error { return c.nodes[1].Fetch(c.ctx, testBuild, ref) })
+	})
+}
+
+func BenchmarkFetchBy300Readers(b *testing.B) {
+	c := startCluster(b, 301)
+	content := generateContent(1, 6_400_000)
+	b.SetBytes(300 * int64(len(content)))
+	benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error {
+		var group errgroup.Group
+		for _, n := range c.nodes[1:] {
+			group.Go(func() error { return n.Fetch(c.ctx, testBuild, ref) })
+		}
+		return group.Wait()
+	})
+}
+
+// The BenchmarkLimit functions measure the steps that no implementation can avoid.
+
+func BenchmarkLimitHash(b *testing.B) {
+	benchmarkSizes(b, func(b *testing.B, content []byte) {
+		for b.Loop() {
+			sha256.Sum256(content)
+		}
+	})
+}
+
+func BenchmarkLimitWrite(b *testing.B) {
+	benchmarkFiles(b, 1, func(*os.File) error { return nil })
+}
+
+// BenchmarkLimitTwoDurableWrites writes two files at once, since both replicas share this disk.
+func BenchmarkLimitTwoDurableWrites(b *testing.B) {
+	benchmarkFiles(b, 2, func(file *os.File) error {
+		d := &disk{syncFile: (*os.File).Sync}
+		return errors.Join(file.Sync(), d.syncPath(filepath.Dir(file.Name())))
+	})
+}
+
+func benchmarkFiles(b *testing.B, fileCount int, finish func(*os.File) error) {
+	benchmarkSizes(b, func(b *testing.B, content []byte) {
+		directory := b.TempDir()
+		for b.Loop() {
+			var group errgroup.Group
+			for range fileCount {
+				group.Go(func() error {
+					file, err := os.CreateTemp(directory, "")
+					if err != nil {
+						return err
+					}
+					_, err = file.Write(content)
+					return errors.Join(err, finish(file), file.Close())
+				})
+			}
+			require.NoError(b, group.Wait())
+		}
+	})
+}
+
+// BenchmarkLimitLoopback requests and receives content on a bare TLS stream.
+func BenchmarkLimitLoopback(b *testing.B) {
+	benchmarkSizes(b, func(b *testing.B, content []byte) {
+		member := startCluster(b, 0).pool.NewMember(identity.RoleNode, "node")
+		listener := member.Server.ListenStreams(transport.LaneRaft, []identity.Role{identity.RoleNode})
+		member.Start()
+		go func() {
+			server, err := listener.Accept()
+			for err == nil {
+				if _, err = server.Read(make([]byte, 1)); err == nil {
+					_, err = server.Write(content)
+				}
+			}
+		}()
+		client, err := member.Dialer.DialStream(b.Context(), member.Target, transport.LaneRaft)
+		require.NoError(b, err)
+		for b.Loop() {
+			_, err := client.Write([]byte{0})
+			require.NoError(b, errors.Join(err, copyChunks(io.Discard, io.LimitReader(client, int64(len(content))))))
+		}
+	})
+}

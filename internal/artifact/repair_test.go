@@ -1,0 +1,130 @@
+package artifact
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/pb"
+)
+
+func syncMany(n *testNode, count int) (refs []*pb.ArtifactRef) {
+	for seed := range count {
+		refs = append(refs, n.syncContent(generateContent(uint64(seed), 1+seed*20_000)))
+	}
+	return refs
+}
+
+func TestRepairFollowsSuccessiveCrashes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 6)
+	c.startMaintenance()
+	refs := syncMany(c.nodes[0], 12)
+	for _, n := range c.nodes[:3] {
+		c.waitForReplicas(refs...)
+		n.crashNode()
+	}
+	c.waitForReplicas(refs...)
+}
+
+func TestRepairRefillsEmptyAndOldDisks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.startMaintenance()
+	refs := syncMany(c.nodes[0], 4)
+	c.waitForReplicas(refs...)
+	oldDirectory := c.nodes[1].directory
+	c.nodes[1].restartNode(t.TempDir())
+	refs = append(refs, c.nodes[0].syncContent([]byte("newer than the old disk")))
+	c.waitForReplicas(refs...)
+	c.nodes[1].restartNode(oldDirectory)
+	c.waitForReplicas(refs...)
+}
+
+func TestRepairResumesFromPinsOnDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	refs := syncMany(c.nodes[0], 8)
+	for _, n := range c.nodes {
+		n.restartNode(n.directory)
+	}
+	c.nodes[0].crashNode()
+	for _, n := range c.nodes[1:] {
+		n.startMaintenance()
+	}
+	c.waitForReplicas(refs...)
+}
+
+func TestRepairAvoidsFullDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.nodes[3].freeSize.Store(0)
+	c.startMaintenance()
+	c.waitForReplicas(syncMany(c.nodes[0], 12)...)
+}
+
+func TestDrainingMovesFlushedArtifacts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.startMaintenance()
+	drained := c.nodes[0]
+	refs := append(syncMany(drained, 4), drained.putContent([]byte("only flushed")))
+	require.False(t, drained.IsDrained())
+	drained.updateStatus(func(status *pb.NodeStatus) { status.Record.Draining = true })
+	c.waitUntil("the node is drained", drained.IsDrained)
+	drained.crashNode()
+	for _, ref := range refs {
+		require.Len(t, c.listHolders(ref, testBuild), replicaCount)
+	}
+}
+
+func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.startMaintenance()
+	refs := syncMany(c.nodes[0], 3)
+	c.waitForReplicas(refs...)
+	n := c.nodes[1]
+	require.NoError(t, os.Remove(n.getPath(refs[0])))
+	require.NoError(t, os.Truncate(n.getPath(refs[1]), 1))
+	info, err := os.Stat(n.getPath(refs[2]))
+	require.NoError(t, err)
+	n.corruptFile(refs[2])
+	require.NoError(t, os.Chtimes(n.getPath(refs[2]), info.ModTime(), info.ModTime()))
+
+	// Without a hashing budget, only the metadata is checked.
+	(&scrubber{store: n.store, budget: -scrubSize}).scrubCopies(c.ctx)
+	c.waitForReplicas(refs[:2]...)
+	(&scrubber{store: n.store}).scrubCopies(c.ctx)
+	c.waitForReplicas(refs[2])
+}
+
+func TestCollectionTakesOnlyWhatNoBuildPins(t *testing.T) {
+	t.Parallel()
+	const otherBuild = testBuild + 1
+	c := startCluster(t, 3)
+	c.startMaintenance()
+	refs := syncMany(c.nodes[0], 3)
+	require.NoError(t, c.nodes[1].Sync(c.ctx, otherBuild, refs[1]))
+	require.NoError(t, c.nodes[2].Fetch(c.ctx, otherBuild, refs[2]))
+	c.waitForReplicas(refs...)
+	countFiles := func(ref *pb.ArtifactRef) int {
+		return len(slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return !n.hasIntactFile(ref) }))
+	}
+
+	c.expireBuild(testBuild)
+	c.waitUntil("expired copies are gone", func() bool { return countFiles(refs[0]) == 0 && countFiles(refs[2]) == 1 })
+	require.Equal(t, 3, countFiles(refs[1]))
+	require.True(t, c.nodes[2].hasIntactFile(refs[2]))
+
+	c.expireBuild(otherBuild)
+	for _, n := range c.nodes {
+		c.waitUntil("the store is empty", func() bool {
+			objects, _ := os.ReadDir(n.store.disk.objectDirectory)
+			pins, _ := os.ReadDir(n.store.disk.pinDirectory)
+			return len(objects)+len(pins) == 0
+		})
+	}
+}
