@@ -34,6 +34,7 @@ func (t Target) checkIdentity(peer identity.Identity) error {
 type Dialer struct {
 	credentials *identity.Credentials
 	connections *connectionSet
+	dialSocket  func(ctx context.Context, network, address string) (net.Conn, error)
 
 	mutex   sync.Mutex
 	clients map[Target]*grpc.ClientConn // Nil once closed.
@@ -41,7 +42,12 @@ type Dialer struct {
 
 // NewDialer returns a dialer that presents credentials.
 func NewDialer(credentials *identity.Credentials) *Dialer {
-	return &Dialer{credentials: credentials, connections: newConnectionSet(credentials), clients: map[Target]*grpc.ClientConn{}}
+	return &Dialer{
+		credentials: credentials,
+		connections: newConnectionSet(credentials),
+		dialSocket:  (&net.Dialer{Timeout: connectTimeout, KeepAliveConfig: tcpKeepAlive}).DialContext,
+		clients:     map[Target]*grpc.ClientConn{},
+	}
 }
 
 // DialLink returns a link that target has admitted. ctx bounds only the dial.
@@ -67,8 +73,7 @@ func (d *Dialer) dialService(ctx context.Context, target Target, service string)
 }
 
 func (d *Dialer) dialProtocol(ctx context.Context, target Target, protocol string) (*connection, error) {
-	tcpDialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: tcpKeepAlive}
-	socket, err := tcpDialer.DialContext(ctx, "tcp", target.Address)
+	socket, err := d.dialSocket(ctx, "tcp", target.Address)
 	if err != nil {
 		return nil, err
 	}

@@ -106,7 +106,13 @@ func (r *route) advanceMonitor(m *monitor) (to, relay *pb.Peer) {
 		return nil, nil
 	}
 	m.timer.Reset(tickInterval)
-	if m.tick == pingTick && len(r.links) > 0 {
+	// A second link may be the peer's replacement for the first, whose closing never arrived.
+	hasReplacement := m.tick == suspectTick && len(r.links) > 1
+	if hasReplacement {
+		r.links[0].Close()
+		r.links = r.links[1:]
+	}
+	if hasReplacement || m.tick == pingTick && len(r.links) > 0 {
 		r.sendLocked(meshFrame{protocol: protocolPing}, rawMessage(nil))
 	}
 	if m.relay != nil && m.tick-m.relayTick > relayTimeoutTicks {

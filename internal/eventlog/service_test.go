@@ -1,0 +1,215 @@
+package eventlog
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport/transporttest"
+)
+
+const testTimeout = 30 * time.Second
+
+type testNode struct {
+	*transporttest.Member
+	service *Service
+}
+
+// cluster is a writer's node and two backups on loopback.
+type cluster struct {
+	t             testing.TB
+	pool          *transporttest.Pool
+	owner         *testNode
+	first, second *testNode
+	backups       []*pb.Peer
+}
+
+func startCluster(t testing.TB) *cluster {
+	c := &cluster{t: t, pool: transporttest.NewPool(t)}
+	c.owner, c.first, c.second = c.startNode("owner", "127.0.0.1:0"), c.startNode("first", "127.0.0.1:0"), c.startNode("second", "127.0.0.1:0")
+	c.backups = []*pb.Peer{c.first.Peer, c.second.Peer}
+	return c
+}
+
+func (c *cluster) startNode(name, address string) *testNode {
+	member := c.pool.NewMemberAt(identity.RoleNode, name, address)
+	mesh := member.NewMesh(nil)
+	service, err := NewService(c.t.TempDir(), member.Peer, mesh)
+	require.NoError(c.t, err)
+	c.t.Cleanup(service.Close)
+	member.Start()
+	return &testNode{Member: member, service: service}
+}
+
+// testWriter records the callbacks of a Writer.
+type testWriter struct {
+	*Writer
+	t       testing.TB
+	ready   chan struct{}
+	changed chan struct{}
+
+	mutex       sync.Mutex
+	commitIndex uint64
+}
+
+func (c *cluster) openWriter(id ID, snapshot []byte) *testWriter {
+	w := &testWriter{t: c.t, ready: make(chan struct{}), changed: make(chan struct{}, 1)}
+	w.Writer = c.owner.service.OpenWriter(WriterConfig{
+		ID: id, Backups: c.backups, Snapshot: snapshot,
+		OnReady: func() { close(w.ready) },
+		OnCommit: func(index uint64) {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.commitIndex = max(w.commitIndex, index)
+			select {
+			case w.changed <- struct{}{}:
+			default:
+			}
+		},
+	})
+	return w
+}
+
+func (w *testWriter) getCommitIndex() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.commitIndex
+}
+
+func (w *testWriter) waitForCommit(index uint64) {
+	for w.getCommitIndex() < index {
+		select {
+		case <-w.changed:
+		case <-time.After(testTimeout):
+			w.t.Fatalf("commit index is %d, expected %d", w.getCommitIndex(), index)
+		}
+	}
+}
+
+func (w *testWriter) commitEntries(entries ...[]byte) {
+	var index uint64
+	for _, entry := range entries {
+		index = w.Append(rawEntry(entry))
+		w.Flush()
+	}
+	w.waitForCommit(index)
+}
+
+func (c *cluster) requireRecovery(node *testNode, expectedSnapshot []byte, expectedEntries ...[]byte) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	snapshot, entries, err := node.service.Recover(ctx, testID, c.backups)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expectedSnapshot == nil, snapshot == nil)
+	require.True(c.t, bytes.Equal(expectedSnapshot, snapshot), "snapshot differs")
+	require.True(c.t, slices.EqualFunc(expectedEntries, entries, bytes.Equal), "%d entries differ from the %d expected", len(entries), len(expectedEntries))
+}
+
+func (c *cluster) requireIncomplete(node *testNode, expectedReason string) {
+	c.t.Helper()
+	_, _, err := node.service.Recover(c.t.Context(), testID, c.backups)
+	require.ErrorIs(c.t, err, ErrIncomplete)
+	require.ErrorContains(c.t, err, expectedReason)
+}
+
+func (n *testNode) countSpillFiles(t testing.TB) int {
+	files, err := os.ReadDir(n.service.backups.store.directory)
+	require.NoError(t, err)
+	return len(files)
+}
+
+func TestRecoveryFencesWriter(t *testing.T) {
+	c := startCluster(t)
+	w := c.openWriter(testID, []byte("state"))
+	<-w.ready
+	w.commitEntries([]byte("flushed"), nil)
+	w.waitForCommit(w.Append(rawEntry("lazy")))
+	require.Zero(t, w.GetBacklogSize())
+	c.requireRecovery(c.first, []byte("state"), []byte("flushed"), nil, []byte("lazy"))
+
+	w.Append(rawEntry("fenced"))
+	w.Flush()
+	require.Never(t, func() bool { return w.getCommitIndex() > 3 }, 300*time.Millisecond, 10*time.Millisecond)
+	c.requireRecovery(c.second, []byte("state"), []byte("flushed"), nil, []byte("lazy"))
+}
+
+func TestUnwrittenLogRecoversAsEmpty(t *testing.T) {
+	c := startCluster(t)
+	<-c.openWriter(testID, nil).ready
+	c.requireRecovery(c.owner, nil)
+}
+
+func TestEmptySnapshotIsReplicated(t *testing.T) {
+	c := startCluster(t)
+	<-c.openWriter(testID, []byte{}).ready
+	c.requireRecovery(c.owner, []byte{})
+}
+
+func TestLargeEntrySpillsRecoversAndIsDropped(t *testing.T) {
+	c := startCluster(t)
+	for _, node := range []*testNode{c.first, c.second} {
+		store := node.service.backups.store
+		store.mutex.Lock()
+		store.spillSize = 1 << 20
+		store.mutex.Unlock()
+	}
+	snapshot, entry := bytes.Repeat(randomContent[1:], 3), bytes.Repeat(randomContent[1:], 5)
+	w := c.openWriter(testID, snapshot)
+	<-w.ready
+	w.commitEntries(entry, []byte("last"))
+	require.True(t, w.ShouldCompact())
+	countFiles := func() int { return c.first.countSpillFiles(t) + c.second.countSpillFiles(t) }
+	require.Eventually(t, func() bool { return countFiles() > 50 }, testTimeout, 10*time.Millisecond)
+	c.requireRecovery(c.owner, snapshot, entry, []byte("last"))
+
+	c.second.service.Drop(testID, c.backups)
+	require.Eventually(t, func() bool { return countFiles() == 0 }, testTimeout, 10*time.Millisecond)
+	c.requireIncomplete(c.owner, "has dropped the log")
+}
+
+func TestCompactionReplacesEntries(t *testing.T) {
+	c := startCluster(t)
+	c.backups = c.backups[:1] // One link keeps the snapshot ahead of the later entry.
+	w := c.openWriter(testID, nil)
+	w.commitEntries(randomContent, randomContent)
+	w.Compact([]byte("state"))
+	require.False(t, w.ShouldCompact())
+	w.commitEntries([]byte("later"))
+	c.requireRecovery(c.owner, []byte("state"), []byte("later"))
+}
+
+func TestDeadBackupDelaysRecoveryButNotCommits(t *testing.T) {
+	c := startCluster(t)
+	w := c.openWriter(testID, nil)
+	w.commitEntries([]byte("before"))
+	c.first.Stop()
+	w.commitEntries([]byte("after"), randomContent)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, _, err := c.second.service.Recover(ctx, testID, c.backups)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	c.startNode("first", c.first.Peer.Address)
+	c.requireIncomplete(c.second, "backup first has restarted")
+}
+
+func TestRetainBuildsDropsOnlyEndedBuilds(t *testing.T) {
+	c := startCluster(t)
+	c.backups = c.backups[:1]
+	c.openWriter(testID, nil).commitEntries([]byte("entry"))
+	c.first.service.RetainBuilds(func(build uint64) bool { return build != testID.Build })
+	c.requireRecovery(c.owner, nil, []byte("entry"))
+	c.first.service.RetainBuilds(func(uint64) bool { return true })
+	c.requireIncomplete(c.owner, "has dropped the log")
+	require.Zero(t, c.first.service.backups.store.memorySize)
+}
