@@ -271,11 +271,13 @@ func (x *NodeRecord) GetDraining() bool {
 type NodeLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// CPU slots in use or waited for.
-	SlotDemand    uint32 `protobuf:"varint,1,opt,name=slot_demand,json=slotDemand,proto3" json:"slot_demand,omitempty"`
-	ThreadCount   uint32 `protobuf:"varint,2,opt,name=thread_count,json=threadCount,proto3" json:"thread_count,omitempty"`
-	BuildCount    uint32 `protobuf:"varint,3,opt,name=build_count,json=buildCount,proto3" json:"build_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlotDemand  uint32 `protobuf:"varint,1,opt,name=slot_demand,json=slotDemand,proto3" json:"slot_demand,omitempty"`
+	ThreadCount uint32 `protobuf:"varint,2,opt,name=thread_count,json=threadCount,proto3" json:"thread_count,omitempty"`
+	BuildCount  uint32 `protobuf:"varint,3,opt,name=build_count,json=buildCount,proto3" json:"build_count,omitempty"`
+	// The node is draining, and other nodes have copies of all its artifacts.
+	ArtifactsDrained bool `protobuf:"varint,4,opt,name=artifacts_drained,json=artifactsDrained,proto3" json:"artifacts_drained,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -327,6 +329,13 @@ func (x *NodeLoad) GetBuildCount() uint32 {
 		return x.BuildCount
 	}
 	return 0
+}
+
+func (x *NodeLoad) GetArtifactsDrained() bool {
+	if x != nil {
+		return x.ArtifactsDrained
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -1131,13 +1140,14 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9c\x01\n" +
 	"\bNodeLoad\x12\x1f\n" +
 	"\vslot_demand\x18\x01 \x01(\rR\n" +
 	"slotDemand\x12!\n" +
 	"\fthread_count\x18\x02 \x01(\rR\vthreadCount\x12\x1f\n" +
 	"\vbuild_count\x18\x03 \x01(\rR\n" +
-	"buildCount\"\x96\x01\n" +
+	"buildCount\x12+\n" +
+	"\x11artifacts_drained\x18\x04 \x01(\bR\x10artifactsDrained\"\x96\x01\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x12.\n" +

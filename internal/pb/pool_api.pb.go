@@ -586,7 +586,9 @@ func (x *DrainNodeRequest) GetDraining() bool {
 type DrainNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The unended builds that have a shard or a backup on the node.
-	Builds        []uint64 `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	Builds []uint64 `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	// No build uses the node, and it is dead or other nodes have copies of all its artifacts.
+	Drained       bool `protobuf:"varint,2,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,13 @@ func (x *DrainNodeResponse) GetBuilds() []uint64 {
 		return x.Builds
 	}
 	return nil
+}
+
+func (x *DrainNodeResponse) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
 }
 
 type RemoveNodeRequest struct {
@@ -811,9 +820,10 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.allstop.v1.AuditRecordR\arecords\"B\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"+\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"E\n" +
 	"\x11DrainNodeResponse\x12\x16\n" +
-	"\x06builds\x18\x01 \x03(\x04R\x06builds\"'\n" +
+	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x18\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"D\n" +
 	"\x14AddControllerRequest\x12\x12\n" +

@@ -374,7 +374,7 @@ const (
 //
 // AdministrationService is for administrators. Every method may be repeated.
 type AdministrationServiceClient interface {
-	// Returns at once. The node is drained when a repeated call lists no builds.
+	// Returns at once. Repeat the call until the node is drained.
 	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
 	// FAILED_PRECONDITION while the node's agent is connected or a build uses the node.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -450,7 +450,7 @@ func (c *administrationServiceClient) RemoveController(ctx context.Context, in *
 //
 // AdministrationService is for administrators. Every method may be repeated.
 type AdministrationServiceServer interface {
-	// Returns at once. The node is drained when a repeated call lists no builds.
+	// Returns at once. Repeat the call until the node is drained.
 	DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error)
 	// FAILED_PRECONDITION while the node's agent is connected or a build uses the node.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error)

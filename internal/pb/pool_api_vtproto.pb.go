@@ -244,6 +244,7 @@ func (m *DrainNodeResponse) CloneVT() *DrainNodeResponse {
 		return (*DrainNodeResponse)(nil)
 	}
 	r := new(DrainNodeResponse)
+	r.Drained = m.Drained
 	if rhs := m.Builds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -632,6 +633,9 @@ func (this *DrainNodeResponse) EqualVT(that *DrainNodeResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Drained != that.Drained {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1267,6 +1271,16 @@ func (m *DrainNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Drained {
+		i--
+		if m.Drained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Builds) > 0 {
 		var pksize2 int
 		for _, num := range m.Builds {
@@ -1631,6 +1645,9 @@ func (m *DrainNodeResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Drained {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2981,6 +2998,26 @@ func (m *DrainNodeResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Builds", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Drained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Drained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

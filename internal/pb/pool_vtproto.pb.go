@@ -72,6 +72,7 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.SlotDemand = m.SlotDemand
 	r.ThreadCount = m.ThreadCount
 	r.BuildCount = m.BuildCount
+	r.ArtifactsDrained = m.ArtifactsDrained
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -420,6 +421,9 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 		return false
 	}
 	if this.BuildCount != that.BuildCount {
+		return false
+	}
+	if this.ArtifactsDrained != that.ArtifactsDrained {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -999,6 +1003,16 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArtifactsDrained {
+		i--
+		if m.ArtifactsDrained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.BuildCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BuildCount))
@@ -1806,6 +1820,9 @@ func (m *NodeLoad) SizeVT() (n int) {
 	if m.BuildCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BuildCount))
 	}
+	if m.ArtifactsDrained {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2589,6 +2606,26 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArtifactsDrained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ArtifactsDrained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
