@@ -23,6 +23,50 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CoordinatedBuildsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Builds        []uint64               `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoordinatedBuildsRequest) Reset() {
+	*x = CoordinatedBuildsRequest{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoordinatedBuildsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoordinatedBuildsRequest) ProtoMessage() {}
+
+func (x *CoordinatedBuildsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoordinatedBuildsRequest.ProtoReflect.Descriptor instead.
+func (*CoordinatedBuildsRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CoordinatedBuildsRequest) GetBuilds() []uint64 {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
 type SubmitBuildRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random identifier. Repeating a request with the same one returns the same build.
@@ -35,7 +79,7 @@ type SubmitBuildRequest struct {
 
 func (x *SubmitBuildRequest) Reset() {
 	*x = SubmitBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +91,7 @@ func (x *SubmitBuildRequest) String() string {
 func (*SubmitBuildRequest) ProtoMessage() {}
 
 func (x *SubmitBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +104,7 @@ func (x *SubmitBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBuildRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{0}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SubmitBuildRequest) GetUploadId() string {
@@ -93,7 +137,7 @@ type BuildList struct {
 
 func (x *BuildList) Reset() {
 	*x = BuildList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +149,7 @@ func (x *BuildList) String() string {
 func (*BuildList) ProtoMessage() {}
 
 func (x *BuildList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +162,7 @@ func (x *BuildList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildList.ProtoReflect.Descriptor instead.
 func (*BuildList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuildList) GetBuilds() []*BuildStatus {
@@ -137,7 +181,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +193,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +206,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeList) GetNodes() []*NodeStatus {
@@ -181,7 +225,7 @@ type ControllerList struct {
 
 func (x *ControllerList) Reset() {
 	*x = ControllerList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +237,7 @@ func (x *ControllerList) String() string {
 func (*ControllerList) ProtoMessage() {}
 
 func (x *ControllerList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +250,7 @@ func (x *ControllerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerList.ProtoReflect.Descriptor instead.
 func (*ControllerList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ControllerList) GetControllers() []*ControllerStatus {
@@ -234,7 +278,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +290,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +303,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -315,7 +359,7 @@ type ShareBuildRequest struct {
 
 func (x *ShareBuildRequest) Reset() {
 	*x = ShareBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +371,7 @@ func (x *ShareBuildRequest) String() string {
 func (*ShareBuildRequest) ProtoMessage() {}
 
 func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +384,7 @@ func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildRequest.ProtoReflect.Descriptor instead.
 func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShareBuildRequest) GetBuild() uint64 {
@@ -373,7 +417,7 @@ type ShareBuildResponse struct {
 
 func (x *ShareBuildResponse) Reset() {
 	*x = ShareBuildResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +429,7 @@ func (x *ShareBuildResponse) String() string {
 func (*ShareBuildResponse) ProtoMessage() {}
 
 func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +442,7 @@ func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildResponse.ProtoReflect.Descriptor instead.
 func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShareBuildResponse) GetSharedWith() []string {
@@ -423,7 +467,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +479,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +492,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditRecord) GetTimeUnixMs() int64 {
@@ -495,7 +539,7 @@ type AuditRecordList struct {
 
 func (x *AuditRecordList) Reset() {
 	*x = AuditRecordList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +551,7 @@ func (x *AuditRecordList) String() string {
 func (*AuditRecordList) ProtoMessage() {}
 
 func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +564,7 @@ func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecordList.ProtoReflect.Descriptor instead.
 func (*AuditRecordList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditRecordList) GetRecords() []*AuditRecord {
@@ -541,7 +585,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +597,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +610,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -595,7 +639,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +651,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +664,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainNodeResponse) GetBuilds() []uint64 {
@@ -646,7 +690,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +702,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +715,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -691,7 +735,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +747,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +760,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -742,7 +786,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +798,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +811,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -782,7 +826,9 @@ var File_allstop_v1_pool_api_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/pool_api.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"\x94\x01\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"2\n" +
+	"\x18CoordinatedBuildsRequest\x12\x16\n" +
+	"\x06builds\x18\x01 \x03(\x04R\x06builds\"\x94\x01\n" +
 	"\x12SubmitBuildRequest\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\tR\buploadId\x12-\n" +
 	"\aprogram\x18\x02 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x122\n" +
@@ -847,9 +893,9 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
 	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
-	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2]\n" +
-	"\x11ControllerService\x12H\n" +
-	"\x15ListCoordinatedBuilds\x12\x18.allstop.v1.BuildRequest\x1a\x15.allstop.v1.BuildListB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2i\n" +
+	"\x11ControllerService\x12T\n" +
+	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildListB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_pool_api_proto_rawDescOnce sync.Once
@@ -863,63 +909,64 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
-	(*SubmitBuildRequest)(nil),      // 0: allstop.v1.SubmitBuildRequest
-	(*BuildList)(nil),               // 1: allstop.v1.BuildList
-	(*NodeList)(nil),                // 2: allstop.v1.NodeList
-	(*ControllerList)(nil),          // 3: allstop.v1.ControllerList
-	(*ControllerStatus)(nil),        // 4: allstop.v1.ControllerStatus
-	(*ShareBuildRequest)(nil),       // 5: allstop.v1.ShareBuildRequest
-	(*ShareBuildResponse)(nil),      // 6: allstop.v1.ShareBuildResponse
-	(*AuditRecord)(nil),             // 7: allstop.v1.AuditRecord
-	(*AuditRecordList)(nil),         // 8: allstop.v1.AuditRecordList
-	(*DrainNodeRequest)(nil),        // 9: allstop.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),       // 10: allstop.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),       // 11: allstop.v1.RemoveNodeRequest
-	(*AddControllerRequest)(nil),    // 12: allstop.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil), // 13: allstop.v1.RemoveControllerRequest
-	(*Program)(nil),                 // 14: allstop.v1.Program
-	(*BuildOptions)(nil),            // 15: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),             // 16: allstop.v1.BuildStatus
-	(*NodeStatus)(nil),              // 17: allstop.v1.NodeStatus
-	(*BuildRequest)(nil),            // 18: allstop.v1.BuildRequest
-	(*Empty)(nil),                   // 19: allstop.v1.Empty
-	(*Revocation)(nil),              // 20: allstop.v1.Revocation
+	(*CoordinatedBuildsRequest)(nil), // 0: allstop.v1.CoordinatedBuildsRequest
+	(*SubmitBuildRequest)(nil),       // 1: allstop.v1.SubmitBuildRequest
+	(*BuildList)(nil),                // 2: allstop.v1.BuildList
+	(*NodeList)(nil),                 // 3: allstop.v1.NodeList
+	(*ControllerList)(nil),           // 4: allstop.v1.ControllerList
+	(*ControllerStatus)(nil),         // 5: allstop.v1.ControllerStatus
+	(*ShareBuildRequest)(nil),        // 6: allstop.v1.ShareBuildRequest
+	(*ShareBuildResponse)(nil),       // 7: allstop.v1.ShareBuildResponse
+	(*AuditRecord)(nil),              // 8: allstop.v1.AuditRecord
+	(*AuditRecordList)(nil),          // 9: allstop.v1.AuditRecordList
+	(*DrainNodeRequest)(nil),         // 10: allstop.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 11: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 12: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),     // 13: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 14: allstop.v1.RemoveControllerRequest
+	(*Program)(nil),                  // 15: allstop.v1.Program
+	(*BuildOptions)(nil),             // 16: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 17: allstop.v1.BuildStatus
+	(*NodeStatus)(nil),               // 18: allstop.v1.NodeStatus
+	(*BuildRequest)(nil),             // 19: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 20: allstop.v1.Empty
+	(*Revocation)(nil),               // 21: allstop.v1.Revocation
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	14, // 0: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	15, // 1: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	16, // 2: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	17, // 3: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
-	4,  // 4: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
-	7,  // 5: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	0,  // 6: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	18, // 7: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	19, // 8: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	19, // 9: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	19, // 10: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	5,  // 11: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	18, // 12: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	9,  // 13: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	11, // 14: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	20, // 15: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	12, // 16: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	13, // 17: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	18, // 18: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.BuildRequest
-	16, // 19: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	16, // 20: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	1,  // 21: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	2,  // 22: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	3,  // 23: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	6,  // 24: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	8,  // 25: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	10, // 26: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	19, // 27: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	19, // 28: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	3,  // 29: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	3,  // 30: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	1,  // 31: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	15, // 0: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	16, // 1: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	17, // 2: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	18, // 3: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	5,  // 4: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
+	8,  // 5: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	1,  // 6: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
+	19, // 7: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	20, // 8: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	20, // 9: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	20, // 10: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	6,  // 11: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	19, // 12: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	10, // 13: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	12, // 14: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	21, // 15: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	13, // 16: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	14, // 17: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	0,  // 18: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	17, // 19: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	17, // 20: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	2,  // 21: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	3,  // 22: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	4,  // 23: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	7,  // 24: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	9,  // 25: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	11, // 26: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	20, // 27: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	20, // 28: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	4,  // 29: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	4,  // 30: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	2,  // 31: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
 	19, // [19:32] is the sub-list for method output_type
 	6,  // [6:19] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -942,7 +989,7 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -638,8 +638,8 @@ const (
 //
 // ControllerService is for other controllers.
 type ControllerServiceClient interface {
-	// The status of the build, or with build 0 of all builds, that this controller coordinates.
-	ListCoordinatedBuilds(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildList, error)
+	// Omits the builds that have not ended and whose coordinator does not run on this controller.
+	ListCoordinatedBuilds(ctx context.Context, in *CoordinatedBuildsRequest, opts ...grpc.CallOption) (*BuildList, error)
 }
 
 type controllerServiceClient struct {
@@ -650,7 +650,7 @@ func NewControllerServiceClient(cc grpc.ClientConnInterface) ControllerServiceCl
 	return &controllerServiceClient{cc}
 }
 
-func (c *controllerServiceClient) ListCoordinatedBuilds(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildList, error) {
+func (c *controllerServiceClient) ListCoordinatedBuilds(ctx context.Context, in *CoordinatedBuildsRequest, opts ...grpc.CallOption) (*BuildList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BuildList)
 	err := c.cc.Invoke(ctx, ControllerService_ListCoordinatedBuilds_FullMethodName, in, out, cOpts...)
@@ -666,8 +666,8 @@ func (c *controllerServiceClient) ListCoordinatedBuilds(ctx context.Context, in 
 //
 // ControllerService is for other controllers.
 type ControllerServiceServer interface {
-	// The status of the build, or with build 0 of all builds, that this controller coordinates.
-	ListCoordinatedBuilds(context.Context, *BuildRequest) (*BuildList, error)
+	// Omits the builds that have not ended and whose coordinator does not run on this controller.
+	ListCoordinatedBuilds(context.Context, *CoordinatedBuildsRequest) (*BuildList, error)
 	mustEmbedUnimplementedControllerServiceServer()
 }
 
@@ -678,7 +678,7 @@ type ControllerServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedControllerServiceServer struct{}
 
-func (UnimplementedControllerServiceServer) ListCoordinatedBuilds(context.Context, *BuildRequest) (*BuildList, error) {
+func (UnimplementedControllerServiceServer) ListCoordinatedBuilds(context.Context, *CoordinatedBuildsRequest) (*BuildList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCoordinatedBuilds not implemented")
 }
 func (UnimplementedControllerServiceServer) mustEmbedUnimplementedControllerServiceServer() {}
@@ -703,7 +703,7 @@ func RegisterControllerServiceServer(s grpc.ServiceRegistrar, srv ControllerServ
 }
 
 func _ControllerService_ListCoordinatedBuilds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(BuildRequest)
+	in := new(CoordinatedBuildsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -715,7 +715,7 @@ func _ControllerService_ListCoordinatedBuilds_Handler(srv interface{}, ctx conte
 		FullMethod: ControllerService_ListCoordinatedBuilds_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControllerServiceServer).ListCoordinatedBuilds(ctx, req.(*BuildRequest))
+		return srv.(ControllerServiceServer).ListCoordinatedBuilds(ctx, req.(*CoordinatedBuildsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
