@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"allstop/internal/hitcondition"
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
 )
@@ -26,6 +27,11 @@ type installedBreakpoints struct {
 // ResolveBreakpoint returns a copy of breakpoint whose line is that of a statement, or the reason
 // why it can never be hit.
 func (s *Session) ResolveBreakpoint(breakpoint *pb.Breakpoint) (*pb.Breakpoint, error) {
+	if breakpoint.HitCondition != "" {
+		if _, err := hitcondition.Parse(breakpoint.HitCondition); err != nil {
+			return nil, err
+		}
+	}
 	line, err := interpreter.ResolveBreakpoint(s.program, breakpoint)
 	if err != nil {
 		return nil, err

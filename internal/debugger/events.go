@@ -18,6 +18,8 @@ const (
 	// reconnectTimeout equals the time for which a coordinator keeps a vanished session.
 	reconnectTimeout = 5 * time.Minute
 	reconnectDelay   = 250 * time.Millisecond
+	// abandonTimeout bounds the attempt to kill a build whose launch has failed.
+	abandonTimeout = time.Second
 )
 
 // EventKind says which fields of an Event are set.
@@ -167,11 +169,20 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 		}
 	}
 	e.recoverLines(ctx)
-	if resume := session.lastResume.Load(); resume != nil && resume.Epoch == state.GetStopped().GetEpoch() && session.sendResume(ctx, resume) == nil {
+	if resume := session.lastResume.Load(); resume != nil && resume.Epoch == state.GetStopped().GetEpoch() && e.repeatResume(ctx, resume) {
 		e.handleRunning()
 		return
 	}
 	e.handleEvent(state)
+}
+
+// repeatResume reports whether the epoch has ended, by this request or by the original's own retry.
+func (e *eventStream) repeatResume(ctx context.Context, resume *pb.ResumeRequest) bool {
+	if e.session.sendResume(ctx, resume) == nil {
+		return true
+	}
+	snapshot, err := callMethod(ctx, e.session.pool, resume.Build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: resume.Build})
+	return status.Code(err) == codes.FailedPrecondition || err == nil && snapshot.Epoch != resume.Epoch
 }
 
 // recoverLines fetches the log lines that were published while the session had no connection. An

@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/pb"
+	"allstop/internal/safetext"
 )
 
 const (
@@ -107,7 +108,7 @@ func (s *Stop) writeSummary(text *strings.Builder) {
 		joinSample(statuses, len(statuses), func(status string) string { return formatNumber(threadCounts[status]) + " " + status }),
 		FormatCount(s.countPendingMessages(), "pending message"))
 	if hit := s.GetPrimaryHit(); hit.GetText() != "" {
-		fmt.Fprintf(text, "Thread %s: %s\n", s.FormatThread(hit.Thread), EscapeText(strings.TrimSpace(hit.Text)))
+		fmt.Fprintf(text, "Thread %s: %s\n", s.FormatThread(hit.Thread), safetext.EscapeLines(strings.TrimSpace(hit.Text)))
 	}
 	text.WriteString(s.DescribeHazards())
 }
@@ -117,7 +118,7 @@ func (s *Stop) writeSummary(text *strings.Builder) {
 func (s *Stop) DescribeHazards() string {
 	var text strings.Builder
 	for _, violation := range s.snapshot.CutViolations {
-		fmt.Fprintf(&text, "INCONSISTENT CUT, a defect in Allstop: %s\n", EscapeLine(violation))
+		fmt.Fprintf(&text, "INCONSISTENT CUT, a defect in Allstop: %s\n", safetext.EscapeLine(violation))
 	}
 	s.writeDeadlock(&text, s.BuildWaitGraph())
 	return text.String()
@@ -154,7 +155,7 @@ func (s *Stop) writeStacks(text *strings.Builder, threads []*Thread) {
 		}
 		fmt.Fprintf(text, "%s [%s]: %s\n", FormatCount(len(group.Threads), "thread"), status, s.formatThreads(group.Threads))
 		for _, frame := range group.Frames[:min(len(group.Frames), stackDepthLimit)] {
-			fmt.Fprintf(text, "    %s\n", EscapeLine(frame.String()))
+			fmt.Fprintf(text, "    %s\n", safetext.EscapeLine(frame.String()))
 		}
 		if len(group.Frames) > stackDepthLimit {
 			fmt.Fprintf(text, "    ... and %s\n", FormatCount(len(group.Frames)-stackDepthLimit, "more frame"))
@@ -174,7 +175,7 @@ func writeThreads(text *strings.Builder, threads []*Thread) {
 		if thread.Hit {
 			position += " [hit]"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\n", thread.ID, EscapeLine(thread.Name), EscapeLine(thread.Node), thread.PendingCount, position)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\n", thread.ID, safetext.EscapeLine(thread.Name), safetext.EscapeLine(thread.Node), thread.PendingCount, position)
 	}
 	_ = table.Flush() // A strings.Builder cannot fail.
 }
@@ -214,7 +215,7 @@ func (s *Stop) writeMessages(ctx context.Context, text *strings.Builder, argumen
 			if len(value) < len(message.Value) {
 				value += "..."
 			}
-			fmt.Fprintf(text, "    from %s #%d, %s: %s\n", s.FormatThread(message.From), message.Sequence, message.Location, EscapeLine(value))
+			fmt.Fprintf(text, "    from %s #%d, %s: %s\n", s.FormatThread(message.From), message.Sequence, message.Location, safetext.EscapeLine(value))
 		}
 	})
 	return nil
@@ -250,7 +251,7 @@ func (s *Stop) writeTiming(text *strings.Builder) {
 	writePhase("last node reported", timing.GetLastReportNs())
 	writePhase("snapshot published", timing.GetPublishNs())
 	if timing.GetSlowestNode() != "" {
-		fmt.Fprintf(text, "Since the slowest node, %s, received the stop:\n", EscapeLine(timing.SlowestNode))
+		fmt.Fprintf(text, "Since the slowest node, %s, received the stop:\n", safetext.EscapeLine(timing.SlowestNode))
 		writePhase("threads parked", timing.SlowestParkNs)
 		writePhase("commands frozen", timing.SlowestFreezeNs)
 		writePhase("report sent", timing.SlowestTotalNs)

@@ -46,14 +46,11 @@ type Session struct {
 // ctx bounds the call, not the session.
 func Launch(ctx context.Context, pool Pool, submission client.Submission, handle func(Event)) (*Session, error) {
 	session := &Session{pool: pool, id: rand.Text()}
-	if submission.Options = submission.Options.CloneVT(); submission.Options == nil {
-		submission.Options = &pb.BuildOptions{}
-	}
-	submission.Options.DebugSession = session.id
 	build, err := client.Prepare(ctx, submission)
 	if err != nil {
 		return nil, err
 	}
+	build.Options.DebugSession = session.id
 	session.program, session.workspace = build.Program, build.Workspace
 	if session.status, err = pool.Submit(ctx, build); err != nil {
 		return nil, err
@@ -87,7 +84,7 @@ func Attach(ctx context.Context, pool Pool, build uint64, handle func(Event)) (*
 
 // killAbandonedBuild ends a launched build that no debugger will start, also if ctx has ended.
 func (s *Session) killAbandonedBuild(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconnectDelay*4)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
 	defer cancel()
 	_, _ = s.Kill(ctx) // The launch error is the one to report.
 }
@@ -134,9 +131,10 @@ func (s *Session) Resume(ctx context.Context, stop *Stop) error {
 // Step ends the epoch of stop for one thread. The next stop arrives as an event.
 func (s *Session) Step(ctx context.Context, stop *Stop, thread uint32, kind pb.StepKind) error {
 	request := &pb.ResumeRequest{Build: s.GetBuild(), Session: s.id, Epoch: stop.snapshot.Epoch, StepThread: thread, StepKind: kind}
+	s.lastResume.Store(request)
 	err := s.sendResume(ctx, request)
-	if err == nil {
-		s.lastResume.Store(request)
+	if err != nil {
+		s.lastResume.CompareAndSwap(request, nil)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"allstop/internal/pb"
+	"allstop/internal/safetext"
 )
 
 // Frame is one Starlark call. File is relative to the workspace.
@@ -162,7 +163,7 @@ func (s *Stop) FormatThread(id uint32) string {
 	if err != nil {
 		return fmt.Sprintf("%d (ended)", id)
 	}
-	return fmt.Sprintf("%d (%s)", id, EscapeLine(thread.Name))
+	return fmt.Sprintf("%d (%s)", id, safetext.EscapeLine(thread.Name))
 }
 
 func (s *Stop) decodeThreads() {

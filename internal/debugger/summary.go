@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"allstop/internal/pb"
+	"allstop/internal/safetext"
 )
 
 // Describe explains in one line why the build stopped, and what did not stop. It reads only the
@@ -50,7 +51,7 @@ func (s *Stop) describeCause() string {
 		return fmt.Sprintf("Paused after thread %d ended", hit.Thread)
 	}
 	if s.snapshot.PausedBy != "" {
-		return "Paused by " + EscapeLine(s.snapshot.PausedBy)
+		return "Paused by " + safetext.EscapeLine(s.snapshot.PausedBy)
 	}
 	return "Paused"
 }
@@ -71,7 +72,7 @@ func (s *Stop) DescribeUnstoppedThreads() string {
 	}
 	var parts []string
 	for _, state := range slices.Sorted(maps.Keys(threadCounts)) {
-		nodeNames := joinSample(slices.Sorted(maps.Keys(nodes[state])), sampleSize, EscapeLine)
+		nodeNames := joinSample(slices.Sorted(maps.Keys(nodes[state])), sampleSize, safetext.EscapeLine)
 		parts = append(parts, fmt.Sprintf("%s %s (%s)", FormatCount(threadCounts[state], "thread"), FormatState(state), nodeNames))
 	}
 	return strings.Join(parts, ", ")
@@ -82,7 +83,7 @@ func describePosition(thread *Thread) string {
 	if len(thread.Frames) == 0 {
 		return formatStatus(thread)
 	}
-	return formatStatus(thread) + " in " + EscapeLine(thread.Frames[0].String())
+	return formatStatus(thread) + " in " + safetext.EscapeLine(thread.Frames[0].String())
 }
 
 func formatLabels(labels map[string]string) string {
@@ -90,5 +91,5 @@ func formatLabels(labels map[string]string) string {
 	for _, key := range slices.Sorted(maps.Keys(labels)) {
 		pairs = append(pairs, key+"="+labels[key])
 	}
-	return EscapeLine(strings.Join(pairs, " "))
+	return safetext.EscapeLine(strings.Join(pairs, " "))
 }

@@ -4,37 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 )
-
-// EscapeLine makes a user's text safe for one line of a terminal: control characters and
-// invalid UTF-8 become escape sequences.
-func EscapeLine(text string) string {
-	return escapeControls(text, "")
-}
-
-// EscapeText is EscapeLine for text of several lines: it keeps newlines and tabs.
-func EscapeText(text string) string {
-	return escapeControls(text, "\n\t")
-}
-
-func escapeControls(text, preserved string) string {
-	var escaped strings.Builder
-	escaped.Grow(len(text))
-	for len(text) > 0 {
-		character, size := utf8.DecodeRuneInString(text)
-		isInvalid := character == utf8.RuneError && size == 1
-		isControl := unicode.IsControl(character) || unicode.Is(unicode.Bidi_Control, character)
-		if isInvalid || isControl && !strings.ContainsRune(preserved, character) {
-			escaped.WriteString(strings.Trim(strconv.Quote(text[:size]), `"`))
-		} else {
-			escaped.WriteString(text[:size])
-		}
-		text = text[size:]
-	}
-	return escaped.String()
-}
 
 // FormatCount returns a count with its noun: "1 thread", "3,712 threads".
 func FormatCount(count int, noun string) string {

@@ -43,6 +43,9 @@ func (s Selector) SelectChild(index uint32) Selector {
 	return s
 }
 
+// IsScope reports whether the selector names a whole scope rather than a value.
+func (s Selector) IsScope() bool { return s.path == "" && s.Scope != ScopeExpression }
+
 func (s Selector) decodePath() []uint32 {
 	var path []uint32
 	for encoded := []byte(s.path); len(encoded) > 0; encoded = encoded[4:] {

@@ -1,0 +1,92 @@
+package dap
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"unicode/utf16"
+
+	godap "github.com/google/go-dap"
+
+	"allstop/internal/debugger"
+)
+
+// getEvaluationFrame returns the focused thread's innermost frame if the request names none.
+func (a *adapter) getEvaluationFrame(id int) (frameKey, error) {
+	frame := frameKey{thread: a.focusThread}
+	if id != 0 {
+		var err error
+		if frame, err = a.getFrame(id); err != nil {
+			return frame, err
+		}
+	}
+	thread, err := a.getThread(frame.thread)
+	if err == nil && int(frame.index) >= len(thread.Frames) && frame.index > 0 {
+		err = fmt.Errorf("the spawn site of thread %d has no variables; select thread %d", thread.ID, thread.Parent)
+	}
+	return frame, err
+}
+
+func (a *adapter) handleEvaluate(request *request, arguments godap.EvaluateArguments) (any, error) {
+	expression := strings.TrimSpace(arguments.Expression)
+	if line, isCommand := strings.CutPrefix(expression, commandPrefix); isCommand {
+		return a.runConsoleCommand(request, arguments, line)
+	}
+	frame, err := a.getEvaluationFrame(arguments.FrameId)
+	if err != nil {
+		return nil, err
+	}
+	stop := a.stop
+	selector := debugger.Selector{Scope: debugger.ScopeExpression, Thread: frame.thread, Frame: frame.index, Expression: expression}
+	return enqueue(a.inspections, request, func(ctx context.Context) (any, error) {
+		result, err := stop.Inspect(ctx, selector, 0, 0)
+		if err != nil {
+			if name, _, _ := strings.Cut(expression, " "); arguments.Context == "repl" && isConsoleCommand(name) {
+				err = fmt.Errorf("%w; the console command is %s%s", err, commandPrefix, expression)
+			}
+			return nil, err
+		}
+		return a.respondWithinEpoch(request, stop, func() any {
+			variable := a.describeVariable(selector, result.Variable)
+			return godap.EvaluateResponseBody{
+				Result: variable.Value, Type: variable.Type, VariablesReference: variable.VariablesReference,
+				NamedVariables: variable.NamedVariables, IndexedVariables: variable.IndexedVariables,
+			}
+		})
+	})
+}
+
+func (a *adapter) handleCompletions(request *request, arguments godap.CompletionsArguments) (any, error) {
+	prefix := a.editor.getTextBeforeCursor(arguments)
+	body := godap.CompletionsResponseBody{Targets: []godap.CompletionItem{}}
+	if partialName, isCommand := strings.CutPrefix(strings.TrimLeft(prefix, " "), commandPrefix); isCommand {
+		for _, command := range consoleCommands {
+			if strings.HasPrefix(command.Name, partialName) {
+				body.Targets = append(body.Targets, godap.CompletionItem{Label: command.Name, Detail: command.Summary, Type: "keyword"})
+			}
+		}
+		return body, nil
+	}
+	if a.stop == nil {
+		return body, nil
+	}
+	frame, err := a.getEvaluationFrame(arguments.FrameId)
+	if err != nil {
+		return nil, err
+	}
+	stop := a.stop
+	return enqueue(a.inspections, request, func(ctx context.Context) (any, error) {
+		names, err := stop.ListCompletions(ctx, frame.thread, frame.index, prefix)
+		for _, name := range names {
+			body.Targets = append(body.Targets, godap.CompletionItem{Label: name})
+		}
+		return body, err
+	})
+}
+
+// getTextBeforeCursor returns the start of the cursor's line. Columns count UTF-16 code units.
+func (e *editor) getTextBeforeCursor(arguments godap.CompletionsArguments) string {
+	lines := strings.Split(arguments.Text, "\n")
+	units := utf16.Encode([]rune(lines[min(max(arguments.Line-e.firstLine, 0), len(lines)-1)]))
+	return string(utf16.Decode(units[:min(max(arguments.Column-e.firstColumn, 0), len(units))]))
+}

@@ -1,0 +1,241 @@
+package dap
+
+import (
+	"fmt"
+	"strings"
+
+	godap "github.com/google/go-dap"
+
+	"allstop/internal/client"
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
+	"allstop/internal/safetext"
+)
+
+// presentation is what the client has been told about the current stop.
+type presentation struct {
+	// focusThread is the thread of the last stopped event.
+	focusThread uint32
+	hitCount    int
+	// needsCorrection is set while the client believes that all threads of a partial stop are paused.
+	needsCorrection bool
+	// pendingResume is answered when the epoch ends.
+	pendingResume *request
+	threadFilter  debugger.Filter
+	// listedThreads is the last answer to threads, for a client that caches it.
+	listedThreads []godap.Thread
+}
+
+// stoppedBody and continuedBody replace those of go-dap, which omit false.
+type stoppedBody struct {
+	Reason            string     `json:"reason"`
+	Description       string     `json:"description"`
+	Text              string     `json:"text,omitempty"`
+	ThreadID          uint32     `json:"threadId"`
+	AllThreadsStopped bool       `json:"allThreadsStopped"`
+	HitBreakpointIDs  []uint32   `json:"hitBreakpointIds,omitempty"`
+	Epoch             uint64     `json:"epoch"`
+	Revision          uint32     `json:"revision"`
+	Complete          bool       `json:"complete"`
+	HitCount          int        `json:"hitCount"`
+	Timing            timingBody `json:"timing"`
+}
+
+type continuedBody struct {
+	ThreadID            uint32 `json:"threadId"`
+	AllThreadsContinued bool   `json:"allThreadsContinued"`
+}
+
+type revisionBody struct {
+	Epoch    uint64 `json:"epoch"`
+	Revision uint32 `json:"revision"`
+}
+
+// timingBody mirrors pb.StopTiming.
+type timingBody struct {
+	FirstHitUnixNs  int64  `json:"firstHitUnixNs"`
+	OpenUnixNs      int64  `json:"openUnixNs"`
+	BroadcastNs     int64  `json:"broadcastNs"`
+	MedianReportNs  int64  `json:"medianReportNs"`
+	LastReportNs    int64  `json:"lastReportNs"`
+	PublishNs       int64  `json:"publishNs"`
+	SlowestNode     string `json:"slowestNode"`
+	SlowestParkNs   int64  `json:"slowestParkNs"`
+	SlowestFreezeNs int64  `json:"slowestFreezeNs"`
+	SlowestTotalNs  int64  `json:"slowestTotalNs"`
+}
+
+// handleEvent runs on the session's goroutine, which also sends the output: no switch delays the stopped event.
+func (a *adapter) handleEvent(event debugger.Event) {
+	a.mutex.Lock()
+	if !a.hasEnded {
+		a.applyEvent(event)
+	}
+	a.mutex.Unlock()
+	a.writer.flush()
+	a.writer.waitForCapacity()
+	if event.Kind != debugger.EventStopped {
+		return
+	}
+	// The analysis follows the stopped event, which it would otherwise delay.
+	if hazards := event.Stop.DescribeHazards(); hazards != "" {
+		a.update(func() { a.writeConsole(hazards) })
+	}
+}
+
+func (a *adapter) applyEvent(event debugger.Event) {
+	switch event.Kind {
+	case debugger.EventStopped:
+		a.stop, a.hitCount = event.Stop, event.Stop.CountHits()
+		a.sources.forgetSources()
+		if a.isStarted {
+			a.announceStop()
+		}
+	case debugger.EventRevised:
+		a.stop, a.hitCount = event.Stop, event.Stop.CountHits()
+		if a.isStarted {
+			a.announceRevision()
+		}
+	case debugger.EventRunning:
+		a.stop, a.needsCorrection = nil, false
+		a.frames.expire()
+		a.variables.expire()
+		a.respondToResume(nil)
+		if a.isStarted {
+			a.writer.writeEvent("continued", continuedBody{ThreadID: a.focusThread, AllThreadsContinued: true})
+		}
+	case debugger.EventLogs:
+		var text strings.Builder
+		for _, line := range event.Lines {
+			fmt.Fprintf(&text, "[%s] %s\n", safetext.EscapeLine(line.ThreadName), safetext.EscapeLines(string(line.Text)))
+		}
+		a.writeOutput("stdout", text.String())
+	case debugger.EventLogpoint, debugger.EventNotice:
+		a.writeConsole(event.Text)
+	case debugger.EventEnded:
+		a.announceEnd(event.Status)
+	case debugger.EventDisconnected:
+		a.endSession(event.Err.Error())
+	}
+}
+
+// announceStop sends the one stopped event of an epoch. Simultaneous hits get no events of their
+// own, because nvim-dap answers a second one with continue.
+func (a *adapter) announceStop() {
+	snapshot := a.stop.GetSnapshot()
+	if a.focusThread = snapshot.FocusThread; a.focusThread == 0 {
+		a.focusThread = mainThreadID
+		if len(snapshot.Threads) > 0 {
+			a.focusThread = snapshot.Threads[0].Info.GetId()
+		}
+	}
+	if hit := a.stop.GetPrimaryHit(); hit.GetText() != "" {
+		a.writeConsole(fmt.Sprintf("Thread %d: %s", hit.Thread, hit.Text))
+	}
+	if !snapshot.Complete {
+		a.writeConsole("Partial stop: " + a.stop.DescribeUnstoppedThreads() + ". All other threads are stopped.")
+	}
+	a.presentThreads()
+}
+
+// presentThreads makes the client fetch the threads and show the stopped ones as paused.
+func (a *adapter) presentThreads() {
+	a.invalidateThreadCache()
+	isComplete := a.stop.GetSnapshot().Complete
+	a.needsCorrection = !isComplete && a.editor.pausesOnlyAllThreads
+	a.writeStopped(isComplete || a.needsCorrection)
+}
+
+// correctPartialStop marks the threads that are not stopped as running. It follows the first
+// stackTrace response, because clients apply allThreadsStopped only once they have the thread list.
+func (a *adapter) correctPartialStop() {
+	a.needsCorrection = false
+	for _, thread := range a.listVisibleThreads() {
+		if !thread.IsStopped() {
+			a.writer.writeEvent("continued", continuedBody{ThreadID: thread.ID})
+		}
+	}
+	if a.editor.needsRepeatedStop {
+		a.writeStopped(false)
+	}
+}
+
+func (a *adapter) announceRevision() {
+	snapshot := a.stop.GetSnapshot()
+	a.writer.writeEvent("allstop/revision", revisionBody{Epoch: snapshot.Epoch, Revision: snapshot.Revision})
+	state := "all threads are stopped"
+	if !snapshot.Complete {
+		state = a.stop.DescribeUnstoppedThreads()
+	}
+	a.writeConsole(fmt.Sprintf("Revision %d of epoch %d: %s.", snapshot.Revision, snapshot.Epoch, state))
+	a.refreshThreads()
+}
+
+// refreshThreads updates the client's thread list during a stop. A client that is driven strictly
+// and ignores invalidated events sees the change at its next threads request.
+func (a *adapter) refreshThreads() {
+	snapshot := a.stop.GetSnapshot()
+	focus, err := a.stop.GetThread(a.focusThread)
+	hasLostFocus := (err != nil || !focus.IsStopped()) && snapshot.FocusThread != 0
+	switch {
+	case a.editor.pausesOnlyAllThreads && hasLostFocus:
+		a.writer.writeEvent("continued", continuedBody{ThreadID: a.focusThread, AllThreadsContinued: true})
+		a.focusThread = snapshot.FocusThread
+		a.presentThreads()
+	case a.editor.supportsInvalidated:
+		// VS Code replays the original stopped event, and with it the need for the correction.
+		a.needsCorrection = !snapshot.Complete && a.editor.pausesOnlyAllThreads
+		a.writer.writeEvent("invalidated", godap.InvalidatedEventBody{Areas: []godap.InvalidatedAreas{"threads", "stacks", "variables"}})
+	case a.editor.pausesOnlyAllThreads:
+		a.presentThreads()
+	}
+}
+
+func (a *adapter) writeStopped(allThreadsStopped bool) {
+	snapshot, hit := a.stop.GetSnapshot(), a.stop.GetPrimaryHit()
+	timing := snapshot.Timing
+	body := stoppedBody{
+		Reason: formatStopReason(hit), Description: a.stop.Describe(), ThreadID: a.focusThread, AllThreadsStopped: allThreadsStopped,
+		Epoch: snapshot.Epoch, Revision: snapshot.Revision, Complete: snapshot.Complete, HitCount: a.hitCount,
+		Timing: timingBody{
+			timing.GetFirstHitUnixNs(), timing.GetOpenUnixNs(), timing.GetBroadcastNs(), timing.GetMedianReportNs(), timing.GetLastReportNs(),
+			timing.GetPublishNs(), timing.GetSlowestNode(), timing.GetSlowestParkNs(), timing.GetSlowestFreezeNs(), timing.GetSlowestTotalNs(),
+		},
+	}
+	body.Text, _, _ = strings.Cut(hit.GetText(), "\n")
+	for _, breakpoint := range a.session.ListHitBreakpoints(a.stop, hit) {
+		body.HitBreakpointIDs = append(body.HitBreakpointIDs, breakpoint.Id)
+		if breakpoint.Function != "" && body.Reason == "breakpoint" {
+			body.Reason = "function breakpoint"
+		}
+	}
+	a.writer.writeEvent("stopped", body)
+}
+
+func formatStopReason(hit *pb.Hit) string {
+	switch hit.GetReason() {
+	case pb.HitReason_HIT_REASON_BREAKPOINT, pb.HitReason_HIT_REASON_BUILTIN:
+		return "breakpoint"
+	case pb.HitReason_HIT_REASON_ENTRY:
+		return "entry"
+	case pb.HitReason_HIT_REASON_FAILURE:
+		return "exception"
+	case pb.HitReason_HIT_REASON_STEP, pb.HitReason_HIT_REASON_STEP_ENDED:
+		return "step"
+	}
+	return "pause"
+}
+
+func (a *adapter) announceEnd(status *pb.BuildStatus) {
+	if a.hasEnded {
+		return
+	}
+	summary := client.NewBuildSummary(status)
+	if summary.Error != nil {
+		a.writeOutput("stderr", safetext.EscapeLines(strings.TrimSpace(*summary.Error))+"\n")
+	}
+	a.writeConsole(fmt.Sprintf("Build %s %s.", summary.Build, summary.State))
+	a.writer.writeEvent("allstop/build", summary)
+	a.writer.writeEvent("exited", godap.ExitedEventBody{ExitCode: client.GetExitCode(status)})
+	a.announceTermination()
+}

@@ -1,0 +1,112 @@
+package dap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	godap "github.com/google/go-dap"
+
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
+)
+
+var stepKinds = map[string]pb.StepKind{
+	"next":    pb.StepKind_STEP_KIND_OVER,
+	"stepIn":  pb.StepKind_STEP_KIND_IN,
+	"stepOut": pb.StepKind_STEP_KIND_OUT,
+}
+
+type threadArguments struct {
+	ThreadID uint32 `json:"threadId"`
+}
+
+// handlePause ignores the thread id, because a pause always stops the whole build.
+func (a *adapter) handlePause(request *request) (any, error) {
+	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+		var session *debugger.Session
+		var err error
+		a.update(func() {
+			if session, err = a.getSession(); err == nil && !a.isStarted {
+				err = errors.New("pause came before configurationDone")
+			}
+			a.respond(request, nil, err)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if err := session.Pause(ctx); err != nil && ctx.Err() == nil {
+			a.update(func() { a.writeConsole("Could not pause the build: " + err.Error()) })
+		}
+		return nil, nil
+	})
+}
+
+func (a *adapter) handleContinue(request *request) (any, error) {
+	return a.enqueueResume(request, func(ctx context.Context, session *debugger.Session, stop *debugger.Stop) error {
+		return session.Resume(ctx, stop)
+	})
+}
+
+func (a *adapter) handleStep(request *request, arguments threadArguments) (any, error) {
+	thread, err := a.getThread(arguments.ThreadID)
+	if err != nil {
+		return nil, err
+	}
+	if !thread.IsStopped() {
+		return nil, fmt.Errorf("thread %d cannot step; it is %s", thread.ID, thread.DescribeState())
+	}
+	return a.enqueueResume(request, func(ctx context.Context, session *debugger.Session, stop *debugger.Stop) error {
+		return session.Step(ctx, stop, thread.ID, stepKinds[request.Command])
+	})
+}
+
+// handleRestartFrame restarts the frame's thread from its checkpoint, whichever of its frames is
+// named, and resumes the build.
+func (a *adapter) handleRestartFrame(request *request, arguments godap.RestartFrameArguments) (any, error) {
+	frame, err := a.getFrame(arguments.FrameId)
+	if err != nil {
+		return nil, err
+	}
+	return a.enqueueResume(request, func(ctx context.Context, session *debugger.Session, stop *debugger.Stop) error {
+		if err := session.RestartThread(ctx, frame.thread); err != nil {
+			return err
+		}
+		return session.Resume(ctx, stop)
+	})
+}
+
+// enqueueResume ends the epoch that the client sees now, never a later one. The next stop can
+// overtake the coordinator's answer, so the event that ends the epoch writes the response.
+func (a *adapter) enqueueResume(request *request, resume func(context.Context, *debugger.Session, *debugger.Stop) error) (any, error) {
+	stop, err := a.getStop()
+	switch {
+	case err != nil:
+		return nil, err
+	case !a.isStarted:
+		return nil, fmt.Errorf("%s came before configurationDone", request.Command)
+	case a.pendingResume != nil && !a.pendingResume.isAnswered:
+		return nil, errors.New("the build is already resuming")
+	}
+	a.pendingResume = request
+	session := a.session
+	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+		if err := resume(ctx, session, stop); err != nil {
+			return nil, err
+		}
+		return nil, errDeferred
+	})
+}
+
+// respondToResume answers the request that waits for the end of the epoch, if there is one.
+func (a *adapter) respondToResume(err error) {
+	if a.pendingResume == nil {
+		return
+	}
+	var body any
+	if a.pendingResume.Command == "continue" {
+		body = godap.ContinueResponseBody{AllThreadsContinued: true}
+	}
+	a.respond(a.pendingResume, body, err)
+	a.pendingResume = nil
+}

@@ -1,0 +1,111 @@
+package dap
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+// firstHeaderTimeout bounds how long a connection may stay silent before its first request.
+const firstHeaderTimeout = time.Minute
+
+// Listen serves one debug session on each TCP connection until ctx ends, and passes the bound
+// address to announce. address is HOST:PORT, :PORT or PORT.
+//
+// An adapter acts with the engineer's credentials and DAP has no authentication. So Listen binds
+// only to loopback, serves only sockets of the same user, and refuses HTTP, which a web page could
+// make that user's browser send.
+func Listen(ctx context.Context, address string, options Options, announce func(address string)) error {
+	if err := checkPeerLookup(); err != nil {
+		return err
+	}
+	address, err := resolveLoopbackAddress(address)
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	announce(listener.Addr().String())
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return err
+		}
+		connections.Go(func() {
+			defer connection.Close()
+			if err := serveConnection(ctx, connection, os.Geteuid(), options); err != nil && ctx.Err() == nil {
+				slog.Warn("DAP connection closed", "peer", connection.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+func resolveLoopbackAddress(address string) (string, error) {
+	if !strings.Contains(address, ":") {
+		address = ":" + address
+	}
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", fmt.Errorf("listen address: %w", err)
+	}
+	if host == "localhost" {
+		host = ""
+	}
+	host = cmp.Or(host, "127.0.0.1")
+	if parsed, err := netip.ParseAddr(host); err != nil || !parsed.IsLoopback() {
+		return "", fmt.Errorf("listen address %s is not on loopback; expected an address such as 127.0.0.1:4711", address)
+	}
+	return net.JoinHostPort(host, port), nil
+}
+
+func serveConnection(ctx context.Context, connection net.Conn, allowedUser int, options Options) error {
+	user, err := findPeerUser(connection)
+	if err != nil {
+		return err
+	}
+	if user != allowedUser {
+		return fmt.Errorf("refused a connection of user %d; only user %d may connect", user, allowedUser)
+	}
+	prefix, err := readFirstField(ctx, connection)
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	// An HTTP request also has a Content-Length, but never in its first line.
+	if !strings.EqualFold(string(prefix), lengthHeader) {
+		return fmt.Errorf("refused a connection that starts with %q, expected %q", prefix, lengthHeader)
+	}
+	return Serve(ctx, io.MultiReader(bytes.NewReader(prefix), connection), connection, options)
+}
+
+// readFirstField returns as many bytes as lengthHeader has.
+func readFirstField(ctx context.Context, connection net.Conn) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, firstHeaderTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	prefix := make([]byte, len(lengthHeader))
+	_, err := io.ReadFull(connection, prefix)
+	return prefix, err
+}
