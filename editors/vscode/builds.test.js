@@ -1,0 +1,22 @@
+"use strict";
+
+const assert = require("node:assert/strict");
+const { test } = require("node:test");
+const { describeBuilds, listBuilds } = require("./builds");
+
+test("describeBuilds omits builds that have ended", () => {
+  const builds = ["running", "succeeded", "stopped", "failed"].map((state, index) => ({
+    build: `b-${index + 1}`,
+    name: "build.star",
+    owner: "ada",
+    state,
+  }));
+  assert.deepEqual(describeBuilds(JSON.stringify({ builds })), [
+    { label: "b-1", description: "build.star · ada · running" },
+    { label: "b-3", description: "build.star · ada · stopped" },
+  ]);
+});
+
+test("listBuilds names an executable that is missing", async () => {
+  await assert.rejects(listBuilds("./missing-allstop", ""), /missing-allstop/);
+});

@@ -1,0 +1,91 @@
+// Connects VS Code to `allstop dap`, and supplies the debug configurations that a user would otherwise write.
+"use strict";
+
+const path = require("node:path");
+const vscode = require("vscode");
+const { listBuilds } = require("./builds");
+
+const DEBUG_TYPE = "allstop";
+const LAUNCH_CONFIGURATION = { type: DEBUG_TYPE, request: "launch", name: "Debug build", program: "${file}" };
+const ATTACH_CONFIGURATION = { type: DEBUG_TYPE, request: "attach", name: "Attach to a running build" };
+
+function getSetting(name) {
+  return vscode.workspace.getConfiguration("allstop").get(name);
+}
+
+/** Returns the id of the build that the user chooses, or undefined to cancel the attach. */
+async function pickBuild(configPath) {
+  const items = await listBuilds(getSetting("executable"), configPath);
+  if (items.length === 0) {
+    throw new Error("No build is running.");
+  }
+  const item = await vscode.window.showQuickPick(items, { placeHolder: "Build to attach to", matchOnDescription: true });
+  return item?.label;
+}
+
+const configurationProvider = {
+  provideDebugConfigurations: () => [LAUNCH_CONFIGURATION, ATTACH_CONFIGURATION],
+
+  // F5 without a launch.json passes a configuration that has no request.
+  resolveDebugConfiguration(_folder, configuration) {
+    if (configuration.request) {
+      return configuration;
+    }
+    if (!vscode.window.activeTextEditor?.document.fileName.endsWith(".star")) {
+      throw new Error("Open the .star file that defines main, then start debugging.");
+    }
+    return { ...configuration, ...LAUNCH_CONFIGURATION };
+  },
+
+  async resolveDebugConfigurationWithSubstitutedVariables(folder, configuration) {
+    const directory = folder?.uri.fsPath;
+    const configPath = configuration.config || getSetting("config");
+    const resolved = { cwd: directory, ...configuration, config: configPath && path.resolve(directory ?? "", configPath) };
+    if (resolved.request !== "attach") {
+      return resolved;
+    }
+    resolved.workspace ??= directory;
+    resolved.build ||= await pickBuild(resolved.config);
+    return resolved.build ? resolved : undefined;
+  },
+};
+
+/** Runs a console command of the adapter and returns its text. */
+async function runConsoleCommand(line) {
+  const response = await vscode.debug.activeDebugSession.customRequest("evaluate", { expression: `:${line}`, context: "repl" });
+  return response.result;
+}
+
+async function showReport(name) {
+  vscode.debug.activeDebugConsole.appendLine(await runConsoleCommand(name));
+  await vscode.commands.executeCommand("workbench.debug.action.focusRepl");
+}
+
+async function filterThreads() {
+  const filter = await vscode.window.showInputBox({
+    prompt: "Threads to list; empty for all",
+    placeHolder: "hit   name=src/*   node=node-3   label=os=linux   activity=command",
+  });
+  if (filter !== undefined) {
+    vscode.debug.activeDebugConsole.appendLine(await runConsoleCommand(`filter ${filter}`));
+  }
+}
+
+function activate(context) {
+  const { debug, commands } = vscode;
+  const { provideDebugConfigurations } = configurationProvider;
+  context.subscriptions.push(
+    debug.registerDebugAdapterDescriptorFactory(DEBUG_TYPE, {
+      createDebugAdapterDescriptor: () => new vscode.DebugAdapterExecutable(getSetting("executable"), ["dap"]),
+    }),
+    debug.registerDebugConfigurationProvider(DEBUG_TYPE, configurationProvider),
+    debug.registerDebugConfigurationProvider(DEBUG_TYPE, { provideDebugConfigurations }, vscode.DebugConfigurationProviderTriggerKind.Dynamic),
+    commands.registerCommand("allstop.attach", () => debug.startDebugging(vscode.workspace.workspaceFolders?.[0], ATTACH_CONFIGURATION)),
+    commands.registerCommand("allstop.showStacks", () => showReport("stacks")),
+    commands.registerCommand("allstop.showWaits", () => showReport("waits")),
+    commands.registerCommand("allstop.showMessages", () => showReport("messages")),
+    commands.registerCommand("allstop.filterThreads", filterThreads),
+  );
+}
+
+module.exports = { activate };
