@@ -1,0 +1,60 @@
+package interpreter
+
+import (
+	"fmt"
+
+	"go.starlark.net/starlark"
+
+	"allstop/internal/interpreter/value"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+)
+
+func writeArtifact(t *Thread, c call) (starlark.Value, error) {
+	content, err := unpackContent(c)
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > limits.ReadSize {
+		return nil, fmt.Errorf("content has %d bytes, which exceeds the limit of %d", len(content), limits.ReadSize)
+	}
+	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_WriteArtifact{WriteArtifact: []byte(content)}})
+	return value.Artifact{Ref: outcome.GetArtifact()}, err
+}
+
+func flushArtifact(t *Thread, c call) (starlark.Value, error) {
+	var artifact value.Artifact
+	if err := c.unpack("artifact", &artifact); err != nil {
+		return nil, err
+	}
+	_, err := t.callHost(&pb.Request{Kind: &pb.Request_FlushArtifact{FlushArtifact: artifact.Ref}})
+	return artifact, err
+}
+
+func syncArtifact(t *Thread, c call) (starlark.Value, error) {
+	var artifact value.Artifact
+	if err := c.unpack("artifact", &artifact); err != nil {
+		return nil, err
+	}
+	_, err := t.callHost(&pb.Request{Kind: &pb.Request_SyncArtifact{SyncArtifact: artifact.Ref}})
+	return artifact, err
+}
+
+func readArtifact(t *Thread, c call) (starlark.Value, error) {
+	var artifact value.Artifact
+	check := true
+	if err := c.unpack("artifact", &artifact, "check?", &check); err != nil {
+		return nil, err
+	}
+	if size := artifact.Ref.GetSize(); size > limits.ReadSize {
+		return nil, fmt.Errorf("the artifact has %d bytes, which exceeds the limit of %d; pass it to a command instead", size, limits.ReadSize)
+	}
+	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_ReadArtifact{ReadArtifact: artifact.Ref}})
+	if outcome.GetLost() && !check {
+		return starlark.None, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return starlark.String(outcome.GetContent()), t.meter.Charge(len(outcome.GetContent()))
+}

@@ -1,0 +1,231 @@
+package guard
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"allstop/internal/interpreter/value"
+	"allstop/internal/limits"
+)
+
+// Binary implements `$meter & site`.
+func (m *Meter) Binary(_ syntax.Token, site starlark.Value, _ starlark.Side) (starlark.Value, error) {
+	index, _ := site.(starlark.Int).Int64()
+	return starlark.True, m.observer.ReachSite(int(index))
+}
+
+// Get implements `$meter[operand]`.
+func (m *Meter) Get(v starlark.Value) (result starlark.Value, found bool, err error) {
+	m.operand.value = v
+	return &m.operand, true, nil
+}
+
+// operand carries a value from `$meter[value]` to the hook that the next instruction selects. No
+// other expression is evaluated in between, so one operand for each Meter suffices.
+type operand struct {
+	hidden
+	meter *Meter
+	value starlark.Value
+	hook  string
+}
+
+func (*operand) AttrNames() []string { return nil }
+
+// Attr applies a unary hook, or selects the binary hook that the following division applies.
+func (o *operand) Attr(hook string) (starlark.Value, error) {
+	m, v := o.meter, o.value
+	switch hook {
+	case "key":
+		return v, m.checkKey(v)
+	case "method":
+		return wrapMethod(v), nil
+	case "target":
+		return v, m.checkInsertion(v, 1)
+	case "allocated":
+		return v, m.Charge(value.GetShallowSize(v))
+	case "expand":
+		return m.wrapIterable(v), m.reserve(multiplySizes(starlark.Len(v), value.ElementSize))
+	case "begin":
+		m.memory.beginComprehension()
+		return v, nil
+	case "element":
+		return v, m.memory.addElement(v)
+	case "end":
+		m.memory.endComprehension()
+		return v, nil
+	}
+	o.hook = hook
+	return o, nil
+}
+
+// Binary applies the selected hook to left and the operand.
+func (o *operand) Binary(_ syntax.Token, left starlark.Value, _ starlark.Side) (starlark.Value, error) {
+	m, right := o.meter, o.value
+	switch o.hook {
+	case "add":
+		return m.combine(syntax.PLUS, left, right)
+	case "union":
+		return m.combine(syntax.PIPE, left, right)
+	case "add_in_place":
+		if list, isList := left.(*starlark.List); isList && is[starlark.Iterable](right) {
+			return left, m.callMethod(list, "extend", right)
+		}
+		return m.combine(syntax.PLUS, left, right)
+	case "union_in_place":
+		if dict, isDict := left.(*starlark.Dict); isDict && is[*starlark.Dict](right) {
+			return left, m.callMethod(dict, "update", right)
+		}
+		return m.combine(syntax.PIPE, left, right)
+	case "multiply":
+		return m.multiply(left, right)
+	case "modulo":
+		return m.applyModulo(left, right)
+	case "in":
+		return m.testMembership(syntax.IN, left, right)
+	case "not_in":
+		return m.testMembership(syntax.NOT_IN, left, right)
+	case "eq":
+		return m.compare(syntax.EQL, left, right)
+	case "ne":
+		return m.compare(syntax.NEQ, left, right)
+	case "lt":
+		return m.compare(syntax.LT, left, right)
+	case "le":
+		return m.compare(syntax.LE, left, right)
+	case "gt":
+		return m.compare(syntax.GT, left, right)
+	case "ge":
+		return m.compare(syntax.GE, left, right)
+	case "unpack":
+		depth, _ := left.(starlark.Int).Int64()
+		return m.protectFromUnpacking(right, int(depth))
+	}
+	panic("unknown hook " + o.hook)
+}
+
+func is[T any](v starlark.Value) bool {
+	_, matches := v.(T)
+	return matches
+}
+
+// multiplySizes returns count*size, saturated so that sums of a few results cannot overflow.
+func multiplySizes(count, size int) int {
+	const maximum = math.MaxInt / 16
+	if count <= 0 || size <= 0 {
+		return 0
+	}
+	if count > maximum/size {
+		return maximum
+	}
+	return count * size
+}
+
+// combine applies an operator whose result is no larger than both operands together.
+func (m *Meter) combine(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
+	if !is[starlark.Int](left) {
+		if err := m.reserve(value.GetShallowSize(left) + value.GetShallowSize(right)); err != nil {
+			return nil, err
+		}
+	}
+	return starlark.Binary(operator, left, right)
+}
+
+func (m *Meter) multiply(left, right starlark.Value) (starlark.Value, error) {
+	factor, count := left, right
+	if !is[starlark.Int](count) {
+		factor, count = right, left
+	}
+	if count, isInt := count.(starlark.Int); isInt {
+		size := 0
+		repetitions, _ := count.Int64() // The interpreter refuses a larger count.
+		switch factor := factor.(type) {
+		case starlark.Int:
+			bitCount := value.GetBitLength(factor) + value.GetBitLength(count)
+			if bitCount > limits.IntegerBits {
+				return nil, fmt.Errorf("the product has about %d bits, which exceeds the limit of %d", bitCount, limits.IntegerBits)
+			}
+			size = bitCount
+		case starlark.String, starlark.Bytes:
+			size = multiplySizes(int(repetitions), starlark.Len(factor))
+		case starlark.Tuple, *starlark.List:
+			size = multiplySizes(int(repetitions), starlark.Len(factor)*value.ElementSize)
+		}
+		if err := m.reserve(size); err != nil {
+			return nil, err
+		}
+	}
+	return starlark.Binary(syntax.STAR, left, right)
+}
+
+func (m *Meter) applyModulo(left, right starlark.Value) (starlark.Value, error) {
+	if template, isString := left.(starlark.String); isString {
+		arguments, repetitions := starlark.Tuple{right}, 0
+		if dict, isDict := right.(*starlark.Dict); isDict && strings.Contains(string(template), "%(") {
+			arguments, repetitions = nil, strings.Count(string(template), "%(")
+			for _, argument := range dict.Entries() {
+				arguments = append(arguments, argument)
+			}
+		}
+		if err := m.reserveInterpolation(len(template), arguments, repetitions); err != nil {
+			return nil, err
+		}
+	}
+	return starlark.Binary(syntax.PERCENT, left, right)
+}
+
+// reserveInterpolation reserves a text that holds each argument once, or any of them repetitions times.
+func (m *Meter) reserveInterpolation(templateSize int, arguments starlark.Tuple, repetitions int) error {
+	totalSize, largestSize := 0, 0
+	for _, argument := range arguments {
+		size, _, err := m.measure(argument)
+		if err != nil {
+			return err
+		}
+		totalSize, largestSize = totalSize+size, max(largestSize, size)
+	}
+	return m.reserve(templateSize + max(totalSize, multiplySizes(repetitions, largestSize)))
+}
+
+func (m *Meter) testMembership(operator syntax.Token, element, container starlark.Value) (starlark.Value, error) {
+	if err := m.checkSearch(element, container); err != nil {
+		return nil, err
+	}
+	return starlark.Binary(operator, element, container)
+}
+
+// checkSearch prepares for a search of element in container.
+func (m *Meter) checkSearch(element, container starlark.Value) error {
+	switch container.(type) {
+	case *starlark.Dict, *starlark.Set:
+		return m.checkKey(element)
+	}
+	if value.IsContainer(element) {
+		if _, _, err := m.measure(element); err != nil {
+			return err
+		}
+	}
+	return m.Charge(value.GetShallowSize(container))
+}
+
+func (m *Meter) compare(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
+	if value.IsContainer(left) && value.IsContainer(right) {
+		// The cost of a comparison is bounded by either operand, and is constant for the equality
+		// of containers of different lengths.
+		isEquality := operator == syntax.EQL || operator == syntax.NEQ
+		if !isEquality || starlark.Len(left) == starlark.Len(right) {
+			if _, _, err := m.measure(right); err != nil {
+				return nil, err
+			}
+		}
+	} else if text, isText := value.GetText(right); isText {
+		if err := m.Charge(len(text)); err != nil {
+			return nil, err
+		}
+	}
+	result, err := starlark.Compare(operator, left, right)
+	return starlark.Bool(result), err
+}

@@ -1,0 +1,242 @@
+package guard
+
+import (
+	"go.starlark.net/syntax"
+)
+
+// Names that rewritten code uses. No program can spell them.
+const (
+	// MeterName is a local variable in a def. Top-level code needs it predeclared as its Meter.
+	MeterName = "$meter"
+
+	enterName    = "$enter"
+	getMeterName = "$get_meter"
+)
+
+// operatorHooks names the hook of each operator whose cost or recursion depends on its operands.
+var operatorHooks = map[syntax.Token]string{
+	syntax.PLUS: "add", syntax.PLUS_EQ: "add_in_place",
+	syntax.PIPE: "union", syntax.PIPE_EQ: "union_in_place",
+	syntax.STAR: "multiply", syntax.STAR_EQ: "multiply",
+	syntax.PERCENT: "modulo", syntax.PERCENT_EQ: "modulo",
+	syntax.IN: "in", syntax.NOT_IN: "not_in",
+	syntax.EQL: "eq", syntax.NEQ: "ne", syntax.LT: "lt", syntax.LE: "le", syntax.GT: "gt", syntax.GE: "ge",
+}
+
+// rewriter rewrites the code of one function.
+type rewriter struct {
+	// nowhere is a position without a line, so that a hook adds no entry to the line table.
+	nowhere  syntax.Position
+	isLambda bool
+}
+
+// Rewrite adds the hooks to a file that has not been resolved.
+func Rewrite(file *syntax.File) {
+	rewriter{nowhere: syntax.MakePosition(&file.Path, 0, 0)}.rewriteStatements(file.Stmts)
+}
+
+// NewSiteHook returns an expression that calls Observer.ReachSite and is true. It is valid inside a def.
+func NewSiteHook(site int, position syntax.Position) syntax.Expr {
+	return &syntax.BinaryExpr{X: &syntax.Ident{Name: MeterName}, Op: syntax.AMP, OpPos: position, Y: newIntLiteral(site)}
+}
+
+func newIntLiteral(number int) syntax.Expr {
+	return &syntax.Literal{Token: syntax.INT, Value: int64(number)}
+}
+
+func newCall(name string, position syntax.Position) syntax.Expr {
+	return &syntax.CallExpr{Fn: &syntax.Ident{Name: name, NamePos: position}, Lparen: position}
+}
+
+// newHook returns `$meter[operand].name`.
+func (r rewriter) newHook(name string, operand syntax.Expr, position syntax.Position) syntax.Expr {
+	var meter syntax.Expr = &syntax.Ident{Name: MeterName, NamePos: r.nowhere}
+	if r.isLambda {
+		meter = newCall(getMeterName, r.nowhere) // A lambda has no statement that could assign $meter.
+	}
+	return &syntax.DotExpr{X: &syntax.IndexExpr{X: meter, Y: operand}, Dot: position, Name: &syntax.Ident{Name: name}}
+}
+
+func (r rewriter) rewriteStatements(statements []syntax.Stmt) {
+	for _, statement := range statements {
+		switch s := statement.(type) {
+		case *syntax.ExprStmt:
+			s.X = r.rewriteExpression(s.X)
+		case *syntax.ReturnStmt:
+			s.Result = r.rewriteExpression(s.Result)
+		case *syntax.AssignStmt:
+			r.rewriteAssignment(s)
+		case *syntax.IfStmt:
+			s.Cond = r.rewriteExpression(s.Cond)
+			r.rewriteStatements(s.True)
+			r.rewriteStatements(s.False)
+		case *syntax.WhileStmt:
+			s.Cond = r.rewriteExpression(s.Cond)
+			r.rewriteStatements(s.Body)
+		case *syntax.ForStmt:
+			s.X = r.guardUnpacking(r.rewriteExpression(s.X), r.rewriteTarget(s.Vars), 1, s.For)
+			r.rewriteStatements(s.Body)
+		case *syntax.DefStmt:
+			r.rewriteArguments(s.Params, false)
+			r.rewriteStatements(s.Body)
+			prologue := &syntax.AssignStmt{Op: syntax.EQ, LHS: &syntax.Ident{Name: MeterName}, RHS: newCall(enterName, s.Def)}
+			s.Body = append([]syntax.Stmt{prologue}, s.Body...)
+		}
+	}
+}
+
+func (r rewriter) rewriteAssignment(s *syntax.AssignStmt) {
+	s.RHS = r.guardUnpacking(r.rewriteExpression(s.RHS), r.rewriteTarget(s.LHS), 0, s.OpPos)
+	if name := selectOperatorHook(s.Op, s.LHS, s.RHS); name != "" {
+		s.Op, s.RHS = syntax.SLASH_EQ, r.newHook(name, s.RHS, s.OpPos)
+	}
+}
+
+// rewriteTarget rewrites the left side of an assignment, and returns how many levels it unpacks.
+func (r rewriter) rewriteTarget(target syntax.Expr) (depth int) {
+	var elements []syntax.Expr
+	switch t := target.(type) {
+	case *syntax.ParenExpr:
+		return r.rewriteTarget(t.X)
+	case *syntax.IndexExpr:
+		t.X, t.Y = r.newHook("target", r.rewriteExpression(t.X), t.Lbrack), r.rewriteKey(t.Y, t.Lbrack)
+		return 0
+	case *syntax.DotExpr:
+		t.X = r.rewriteExpression(t.X)
+		return 0
+	case *syntax.TupleExpr:
+		elements = t.List
+	case *syntax.ListExpr:
+		elements = t.List
+	default:
+		return 0
+	}
+	for _, element := range elements {
+		depth = max(depth, r.rewriteTarget(element))
+	}
+	return depth + 1
+}
+
+// guardUnpacking hooks an iterable that is unpacked to depth levels, below loopDepth levels of iteration.
+func (r rewriter) guardUnpacking(iterable syntax.Expr, depth, loopDepth int, position syntax.Position) syntax.Expr {
+	if depth == 0 {
+		return iterable
+	}
+	return &syntax.BinaryExpr{X: newIntLiteral(depth + loopDepth), Op: syntax.SLASH, OpPos: position, Y: r.newHook("unpack", iterable, position)}
+}
+
+func (r rewriter) rewriteKey(key syntax.Expr, position syntax.Position) syntax.Expr {
+	if _, isLiteral := key.(*syntax.Literal); isLiteral {
+		return key
+	}
+	return r.newHook("key", r.rewriteExpression(key), position)
+}
+
+// rewriteArguments rewrites the arguments of a call, or the default values of parameters.
+func (r rewriter) rewriteArguments(arguments []syntax.Expr, isCall bool) {
+	for index, argument := range arguments {
+		if a, ok := argument.(*syntax.BinaryExpr); ok && a.Op == syntax.EQ {
+			a.Y = r.rewriteExpression(a.Y)
+		} else if a, ok := argument.(*syntax.UnaryExpr); ok && a.Op == syntax.STAR && isCall {
+			a.X = r.newHook("expand", r.rewriteExpression(a.X), a.OpPos)
+		} else if isCall {
+			arguments[index] = r.rewriteExpression(argument)
+		}
+	}
+}
+
+func (r rewriter) rewriteExpressions(expressions []syntax.Expr) {
+	for index, expression := range expressions {
+		expressions[index] = r.rewriteExpression(expression)
+	}
+}
+
+// rewriteExpression returns the replacement of expression, which may be nil.
+func (r rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
+	switch e := expression.(type) {
+	case *syntax.ParenExpr:
+		e.X = r.rewriteExpression(e.X)
+	case *syntax.UnaryExpr:
+		e.X = r.rewriteExpression(e.X)
+	case *syntax.ListExpr:
+		r.rewriteExpressions(e.List)
+	case *syntax.TupleExpr:
+		r.rewriteExpressions(e.List)
+	case *syntax.DictExpr:
+		r.rewriteExpressions(e.List)
+	case *syntax.DictEntry:
+		e.Key, e.Value = r.rewriteKey(e.Key, e.Colon), r.rewriteExpression(e.Value)
+	case *syntax.CondExpr:
+		e.Cond, e.True, e.False = r.rewriteExpression(e.Cond), r.rewriteExpression(e.True), r.rewriteExpression(e.False)
+	case *syntax.IndexExpr:
+		e.X, e.Y = r.rewriteExpression(e.X), r.rewriteKey(e.Y, e.Lbrack)
+	case *syntax.SliceExpr:
+		e.X, e.Lo, e.Hi, e.Step = r.rewriteExpression(e.X), r.rewriteExpression(e.Lo), r.rewriteExpression(e.Hi), r.rewriteExpression(e.Step)
+		return r.newHook("allocated", e, e.Lbrack)
+	case *syntax.DotExpr:
+		e.X = r.rewriteExpression(e.X)
+		if methodNames[e.Name.Name] {
+			return r.newHook("method", e, e.Dot)
+		}
+	case *syntax.CallExpr:
+		e.Fn = r.rewriteExpression(e.Fn)
+		r.rewriteArguments(e.Args, true)
+	case *syntax.BinaryExpr:
+		e.X, e.Y = r.rewriteExpression(e.X), r.rewriteExpression(e.Y)
+		if name := selectOperatorHook(e.Op, e.X, e.Y); name != "" {
+			// No value defines division by a hook, so the interpreter calls operand.Binary.
+			e.Op, e.Y = syntax.SLASH, r.newHook(name, e.Y, e.OpPos)
+		}
+	case *syntax.LambdaExpr:
+		r.rewriteArguments(e.Params, false)
+		body := rewriter{nowhere: r.nowhere, isLambda: true}.rewriteExpression(e.Body)
+		e.Body = &syntax.BinaryExpr{X: newCall(enterName, e.Lambda), Op: syntax.AND, Y: body}
+	case *syntax.Comprehension:
+		return r.rewriteComprehension(e)
+	}
+	return expression
+}
+
+// selectOperatorHook returns "" if the operation is cheap whatever the values of its operands.
+func selectOperatorHook(operator syntax.Token, left, right syntax.Expr) string {
+	leftLiteral, _ := left.(*syntax.Literal)
+	rightLiteral, _ := right.(*syntax.Literal)
+	switch operator {
+	case syntax.EQL, syntax.NEQ, syntax.LT, syntax.LE, syntax.GT, syntax.GE:
+		if leftLiteral != nil || rightLiteral != nil {
+			return ""
+		}
+	case syntax.PLUS, syntax.PLUS_EQ, syntax.PIPE, syntax.PIPE_EQ, syntax.PERCENT, syntax.PERCENT_EQ:
+		if isNumber(leftLiteral) || isNumber(rightLiteral) && operator != syntax.PERCENT && operator != syntax.PERCENT_EQ {
+			return ""
+		}
+	}
+	return operatorHooks[operator]
+}
+
+func isNumber(literal *syntax.Literal) bool {
+	return literal != nil && (literal.Token == syntax.INT || literal.Token == syntax.FLOAT)
+}
+
+// rewriteComprehension reports the elements to the Meter, because the interpreter keeps the
+// unfinished result on its operand stack, where no audit can see it.
+func (r rewriter) rewriteComprehension(e *syntax.Comprehension) syntax.Expr {
+	for index, clause := range e.Clauses {
+		switch c := clause.(type) {
+		case *syntax.IfClause:
+			c.Cond = r.rewriteExpression(c.Cond)
+		case *syntax.ForClause:
+			c.X = r.guardUnpacking(r.rewriteExpression(c.X), r.rewriteTarget(c.Vars), 1, c.For)
+			if index == 0 {
+				c.X = r.newHook("begin", c.X, c.For)
+			}
+		}
+	}
+	e.Body = r.rewriteExpression(e.Body)
+	if entry, isEntry := e.Body.(*syntax.DictEntry); isEntry {
+		entry.Key, entry.Value = r.newHook("element", entry.Key, entry.Colon), r.newHook("element", entry.Value, entry.Colon)
+	} else {
+		e.Body = r.newHook("element", e.Body, r.nowhere)
+	}
+	return r.newHook("end", e, e.Lbrack)
+}

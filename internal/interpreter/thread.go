@@ -1,0 +1,206 @@
+package interpreter
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.starlark.net/starlark"
+
+	"allstop/internal/interpreter/guard"
+	"allstop/internal/interpreter/value"
+	"allstop/internal/pb"
+)
+
+// timeSlice is how long a thread computes before it yields.
+const timeSlice = time.Millisecond
+
+// Host connects a thread to its node. Its methods are called on the thread's goroutine, and may
+// block for any time.
+type Host interface {
+	// Call performs an impure builtin. The host may keep the request. Neither side mutates the
+	// request or the outcome.
+	Call(request *pb.Request) *pb.Outcome
+	// Yield marks a safe point, when a stop is requested and after each time slice. At a statement
+	// it comes after the statement's Trap.
+	Yield()
+	// Trap reports a hit, and returns when the thread may go on.
+	Trap(trap Trap)
+	// IsReplaying reports whether breakpoints, steps, logpoints and breakpoint() are to be ignored.
+	IsReplaying() bool
+	// CountHit reports whether a breakpoint with a hit_condition applies, after its condition held.
+	CountHit(breakpointID uint32) bool
+	WriteLogpoint(breakpointID uint32, text string)
+}
+
+// Trap describes why a thread stops.
+type Trap struct {
+	Reason        pb.HitReason
+	BreakpointIDs []uint32
+	// Text is the failure of the thread, or the error of a breakpoint's condition.
+	Text string
+	// CompletesStep is set if the step that SetStep began has ended.
+	CompletesStep bool
+}
+
+// Exit describes how a run of a thread ended. Exactly one field is set.
+type Exit struct {
+	Value *pb.Value
+	// Error is a message followed by the Starlark stack.
+	Error string
+	// Continued is set if continue_as succeeded.
+	Continued bool
+	Aborted   bool
+}
+
+var (
+	errAborted   = errors.New("the thread was aborted")
+	errContinued = errors.New("the thread continues as another function")
+)
+
+// Thread is one run of a thread. SetStep, AppendFrames and Query are valid before Run and while the
+// thread is inside a method of its Host, from any goroutine but one at a time.
+type Thread struct {
+	program *Program
+	self    value.Thread
+	entry   *pb.Entry
+	host    Host
+	meter   *guard.Meter
+
+	isAborted    atomic.Bool
+	hasContinued bool
+	sliceStart   time.Time
+	// isYieldDue makes the next statement yield. If the next poll comes first, that one yields.
+	isYieldDue bool
+
+	// stepKind is a pb.StepKind. stepDepth is the depth of the call stack at which the step began.
+	stepKind  atomic.Int32
+	stepDepth int
+	// failedFrames replaces the call stack during the trap for a failure, which has unwound it.
+	failedFrames []guard.Frame
+	// evaluator is created for the first condition or query.
+	evaluator *evaluator
+}
+
+// NewThread returns a thread that will call entry. The caller runs it on a goroutine of its own.
+func (p *Program) NewThread(self *pb.ThreadRef, entry *pb.Entry, host Host) *Thread {
+	t := &Thread{program: p, self: value.NewThread(self), entry: entry, host: host}
+	t.meter = guard.NewMeter(threadObserver{t})
+	return t
+}
+
+// Run executes the thread. If the breakpoint set has stop_on_failure, a failure first traps with
+// the failing frames and their variables.
+func (t *Thread) Run() Exit {
+	t.sliceStart = time.Now()
+	var result *pb.Value
+	_, err := t.meter.Run(func() (starlark.Value, error) {
+		var err error
+		result, err = t.callEntry()
+		return nil, err
+	})
+	switch {
+	case t.isAborted.Load():
+		return Exit{Aborted: true}
+	case t.hasContinued:
+		return Exit{Continued: true}
+	case err == nil:
+		return Exit{Value: result}
+	}
+	return t.reportFailure(err)
+}
+
+func (t *Thread) callEntry() (*pb.Value, error) {
+	function, isFunction := t.program.functions.GetFunction(t.entry.GetFunction()).(*starlark.Function)
+	if !isFunction {
+		return nil, fmt.Errorf("entry function %d is not a top-level function", t.entry.GetFunction())
+	}
+	codec := t.program.newCodec(t.meter)
+	decoded, err := codec.Decode(t.entry.GetArguments())
+	if err != nil {
+		return nil, fmt.Errorf("cannot decode the arguments of %s: %w", function.Name(), err)
+	}
+	arguments, _ := decoded.(starlark.Tuple)
+	result, err := starlark.Call(&t.meter.Thread, function, arguments, nil)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := codec.Encode(result)
+	if err != nil {
+		return nil, &resultError{function: function, cause: err}
+	}
+	return encoded, nil
+}
+
+// Abort makes Run return Aborted, without a trap, as soon as the pending method of Host returns.
+// Any goroutine may call it.
+func (t *Thread) Abort() {
+	t.isAborted.Store(true)
+	t.meter.Thread.Cancel(errAborted.Error())
+}
+
+func (t *Thread) checkAborted() error {
+	if t.isAborted.Load() {
+		return errAborted
+	}
+	return nil
+}
+
+// callHost performs a request. It returns the outcome also together with the error that it holds.
+func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
+	if err := t.checkAborted(); err != nil {
+		return nil, err
+	}
+	t.meter.ReleaseFrames()
+	outcome := t.host.Call(request)
+	if err := t.checkAborted(); err != nil {
+		return nil, err
+	}
+	if message := outcome.GetError(); message != "" {
+		return outcome, errors.New(message)
+	}
+	return outcome, nil
+}
+
+func (t *Thread) yield() error {
+	t.isYieldDue = false
+	if !t.isAborted.Load() {
+		t.host.Yield()
+	}
+	t.sliceStart = time.Now()
+	return t.checkAborted()
+}
+
+func (t *Thread) trap(trap Trap) error {
+	if !t.isAborted.Load() {
+		t.host.Trap(trap)
+	}
+	return t.checkAborted()
+}
+
+// threadObserver keeps the methods of guard.Observer out of the API of Thread.
+type threadObserver struct{ *Thread }
+
+func (t threadObserver) getProgram() *Program { return t.program }
+
+func (t threadObserver) ReachSite(site int) error {
+	breakpoints := t.program.siteBreakpoints[site].Load()
+	if breakpoints != nil || t.getStepKind() != pb.StepKind_STEP_KIND_UNSPECIFIED {
+		if err := t.trapAtSite(site, breakpoints); err != nil {
+			return err
+		}
+	}
+	if t.isYieldDue || t.program.isStopRequested.Load() {
+		return t.yield()
+	}
+	return nil
+}
+
+func (t threadObserver) Poll() error {
+	if t.isYieldDue {
+		return t.yield()
+	}
+	t.isYieldDue = t.program.isStopRequested.Load() || time.Since(t.sliceStart) >= timeSlice
+	return t.checkAborted()
+}

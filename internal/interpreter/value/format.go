@@ -1,0 +1,125 @@
+package value
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/starlarkstruct"
+	"go.starlark.net/syntax"
+
+	"allstop/internal/limits"
+)
+
+// ErrTruncated reports that Format reached its size limit.
+var ErrTruncated = errors.New("the text is too long")
+
+type formatter struct {
+	text      strings.Builder
+	sizeLimit int
+	meter     Meter
+	// ancestors are the lists and dicts being formatted. Every cycle passes through one.
+	ancestors []starlark.Value
+	depth     int
+}
+
+// Format returns the Starlark repr of v. Beyond sizeLimit bytes, or the nesting limit, it returns a
+// prefix of it and an error. meter may be nil.
+func Format(v starlark.Value, sizeLimit int, meter Meter) (string, error) {
+	f := formatter{sizeLimit: sizeLimit, meter: meter}
+	err := f.formatValue(v)
+	return f.text.String(), err
+}
+
+// Abbreviate returns the Starlark repr of v, or about sizeLimit bytes of it and an ellipsis.
+func Abbreviate(v starlark.Value, sizeLimit int) string {
+	text, err := Format(v, sizeLimit, nil)
+	if err != nil {
+		text += "..."
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
+// Summarize abbreviates v for an error message.
+func Summarize(v starlark.Value) string { return Abbreviate(v, 120) }
+
+func (f *formatter) writeText(text string) error {
+	if remainingSize := max(f.sizeLimit-f.text.Len(), 0); len(text) > remainingSize {
+		f.text.WriteString(text[:remainingSize])
+		return ErrTruncated
+	}
+	f.text.WriteString(text)
+	if f.meter == nil {
+		return nil
+	}
+	return f.meter.Charge(len(text) + ElementSize)
+}
+
+func (f *formatter) formatValue(v starlark.Value) error {
+	switch v := v.(type) {
+	case starlark.String:
+		return f.writeText(syntax.Quote(string(v[:min(len(v), f.sizeLimit)]), false))
+	case starlark.Bytes:
+		return f.writeText(syntax.Quote(string(v[:min(len(v), f.sizeLimit)]), true))
+	case *starlark.List:
+		return f.formatMutable("[", v, "]")
+	case *starlark.Dict:
+		return f.formatMutable("{", v, "}")
+	case *starlark.Set:
+		return f.formatContainer("set([", v, "])")
+	case *starlarkstruct.Struct:
+		return f.formatContainer("struct(", v, ")")
+	case starlark.Tuple:
+		if len(v) == 1 {
+			return f.formatContainer("(", v, ",)")
+		}
+		return f.formatContainer("(", v, ")")
+	}
+	return f.writeText(v.String())
+}
+
+func (f *formatter) formatMutable(opening string, container starlark.Value, closing string) error {
+	if slices.Contains(f.ancestors, container) {
+		return f.writeText(opening + "..." + closing)
+	}
+	f.ancestors = append(f.ancestors, container)
+	defer func() { f.ancestors = f.ancestors[:len(f.ancestors)-1] }()
+	return f.formatContainer(opening, container, closing)
+}
+
+func (f *formatter) formatContainer(opening string, container starlark.Value, closing string) error {
+	if f.depth == limits.NestingDepth {
+		return fmt.Errorf("a %s is nested deeper than the limit of %d levels", container.Type(), limits.NestingDepth)
+	}
+	f.depth++
+	defer func() { f.depth-- }()
+	if err := f.writeText(opening); err != nil {
+		return err
+	}
+	_, isDict := container.(*starlark.Dict)
+	record, isStruct := container.(*starlarkstruct.Struct)
+	index := 0
+	err := VisitElements(container, func(element starlark.Value) error {
+		prefix := ", "
+		if index == 0 {
+			prefix = ""
+		} else if isDict && index%2 == 1 {
+			prefix = ": "
+		}
+		if isStruct {
+			name, _ := record.AttrAt(index)
+			prefix += name + " = "
+		}
+		index++
+		if err := f.writeText(prefix); err != nil {
+			return err
+		}
+		return f.formatValue(element)
+	})
+	if err != nil {
+		return err
+	}
+	return f.writeText(closing)
+}

@@ -1,0 +1,79 @@
+package value
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/starlarkstruct"
+)
+
+// AppendJSON appends the JSON form of a decoded value, which is acyclic. A value or dict key that
+// JSON lacks becomes a string that holds its repr.
+func AppendJSON(data []byte, v starlark.Value) []byte {
+	switch v := v.(type) {
+	case starlark.NoneType:
+		return append(data, "null"...)
+	case starlark.Bool:
+		return fmt.Append(data, bool(v))
+	case starlark.Int:
+		return append(data, v.String()...)
+	case starlark.Float:
+		if number := float64(v); !math.IsNaN(number) && !math.IsInf(number, 0) {
+			return append(data, v.String()...)
+		}
+	case Artifact:
+		return fmt.Appendf(data, `{"digest":"%x","size":%d}`, v.Ref.GetDigest(), v.Ref.GetSize())
+	case *starlark.Dict:
+		data = append(data, '{')
+		for key, element := range v.Entries() {
+			data = appendMember(data, key, element)
+		}
+		return closeContainer(data, '}')
+	case *starlarkstruct.Struct:
+		data = append(data, '{')
+		for name, field := range v.Entries() {
+			data = appendMember(data, starlark.String(name), field)
+		}
+		return closeContainer(data, '}')
+	case starlark.Iterable:
+		data = append(data, '[')
+		for element := range starlark.Elements(v) {
+			data = append(AppendJSON(data, element), ',')
+		}
+		return closeContainer(data, ']')
+	}
+	return appendString(data, v)
+}
+
+func appendMember(data []byte, key, element starlark.Value) []byte {
+	return append(AppendJSON(append(appendString(data, key), ':'), element), ',')
+}
+
+func closeContainer(data []byte, closing byte) []byte {
+	if last := len(data) - 1; data[last] == ',' {
+		data = data[:last]
+	}
+	return append(data, closing)
+}
+
+func appendString(data []byte, v starlark.Value) []byte {
+	text, isText := GetText(v)
+	if !isText {
+		text = v.String()
+	}
+	quoted, _ := json.Marshal(text) // Marshalling a string cannot fail.
+	return append(data, quoted...)
+}
+
+// GetText returns the content of a string or bytes.
+func GetText(v starlark.Value) (text string, isText bool) {
+	switch v := v.(type) {
+	case starlark.String:
+		return string(v), true
+	case starlark.Bytes:
+		return string(v), true
+	}
+	return "", false
+}
