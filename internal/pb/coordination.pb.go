@@ -41,6 +41,7 @@ type NodeFrame struct {
 	//	*NodeFrame_HitCountRequest
 	//	*NodeFrame_LogpointOutput
 	//	*NodeFrame_Ended
+	//	*NodeFrame_SlotStatus
 	Kind          isNodeFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -187,6 +188,15 @@ func (x *NodeFrame) GetEnded() bool {
 	return false
 }
 
+func (x *NodeFrame) GetSlotStatus() *SlotStatus {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeFrame_SlotStatus); ok {
+			return x.SlotStatus
+		}
+	}
+	return nil
+}
+
 type isNodeFrame_Kind interface {
 	isNodeFrame_Kind()
 }
@@ -232,6 +242,10 @@ type NodeFrame_Ended struct {
 	Ended bool `protobuf:"varint,15,opt,name=ended,proto3,oneof"`
 }
 
+type NodeFrame_SlotStatus struct {
+	SlotStatus *SlotStatus `protobuf:"bytes,16,opt,name=slot_status,json=slotStatus,proto3,oneof"`
+}
+
 func (*NodeFrame_GateStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_StopRequest) isNodeFrame_Kind() {}
@@ -252,6 +266,8 @@ func (*NodeFrame_LogpointOutput) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Ended) isNodeFrame_Kind() {}
 
+func (*NodeFrame_SlotStatus) isNodeFrame_Kind() {}
+
 // ControllerFrame goes from a build's coordinator to a node. Field 3 uses the control link, the others the bulk link.
 type ControllerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -266,6 +282,7 @@ type ControllerFrame struct {
 	//	*ControllerFrame_HitCountResponse
 	//	*ControllerFrame_LogAcknowledgement
 	//	*ControllerFrame_End
+	//	*ControllerFrame_Move
 	Kind          isControllerFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -385,6 +402,15 @@ func (x *ControllerFrame) GetEnd() bool {
 	return false
 }
 
+func (x *ControllerFrame) GetMove() *MoveOrder {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
 type isControllerFrame_Kind interface {
 	isControllerFrame_Kind()
 }
@@ -418,6 +444,10 @@ type ControllerFrame_End struct {
 	End bool `protobuf:"varint,15,opt,name=end,proto3,oneof"`
 }
 
+type ControllerFrame_Move struct {
+	Move *MoveOrder `protobuf:"bytes,16,opt,name=move,proto3,oneof"`
+}
+
 func (*ControllerFrame_Directive) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Assignment) isControllerFrame_Kind() {}
@@ -432,11 +462,14 @@ func (*ControllerFrame_LogAcknowledgement) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_End) isControllerFrame_Kind() {}
 
+func (*ControllerFrame_Move) isControllerFrame_Kind() {}
+
 // Assignment gives a node the shard table.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Present in the first assignment of a node session, which lists all shards and makes the node
 	// send its whole state again. Later assignments list the changed shards.
+	// Of a shard on another node, only the id and the current owner are given.
 	Program *Program `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
 	Shards  []*Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Instead of a table: the node owns no shard, and closes any that it still runs.
@@ -627,6 +660,113 @@ func (x *Lease) GetError() string {
 	return ""
 }
 
+// SlotStatus lets the coordinator move threads that wait for a CPU slot to a node that has one.
+type SlotStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FreeSlots uint32                 `protobuf:"varint,1,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
+	// For each shard, the number of its threads that wait for a slot and can move.
+	MovableCounts map[uint32]uint32 `protobuf:"bytes,2,rep,name=movable_counts,json=movableCounts,proto3" json:"movable_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotStatus) Reset() {
+	*x = SlotStatus{}
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotStatus) ProtoMessage() {}
+
+func (x *SlotStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
+func (*SlotStatus) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SlotStatus) GetFreeSlots() uint32 {
+	if x != nil {
+		return x.FreeSlots
+	}
+	return 0
+}
+
+func (x *SlotStatus) GetMovableCounts() map[uint32]uint32 {
+	if x != nil {
+		return x.MovableCounts
+	}
+	return nil
+}
+
+// MoveOrder moves the movable thread of from_shard that has waited longest, if there still is one.
+type MoveOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromShard     uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveOrder) Reset() {
+	*x = MoveOrder{}
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveOrder) ProtoMessage() {}
+
+func (x *MoveOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
+func (*MoveOrder) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MoveOrder) GetFromShard() uint32 {
+	if x != nil {
+		return x.FromShard
+	}
+	return 0
+}
+
+func (x *MoveOrder) GetToShard() uint32 {
+	if x != nil {
+		return x.ToShard
+	}
+	return 0
+}
+
 // LogAcknowledgement lets a shard discard the log lines that the coordinator has saved.
 type LogAcknowledgement struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +778,7 @@ type LogAcknowledgement struct {
 
 func (x *LogAcknowledgement) Reset() {
 	*x = LogAcknowledgement{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +790,7 @@ func (x *LogAcknowledgement) String() string {
 func (*LogAcknowledgement) ProtoMessage() {}
 
 func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +803,7 @@ func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LogAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogAcknowledgement) GetShard() uint32 {
@@ -694,7 +834,7 @@ type BuildEvents struct {
 
 func (x *BuildEvents) Reset() {
 	*x = BuildEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +846,7 @@ func (x *BuildEvents) String() string {
 func (*BuildEvents) ProtoMessage() {}
 
 func (x *BuildEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +859,7 @@ func (x *BuildEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEvents.ProtoReflect.Descriptor instead.
 func (*BuildEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildEvents) GetSequence() uint64 {
@@ -771,7 +911,7 @@ type ShardEvents struct {
 
 func (x *ShardEvents) Reset() {
 	*x = ShardEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +923,7 @@ func (x *ShardEvents) String() string {
 func (*ShardEvents) ProtoMessage() {}
 
 func (x *ShardEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +936,7 @@ func (x *ShardEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEvents.ProtoReflect.Descriptor instead.
 func (*ShardEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardEvents) GetShard() uint32 {
@@ -897,7 +1037,7 @@ type PassiveState struct {
 
 func (x *PassiveState) Reset() {
 	*x = PassiveState{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1049,7 @@ func (x *PassiveState) String() string {
 func (*PassiveState) ProtoMessage() {}
 
 func (x *PassiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1062,7 @@ func (x *PassiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassiveState.ProtoReflect.Descriptor instead.
 func (*PassiveState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PassiveState) GetThreadCount() uint32 {
@@ -959,7 +1099,7 @@ type ThreadResult struct {
 
 func (x *ThreadResult) Reset() {
 	*x = ThreadResult{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1111,7 @@ func (x *ThreadResult) String() string {
 func (*ThreadResult) ProtoMessage() {}
 
 func (x *ThreadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1124,7 @@ func (x *ThreadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadResult.ProtoReflect.Descriptor instead.
 func (*ThreadResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ThreadResult) GetThread() uint32 {
@@ -1020,7 +1160,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\"\xf8\x04\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\"\xb3\x05\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x129\n" +
@@ -1035,8 +1175,10 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\bresponse\x18\f \x01(\v2\x18.allstop.v1.NodeResponseH\x00R\bresponse\x12I\n" +
 	"\x11hit_count_request\x18\r \x01(\v2\x1b.allstop.v1.HitCountRequestH\x00R\x0fhitCountRequest\x12E\n" +
 	"\x0flogpoint_output\x18\x0e \x01(\v2\x1a.allstop.v1.LogpointOutputH\x00R\x0elogpointOutput\x12\x16\n" +
-	"\x05ended\x18\x0f \x01(\bH\x00R\x05endedB\x06\n" +
-	"\x04kind\"\xc9\x03\n" +
+	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
+	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
+	"slotStatusB\x06\n" +
+	"\x04kind\"\xf6\x03\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1049,7 +1191,8 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\arequest\x18\f \x01(\v2\x17.allstop.v1.NodeRequestH\x00R\arequest\x12L\n" +
 	"\x12hit_count_response\x18\r \x01(\v2\x1c.allstop.v1.HitCountResponseH\x00R\x10hitCountResponse\x12Q\n" +
 	"\x13log_acknowledgement\x18\x0e \x01(\v2\x1e.allstop.v1.LogAcknowledgementH\x00R\x12logAcknowledgement\x12\x12\n" +
-	"\x03end\x18\x0f \x01(\bH\x00R\x03endB\x06\n" +
+	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
+	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04moveB\x06\n" +
 	"\x04kind\"\x80\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
@@ -1067,7 +1210,19 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0ffirst_thread_id\x18\x02 \x01(\rR\rfirstThreadId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"T\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xbf\x01\n" +
+	"\n" +
+	"SlotStatus\x12\x1d\n" +
+	"\n" +
+	"free_slots\x18\x01 \x01(\rR\tfreeSlots\x12P\n" +
+	"\x0emovable_counts\x18\x02 \x03(\v2).allstop.v1.SlotStatus.MovableCountsEntryR\rmovableCounts\x1a@\n" +
+	"\x12MovableCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"E\n" +
+	"\tMoveOrder\x12\x1d\n" +
+	"\n" +
+	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
+	"\bto_shard\x18\x02 \x01(\rR\atoShard\"T\n" +
 	"\x12LogAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
 	"\x10saved_line_count\x18\x02 \x01(\x04R\x0esavedLineCount\"{\n" +
@@ -1114,66 +1269,72 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_coordination_proto_rawDescData
 }
 
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*NodeFrame)(nil),          // 0: allstop.v1.NodeFrame
 	(*ControllerFrame)(nil),    // 1: allstop.v1.ControllerFrame
 	(*Assignment)(nil),         // 2: allstop.v1.Assignment
 	(*LeaseRequest)(nil),       // 3: allstop.v1.LeaseRequest
 	(*Lease)(nil),              // 4: allstop.v1.Lease
-	(*LogAcknowledgement)(nil), // 5: allstop.v1.LogAcknowledgement
-	(*BuildEvents)(nil),        // 6: allstop.v1.BuildEvents
-	(*ShardEvents)(nil),        // 7: allstop.v1.ShardEvents
-	(*PassiveState)(nil),       // 8: allstop.v1.PassiveState
-	(*ThreadResult)(nil),       // 9: allstop.v1.ThreadResult
-	nil,                        // 10: allstop.v1.LeaseRequest.SelectorEntry
-	(*GateStatus)(nil),         // 11: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 12: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 13: allstop.v1.StepBlocked
-	(*Report)(nil),             // 14: allstop.v1.Report
-	(*NodeResponse)(nil),       // 15: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 16: allstop.v1.HitCountRequest
-	(*LogpointOutput)(nil),     // 17: allstop.v1.LogpointOutput
-	(*Directive)(nil),          // 18: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 19: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 20: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 21: allstop.v1.Program
-	(*Shard)(nil),              // 22: allstop.v1.Shard
-	(*ThreadInfo)(nil),         // 23: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 24: allstop.v1.LogLine
-	(*Value)(nil),              // 25: allstop.v1.Value
+	(*SlotStatus)(nil),         // 5: allstop.v1.SlotStatus
+	(*MoveOrder)(nil),          // 6: allstop.v1.MoveOrder
+	(*LogAcknowledgement)(nil), // 7: allstop.v1.LogAcknowledgement
+	(*BuildEvents)(nil),        // 8: allstop.v1.BuildEvents
+	(*ShardEvents)(nil),        // 9: allstop.v1.ShardEvents
+	(*PassiveState)(nil),       // 10: allstop.v1.PassiveState
+	(*ThreadResult)(nil),       // 11: allstop.v1.ThreadResult
+	nil,                        // 12: allstop.v1.LeaseRequest.SelectorEntry
+	nil,                        // 13: allstop.v1.SlotStatus.MovableCountsEntry
+	(*GateStatus)(nil),         // 14: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 15: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 16: allstop.v1.StepBlocked
+	(*Report)(nil),             // 17: allstop.v1.Report
+	(*NodeResponse)(nil),       // 18: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 19: allstop.v1.HitCountRequest
+	(*LogpointOutput)(nil),     // 20: allstop.v1.LogpointOutput
+	(*Directive)(nil),          // 21: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 22: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 23: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 24: allstop.v1.Program
+	(*Shard)(nil),              // 25: allstop.v1.Shard
+	(*ThreadInfo)(nil),         // 26: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 27: allstop.v1.LogLine
+	(*Value)(nil),              // 28: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	11, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	12, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	13, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	14, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
-	6,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
+	14, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	15, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	16, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	17, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	8,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
 	3,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	15, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	16, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	17, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	18, // 9: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	2,  // 10: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	4,  // 11: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	19, // 12: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	20, // 13: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	5,  // 14: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	21, // 15: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	22, // 16: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	10, // 17: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	7,  // 18: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	23, // 19: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	23, // 20: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	9,  // 21: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	24, // 22: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	8,  // 23: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	25, // 24: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	19, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	20, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	5,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	21, // 10: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	2,  // 11: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	4,  // 12: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	22, // 13: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	23, // 14: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	7,  // 15: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	6,  // 16: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	24, // 17: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	25, // 18: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	12, // 19: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	13, // 20: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	9,  // 21: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	26, // 22: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	26, // 23: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	11, // 24: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	27, // 25: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	10, // 26: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	28, // 27: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -1195,6 +1356,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_HitCountRequest)(nil),
 		(*NodeFrame_LogpointOutput)(nil),
 		(*NodeFrame_Ended)(nil),
+		(*NodeFrame_SlotStatus)(nil),
 	}
 	file_allstop_v1_coordination_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerFrame_Directive)(nil),
@@ -1204,6 +1366,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*ControllerFrame_HitCountResponse)(nil),
 		(*ControllerFrame_LogAcknowledgement)(nil),
 		(*ControllerFrame_End)(nil),
+		(*ControllerFrame_Move)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1211,7 +1374,7 @@ func file_allstop_v1_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

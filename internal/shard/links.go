@@ -9,7 +9,7 @@ import (
 
 const (
 	// TickInterval is the period at which the host calls Tick while NeedsTick is true.
-	TickInterval = 200 * time.Millisecond
+	TickInterval = 100 * time.Millisecond
 	// retransmissionTicks is how long a sender waits for an acknowledgement. It covers the lazy
 	// commit and the delayed acknowledgement of the receiver.
 	retransmissionTicks = 6

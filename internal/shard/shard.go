@@ -86,8 +86,11 @@ func (s *Shard) IterateThreads() iter.Seq[*pb.ThreadImage] {
 	return maps.Values(s.state.threads)
 }
 
-// StartMain creates the first thread of a build, which runs once the gate opens.
+// StartMain creates the first thread of a build, unless the shard has done so before. Its entry is absent.
 func (s *Shard) StartMain() {
+	if s.state.threads[MainThreadID] != nil || s.state.ended[MainThreadID] {
+		return
+	}
 	info := &pb.ThreadInfo{Id: MainThreadID, Shard: s.state.id, Name: "main"}
 	s.record(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: info, Attempt: 1}}})
 }

@@ -1,0 +1,171 @@
+// Package coordinator owns one build: it places shards, moves them off failed nodes, collects the
+// log, and decides when and how the build ends. Its debug half is the debugserver package.
+//
+// What must survive the coordinator is in the build's record in Raft, which changes only when the
+// build grows or a node fails. The rest is soft state, which the nodes send again to a successor.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"allstop/internal/artifact"
+	"allstop/internal/debugserver"
+	"allstop/internal/pb"
+)
+
+// ErrDeposed means that the build has another coordinator, or has ended.
+var ErrDeposed = errors.New("the build's coordinator has changed")
+
+// Pool is the controller, as a coordinator sees it.
+type Pool interface {
+	// ListNodes returns the registered nodes, sorted by name, with this controller's verdicts.
+	ListNodes() []*pb.NodeStatus
+	// SendFrame never blocks. It drops frame if node has no session.
+	SendFrame(node string, frame *pb.ControllerFrame)
+	// UpdateBuild retries until update is applied, it is refused with ErrDeposed, or ctx ends.
+	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)
+}
+
+// Config describes one term of a build's coordination.
+type Config struct {
+	Record          *pb.BuildRecord
+	Pool            Pool
+	Artifacts       *artifact.Remote
+	MaxStopDuration time.Duration
+}
+
+// Coordinator coordinates one build for one term.
+type Coordinator struct {
+	// record is the build as of the start of the term.
+	record    *pb.BuildRecord
+	pool      Pool
+	artifacts *artifact.Remote
+	debug     *debugserver.Server
+
+	// done ends when Run returns or a node reveals a higher term.
+	done context.Context
+	stop context.CancelFunc
+	// Each of these wakes one goroutine of Run.
+	placementSignal, logSignal signal
+	// verdictReady closes when verdict is set.
+	verdictReady chan struct{}
+
+	// The debug server calls back with its own lock held, so it is never called under mu. These
+	// two keep such calls in order, and are taken before mu.
+	topologyMutex, admissionMutex sync.Mutex
+
+	mu sync.Mutex
+	// shards is replaced, never modified.
+	shards  []*pb.Shard
+	members map[string]*member
+	// leaseRequests and readyGenerations are the inputs of the next placement round.
+	leaseRequests    []leaseRequest
+	readyGenerations map[uint32]uint32
+	waitingReason    string
+	// nodes is the pool as of the last placement round.
+	nodes nodeIndex
+	// hasMovableThreads is false only if no member has one.
+	hasMovableThreads bool
+	threads           threadTable
+	log               buildLog
+	// verdict is how the build is going to end, and end is set once Raft has recorded that.
+	verdict, end *pb.BuildEnd
+	// abandonLog gives up saving the last log lines.
+	abandonLog context.CancelFunc
+	// changed closes, and is replaced, when a watcher has something new to send.
+	changed chan struct{}
+}
+
+// New returns a coordinator that does nothing until Run.
+func New(config Config) *Coordinator {
+	c := &Coordinator{
+		record: config.Record, pool: config.Pool, artifacts: config.Artifacts,
+		placementSignal: newSignal(), logSignal: newSignal(), verdictReady: make(chan struct{}),
+		members:          map[string]*member{},
+		readyGenerations: map[uint32]uint32{},
+		threads:          newThreadTable(),
+		log:              newBuildLog(config.Record),
+		changed:          make(chan struct{}),
+	}
+	c.done, c.stop = context.WithCancel(context.Background())
+	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Host: debugHost{c}, MaxStopDuration: config.MaxStopDuration})
+	return c
+}
+
+// Run returns when the build has ended, the coordinator is deposed, or ctx ends.
+func (c *Coordinator) Run(ctx context.Context) {
+	defer context.AfterFunc(ctx, c.stop)()
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer c.stop()
+
+	c.publishShards(c.record.Shards)
+	if c.record.Term > 1 {
+		c.dismissOtherNodes()
+	}
+	group.Go(func() { c.debug.Run(c.done) })
+	running, stopRunning := context.WithCancel(c.done)
+	var workers sync.WaitGroup
+	workers.Go(func() { c.runPlacement(running) })
+	workers.Go(func() { c.runLogSaver(running) })
+	select {
+	case <-c.verdictReady:
+	case <-c.done.Done():
+	}
+	stopRunning()
+	workers.Wait()
+	if c.done.Err() == nil {
+		c.finish()
+	}
+}
+
+// GetDebugServer returns the build's debug half.
+func (c *Coordinator) GetDebugServer() *debugserver.Server { return c.debug }
+
+// HandleNodeChange notes that the health, incarnation or registration of some node has changed.
+func (c *Coordinator) HandleNodeChange() { c.placementSignal.raise() }
+
+func (c *Coordinator) sendFrame(node string, frame *pb.ControllerFrame) {
+	frame.Build, frame.Term = c.record.Id, c.record.Term
+	c.pool.SendFrame(node, frame)
+}
+
+func (c *Coordinator) updateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
+	update.Build, update.Term = c.record.Id, c.record.Term
+	record, err := c.pool.UpdateBuild(ctx, update)
+	if errors.Is(err, ErrDeposed) && !c.isEnding() {
+		slog.Info("coordinator deposed", "build", c.record.Id, "term", c.record.Term)
+		c.stop()
+	}
+	return record, err
+}
+
+func (c *Coordinator) isEnding() bool {
+	select {
+	case <-c.verdictReady:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *Coordinator) notifyWatchersLocked() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// signal wakes one goroutine. Signals that it has not yet seen merge.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

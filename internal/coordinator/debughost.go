@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"context"
+
+	"allstop/internal/pb"
+)
+
+// debugHost implements debugserver.Host.
+type debugHost struct{ c *Coordinator }
+
+func (h debugHost) SendFrame(node string, frame *pb.ControllerFrame) { h.c.sendFrame(node, frame) }
+
+func (h debugHost) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
+	return h.c.updateBuild(ctx, update)
+}
+
+func (h debugHost) ListThreads(shard uint32) []*pb.ThreadInfo {
+	h.c.mu.Lock()
+	defer h.c.mu.Unlock()
+	return h.c.threads.listShard(shard)
+}
+
+func (h debugHost) FindThread(id uint32) (shard uint32, found bool) {
+	h.c.mu.Lock()
+	defer h.c.mu.Unlock()
+	shard, found = h.c.threads.locations[id]
+	return shard, found
+}
+
+func (h debugHost) PublishLogs(lines []*pb.LogLine) { h.c.publishLines(lines) }
+
+func (h debugHost) HandleStateChange() {
+	h.c.mu.Lock()
+	defer h.c.mu.Unlock()
+	h.c.notifyWatchersLocked()
+}

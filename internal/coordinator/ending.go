@@ -1,0 +1,168 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// maxListedFailures bounds the thread failures in a build's error.
+	maxListedFailures = 3
+	// failedLogTimeout bounds the wait for nodes to store the last log lines of a build that has
+	// not succeeded, which may be for lack of nodes.
+	failedLogTimeout = 8 * time.Second
+	// endTimeout bounds the wait for nodes to confirm that the build's commands are dead.
+	endTimeout = 3 * time.Second
+)
+
+// checkTerminationLocked ends the build if main has failed, if all threads have ended, or if the
+// remaining ones are blocked for good after a failure that nobody has collected. A build that is
+// blocked without a failure stays, so that a debugger can show why.
+func (c *Coordinator) checkTerminationLocked(isStopped bool) {
+	main := c.threads.mainResult
+	if main.GetError() != "" {
+		c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: main.Error})
+	}
+	if !c.threads.isQuiescent() {
+		return
+	}
+	blockedCount, failures := c.threads.countBlockedThreads(), c.threads.listUncollectedFailures()
+	switch {
+	case blockedCount > 0 && (isStopped || len(failures) == 0):
+	case len(failures) > 0:
+		c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: describeFailures(failures)})
+	default:
+		c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_SUCCEEDED, Result: main.GetValue()})
+	}
+}
+
+func describeFailures(failures []*pb.ThreadResult) string {
+	var texts []string
+	for _, failure := range failures[:min(len(failures), maxListedFailures)] {
+		texts = append(texts, failure.Error)
+	}
+	if omitted := len(failures) - len(texts); omitted > 0 {
+		texts = append(texts, fmt.Sprintf("%d of %d failed threads are not shown", omitted, len(failures)))
+	}
+	return strings.Join(texts, "\n\n")
+}
+
+// decideLocked fixes how the build ends, unless that is fixed already.
+func (c *Coordinator) decideLocked(verdict *pb.BuildEnd) {
+	if c.verdict == nil {
+		verdict.ThreadCount = uint64(len(c.threads.ended) + len(c.threads.locations))
+		verdict.DroppedMessageCount = c.threads.countDroppedMessages()
+		c.verdict = verdict
+		close(c.verdictReady)
+	}
+}
+
+func (c *Coordinator) fail(reason string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
+}
+
+// finish records the verdict in Raft before the nodes drop their state, since a successor would
+// otherwise find a build with neither an end nor shards.
+func (c *Coordinator) finish() {
+	c.admissionMutex.Lock()
+	c.debug.PrepareEnd()
+	c.admissionMutex.Unlock()
+
+	logContext, abandonLog := context.WithCancel(c.done)
+	defer abandonLog()
+	c.mu.Lock()
+	verdict := c.verdict.CloneVT()
+	c.abandonLog = abandonLog
+	c.mu.Unlock()
+	if verdict.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
+		defer time.AfterFunc(failedLogTimeout, abandonLog).Stop()
+	}
+	if err := c.saveAllLines(logContext); err != nil {
+		slog.Warn("the last log lines of a build were not saved", "build", c.record.Id, "error", err)
+	}
+
+	verdict.EndTimeUnixMs = time.Now().UnixMilli()
+	if _, err := c.updateBuild(c.done, &pb.BuildUpdate{End: verdict}); err != nil {
+		return
+	}
+	slog.Info("build ended", "build", c.record.Id, "state", verdict.State.String(), "thread_count", verdict.ThreadCount)
+	c.endMembers()
+	c.mu.Lock()
+	c.end = verdict
+	c.notifyWatchersLocked()
+	c.mu.Unlock()
+	c.debug.Finish(c.GetStatus())
+}
+
+// endMembers has the nodes kill the build's commands. A node that is out of contact does so when
+// it sees the end in its pool view.
+func (c *Coordinator) endMembers() {
+	nodes := newNodeIndex(c.pool.ListNodes())
+	var pending []*member
+	c.mu.Lock()
+	for name, m := range c.members {
+		c.sendFrame(name, &pb.ControllerFrame{Kind: &pb.ControllerFrame_End{End: true}})
+		if nodes.byName[name].GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE {
+			pending = append(pending, m)
+		}
+	}
+	c.mu.Unlock()
+	ctx, cancel := context.WithTimeout(c.done, endTimeout)
+	defer cancel()
+	c.waitUntil(ctx, func() bool {
+		for len(pending) > 0 && pending[0].ended {
+			pending = pending[1:]
+		}
+		return len(pending) == 0
+	})
+}
+
+// waitUntil returns true once isMetLocked does, or false when ctx ends or the coordinator stops.
+func (c *Coordinator) waitUntil(ctx context.Context, isMetLocked func() bool) bool {
+	for {
+		isOver := ctx.Err() != nil || c.done.Err() != nil
+		c.mu.Lock()
+		isMet, changed := isMetLocked(), c.changed
+		c.mu.Unlock()
+		if isMet || isOver {
+			return isMet
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-c.done.Done():
+		}
+	}
+}
+
+// Kill cancels the build, and returns once it has ended and its commands are dead.
+func (c *Coordinator) Kill(ctx context.Context, user string) (*pb.BuildStatus, error) {
+	c.mu.Lock()
+	c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: "killed by " + user})
+	if c.abandonLog != nil {
+		time.AfterFunc(failedLogTimeout, c.abandonLog)
+	}
+	c.mu.Unlock()
+	if !c.waitUntil(ctx, func() bool { return c.end != nil }) {
+		return nil, getInterruptionError(ctx)
+	}
+	return c.GetStatus(), nil
+}
+
+// getInterruptionError explains why a call ends early: the caller left, or else the coordinator did.
+func getInterruptionError(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	return status.Error(codes.Unavailable, ErrDeposed.Error())
+}

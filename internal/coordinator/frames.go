@@ -1,0 +1,111 @@
+package coordinator
+
+import "allstop/internal/pb"
+
+// HandleFrame takes a frame from node. It is called from the reader goroutines of all links at once.
+func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
+	if frame.Term > c.record.Term {
+		c.stop()
+	}
+	if frame.Term != c.record.Term {
+		c.debug.HandleFrame(node, frame)
+		return
+	}
+	switch kind := frame.Kind.(type) {
+	case *pb.NodeFrame_Report:
+		if !c.holdReport(node, frame) {
+			c.debug.HandleFrame(node, frame)
+		}
+	case *pb.NodeFrame_Events:
+		c.applyEvents(node, kind.Events)
+	case *pb.NodeFrame_LeaseRequest:
+		c.updateMember(node, func(*member) {
+			c.leaseRequests = append(c.leaseRequests, leaseRequest{node: node, LeaseRequest: kind.LeaseRequest})
+			c.placementSignal.raise()
+		})
+	case *pb.NodeFrame_SlotStatus:
+		c.updateMember(node, func(m *member) { c.applySlotStatusLocked(m, kind.SlotStatus) })
+	case *pb.NodeFrame_Ended:
+		c.updateMember(node, func(m *member) {
+			m.ended = true
+			c.notifyWatchersLocked()
+		})
+	default:
+		c.debug.HandleFrame(node, frame)
+	}
+}
+
+// updateMember calls update with the lock held, if node is a member.
+func (c *Coordinator) updateMember(node string, update func(*member)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if m := c.members[node]; m != nil {
+		update(m)
+	}
+}
+
+// holdReport keeps a report that has overtaken events on the bulk link, so that the log lines from
+// before the cut reach clients before the stop does.
+func (c *Coordinator) holdReport(node string, frame *pb.NodeFrame) (held bool) {
+	c.updateMember(node, func(m *member) {
+		m.heldReport = nil
+		if held = frame.GetReport().EventSequence > m.eventSequence; held {
+			m.heldReport = frame
+		}
+	})
+	return held
+}
+
+func (c *Coordinator) applyEvents(node string, events *pb.BuildEvents) {
+	c.admissionMutex.Lock()
+	defer c.admissionMutex.Unlock()
+	var lines []*pb.LogLine
+	c.updateMember(node, func(m *member) {
+		if events.Sequence <= m.eventSequence || c.verdict != nil {
+			return
+		}
+		if events.FatalError != "" {
+			c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
+		}
+		for _, shardEvents := range events.Shards {
+			lines = c.applyShardEventsLocked(node, shardEvents, lines)
+		}
+	})
+	if len(lines) > 0 {
+		c.debug.AdmitLogs(lines)
+	}
+	isStopped := c.debug.GetState().Stopped
+	var report *pb.NodeFrame
+	c.updateMember(node, func(m *member) {
+		c.checkTerminationLocked(isStopped)
+		m.eventSequence = max(m.eventSequence, events.Sequence)
+		if m.heldReport != nil && m.heldReport.GetReport().EventSequence <= m.eventSequence {
+			report, m.heldReport = m.heldReport, nil
+		}
+	})
+	if report != nil {
+		c.debug.HandleFrame(node, report)
+	}
+}
+
+// applyShardEventsLocked appends the new log lines in events to lines.
+func (c *Coordinator) applyShardEventsLocked(node string, events *pb.ShardEvents, lines []*pb.LogLine) []*pb.LogLine {
+	if int(events.Shard) >= len(c.shards) {
+		return lines
+	}
+	current := c.shards[events.Shard].Current
+	if current.GetGeneration() != events.Generation || current.GetOwner().GetName() != node {
+		// The shard's next generation starts by sending its whole state.
+		return lines
+	}
+	if events.Ready {
+		c.readyGenerations[events.Shard] = events.Generation
+		c.placementSignal.raise()
+		return lines
+	}
+	c.threads.applyEvents(events)
+	if events.Full {
+		c.acknowledgeLinesLocked(events.Shard)
+	}
+	return c.log.appendNewLines(lines, events.Lines)
+}

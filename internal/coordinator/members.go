@@ -1,0 +1,115 @@
+package coordinator
+
+import (
+	"slices"
+
+	"allstop/internal/pb"
+)
+
+// member is a node that owns a shard of the build.
+type member struct {
+	// eventSequence is that of the last events applied. heldReport waits for later ones.
+	eventSequence uint64
+	heldReport    *pb.NodeFrame
+	slots         slotState
+	// ended is set once the node has confirmed that the build's commands are dead.
+	ended bool
+}
+
+// HandleSessionStart brings node up to date. It is called before any frame of a new node session.
+func (c *Coordinator) HandleSessionStart(node string) {
+	c.mu.Lock()
+	m := c.members[node]
+	switch {
+	case c.end != nil:
+	case m != nil:
+		m.heldReport = nil
+		c.sendAssignmentLocked(node, c.record.Program, c.shards, removeLogDetails(c.shards))
+	case len(c.shards) > 0:
+		c.dismissNode(node)
+	}
+	c.mu.Unlock()
+	if m != nil {
+		c.updateTopology()
+		c.debug.HandleSessionStart(node)
+	}
+}
+
+// dismissNode stops a node that was fenced while it was out of contact from running its old shards.
+func (c *Coordinator) dismissNode(node string) {
+	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Dismiss: true}}})
+}
+
+func (c *Coordinator) dismissOtherNodes() {
+	nodes := c.pool.ListNodes()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, status := range nodes {
+		if name := status.Record.Peer.Name; c.members[name] == nil {
+			c.dismissNode(name)
+		}
+	}
+}
+
+// publishShards adopts a shard table that Raft holds, and tells the nodes and the debug server.
+func (c *Coordinator) publishShards(shards []*pb.Shard) {
+	c.mu.Lock()
+	var changed []*pb.Shard
+	owners := map[string]bool{}
+	for index, record := range shards {
+		if index >= len(c.shards) || c.shards[index] != record {
+			changed = append(changed, record)
+			c.threads.updateShard(record)
+		}
+		if owner := record.Current.GetOwner(); owner != nil {
+			owners[owner.Name] = true
+		}
+	}
+	c.shards = shards
+	changedSummaries, summaries := removeLogDetails(changed), removeLogDetails(shards)
+	for name := range c.members {
+		c.sendAssignmentLocked(name, nil, changed, changedSummaries)
+		if !owners[name] {
+			delete(c.members, name)
+		}
+	}
+	for name := range owners {
+		if c.members[name] == nil {
+			c.members[name] = &member{}
+			c.sendAssignmentLocked(name, c.record.Program, shards, summaries)
+		}
+	}
+	c.mu.Unlock()
+	c.updateTopology()
+}
+
+// removeLogDetails returns what other nodes than their owners need to know of shards.
+func removeLogDetails(shards []*pb.Shard) []*pb.Shard {
+	summaries := make([]*pb.Shard, len(shards))
+	for index, record := range shards {
+		summaries[index] = &pb.Shard{Id: record.Id, Current: &pb.LogConfiguration{Owner: record.Current.GetOwner()}}
+	}
+	return summaries
+}
+
+func (c *Coordinator) sendAssignmentLocked(node string, program *pb.Program, shards, summaries []*pb.Shard) {
+	assignment := &pb.Assignment{Program: program, Shards: slices.Clone(summaries)}
+	for index, record := range shards {
+		if record.Current.GetOwner().GetName() == node {
+			assignment.Shards[index] = record
+		}
+	}
+	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: assignment}})
+}
+
+func (c *Coordinator) updateTopology() {
+	c.topologyMutex.Lock()
+	defer c.topologyMutex.Unlock()
+	c.debug.SetTopology(c.getShards(), c.pool.ListNodes())
+}
+
+func (c *Coordinator) getShards() []*pb.Shard {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.shards
+}

@@ -1,0 +1,115 @@
+package coordinator
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+	"strings"
+
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+const (
+	backupCount = 2
+	// zoneLabel names a node's failure domain.
+	zoneLabel = "zone"
+)
+
+// nodeIndex is the pool at one moment.
+type nodeIndex struct {
+	all    []*pb.NodeStatus
+	byName map[string]*pb.NodeStatus
+	// usable lists the nodes that may be given new shards and backups.
+	usable []*pb.NodeStatus
+}
+
+func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
+	index := nodeIndex{all: nodes, byName: make(map[string]*pb.NodeStatus, len(nodes))}
+	for _, node := range nodes {
+		index.byName[node.Record.Peer.Name] = node
+		if isUsable(node) {
+			index.usable = append(index.usable, node)
+		}
+	}
+	return index
+}
+
+func isUsable(node *pb.NodeStatus) bool {
+	return node.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && !node.Record.Draining
+}
+
+// find returns the status of peer, or nil if that incarnation is gone for good.
+func (n nodeIndex) find(peer *pb.Peer) *pb.NodeStatus {
+	if node := n.byName[peer.GetName()]; node != nil && node.Record.Peer.Incarnation == peer.Incarnation {
+		return node
+	}
+	return nil
+}
+
+// isDead says whether peer is gone for good or has been declared dead.
+func (n nodeIndex) isDead(peer *pb.Peer) bool {
+	node := n.find(peer)
+	return node == nil || node.Health == pb.NodeHealth_NODE_HEALTH_DEAD
+}
+
+func filterByLabels(nodes []*pb.NodeStatus, selector map[string]string) []*pb.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *pb.NodeStatus) bool { return !shard.MatchLabels(node.Record.Labels, selector) })
+}
+
+// listLabels returns the labels of the registered nodes, for an error message.
+func (n nodeIndex) listLabels() string {
+	const maxCount = 50
+	var labels []string
+	for _, node := range n.all {
+		for key, value := range node.Record.Labels {
+			labels = append(labels, key+"="+value)
+		}
+	}
+	slices.Sort(labels)
+	if labels = slices.Compact(labels); len(labels) > maxCount {
+		labels = append(labels[:maxCount], "...")
+	}
+	return cmp.Or(strings.Join(labels, ", "), "none")
+}
+
+// chooseBackups keeps the usable ones of present, and adds others. It prefers other zones than the
+// owner's, and then follows a rendezvous order, so that all logs of a node share the same two links.
+func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb.Peer {
+	backups := slices.DeleteFunc(slices.Clone(present), func(peer *pb.Peer) bool {
+		return !isUsable(n.find(peer)) || peer.Name == owner.Record.Peer.Name
+	})
+	ownerHash := hashName(owner.Record.Peer.Name)
+	for len(backups) < backupCount {
+		var best *pb.Peer
+		var bestScore uint64
+		for _, node := range n.usable {
+			peer := node.Record.Peer
+			score := mixHash(ownerHash^hashName(peer.Name)*31) >> 1
+			if node.Record.Labels[zoneLabel] != owner.Record.Labels[zoneLabel] {
+				score |= 1 << 63
+			}
+			if node != owner && score >= bestScore && !slices.ContainsFunc(backups, peer.EqualVT) {
+				best, bestScore = peer, score
+			}
+		}
+		if best == nil {
+			break
+		}
+		backups = append(backups, best)
+	}
+	return backups
+}
+
+func hashName(name string) uint64 {
+	hasher := fnv.New64a()
+	hasher.Write([]byte(name))
+	return hasher.Sum64()
+}
+
+// mixHash spreads the few bits in which the hashes of similar names differ.
+func mixHash(value uint64) uint64 {
+	const oddConstant = 0x9e3779b97f4a7c15
+	value = (value ^ value>>32) * oddConstant
+	return (value ^ value>>29) * oddConstant
+}

@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+const (
+	// placementInterval paces the rounds that nothing triggers: timeouts, and work that a stop has deferred.
+	placementInterval = 250 * time.Millisecond
+	// threadIDBlockSize is the number of thread ids that one write to Raft reserves.
+	threadIDBlockSize = 1 << 16
+	maxLeaseSize      = 4096
+)
+
+type leaseRequest struct {
+	*pb.LeaseRequest
+	node string
+}
+
+// placer runs the placement rounds, which are the only writers of the shard table.
+type placer struct {
+	c       *Coordinator
+	planner *planner
+	nodes   []*pb.NodeStatus
+	// The thread ids above lastThreadID and up to threadIDLimit are reserved and unused.
+	lastThreadID, threadIDLimit uint32
+}
+
+func (c *Coordinator) runPlacement(ctx context.Context) {
+	p := &placer{
+		c:             c,
+		planner:       newPlanner(cmp.Or(int(c.record.Options.GetMaxNodes()), limits.DefaultNodeCount)),
+		lastThreadID:  max(c.record.ThreadIdLimit, shard.MainThreadID),
+		threadIDLimit: c.record.ThreadIdLimit,
+	}
+	ticker := time.NewTicker(placementInterval)
+	defer ticker.Stop()
+	for p.runRound(ctx) == nil {
+		select {
+		case <-c.placementSignal:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// runRound makes at most one write to Raft, however many shards it changes and leases it grants.
+func (p *placer) runRound(ctx context.Context) error {
+	c := p.c
+	nodes := c.pool.ListNodes()
+	if !p.hasNodes(nodes) {
+		c.updateTopology()
+	}
+	isStopped := c.debug.GetState().Stopped
+	c.mu.Lock()
+	plan := p.planner.newPlan(c.shards, nodes)
+	requests, readyGenerations, liveCount := c.leaseRequests, maps.Clone(c.readyGenerations), len(c.threads.locations)
+	c.leaseRequests, c.nodes = nil, plan.nodes
+	c.checkTerminationLocked(isStopped)
+	c.balanceLocked()
+	c.mu.Unlock()
+
+	plan.repairShards(readyGenerations, isStopped, time.Now())
+	if plan.fatalError != "" {
+		c.fail(plan.fatalError)
+		return nil
+	}
+	if len(plan.shards) == 0 {
+		plan.addShard(nil, plan.chooseOwner(nil))
+	}
+	leases := make([]*pb.Lease, len(requests))
+	for index, request := range requests {
+		if p.lastThreadID > math.MaxInt32-2*threadIDBlockSize {
+			c.fail(fmt.Sprintf("the build has used %d thread ids; the limit is %d", p.lastThreadID, math.MaxInt32-2*threadIDBlockSize))
+			return nil
+		}
+		leases[index] = p.grantLease(plan, request.LeaseRequest, liveCount)
+	}
+	if err := p.commitPlan(ctx, plan); err != nil {
+		if ctx.Err() == nil {
+			c.fail(fmt.Sprintf("update the build's record: %v", err))
+		}
+		return err
+	}
+	for index, request := range requests {
+		c.sendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: leases[index]}})
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.waitingReason = plan.waitingReason
+	return nil
+}
+
+// hasNodes says whether the debug server has been given the same verdicts as are in nodes.
+func (p *placer) hasNodes(nodes []*pb.NodeStatus) bool {
+	previous := p.nodes
+	p.nodes = nodes
+	return slices.EqualFunc(previous, nodes, func(left, right *pb.NodeStatus) bool {
+		return left.Health == right.Health && left.Record.Peer.EqualVT(right.Record.Peer)
+	})
+}
+
+func (p *placer) grantLease(plan *plan, request *pb.LeaseRequest, liveCount int) *pb.Lease {
+	lease := &pb.Lease{Id: request.Id, FirstThreadId: p.lastThreadID + 1}
+	if liveCount >= limits.LiveThreadCount {
+		lease.Error = fmt.Sprintf("the build has %d threads that have not ended; the limit is %d", liveCount, limits.LiveThreadCount)
+	} else {
+		lease.Shards, lease.Error = plan.placeThreads(request.Selector, int(min(max(request.Count, 1), maxLeaseSize)))
+	}
+	p.lastThreadID += uint32(max(len(lease.Shards), 1))
+	return lease
+}
+
+func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
+	update := &pb.BuildUpdate{Shards: plan.changed}
+	if p.lastThreadID > p.threadIDLimit {
+		update.ThreadIdLimit = p.lastThreadID + threadIDBlockSize
+	}
+	if update.SizeVT() == 0 {
+		return nil
+	}
+	if _, err := p.c.updateBuild(ctx, update); err != nil {
+		return err
+	}
+	p.threadIDLimit = max(p.threadIDLimit, update.ThreadIdLimit)
+	for _, record := range plan.changed {
+		if current, active := record.Current, record.Active; current.GetGeneration() != active.GetGeneration() {
+			slog.Info("shard reassigned", "build", p.c.record.Id, "shard", record.Id, "generation", current.Generation,
+				"from", active.Owner.Name, "to", current.Owner.Name)
+		}
+	}
+	if len(plan.changed) > 0 {
+		p.c.publishShards(plan.shards)
+		// A shard that was activated in this round may need another backup.
+		p.c.placementSignal.raise()
+	}
+	return nil
+}

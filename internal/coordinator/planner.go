@@ -1,0 +1,211 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+// unrecoverableTimeout is how long a build waits for a node or a backup to return when a shard has lost both.
+const unrecoverableTimeout = 30 * time.Second
+
+// planner decides where shards go. It has no I/O; one goroutine owns it.
+type planner struct {
+	maxNodeCount int
+	// cursors holds, for each selector, the position of the round robin over its shards.
+	cursors map[string]int
+	// unrecoverableTimes holds since when a shard has lacked both its owner and a backup.
+	unrecoverableTimes map[uint32]time.Time
+}
+
+// plan is one round's change to the shard table.
+type plan struct {
+	*planner
+	nodes  nodeIndex
+	shards []*pb.Shard
+	// changed lists the new and replaced entries of shards.
+	changed []*pb.Shard
+	// shardCounts holds the number of shards on each node that has any.
+	shardCounts map[string]int
+	// waitingReason says why some shard cannot run, and fatalError why it never will.
+	waitingReason, fatalError string
+}
+
+func newPlanner(maxNodeCount int) *planner {
+	return &planner{maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[uint32]time.Time{}}
+}
+
+func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {
+	result := &plan{planner: p, nodes: newNodeIndex(nodes), shards: slices.Clone(shards), shardCounts: map[string]int{}}
+	for _, record := range shards {
+		if owner := record.Current.GetOwner(); owner != nil && result.nodes.find(owner) != nil {
+			result.shardCounts[owner.Name]++
+		}
+	}
+	return result
+}
+
+func (p *plan) setShard(record *pb.Shard) {
+	if int(record.Id) == len(p.shards) {
+		p.shards = append(p.shards, record)
+	}
+	p.shards[record.Id] = record
+	p.changed = append(p.changed, record)
+}
+
+// addShard creates a shard on owner, or on no node if that is nil or cannot have a backup.
+func (p *plan) addShard(selector map[string]string, owner *pb.NodeStatus) uint32 {
+	record := &pb.Shard{Id: uint32(len(p.shards)), Selector: selector}
+	if !p.reassign(record, owner) {
+		p.setShard(record)
+	}
+	return record.Id
+}
+
+// reassign starts a new generation of the shard's log with owner. It returns false, and notes why, if it cannot.
+func (p *plan) reassign(record *pb.Shard, owner *pb.NodeStatus) bool {
+	if owner == nil {
+		p.waitingReason = "waiting for a live node"
+		if len(record.Selector) > 0 {
+			p.waitingReason += " with the labels " + shard.FormatLabels(record.Selector)
+		}
+		return false
+	}
+	var present []*pb.Peer
+	if owner.Record.Peer.EqualVT(record.Current.GetOwner()) {
+		present = record.Current.Backups
+	}
+	backups := p.nodes.chooseBackups(owner, present)
+	if len(backups) == 0 {
+		p.waitingReason = "waiting for a second live node to replicate to"
+		return false
+	}
+	if slices.EqualFunc(backups, present, (*pb.Peer).EqualVT) {
+		return true
+	}
+	current := &pb.LogConfiguration{Generation: record.Current.GetGeneration() + 1, Owner: owner.Record.Peer, Backups: backups}
+	// The first generation starts from nothing, so it is active at once.
+	p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: cmp.Or(record.Active, current)})
+	if present == nil {
+		p.shardCounts[current.Owner.Name]++
+	}
+	return true
+}
+
+// rankNodes returns the usable nodes that match selector, least loaded first.
+func (p *plan) rankNodes(selector map[string]string) []*pb.NodeStatus {
+	nodes := filterByLabels(p.nodes.usable, selector)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	getLoad := func(node *pb.NodeStatus) float64 {
+		return float64(node.Load.GetSlotDemand()+node.Load.GetBuildCount()) / float64(max(node.Record.Slots, 1))
+	}
+	slices.SortStableFunc(nodes, func(left, right *pb.NodeStatus) int {
+		return cmp.Or(cmp.Compare(p.shardCounts[left.Record.Peer.Name], p.shardCounts[right.Record.Peer.Name]), cmp.Compare(getLoad(left), getLoad(right)))
+	})
+	return nodes
+}
+
+func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
+	if nodes := p.rankNodes(selector); len(nodes) > 0 {
+		return nodes[0]
+	}
+	return nil
+}
+
+// repairShards activates the generations that are ready, moves shards off dead and draining nodes,
+// and replaces failed backups. A stopped build is not drained, since its threads would show as lost.
+func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, now time.Time) {
+	for _, record := range p.shards {
+		current, changedCount := record.Current, len(p.changed)
+		owner := p.nodes.find(current.GetOwner())
+		if p.nodes.isDead(current.GetOwner()) {
+			if p.isRecoverable(record, now) {
+				p.reassign(record, p.chooseOwner(record.Selector))
+			}
+			continue
+		}
+		delete(p.unrecoverableTimes, record.Id)
+		if owner.Health != pb.NodeHealth_NODE_HEALTH_ALIVE {
+			continue
+		}
+		isActive := current.Generation == record.Active.Generation
+		if owner.Record.Draining && isActive && !isStopped {
+			owner = cmp.Or(p.chooseOwner(record.Selector), owner)
+		}
+		if !isActive && readyGenerations[record.Id] == current.Generation && !slices.ContainsFunc(current.Backups, p.nodes.isDead) {
+			p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: current})
+		}
+		if len(p.changed) == changedCount {
+			p.reassign(record, owner)
+		}
+	}
+}
+
+// isRecoverable says whether every backup of the shard's active log can be asked. Any one of them
+// may hold the only copy of a released effect.
+func (p *plan) isRecoverable(record *pb.Shard, now time.Time) bool {
+	active := record.Active
+	index := slices.IndexFunc(active.GetBackups(), p.nodes.isDead)
+	if index < 0 {
+		delete(p.unrecoverableTimes, record.Id)
+		return true
+	}
+	if p.unrecoverableTimes[record.Id].IsZero() {
+		p.unrecoverableTimes[record.Id] = now
+	}
+	backup := active.Backups[index]
+	p.waitingReason = fmt.Sprintf("waiting for %s or its backup %s to return", active.Owner.Name, backup.Name)
+	isHopeless := p.nodes.find(active.Owner) == nil && p.nodes.find(backup) == nil
+	if isHopeless || now.Sub(p.unrecoverableTimes[record.Id]) >= unrecoverableTimeout {
+		p.fatalError = fmt.Sprintf("cannot recover the threads of %s: its backup %s has failed too, so their event log cannot be proved complete",
+			active.Owner.Name, backup.Name)
+	}
+	return false
+}
+
+// placeThreads returns a shard for each of count new threads, or why no registered node can have them.
+// The threads go to new nodes while the build may grow, and then round robin.
+func (p *plan) placeThreads(selector map[string]string, count int) (placements []uint32, reason string) {
+	key := shard.FormatLabels(selector)
+	if len(filterByLabels(p.nodes.all, selector)) == 0 {
+		return nil, fmt.Sprintf("no node has the labels %s; the available labels are %s", key, p.nodes.listLabels())
+	}
+	var usable, others []uint32
+	covered := map[string]bool{}
+	for _, record := range p.shards {
+		if len(record.Selector) != len(selector) || !shard.MatchLabels(record.Selector, selector) {
+			continue
+		}
+		if owner := record.Current.GetOwner(); isUsable(p.nodes.find(owner)) && !covered[owner.Name] {
+			usable, covered[owner.Name] = append(usable, record.Id), true
+		} else {
+			others = append(others, record.Id)
+		}
+	}
+	for _, node := range p.rankNodes(selector) {
+		name := node.Record.Peer.Name
+		mayGrow := p.shardCounts[name] > 0 || len(p.shardCounts) < p.maxNodeCount
+		if len(placements) < count && !covered[name] && mayGrow && len(p.nodes.usable) > 1 {
+			placements = append(placements, p.addShard(selector, node))
+		}
+	}
+	if len(placements) > 0 {
+		// The round robin goes on with the shards that have had no thread in this round.
+		p.cursors[key] = 0
+	}
+	if usable = append(usable, placements...); len(usable) == 0 {
+		if usable = others; len(usable) == 0 {
+			usable = []uint32{p.addShard(selector, p.chooseOwner(selector))}
+		}
+	}
+	for len(placements) < count {
+		placements = append(placements, usable[p.cursors[key]%len(usable)])
+		p.cursors[key]++
+	}
+	return placements, ""
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+const (
+	// slotStatusDelay merges the changes of a burst, such as one command's end and the next one's start.
+	slotStatusDelay = 2 * time.Millisecond
+	// maxMovableHistorySize keeps a move cheaper than the wait that it saves.
+	maxMovableHistorySize = 256 << 10
+)
+
+// balancer is the node's part in moving threads that wait for a CPU slot to idle nodes. A thread is
+// placed at its spawn, when nobody knows how long its commands will take.
+type balancer struct {
+	// waiting lists, oldest first, the threads that could move when they began their command.
+	waiting []waitingThread
+	timer   *time.Timer
+	armed   bool
+	// sent is the last status that the coordinator got.
+	sent *pb.SlotStatus
+}
+
+type waitingThread struct {
+	thread *thread
+	run    *commandRun
+}
+
+// isPinning says whether request ties a thread to its node. A thread that has seen its node's name
+// stays, and so does one that exchanges messages: its variables would lag behind them during its replay.
+func isPinning(request *pb.Request) bool {
+	return request.GetGetNode() || request.GetSend() != nil || request.GetReceive() != nil
+}
+
+func (b *build) addWaitingThread(t *thread) {
+	isHome := t.image.Info.Shard == t.host.id
+	if isHome && !t.pinned && t.getID() != shard.MainThreadID && len(t.image.History) <= maxMovableHistorySize {
+		b.balancer.waiting = append(b.balancer.waiting, waitingThread{thread: t, run: t.command})
+	}
+}
+
+func (w waitingThread) isStale() bool {
+	t := w.thread
+	return t.command != w.run || w.run.hasSlots || t.isInterrupted() || t.build.gate.stepper == t
+}
+
+func (b *build) noteSlotChange() {
+	if !b.balancer.armed {
+		b.balancer.armed = true
+		b.balancer.timer.Reset(slotStatusDelay)
+	}
+}
+
+func (b *build) sendSlotStatus() {
+	balancer := &b.balancer
+	balancer.armed = false
+	balancer.waiting = slices.DeleteFunc(balancer.waiting, waitingThread.isStale)
+	status := &pb.SlotStatus{FreeSlots: uint32(b.node.runner.GetFreeSlots()), MovableCounts: map[uint32]uint32{}}
+	if status.FreeSlots == 0 {
+		for _, waiting := range balancer.waiting {
+			status.MovableCounts[waiting.thread.host.id]++
+		}
+	}
+	// The coordinator counts down from each status, so only one that offers nothing need not be repeated.
+	if status.SizeVT() > 0 || !status.EqualVT(balancer.sent) {
+		balancer.sent = status
+		b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_SlotStatus{SlotStatus: status}})
+	}
+}
+
+func (b *build) applyMove(order *pb.MoveOrder) {
+	defer b.noteSlotChange()
+	for _, waiting := range b.balancer.waiting {
+		if t := waiting.thread; t.host.id == order.FromShard && !waiting.isStale() && t.mayRun() {
+			t.move = order
+			t.signal()
+			return
+		}
+	}
+}
+
+// depart hands the thread to another shard, where it replays its history and calls run_command again.
+func (t *thread) depart() {
+	t.close()
+	// The thread has passed the breakpoints before its command once already.
+	t.host.shard.RecordTrap(t.getID())
+	t.host.shard.MoveThread(t.getID(), t.move.ToShard)
+}

@@ -1,0 +1,308 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"allstop/internal/command"
+	"allstop/internal/epoch"
+	"allstop/internal/interpreter"
+	"allstop/internal/membership"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+	"allstop/internal/workspace"
+)
+
+// maxEarlyBatchSize bounds the batches kept for shards that are not open yet. Their senders retransmit the others.
+const maxEarlyBatchSize = 32 << 20
+
+// build is the part of one build that runs on this node.
+type build struct {
+	node     *node
+	id       uint64
+	ctx      context.Context
+	cancel   context.CancelFunc
+	commands *command.Group
+	// interpreterSlots admits as many threads to the node's semaphore as that has slots, so that
+	// builds share it equally whatever their numbers of threads.
+	interpreterSlots chan struct{}
+	threadCount      atomic.Int64
+	regenerations    singleflight.Group
+
+	// mu guards the following fields, and the build's shard hosts and threads. Release it with unlock.
+	mu     sync.Mutex
+	closed bool
+	// session leads to the coordinator. eventSession is the one on which it last asked for the
+	// whole state: changes mean nothing on any other.
+	session, eventSession *membership.Session
+	eventSequence         uint64
+	// sentEventSequence is that of the last events sent on eventSession, or 0.
+	sentEventSequence uint64
+	fatalError        string
+
+	source      *pb.Program
+	program     *interpreter.Program
+	breakpoints *pb.BreakpointSet
+
+	// table is indexed by shard id.
+	table  []*pb.Shard
+	shards []*shardHost
+	// openedShards holds every shard that this node has ever opened.
+	openedShards   map[uint32]bool
+	earlyBatches   []*pb.EnvelopeBatch
+	earlyBatchSize int
+	// localBatches go between shards of this node.
+	localBatches []*pb.EnvelopeBatch
+	tickTimer    *time.Timer
+	tickArmed    bool
+
+	threads  map[uint32]*thread
+	gate     gate
+	clock    clock
+	balancer balancer
+
+	lastRequestID uint64
+	leases        map[string]*lease
+	hitCounts     map[uint64]*hitCount
+}
+
+func newBuild(n *node, id uint64) *build {
+	// Sequences that start from the wall clock keep rising across restarts of the node.
+	firstSequence := uint64(time.Now().UnixNano())
+	b := &build{
+		node:             n,
+		id:               id,
+		commands:         n.runner.NewGroup(fmt.Sprintf("b-%d", id)),
+		interpreterSlots: make(chan struct{}, cap(n.interpreterSlots)),
+		eventSequence:    firstSequence,
+		openedShards:     map[uint32]bool{},
+		threads:          map[uint32]*thread{},
+		gate:             newGate(epoch.NewParticipant(firstSequence)),
+		leases:           map[string]*lease{},
+		hitCounts:        map[uint64]*hitCount{},
+	}
+	b.ctx, b.cancel = context.WithCancel(n.ctx)
+	b.tickTimer = b.newTimer(b.tick)
+	b.balancer.timer = b.newTimer(b.sendSlotStatus)
+	b.gate.timer = b.newTimer(func() {})
+	b.clock.timer = b.newTimer(b.clock.fireAlarms)
+	return b
+}
+
+// newTimer returns a stopped timer that calls fire with the lock held.
+func (b *build) newTimer(fire func()) *time.Timer {
+	timer := time.AfterFunc(time.Hour, func() { b.runLocked(fire) })
+	timer.Stop()
+	return timer
+}
+
+// runLocked calls function with the lock held, unless the build has closed.
+func (b *build) runLocked(function func()) {
+	b.mu.Lock()
+	defer b.unlock()
+	if !b.closed {
+		function()
+	}
+}
+
+// unlock does the work that any change may have made possible, and releases the lock.
+func (b *build) unlock() {
+	defer b.mu.Unlock()
+	if b.closed {
+		return
+	}
+	for len(b.localBatches) > 0 {
+		batches := b.localBatches
+		b.localBatches = nil
+		for _, batch := range batches {
+			b.receiveBatch(batch)
+		}
+	}
+	for _, host := range b.shards {
+		if len(host.threads) == 0 {
+			host.reportPassive()
+		}
+		if !b.tickArmed && b.gate.phase == phaseOpen && host.needsTick() {
+			b.tickArmed = true
+			b.tickTimer.Reset(shard.TickInterval)
+		}
+	}
+	b.advanceStop()
+}
+
+func (b *build) tick() {
+	b.tickArmed = false
+	for _, host := range b.shards {
+		host.tick()
+	}
+}
+
+// close ends all threads and returns once all commands are dead.
+func (b *build) close() {
+	b.runLocked(func() {
+		b.closed = true
+		b.closeShards()
+		b.tickTimer.Stop()
+		b.gate.timer.Stop()
+		b.clock.stop()
+	})
+	b.cancel()
+	b.commands.Close()
+}
+
+func (b *build) closeShards() {
+	for len(b.shards) > 0 {
+		b.shards[0].close()
+	}
+}
+
+func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFrame) {
+	receiveTime := time.Now()
+	b.mu.Lock()
+	defer b.unlock()
+	if b.closed {
+		return
+	}
+	participant := b.gate.participant
+	if !participant.AdmitTerm(frame.Term) {
+		session.Send(&pb.NodeFrame{Build: b.id, Term: participant.GetTerm()})
+		return
+	}
+	b.session = session
+	switch kind := frame.Kind.(type) {
+	case *pb.ControllerFrame_Directive:
+		b.applyDirective(frame.Term, kind.Directive, receiveTime)
+	case *pb.ControllerFrame_Assignment:
+		b.applyAssignment(kind.Assignment)
+	case *pb.ControllerFrame_Lease:
+		b.applyLease(kind.Lease)
+	case *pb.ControllerFrame_Move:
+		b.applyMove(kind.Move)
+	case *pb.ControllerFrame_Request:
+		b.answerRequest(kind.Request)
+	case *pb.ControllerFrame_HitCountResponse:
+		b.applyHitCount(kind.HitCountResponse)
+	case *pb.ControllerFrame_LogAcknowledgement:
+		if host := b.findRunningShard(kind.LogAcknowledgement.Shard); host != nil {
+			host.shard.DiscardLines(kind.LogAcknowledgement.SavedLineCount)
+			host.wakeThrottledThreads()
+		}
+	}
+}
+
+// sendFrame sends frame to the coordinator. Whatever a broken session loses is sent again on the next.
+func (b *build) sendFrame(frame *pb.NodeFrame) {
+	if b.session != nil {
+		frame.Build, frame.Term = b.id, b.gate.participant.GetTerm()
+		b.session.Send(frame)
+	}
+}
+
+func (b *build) sendEvents(events *pb.BuildEvents) {
+	if b.session == b.eventSession {
+		b.eventSequence++
+		events.Sequence, b.sentEventSequence = b.eventSequence, b.eventSequence
+		b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Events{Events: events}})
+	}
+}
+
+// fail asks the coordinator to fail the whole build.
+func (b *build) fail(err error) {
+	slog.Error("build cannot continue", "build", b.id, "error", err)
+	b.fatalError = fmt.Sprintf("on %s: %v", b.node.record.Peer.Name, err)
+	b.sendEvents(&pb.BuildEvents{FatalError: b.fatalError})
+}
+
+func (b *build) applyAssignment(assignment *pb.Assignment) {
+	if assignment.Dismiss {
+		b.closeShards()
+		return
+	}
+	if assignment.Program != nil {
+		b.eventSession, b.sentEventSequence = b.session, 0
+		if b.source == nil {
+			b.source = assignment.Program
+			go b.loadProgram()
+		}
+	}
+	for _, record := range assignment.Shards {
+		b.applyShard(record)
+	}
+	if assignment.Program != nil {
+		b.resendState()
+	}
+}
+
+func (b *build) resendState() {
+	b.balancer.sent = nil
+	b.noteSlotChange()
+	for _, host := range b.shards {
+		host.resendState()
+	}
+	for _, lease := range b.leases {
+		if lease.request != nil {
+			b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: lease.request}})
+		}
+	}
+	for _, count := range b.hitCounts {
+		b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_HitCountRequest{HitCountRequest: count.request}})
+	}
+	if b.fatalError != "" {
+		b.sendEvents(&pb.BuildEvents{FatalError: b.fatalError})
+	}
+}
+
+func (b *build) loadProgram() {
+	index := workspace.NewIndex(func() ([]byte, error) { return b.node.artifacts.Read(b.ctx, b.id, b.source.Workspace) })
+	program, err := interpreter.Load(b.ctx, b.source, index)
+	b.runLocked(func() {
+		if err != nil {
+			if b.ctx.Err() == nil {
+				b.fail(fmt.Errorf("load program: %w", err))
+			}
+			return
+		}
+		b.program = program
+		b.configureProgram()
+		for _, t := range b.threads {
+			t.signal()
+		}
+	})
+}
+
+// configureProgram passes the breakpoints and the state of the gate to the interpreter.
+func (b *build) configureProgram() {
+	if b.program != nil {
+		if b.breakpoints != nil {
+			b.program.SetBreakpoints(b.breakpoints)
+		}
+		b.program.SetStopRequested(b.gate.phase == phaseClosed)
+	}
+}
+
+func (b *build) receiveBatch(batch *pb.EnvelopeBatch) {
+	host := b.findRunningShard(batch.ToShard)
+	if host == nil {
+		// A spawn often overtakes the assignment of its shard.
+		if b.earlyBatchSize < maxEarlyBatchSize {
+			b.earlyBatches = append(b.earlyBatches, batch)
+			b.earlyBatchSize += batch.SizeVT()
+		}
+		return
+	}
+	if b.gate.phase == phaseOpen {
+		b.clock.advance(batch.ClockNs)
+	}
+	host.shard.ReceiveBatch(batch)
+}
+
+func (b *build) receiveEarlyBatches() {
+	b.localBatches = append(b.localBatches, b.earlyBatches...)
+	b.earlyBatches, b.earlyBatchSize = nil, 0
+}

@@ -1,0 +1,108 @@
+package node
+
+import (
+	"container/heap"
+	"math"
+	"time"
+)
+
+// clock is the build clock of one node. It stands still during an epoch and never runs backwards.
+// The build's lock guards it.
+type clock struct {
+	// baseNs is the reading at startTime, which is zero while the clock stands still.
+	baseNs    int64
+	startTime time.Time
+	alarms    alarmHeap
+	// timer calls fireAlarms.
+	timer *time.Timer
+}
+
+// alarm calls fire, with the build's lock held, when the clock reaches deadlineNs.
+type alarm struct {
+	deadlineNs int64
+	fire       func()
+	// index is the position in the heap, or -1.
+	index int
+}
+
+func (c *clock) readNs() int64 {
+	if c.startTime.IsZero() {
+		return c.baseNs
+	}
+	return c.baseNs + int64(time.Since(c.startTime))
+}
+
+func (c *clock) start() {
+	if c.startTime.IsZero() {
+		c.startTime = time.Now()
+		c.fireAlarms()
+	}
+}
+
+func (c *clock) stop() {
+	c.baseNs, c.startTime = c.readNs(), time.Time{}
+	c.timer.Stop()
+}
+
+// advance moves the clock forward to readingNs, if it is behind.
+func (c *clock) advance(readingNs int64) {
+	if lagNs := readingNs - c.readNs(); lagNs > 0 {
+		c.baseNs += lagNs
+		c.fireAlarms()
+	}
+}
+
+func (c *clock) setAlarm(delayNs int64, fire func()) *alarm {
+	nowNs := c.readNs()
+	a := &alarm{deadlineNs: nowNs + min(delayNs, math.MaxInt64-nowNs), fire: fire}
+	heap.Push(&c.alarms, a)
+	if a.index == 0 && !c.startTime.IsZero() {
+		c.timer.Reset(time.Duration(delayNs))
+	}
+	return a
+}
+
+func (c *clock) cancelAlarm(a *alarm) {
+	if !a.hasFired() {
+		heap.Remove(&c.alarms, a.index)
+	}
+}
+
+func (a *alarm) hasFired() bool { return a.index < 0 }
+
+func (c *clock) fireAlarms() {
+	if c.startTime.IsZero() {
+		return
+	}
+	nowNs := c.readNs()
+	for len(c.alarms) > 0 && c.alarms[0].deadlineNs <= nowNs {
+		heap.Pop(&c.alarms).(*alarm).fire()
+	}
+	if len(c.alarms) > 0 {
+		c.timer.Reset(time.Duration(c.alarms[0].deadlineNs - nowNs))
+	}
+}
+
+type alarmHeap []*alarm
+
+func (h alarmHeap) Len() int           { return len(h) }
+func (h alarmHeap) Less(i, j int) bool { return h[i].deadlineNs < h[j].deadlineNs }
+
+func (h alarmHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *alarmHeap) Push(element any) {
+	a := element.(*alarm)
+	a.index = len(*h)
+	*h = append(*h, a)
+}
+
+func (h *alarmHeap) Pop() any {
+	last := len(*h) - 1
+	a := (*h)[last]
+	(*h)[last], a.index = nil, -1
+	*h = (*h)[:last]
+	return a
+}

@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"allstop/internal/command"
+	"allstop/internal/pb"
+)
+
+// commandRun is one execution of a native command.
+type commandRun struct {
+	request *pb.CommandRequest
+	// producer goes into the handles of the outputs.
+	producer *pb.ThreadRef
+	// hasSlots is set, under the build's lock, once the command no longer waits for CPU slots.
+	hasSlots bool
+	// started is set, under the build's lock, once the process exists.
+	started *command.Command
+	// result is set, under the build's lock, once the process has ended.
+	result *pb.CommandResult
+}
+
+func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
+	if !t.passGate() {
+		return nil
+	}
+	run := &commandRun{request: request, producer: t.getProducer()}
+	t.command = run
+	t.build.addWaitingThread(t)
+	defer func() { t.command = nil }()
+	return t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
+		result, err := t.build.executeCommand(ctx, run)
+		if err != nil {
+			return &pb.Outcome{Error: err.Error()}
+		}
+		return &pb.Outcome{Command: result}
+	})
+}
+
+// executeCommand is called without the lock. The command holds no CPU slot while its inputs arrive.
+func (b *build) executeCommand(ctx context.Context, run *commandRun) (*pb.CommandResult, error) {
+	request := run.request
+	process, err := b.commands.NewCommand()
+	if err != nil {
+		return nil, err
+	}
+	defer process.Close()
+	for _, path := range request.Outputs {
+		if err := os.MkdirAll(filepath.Join(process.GetDirectory(), filepath.Dir(path)), 0o755); err != nil {
+			return nil, fmt.Errorf("output %q: %w", path, err)
+		}
+	}
+	err = forEachInParallel(ctx, request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
+		path := filepath.Join(process.GetDirectory(), input.Path)
+		err := b.useArtifact(ctx, input.Artifact, func(ref *pb.ArtifactRef) error { return b.node.artifacts.CopyToFile(ctx, b.id, ref, path) })
+		if err != nil {
+			return fmt.Errorf("input %q: %w", input.Path, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := b.acquireCPUSlots(ctx, run, process); err != nil {
+		return nil, err
+	}
+	if err := process.Start(ctx, request.Argv, request.Env); err != nil {
+		return nil, err
+	}
+	result := b.awaitCommand(ctx, run, process)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	for _, path := range request.Outputs {
+		ref, err := b.storeOutput(process, path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("output %q: %w", path, err)
+		}
+		ref.Producer = run.producer
+		result.Outputs = append(result.Outputs, &pb.CommandFile{Path: path, Artifact: ref})
+	}
+	return result, nil
+}
+
+func (b *build) acquireCPUSlots(ctx context.Context, run *commandRun, process *command.Command) error {
+	queuedCommandCount.Inc()
+	defer queuedCommandCount.Dec()
+	b.runLocked(b.noteSlotChange)
+	if err := process.AcquireSlots(ctx, int(run.request.Cpus)); err != nil {
+		return err
+	}
+	b.runLocked(func() {
+		run.hasSlots = true
+		b.noteSlotChange()
+	})
+	// A thread that was ordered to move in the meantime must not also start its command here.
+	return ctx.Err()
+}
+
+// awaitCommand waits until process has ended, and kills it when ctx ends or the build clock reaches its timeout.
+func (b *build) awaitCommand(ctx context.Context, run *commandRun, process *command.Command) *pb.CommandResult {
+	result := &pb.CommandResult{Node: b.node.record.Peer.Name}
+	var timeout *alarm
+	b.runLocked(func() {
+		run.started = process
+		if run.request.TimeoutNs >= 0 {
+			timeout = b.clock.setAlarm(run.request.TimeoutNs, process.Kill)
+		}
+	})
+	defer context.AfterFunc(ctx, process.Kill)()
+	<-process.Done()
+	result.ExitCode = int32(process.GetExitCode())
+	result.Stdout, result.Stderr = process.ReadOutput()
+	b.runLocked(func() {
+		run.result = result
+		b.noteSlotChange()
+		if timeout != nil {
+			result.TimedOut = timeout.hasFired() && result.ExitCode != 0
+			b.clock.cancelAlarm(timeout)
+		}
+	})
+	return result
+}
+
+func (b *build) storeOutput(process *command.Command, path string) (*pb.ArtifactRef, error) {
+	file, err := process.OpenOutput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return b.node.artifacts.Put(b.id, file, info.Mode()&0o100 != 0)
+}

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"allstop/internal/pb"
+)
+
+// maxResponseSize is the size at which a list of messages continues in another frame.
+const maxResponseSize = 1 << 20
+
+// answerRequest serves a debugger's request from the stopped state.
+func (b *build) answerRequest(request *pb.NodeRequest) {
+	response := &pb.NodeResponse{Id: request.Id}
+	switch kind := request.Kind.(type) {
+	case *pb.NodeRequest_RestartThread:
+		if t := b.threads[kind.RestartThread]; t != nil {
+			t.restartRequested = true
+			t.signal()
+		} else {
+			response.Error = fmt.Sprintf("thread %d has ended or has not started", kind.RestartThread)
+		}
+	case *pb.NodeRequest_Messages:
+		if response.Error = b.checkStopped(request.RunCount); response.Error == "" {
+			b.listMessages(kind.Messages.Thread, response)
+		}
+	case *pb.NodeRequest_Query:
+		t := b.threads[kind.Query.Thread]
+		switch response.Error = b.checkStopped(request.RunCount); {
+		case response.Error != "":
+		case t == nil || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED:
+			response.Error = fmt.Sprintf("thread %d is not stopped on %s", kind.Query.Thread, b.node.record.Peer.Name)
+		case kind.Query.GetCommand():
+			response.Query = t.queryCommand(kind.Query)
+		case t.interpreter == nil:
+			response.Query = &pb.QueryResult{Error: fmt.Sprintf("thread %d has not started", t.getID())}
+		default:
+			t.getFrames()
+			t.queryCount++
+			go t.answerQuery(kind.Query, response)
+			return
+		}
+	}
+	b.sendResponse(response)
+}
+
+func (b *build) sendResponse(response *pb.NodeResponse) {
+	b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
+}
+
+// checkStopped returns why the state is not the one of the report with runCount, or "".
+func (b *build) checkStopped(runCount uint64) string {
+	if b.gate.phase != phaseClosed || b.gate.participant.GetRunCount() != runCount {
+		return fmt.Sprintf("%s has resumed since that stop", b.node.record.Peer.Name)
+	}
+	return ""
+}
+
+// listMessages sends all but the last part of the list, which it leaves in response.
+func (b *build) listMessages(thread uint32, response *pb.NodeResponse) {
+	size := 0
+	for _, host := range b.shards {
+		if !host.reported {
+			continue
+		}
+		for _, message := range host.shard.AppendMessages(nil, thread) {
+			if size >= maxResponseSize {
+				b.sendResponse(&pb.NodeResponse{Id: response.Id, Messages: response.Messages, More: true})
+				response.Messages, size = nil, 0
+			}
+			response.Messages = append(response.Messages, message)
+			size += message.SizeVT()
+		}
+	}
+}
+
+// answerQuery evaluates without the lock, so that a slow expression holds up only its own thread.
+func (t *thread) answerQuery(query *pb.Query, response *pb.NodeResponse) {
+	t.queryMutex.Lock()
+	response.Query = t.interpreter.Query(query)
+	t.queryMutex.Unlock()
+
+	t.build.mu.Lock()
+	defer t.build.unlock()
+	t.queryCount--
+	t.build.sendResponse(response)
+	if t.deferred {
+		t.signal()
+	}
+}
+
+func (t *thread) queryCommand(query *pb.Query) *pb.QueryResult {
+	var fields []*pb.Variable
+	if run := t.command; run != nil {
+		var stdout, stderr []byte
+		switch {
+		case run.result != nil:
+			stdout, stderr = run.result.Stdout, run.result.Stderr
+		case run.started != nil:
+			stdout, stderr = run.started.ReadOutput()
+		}
+		arguments := make([]string, len(run.request.Argv))
+		for index, argument := range run.request.Argv {
+			arguments[index] = strconv.Quote(argument)
+		}
+		fields = []*pb.Variable{
+			{Name: "argv", Type: "list", Value: "[" + strings.Join(arguments, ", ") + "]"},
+			{Name: "node", Type: "string", Value: strconv.Quote(t.build.node.record.Peer.Name)},
+			{Name: "stdout", Type: "string", Value: quoteOutput(stdout)},
+			{Name: "stderr", Type: "string", Value: quoteOutput(stderr)},
+		}
+	}
+	start := min(int(query.Start), len(fields))
+	end := min(start+int(query.Count), len(fields))
+	return &pb.QueryResult{Variable: &pb.Variable{ChildCount: uint32(len(fields))}, Children: fields[start:end]}
+}
+
+// quoteOutput returns the end of a command's output as a string literal.
+func quoteOutput(output []byte) string {
+	const maxOutputSize = 16 << 10
+	if len(output) > maxOutputSize {
+		return "..." + strconv.Quote(string(output[len(output)-maxOutputSize:]))
+	}
+	return strconv.Quote(string(output))
+}

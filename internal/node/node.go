@@ -1,0 +1,247 @@
+// Package node is the agent of one build machine. It runs the threads and commands of many builds.
+//
+// Each build on the node has one lock, which guards its gate, its shards and its threads. A thread
+// takes that lock for every builtin with an effect, so nothing has an effect behind a closed gate.
+//
+// A breakpoint travels from thread.Trap (host.go) through build.addHit and build.advanceStop
+// (gate.go) to build.sendReport (report.go). A message travels from thread.sendMessage (calls.go)
+// through the shard package and shardHost.SendBatch to build.receiveBatch and thread.receiveMessage.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/artifact"
+	"allstop/internal/command"
+	"allstop/internal/eventlog"
+	"allstop/internal/identity"
+	"allstop/internal/membership"
+	"allstop/internal/metrics"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// Config holds the flags of the node command.
+type Config struct {
+	ListenAddress string
+	// AdvertiseAddress is the address that other members dial; the listener's if empty.
+	AdvertiseAddress string
+	DataDirectory    string
+	CredentialsFile  string
+	// MetricsAddress serves metrics and health checks unless it is empty.
+	MetricsAddress string
+	Controllers    []string
+	Labels         map[string]string
+	// Slots is the number of CPU slots for commands; the number of processors if 0.
+	Slots       int
+	Freezer     string
+	CommandUser string
+}
+
+type node struct {
+	pb.UnimplementedRegenerationServiceServer
+
+	ctx       context.Context
+	record    *pb.NodeRecord
+	server    *transport.Server
+	dialer    *transport.Dialer
+	mesh      *transport.Mesh
+	agent     *membership.Agent
+	logs      *eventlog.Service
+	artifacts *artifact.Service
+	runner    *command.Runner
+	// interpreterSlots is a semaphore for running Starlark. It leaves one of Go's processors
+	// free, so that a control frame never waits behind a thread.
+	interpreterSlots chan struct{}
+
+	mu     sync.RWMutex
+	builds map[uint64]*build
+}
+
+// Run serves until ctx ends, then kills all commands.
+func Run(ctx context.Context, config Config) error {
+	if config.Slots == 0 {
+		config.Slots = runtime.NumCPU()
+	}
+	if runtime.GOMAXPROCS(0) < 2 {
+		runtime.GOMAXPROCS(2)
+	}
+	credentials, err := identity.LoadCredentials(config.CredentialsFile)
+	if err != nil {
+		return err
+	}
+	self := credentials.GetIdentity()
+	if self.Role != identity.RoleNode {
+		return fmt.Errorf("credentials %s have role %s, expected %s", config.CredentialsFile, self.Role, identity.RoleNode)
+	}
+	unlock, err := lockDataDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+
+	group, ctx := errgroup.WithContext(ctx)
+	n := &node{
+		ctx:              ctx,
+		dialer:           transport.NewDialer(credentials),
+		interpreterSlots: make(chan struct{}, runtime.GOMAXPROCS(0)-1),
+		builds:           map[uint64]*build{},
+	}
+	defer n.dialer.Close()
+	if n.server, err = transport.Listen(config.ListenAddress, credentials); err != nil {
+		return err
+	}
+	defer n.server.Close()
+	if config.AdvertiseAddress == "" {
+		config.AdvertiseAddress = n.server.GetAddress()
+	}
+	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
+	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots)}
+	n.agent = membership.NewAgent(membership.AgentConfig{
+		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
+		GetLoad: n.getLoad, HandleFrame: n.handleFrame, HandleViewChange: n.handleViewChange,
+	})
+	n.mesh = transport.NewMesh(n.server, n.dialer, peer, n.listRelays)
+	defer n.mesh.Close()
+	n.mesh.Handle(transport.ProtocolEnvelopes, n.handleBatch)
+	if n.logs, err = eventlog.NewService(filepath.Join(config.DataDirectory, "logs"), peer, n.mesh); err != nil {
+		return err
+	}
+	defer n.logs.Close()
+	n.artifacts, err = artifact.NewService(artifact.ServiceConfig{
+		Directory: filepath.Join(config.DataDirectory, "artifacts"), Self: peer, Server: n.server, Dialer: n.dialer, Pool: n.agent,
+	})
+	if err != nil {
+		return err
+	}
+	n.runner, err = command.NewRunner(command.Config{
+		Directory: filepath.Join(config.DataDirectory, "commands"), Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser,
+	})
+	if err != nil {
+		return err
+	}
+	defer n.runner.Close()
+	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
+
+	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
+	group.Go(func() error { return n.server.Serve(ctx) })
+	group.Go(func() error { n.agent.Run(ctx); return nil })
+	group.Go(func() error { n.artifacts.Run(ctx); return nil })
+	if config.MetricsAddress != "" {
+		group.Go(func() error { return metrics.Serve(ctx, config.MetricsAddress, n.agent.CheckHealth) })
+	}
+	err = group.Wait()
+	// Closing the builds first keeps the deaths of their commands out of the event logs.
+	for _, b := range n.listBuilds() {
+		n.removeBuild(b)
+	}
+	return err
+}
+
+func (n *node) getLoad() *pb.NodeLoad {
+	load := &pb.NodeLoad{SlotDemand: uint32(n.runner.GetSlotDemand()), ArtifactsDrained: n.artifacts.IsDrained()}
+	for _, b := range n.listBuilds() {
+		if count := b.threadCount.Load(); count > 0 {
+			load.ThreadCount += uint32(count)
+			load.BuildCount++
+		}
+	}
+	return load
+}
+
+func (n *node) listRelays() []*pb.Peer {
+	var relays []*pb.Peer
+	for _, status := range n.agent.ListNodes() {
+		if status.Health == pb.NodeHealth_NODE_HEALTH_ALIVE {
+			relays = append(relays, status.Record.Peer)
+		}
+	}
+	return relays
+}
+
+func (n *node) listBuilds() []*build {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return slices.Collect(maps.Values(n.builds))
+}
+
+func (n *node) findBuild(id uint64) *build {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.builds[id]
+}
+
+// openBuild returns the build with id, or nil if it has ended. A directive, an assignment or an
+// envelope may each be the first news of a build.
+func (n *node) openBuild(id uint64) *build {
+	if b := n.findBuild(id); b != nil || n.agent.HasBuildEnded(id) {
+		return b
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.builds[id] == nil {
+		n.builds[id] = newBuild(n, id)
+	}
+	return n.builds[id]
+}
+
+// removeBuild returns once the commands of b are dead.
+func (n *node) removeBuild(b *build) {
+	b.close()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.builds[b.id] == b {
+		delete(n.builds, b.id)
+	}
+}
+
+func (n *node) handleViewChange() {
+	n.server.CloseRevoked()
+	n.dialer.CloseRevoked()
+	for _, b := range n.listBuilds() {
+		if n.agent.HasBuildEnded(b.id) {
+			go n.removeBuild(b)
+		}
+	}
+	n.logs.RetainBuilds(n.agent.HasBuildEnded)
+}
+
+func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFrame) {
+	switch {
+	case frame.GetEnd():
+		go func() {
+			if b := n.findBuild(frame.Build); b != nil {
+				n.removeBuild(b)
+			}
+			session.Send(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
+		}()
+	case frame.GetAssignment().GetDismiss() && n.findBuild(frame.Build) == nil:
+	default:
+		if b := n.openBuild(frame.Build); b != nil {
+			b.handleFrame(session, frame)
+		}
+	}
+}
+
+func (n *node) handleBatch(from *pb.Peer, frame []byte) {
+	batch := &pb.EnvelopeBatch{}
+	if err := batch.UnmarshalVT(frame); err != nil {
+		slog.Warn("discarded a malformed envelope batch", "from", from.Name, "error", err)
+		return
+	}
+	if b := n.openBuild(batch.Build); b != nil {
+		b.mu.Lock()
+		defer b.unlock()
+		b.receiveBatch(batch)
+	}
+}

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/artifact"
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+const (
+	// maxRegenerationCount bounds how often one use of an artifact may find it lost again.
+	maxRegenerationCount = 3
+	// ownerPollInterval is how often a request that was refused checks whether the producer's shard has moved.
+	ownerPollInterval = 200 * time.Millisecond
+	// regenerationCallTimeout does the same for a node that is silent. The next call rejoins the regeneration.
+	regenerationCallTimeout = 3 * time.Second
+)
+
+// useArtifact calls use, and if the artifact is lost, has it regenerated and calls use again.
+func (b *build) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use func(*pb.ArtifactRef) error) error {
+	for count := 0; ; count++ {
+		err := use(ref)
+		if !errors.Is(err, artifact.ErrLost) || ref.Producer == nil {
+			return err
+		}
+		if count == maxRegenerationCount {
+			return fmt.Errorf("%w; thread %d produced it on %s", err, ref.Producer.Id, ref.Node)
+		}
+		regenerated, reason := b.requestRegeneration(ctx, ref)
+		if reason != nil {
+			return fmt.Errorf("%w; thread %d produced it on %s, and %s", err, ref.Producer.Id, ref.Node, status.Convert(reason).Message())
+		}
+		ref = ref.CloneVT()
+		ref.Node = regenerated.Node
+	}
+}
+
+// requestRegeneration asks whichever node has the producer's shard, and follows the shard when it moves.
+func (b *build) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
+	getOwner := func() (owner *pb.Peer) {
+		b.runLocked(func() { owner = b.getOwner(ref.Producer.Shard) })
+		return owner
+	}
+	ticker := time.NewTicker(ownerPollInterval)
+	defer ticker.Stop()
+	for {
+		if owner := getOwner(); owner != nil {
+			regenerated, err := b.callRegenerate(ctx, owner, ref)
+			if code := status.Code(err); code == codes.OK || code == codes.DataLoss {
+				return regenerated, err
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (b *build) callRegenerate(ctx context.Context, owner *pb.Peer, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
+	connection, err := b.node.dialer.GetConnection(transport.Target{Address: owner.Address, Role: identity.RoleNode, Name: owner.Name})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, regenerationCallTimeout)
+	defer cancel()
+	return pb.NewRegenerationServiceClient(connection).Regenerate(ctx, &pb.RegenerateRequest{Build: b.id, Artifact: ref})
+}
+
+// Regenerate implements pb.RegenerationServiceServer.
+func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
+	if _, err := transport.RequireRole(ctx, identity.RoleNode); err != nil {
+		return nil, err
+	}
+	ref, shardID := request.Artifact, request.Artifact.GetProducer().GetShard()
+	var host *shardHost
+	var recipe *pb.Request
+	b := n.findBuild(request.Build)
+	if b != nil {
+		b.runLocked(func() {
+			if host = b.findRunningShard(shardID); host != nil {
+				recipe = host.shard.GetRecipe(ref.GetDigest())
+			}
+		})
+	}
+	if host == nil {
+		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
+	}
+	if recipe == nil {
+		return nil, status.Error(codes.DataLoss, "it has no recipe, because it had been synced")
+	}
+	// The regeneration belongs to the build, so it outlives a caller that gives up.
+	regenerated, err, _ := b.regenerations.Do(string(ref.Digest), func() (any, error) { return b.followRecipe(recipe, ref) })
+	if b.ctx.Err() != nil {
+		return nil, status.Error(codes.Unavailable, b.ctx.Err().Error())
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.DataLoss, "its regeneration failed: %v", err)
+	}
+	return regenerated.(*pb.ArtifactRef), nil
+}
+
+// followRecipe runs a command in the build's group, so that it stops and resumes with the build.
+func (b *build) followRecipe(recipe *pb.Request, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
+	if recipe.GetCommand() == nil {
+		return b.node.artifacts.Put(b.id, bytes.NewReader(recipe.GetWriteArtifact()), false)
+	}
+	// Another output of the same command may have been regenerated already.
+	if b.node.artifacts.Fetch(b.ctx, b.id, ref) == nil {
+		return &pb.ArtifactRef{Node: b.node.record.Peer.Name}, nil
+	}
+	result, err := b.executeCommand(b.ctx, &commandRun{request: recipe.GetCommand(), producer: ref.Producer})
+	if err != nil {
+		return nil, err
+	}
+	for _, output := range result.Outputs {
+		if bytes.Equal(output.Artifact.Digest, ref.Digest) {
+			return output.Artifact, nil
+		}
+	}
+	return nil, fmt.Errorf("command %q exited with code %d and did not produce the same digest", recipe.GetCommand().Argv, result.ExitCode)
+}

@@ -1,0 +1,115 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"allstop/internal/artifact"
+	"allstop/internal/interpreter"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+// replay is the position of an interpreter in its thread's history.
+type replay struct {
+	// The steps from offset to end are still to be replayed.
+	offset, end uint64
+	// pastHit keeps breakpoints off until the next new call, because the thread had hit one after its last step.
+	pastHit bool
+}
+
+func (t *thread) beginReplay() {
+	t.replay = replay{end: uint64(len(t.image.History)), pastHit: t.image.Trapped}
+	t.recovering = t.recovering && t.replay.end > 0
+}
+
+func (t *thread) IsReplaying() bool {
+	return t.replay.offset < t.replay.end || t.replay.pastHit
+}
+
+// replayCall answers request from the history. replayed is false if the call is a new one.
+// Otherwise a nil outcome means that the thread is interrupted.
+func (t *thread) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed bool) {
+	r := &t.replay
+	if r.offset == r.end {
+		r.pastHit = false
+		return nil, false
+	}
+	step, nextOffset := shard.ReadStep(t.image.History, r.offset)
+	if operation := shard.GetOperation(request); operation != step.Operation {
+		return &pb.Outcome{Error: fmt.Sprintf("replay diverged: the thread called %s where its history has %s",
+			getBuiltinName(operation), getBuiltinName(step.Operation))}, true
+	}
+	outcome = shard.GetOutcome(step)
+	if ref := request.GetReadArtifact(); ref.GetSize() > maxInlineSize && outcome.Error == "" {
+		outcome = t.readArtifact(ref)
+	}
+	if t.recovering && r.offset >= max(t.image.EffectOffset, t.image.CheckpointOffset) && len(outcome.GetCommand().GetOutputs()) > 0 {
+		// No other thread has seen these outputs. If they are lost, running the command again is
+		// right even if it then produces different ones.
+		availability := t.checkOutputs(outcome.Command.Outputs)
+		if availability == nil {
+			return nil, true
+		}
+		if availability.Lost {
+			t.host.shard.RewindThread(t.getID(), &pb.RewindRecord{Offset: r.offset})
+			t.replay, t.recovering = replay{}, false
+			return nil, false
+		}
+	}
+	if r.offset = nextOffset; r.offset == r.end {
+		t.recovering = false
+	}
+	return outcome, true
+}
+
+func (t *thread) checkOutputs(outputs []*pb.CommandFile) *pb.Outcome {
+	b := t.build
+	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
+		for _, output := range outputs {
+			if err := b.node.artifacts.Fetch(ctx, b.id, output.Artifact); errors.Is(err, artifact.ErrLost) {
+				return &pb.Outcome{Lost: true}
+			}
+		}
+		return &pb.Outcome{}
+	})
+}
+
+// describeDivergence explains that a restarted thread did actual where an earlier attempt did expected.
+func (t *thread) describeDivergence(expected *pb.HistoryStep, actual string) string {
+	return fmt.Sprintf("the restarted thread diverged from its earlier attempt, whose effects other threads have seen\n  earlier: %s\n  now:     %s",
+		t.describeCall(expected.Operation, expected.Request), actual)
+}
+
+// describeCall formats a call. request may be nil.
+func (t *thread) describeCall(operation pb.Operation, request *pb.Request) string {
+	functions := t.build.source.Functions
+	format := func(value *pb.Value) string {
+		if value == nil {
+			return "()"
+		}
+		text, err := interpreter.FormatValue(value, functions)
+		if err != nil {
+			return err.Error()
+		}
+		return fmt.Sprintf("%.1000s", text)
+	}
+	arguments := ""
+	switch kind := request.GetKind().(type) {
+	case *pb.Request_Send:
+		arguments = fmt.Sprintf("thread %d, %s", kind.Send.To.Id, format(kind.Send.Value))
+	case *pb.Request_Spawn:
+		spawn := kind.Spawn
+		arguments = fmt.Sprintf("%s, *%s, name = %q, labels = %s, retries = %d",
+			functions[spawn.Entry.Function].Name, format(spawn.Entry.Arguments), spawn.Name, shard.FormatLabels(spawn.Labels), spawn.Retries)
+	case *pb.Request_Cancel:
+		arguments = fmt.Sprintf("thread %d", kind.Cancel.Id)
+	}
+	return fmt.Sprintf("%s(%s)", getBuiltinName(operation), arguments)
+}
+
+func getBuiltinName(operation pb.Operation) string {
+	return strings.ToLower(strings.TrimPrefix(operation.String(), "OPERATION_"))
+}

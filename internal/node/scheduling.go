@@ -1,0 +1,230 @@
+package node
+
+import (
+	"context"
+
+	"allstop/internal/pb"
+)
+
+type runStatus uint8
+
+const (
+	// statusParked is a safe point: the thread waits for a signal.
+	statusParked runStatus = iota
+	// statusActive covers running Starlark and waiting for a processor to do so.
+	statusActive
+	// statusOperation is a safe point: the thread waits for a command or a transfer, and passes the gate afterwards.
+	statusOperation
+	statusEnded
+)
+
+// condition is what a thread waits for. The zero value is always met.
+type condition struct {
+	// isMet is called with the build's lock held.
+	isMet func() bool
+	// needsBuild is set if the condition cannot become true while the rest of the build is stopped.
+	needsBuild bool
+	// blocks is set if only another thread can make it true, and threads lists those that can, if known.
+	blocks  bool
+	threads []*pb.ThreadRef
+}
+
+func (t *thread) isInterrupted() bool {
+	return t.closed || t.image.Cancelled || t.restartRequested || t.move != nil
+}
+
+func (t *thread) hasReasonToRun() bool {
+	return t.condition.isMet == nil || t.isInterrupted() || t.condition.isMet()
+}
+
+// mayRun is the gate, as one thread sees it.
+func (t *thread) mayRun() bool {
+	if t.queryCount > 0 {
+		return false
+	}
+	if t.closed {
+		return true
+	}
+	g := &t.build.gate
+	switch g.phase {
+	case phaseOpen, phaseCoalescing:
+		return t.hit == nil
+	case phaseDraining:
+		return t.hit == nil && t.fresh
+	case phaseStepping:
+		return t.hit == nil && g.participant.GetStep().GetThread() == t.getID()
+	}
+	return false
+}
+
+// signal makes the thread active if it has a reason to run, now or as soon as the gate lets it.
+// A spurious signal is harmless.
+func (t *thread) signal() {
+	if t.status == statusActive || t.status == statusEnded || !t.hasReasonToRun() {
+		return
+	}
+	if t.status == statusOperation && !t.isInterrupted() {
+		return
+	}
+	t.setBlocked(false)
+	t.needsBuild = false
+	switch {
+	case !t.mayRun():
+		t.deferSignal()
+	case t.status == statusOperation:
+		t.cancelOperation()
+	case t.wake == nil:
+		t.activate()
+		t.wake = make(chan struct{}, 1)
+		go t.run()
+	default:
+		t.activate()
+		t.wake <- struct{}{}
+	}
+}
+
+func (t *thread) deferSignal() {
+	if !t.deferred {
+		t.deferred = true
+		t.build.gate.deferred = append(t.build.gate.deferred, t)
+	}
+}
+
+func (t *thread) activate() {
+	g := &t.build.gate
+	t.status = statusActive
+	g.activeCount++
+	t.setFresh(g.admitsEnvelopes())
+}
+
+func (t *thread) deactivate(next runStatus) {
+	t.status = next
+	t.build.gate.activeCount--
+	t.setFresh(false)
+	t.releaseSlot()
+}
+
+func (t *thread) setFresh(fresh bool) {
+	t.build.gate.freshCount += toCount(fresh) - toCount(t.fresh)
+	t.fresh = fresh
+}
+
+func (t *thread) setBlocked(blocked bool) {
+	t.host.blockedCount += toCount(blocked) - toCount(t.blocked)
+	t.blocked = blocked
+}
+
+func toCount(flag bool) int {
+	if flag {
+		return 1
+	}
+	return 0
+}
+
+// waitUntil is the one way through the gate. It returns true, with the lock held throughout from
+// the last check, once awaited is met, the gate lets the thread run, and it has an interpreter slot.
+// The thread then runs to its next statement, so a stop never falls between an effect and the
+// assignment of its result. It returns false if the thread is interrupted.
+func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
+	t.activity, t.condition = activity, awaited
+	defer func() { t.condition = condition{} }()
+	for {
+		switch {
+		case !t.hasReasonToRun():
+			t.noteWait(awaited.needsBuild)
+			t.setBlocked(awaited.blocks)
+			t.park()
+		case !t.mayRun():
+			t.deferSignal()
+			t.park()
+		case t.isInterrupted():
+			t.beginStep()
+			if t.interpreter != nil {
+				t.interpreter.Abort()
+			}
+			return false
+		case !t.hasSlot:
+			t.acquireSlot()
+		default:
+			t.beginStep()
+			t.frames = t.frames[:0]
+			return true
+		}
+	}
+}
+
+// noteWait resumes the whole build if a stepping thread cannot proceed without it.
+func (t *thread) noteWait(needsBuild bool) {
+	t.needsBuild = needsBuild
+	if g := &t.build.gate; needsBuild && g.phase == phaseStepping && g.participant.GetStep().GetThread() == t.getID() {
+		t.build.sendStepBlocked(g.participant.BlockStep())
+	}
+	if needsBuild && t.status == statusActive {
+		t.host.shard.RecordWait(t.image)
+	}
+}
+
+func (t *thread) park() {
+	t.deactivate(statusParked)
+	t.build.unlock()
+	<-t.wake
+	t.build.mu.Lock()
+}
+
+// runOperation runs operation without the lock, with the thread at a safe point, and passes the
+// gate afterwards. It returns nil if the thread is interrupted, which also cancels the context.
+func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.Context) *pb.Outcome) *pb.Outcome {
+	b := t.build
+	ctx, cancel := context.WithCancel(b.ctx)
+	defer cancel()
+	t.activity, t.cancelOperation = activity, cancel
+	t.deactivate(statusOperation)
+	t.noteWait(true)
+	t.signal()
+	b.unlock()
+	outcome := operation(ctx)
+	b.mu.Lock()
+	t.needsBuild = false
+	t.activate()
+	// While the node shuts down, its operations fail for reasons that are not the thread's.
+	if !t.waitUntil(activity, condition{isMet: func() bool { return b.ctx.Err() == nil }}) {
+		return nil
+	}
+	return outcome
+}
+
+// acquireSlot takes an interpreter slot, or gives up when the gate closes. It releases the lock while it waits.
+func (t *thread) acquireSlot() {
+	b := t.build
+	semaphores := [...]chan struct{}{b.interpreterSlots, b.node.interpreterSlots}
+	for index, semaphore := range semaphores {
+		select {
+		case semaphore <- struct{}{}:
+			continue
+		default:
+		}
+		halted, acquired := b.gate.halted, true
+		b.unlock()
+		select {
+		case semaphore <- struct{}{}:
+		case <-halted:
+			acquired = false
+		}
+		b.mu.Lock()
+		if !acquired {
+			for _, held := range semaphores[:index] {
+				<-held
+			}
+			return
+		}
+	}
+	t.hasSlot = true
+}
+
+func (t *thread) releaseSlot() {
+	if t.hasSlot {
+		t.hasSlot = false
+		<-t.build.node.interpreterSlots
+		<-t.build.interpreterSlots
+	}
+}

@@ -1,0 +1,174 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"allstop/internal/eventlog"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+// recoveryTimeout bounds the wait for the backups of a log that is to be recovered.
+const recoveryTimeout = time.Minute
+
+// applyShard follows one entry of the shard table: it opens, recovers, activates or closes that shard.
+//
+// Every change of owner or backups is a new generation of the event log, in two steps. The owner
+// copies the shard's state to the new backups and reports that it is ready. The coordinator then
+// makes the generation the active one in Raft, and only then does the owner release effects under it.
+// Recovery reads the active generation, so it sees every released effect.
+func (b *build) applyShard(record *pb.Shard) {
+	if missing := int(record.Id) + 1 - len(b.table); missing > 0 {
+		b.table = append(b.table, make([]*pb.Shard, missing)...)
+	}
+	previousOwner := b.table[record.Id].GetCurrent().GetOwner()
+	b.table[record.Id] = record
+	current, active, self := record.Current, record.Active, b.node.record.Peer
+
+	host := b.findShard(record.Id)
+	isOwner := self.EqualVT(current.GetOwner())
+	if host != nil && (!isOwner || host.configuration.Generation != current.Generation) {
+		// The state in memory holds every released effect if nobody else has had the shard since.
+		if isOwner && host.running && self.EqualVT(active.Owner) && active.Generation <= host.configuration.Generation {
+			host.openLog(current, host.shard.SwitchLog())
+		} else {
+			host.close()
+			host = nil
+		}
+	}
+	if host == nil && isOwner {
+		host = b.openShard(record)
+	}
+	if host != nil && host.shard != nil && !host.active && active.Generation == current.Generation {
+		host.activate()
+	}
+	if !previousOwner.EqualVT(current.GetOwner()) {
+		for _, other := range b.shards {
+			if other.running {
+				other.shard.Retransmit(record.Id)
+			}
+		}
+	}
+}
+
+func (b *build) openShard(record *pb.Shard) *shardHost {
+	host := &shardHost{
+		build: b, id: record.Id, configuration: record.Current,
+		threads: map[uint32]*thread{}, joiners: map[uint32][]*thread{},
+	}
+	b.shards = append(b.shards, host)
+	isNew := record.Active.Generation == 1 && b.node.record.Peer.EqualVT(record.Active.Owner) && !b.openedShards[record.Id]
+	b.openedShards[record.Id] = true
+	if isNew {
+		host.shard = shard.New(record.Id, host)
+		host.openLog(record.Current, nil)
+		return host
+	}
+	var ctx context.Context
+	ctx, host.cancelRecovery = context.WithTimeout(b.ctx, recoveryTimeout)
+	go host.recover(ctx, record.Active)
+	return host
+}
+
+// recover seals the log of the shard's previous owner, which fences that node, and restores the state.
+func (h *shardHost) recover(ctx context.Context, source *pb.LogConfiguration) {
+	b := h.build
+	defer h.cancelRecovery()
+	snapshot, entries, err := b.node.logs.Recover(ctx, h.getLogID(source), source.Backups)
+	var restored *shard.Shard
+	if err == nil {
+		restored, err = shard.Restore(h.id, h, snapshot, entries)
+	}
+	b.runLocked(func() {
+		switch {
+		case h.closed || b.ctx.Err() != nil:
+		case err != nil:
+			b.fail(fmt.Errorf("cannot recover the threads of %s, because their event log cannot be proved complete: %w", source.Owner.Name, err))
+		default:
+			slog.Info("recovered a shard", "build", b.id, "shard", h.id, "from", source.Owner.Name, "record_count", len(entries))
+			recoveredShardCount.Inc()
+			h.shard, h.obsoleteLogs = restored, append(h.obsoleteLogs, source)
+			h.openLog(h.configuration, restored.SwitchLog())
+		}
+	})
+}
+
+func (h *shardHost) getLogID(configuration *pb.LogConfiguration) eventlog.ID {
+	return eventlog.ID{Build: h.build.id, Shard: h.id, Generation: configuration.Generation}
+}
+
+func (h *shardHost) openLog(configuration *pb.LogConfiguration, snapshot []byte) {
+	if h.writer != nil {
+		h.writer.Close()
+		h.obsoleteLogs = append(h.obsoleteLogs, h.configuration)
+	}
+	h.configuration, h.ready, h.active = configuration, false, false
+	runIfCurrent := func(function func()) {
+		h.build.runLocked(func() {
+			if !h.closed && h.configuration == configuration {
+				function()
+			}
+		})
+	}
+	h.writer = h.build.node.logs.OpenWriter(eventlog.WriterConfig{
+		ID: h.getLogID(configuration), Backups: configuration.Backups, Snapshot: snapshot,
+		OnReady:  func() { runIfCurrent(func() { h.ready = true; h.reportReady() }) },
+		OnCommit: func(index uint64) { runIfCurrent(func() { h.commit(index) }) },
+	})
+}
+
+func (h *shardHost) reportReady() {
+	if h.ready && !h.active {
+		h.SendEvents(&pb.ShardEvents{Shard: h.id, Ready: true})
+	}
+}
+
+func (h *shardHost) commit(index uint64) {
+	h.shard.Commit(index)
+	if h.writer.ShouldCompact() {
+		h.writer.Compact(h.shard.EncodeSnapshot())
+	}
+	h.wakeThrottledThreads()
+}
+
+func (h *shardHost) activate() {
+	b := h.build
+	h.active = true
+	for _, obsolete := range h.obsoleteLogs {
+		b.node.logs.Drop(h.getLogID(obsolete), obsolete.Backups)
+	}
+	h.obsoleteLogs = nil
+	if !h.running {
+		h.running = true
+		for image := range h.shard.IterateThreads() {
+			h.addThread(image, true)
+		}
+		if h.id == 0 {
+			h.shard.StartMain()
+		}
+		h.shard.SetOpen(b.gate.admitsEnvelopes())
+		b.receiveEarlyBatches()
+	}
+	h.changeCount++
+	h.shard.Activate()
+}
+
+// close abandons the shard, because another node has it now or the build has ended.
+func (h *shardHost) close() {
+	b := h.build
+	h.closed = true
+	if h.cancelRecovery != nil {
+		h.cancelRecovery()
+	}
+	if h.writer != nil {
+		h.writer.Close()
+	}
+	for _, t := range h.threads {
+		t.close()
+	}
+	b.shards = slices.DeleteFunc(b.shards, func(other *shardHost) bool { return other == h })
+}

@@ -1,0 +1,200 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"allstop/internal/interpreter"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+// maxCrashCount is the number of node failures without progress after which a thread is taken to be their cause.
+const maxCrashCount = 5
+
+// thread is the goroutine of one virtual thread. The build's lock guards its fields, unless noted.
+type thread struct {
+	build *build
+	host  *shardHost
+	// image is the thread's logged state, which only the shard changes.
+	image *pb.ThreadImage
+	// interpreter is nil until the thread has started.
+	interpreter *interpreter.Thread
+
+	status runStatus
+	// wake carries the signal that makes a parked thread active; nil until the goroutine exists.
+	wake chan struct{}
+	// cancelOperation ends the operation of a thread in statusOperation.
+	cancelOperation context.CancelFunc
+	activity        pb.Activity
+	// condition is what a parked thread waits for, beside the gate.
+	condition condition
+	// blocked is set while only another thread can wake this one, and needsBuild while it cannot
+	// proceed unless the whole build runs.
+	blocked, needsBuild bool
+	// fresh, deferred and throttled say whether the thread is counted or listed under that name by its gate or shard host.
+	fresh, deferred, throttled bool
+	hasSlot                    bool
+
+	// closed is set once the thread no longer belongs to its shard.
+	closed           bool
+	restartRequested bool
+	// move is the order that the thread is carrying out. pinned is set once it cannot move.
+	move   *pb.MoveOrder
+	pinned bool
+	// recovering is set until a recovered thread has replayed its history.
+	recovering bool
+	// replay belongs to the thread's goroutine.
+	replay replay
+
+	// hit is the unconsumed hit that holds the thread.
+	hit *pb.Hit
+	// stepID is the last debugger step that the thread has begun.
+	stepID uint64
+	// frames caches the stack until the thread runs again.
+	frames []uint32
+	// queryCount is the number of debugger queries that keep the thread from running. queryMutex serializes them.
+	queryCount int
+	queryMutex sync.Mutex
+	// command is the thread's native command, if it has one.
+	command *commandRun
+}
+
+func (h *shardHost) addThread(image *pb.ThreadImage, recovering bool) {
+	t := &thread{build: h.build, host: h, image: image, recovering: recovering, activity: pb.Activity_ACTIVITY_QUEUED}
+	h.threads[t.getID()], h.build.threads[t.getID()] = t, t
+	h.build.threadCount.Add(1)
+	liveThreadCount.Inc()
+	t.signal()
+}
+
+func (t *thread) getID() uint32 { return t.image.Info.Id }
+
+func (t *thread) getEntry() *pb.Entry {
+	if t.image.Entry == nil {
+		return t.build.program.GetMainEntry()
+	}
+	return t.image.Entry
+}
+
+// close removes the thread from its shard host. Its goroutine ends without any further effect.
+func (t *thread) close() {
+	t.closed = true
+	t.setBlocked(false)
+	delete(t.host.threads, t.getID())
+	delete(t.build.threads, t.getID())
+	t.build.threadCount.Add(-1)
+	liveThreadCount.Dec()
+	if t.wake != nil {
+		t.signal()
+	}
+}
+
+// run is the thread's goroutine.
+func (t *thread) run() {
+	b := t.build
+	b.mu.Lock()
+	defer b.unlock()
+	defer t.deactivate(statusEnded)
+	t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
+	for !t.closed {
+		if result := t.runAttempt(); result != nil {
+			t.end(result)
+		}
+	}
+}
+
+// runAttempt runs the interpreter once, from the thread's entry. It returns nil if the thread is
+// closed, or is to run again because of continue_as, a retry or a restart.
+func (t *thread) runAttempt() *pb.ThreadResult {
+	image := t.image
+	var exit interpreter.Exit
+	switch {
+	case t.isInterrupted():
+	case image.StartError != "":
+		return t.newFailure(image.StartError)
+	case image.CrashCount >= maxCrashCount:
+		return t.newFailure(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
+	default:
+		exit = t.interpret()
+	}
+	switch {
+	case t.closed:
+		return nil
+	case image.Cancelled:
+		return &pb.ThreadResult{Thread: t.getID(), Cancelled: true, Error: t.describe() + " was cancelled"}
+	case t.restartRequested:
+		t.restart(false)
+		return nil
+	case t.move != nil:
+		t.depart()
+		return nil
+	case exit.Continued || exit.Aborted:
+		return nil
+	case exit.Error == "":
+		return &pb.ThreadResult{Thread: t.getID(), Value: exit.Value}
+	case image.RetriesLeft > 0:
+		t.restart(true)
+		return nil
+	}
+	return t.newFailure(exit.Error)
+}
+
+func (t *thread) interpret() interpreter.Exit {
+	b := t.build
+	isFirstRun := t.interpreter == nil && len(t.image.History) == 0 && !t.image.Trapped
+	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
+	t.beginReplay()
+	t.beginEntryStep(isFirstRun)
+	b.unlock()
+	exit := t.interpreter.Run()
+	b.mu.Lock()
+	t.frames = t.frames[:0]
+	if t.closed || exit.Aborted || exit.Continued || exit.Error != "" {
+		return exit
+	}
+	if expected := shard.GetNextRedoStep(t.image); expected != nil {
+		return interpreter.Exit{Error: t.describeDivergence(expected, "ended")}
+	}
+	if artifacts := exit.Value.GetArtifacts(); t.getID() == shard.MainThreadID && len(artifacts) > 0 {
+		if outcome := t.syncArtifacts(artifacts); outcome.GetError() != "" {
+			return interpreter.Exit{Error: "sync the build's result: " + outcome.Error}
+		}
+	}
+	return exit
+}
+
+func (t *thread) restart(usesRetry bool) {
+	t.restartRequested, t.move = false, nil
+	t.host.shard.RewindThread(t.getID(), &pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: usesRetry})
+	if !usesRetry {
+		// The coordinator may have been told that this thread is blocked for good.
+		t.host.resendState()
+	}
+	if !t.hasSlot {
+		t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
+	}
+}
+
+func (t *thread) end(result *pb.ThreadResult) {
+	g := &t.build.gate
+	t.close()
+	t.host.shard.EndThread(result)
+	if step := g.participant.GetStep(); step != nil && (g.stepper == t || step.Thread == t.getID() && t.stepID != step.Id) {
+		g.stepper = nil
+		t.build.addHit(&pb.Hit{Thread: t.getID(), Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: step.Id, Text: result.Error})
+	}
+}
+
+func (t *thread) describe() string {
+	return fmt.Sprintf("thread %d (%s) on %s", t.getID(), t.image.Info.Name, t.build.node.record.Peer.Name)
+}
+
+func (t *thread) newFailure(reason string) *pb.ThreadResult {
+	attempt := ""
+	if t.image.Attempt > 1 {
+		attempt = fmt.Sprintf(" in attempt %d", t.image.Attempt)
+	}
+	return &pb.ThreadResult{Thread: t.getID(), Error: fmt.Sprintf("%s failed%s: %s", t.describe(), attempt, reason)}
+}
