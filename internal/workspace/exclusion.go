@@ -37,10 +37,13 @@ func isCredentialContent(head []byte) bool {
 	return pemKeyPattern.Match(head) || isJSON && jsonKeyPattern.Match(head)
 }
 
-// removeClusterData returns no entries if they are those of a local cluster's directory.
+// removeClusterData removes what a local cluster has created in its directory, which may be the
+// workspace itself. entries are those of one directory.
 func removeClusterData(entries []fs.DirEntry) []fs.DirEntry {
-	if hasRegularFile(entries, "cluster.json") && hasRegularFile(entries, "client.json") {
-		return nil
+	hasAuthority := slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "credentials" && entry.IsDir() })
+	if !hasAuthority || !hasRegularFile(entries, "cluster.json") {
+		return entries
 	}
-	return entries
+	clusterNames := []string{"cluster.json", "client.json", "credentials", "data", "logs", "processes"}
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return slices.Contains(clusterNames, entry.Name()) })
 }
