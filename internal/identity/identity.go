@@ -44,7 +44,8 @@ const formatVersion = 1
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._@+-]{0,63}$`)
 
-func validateSubject(role Role, name string) error {
+// ValidateSubject returns an error unless credentials can be issued for role and name.
+func ValidateSubject(role Role, name string) error {
 	switch role {
 	case RoleController, RoleNode, RoleUser, RoleAdministrator:
 	default:
@@ -82,5 +83,5 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("certificate %q has %d roles, expected 1", subject.CommonName, len(subject.OrganizationalUnit))
 	}
 	holder := Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName, Serial: certificate.SerialNumber.Text(16)}
-	return holder, validateSubject(holder.Role, holder.Name)
+	return holder, ValidateSubject(holder.Role, holder.Name)
 }
