@@ -63,7 +63,7 @@ func OpenAuthority(directory string) (*Authority, error) {
 
 // Issue returns a PEM bundle of a new private key, its certificate and the authority's certificate.
 func (a *Authority) Issue(role Role, name string, validity time.Duration) ([]byte, error) {
-	if err := validateSubject(role, name); err != nil {
+	if err := ValidateSubject(role, name); err != nil {
 		return nil, err
 	}
 	if validity <= 0 {
