@@ -93,10 +93,26 @@ func (t *supervisedTree) getExit() <-chan int {
 func (t *supervisedTree) freeze(thawed, killed <-chan struct{}) bool {
 	startTime := time.Now()
 	hasLogged := false
+	raised := map[int]bool{}
+	defer func() {
+		for tid := range raised {
+			_ = lowerPriority(tid)
+		}
+	}()
+	minimumPollInterval := minimumPollInterval
+	if interval, err := time.ParseDuration(experimentPoll + "us"); err == nil {
+		minimumPollInterval = interval
+	}
 	for {
-		isFrozen, _, err := t.supervisor.freezer.advanceFreeze()
+		isFrozen, tids, err := t.supervisor.freezer.advanceFreeze()
 		if isFrozen {
 			return true
+		}
+		for _, tid := range tids {
+			if !raised[tid] && experimentBoost != "" {
+				raised[tid] = true
+				raisePriority(tid)
+			}
 		}
 		if err != nil && !hasLogged {
 			slog.Warn("cannot freeze a command", "directory", t.directory, "error", err)

@@ -1,0 +1,100 @@
+package command
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// BenchmarkFreeze measures the time to confirm the freeze of two busy commands beside those of another
+// group. Run it on one core: GOMAXPROCS=2 taskset -c 0 go test -bench Freeze -benchtime 1000x.
+// In the "short" workload each command lasts about 30 ms, so freezes often meet starts and exits.
+func BenchmarkFreeze(b *testing.B) {
+	workloads := map[string]string{
+		"long":  `sh -c 'while :; do :; done'; :`,
+		"short": `sh -c 'i=0; while [ $i -lt 20000 ]; do i=$((i+1)); done'; :`,
+	}
+	for _, freezer := range []string{FreezerCgroup, FreezerSignal} {
+		for _, workload := range []string{"long", "short"} {
+			for _, otherCount := range []int{0, 2, 4} {
+				b.Run(fmt.Sprintf("%s/%s/others=%d", freezer, workload, otherCount), func(b *testing.B) {
+					measureFreeze(b, newTestRunner(b, Config{Freezer: freezer, Slots: 8}), workloads[workload], otherCount)
+				})
+			}
+		}
+	}
+}
+
+func measureFreeze(b *testing.B, runner *Runner, script string, otherCount int) {
+	target, other := runner.NewGroup("target"), runner.NewGroup("other")
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer runner.Close()
+	for _, group := range append(slices.Repeat([]*Group{other}, otherCount), target, target) {
+		workers.Go(func() { repeatScript(group, script) })
+	}
+	time.Sleep(time.Second)
+	random := rand.New(rand.NewPCG(1, 2))
+	var latencies []time.Duration
+	for b.Loop() {
+		time.Sleep(time.Duration(10+random.IntN(20)) * time.Millisecond)
+		startTime := time.Now()
+		confirmed := target.Freeze()
+		if os.Getenv("EXPERIMENT_OTHERS") != "" {
+			other.Freeze()
+		}
+		<-confirmed
+		latencies = append(latencies, time.Since(startTime))
+		other.Thaw()
+		time.Sleep(5 * time.Millisecond)
+		target.Thaw()
+	}
+	slices.Sort(latencies)
+	for _, percentile := range []int{50, 99, 100} {
+		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
+	}
+	b.ReportMetric(0, "ns/op")
+}
+
+// repeatScript runs script until group is closed.
+func repeatScript(group *Group, script string) {
+	for {
+		command, err := group.NewCommand()
+		if err != nil {
+			return
+		}
+		if command.Start(context.Background(), []string{"sh", "-c", script}, nil) == nil {
+			<-command.Done()
+		}
+		command.Close()
+	}
+}
+
+// BenchmarkRun measures the whole life of a command that does nothing, beside the floor of os/exec.
+func BenchmarkRun(b *testing.B) {
+	b.Run("exec", func(b *testing.B) {
+		for b.Loop() {
+			_, err := exec.Command("/bin/true").Output()
+			require.NoError(b, err)
+		}
+	})
+	for _, freezer := range []string{FreezerCgroup, FreezerSignal} {
+		b.Run(freezer, func(b *testing.B) {
+			group := newTestRunner(b, Config{Freezer: freezer, Slots: 1}).NewGroup("build")
+			for b.Loop() {
+				command := newTestCommand(b, group)
+				require.NoError(b, command.Start(b.Context(), []string{"/bin/true"}, nil))
+				<-command.Done()
+				command.Close()
+			}
+		})
+	}
+}

@@ -1,0 +1,169 @@
+package command
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func startTree(t *testing.T, group *Group) (*Command, []int) {
+	command := startScript(t, group, treeScript)
+	return command, waitForTree(t, func() string { return readStdout(command) })
+}
+
+func TestDescendantsDieWithFirstProcess(t *testing.T) {
+	runForFreezers(t, func(t *testing.T, runner *Runner) {
+		command, pids := startTree(t, runner.NewGroup("build"))
+		require.NoError(t, os.WriteFile(filepath.Join(command.GetDirectory(), "exit"), nil, 0o644))
+		waitForSuccess(t, command)
+		requireExited(t, pids)
+	})
+}
+
+func TestKillEndsOnlyItsTree(t *testing.T) {
+	runForFreezers(t, func(t *testing.T, runner *Runner) {
+		group := runner.NewGroup("build")
+		_, bystanderPIDs := startTree(t, group)
+		for _, isFrozen := range []bool{true, false} {
+			command, pids := startTree(t, group)
+			if isFrozen {
+				waitForClose(t, group.Freeze(), "the freeze")
+			}
+			command.Kill()
+			waitForClose(t, command.Done(), "the kill")
+			require.Equal(t, 137, command.GetExitCode())
+			requireExited(t, pids)
+			group.Thaw()
+		}
+		for _, pid := range bystanderPIDs {
+			require.False(t, hasExited(pid))
+		}
+	})
+}
+
+func TestCloseWhileFrozenLeavesNothing(t *testing.T) {
+	runForFreezers(t, func(t *testing.T, runner *Runner) {
+		group := runner.NewGroup("build")
+		command, pids := startTree(t, group)
+		pids = append(pids, getSupervisorPID(command))
+		waitForClose(t, group.Freeze(), "the freeze")
+		runner.Close()
+		requireExited(t, pids)
+		require.Empty(t, listCgroups(t, runner))
+		entries, err := os.ReadDir(runner.directory)
+		require.NoError(t, err)
+		require.Empty(t, entries)
+		_, err = runner.NewGroup("late").NewCommand()
+		require.ErrorIs(t, err, ErrKilled)
+	})
+}
+
+func getSupervisorPID(command *Command) int {
+	return command.tree.(*supervisedTree).supervisor.process.Process.Pid
+}
+
+func listCgroups(t *testing.T, runner *Runner) []cgroup {
+	factory := runner.platform.(*linuxPlatform).cgroups
+	if factory == nil {
+		return nil
+	}
+	cgroups, err := factory.listCgroups()
+	require.NoError(t, err)
+	return cgroups
+}
+
+// runAgent starts treeScript, prints its pids and waits to be killed.
+func runAgent(directory, freezer string, shouldFreeze bool) {
+	runner, err := NewRunner(Config{Directory: directory, Freezer: freezer, Slots: 1})
+	if err != nil {
+		panic(err)
+	}
+	group := runner.NewGroup("build")
+	command, err := group.NewCommand()
+	if err == nil {
+		err = command.Start(context.Background(), []string{"sh", "-c", treeScript}, nil)
+	}
+	if err != nil {
+		panic(err)
+	}
+	for strings.Count(readStdout(command), "\n") < 4 {
+		time.Sleep(time.Millisecond)
+	}
+	if shouldFreeze {
+		<-group.Freeze()
+	}
+	fmt.Print(readStdout(command))
+	time.Sleep(testTimeout)
+	os.Exit(1)
+}
+
+func TestCommandsDieWithAgent(t *testing.T) {
+	runForFreezers(t, func(t *testing.T, runner *Runner) {
+		for _, state := range []string{"running", "frozen"} {
+			log, err := os.Create(filepath.Join(t.TempDir(), "stdout"))
+			require.NoError(t, err)
+			agent := exec.CommandContext(t.Context(), getExecutable(t), runner.directory, runner.GetFreezer(), state)
+			agent.Env, agent.Stdout, agent.Stderr = []string{roleVariable + "=agent"}, log, os.Stderr
+			agent.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+			require.NoError(t, agent.Start())
+			require.NoError(t, log.Close())
+			pids := waitForTree(t, func() string {
+				content, _ := os.ReadFile(log.Name())
+				return string(content)
+			})
+
+			require.NoError(t, syscall.Kill(-agent.Process.Pid, syscall.SIGKILL))
+			require.Error(t, agent.Wait())
+			for _, pid := range pids {
+				waitUntil(t, "the exit of a descendant", func() bool { return hasExited(pid) })
+			}
+			waitUntil(t, "the removal of the cgroup", func() bool { return len(listCgroups(t, runner)) == 0 })
+		}
+	})
+}
+
+func TestSupervisorDeathFailsOnlyItsCommand(t *testing.T) {
+	runForFreezers(t, func(t *testing.T, runner *Runner) {
+		group := runner.NewGroup("build")
+		command := startScript(t, group, "sleep 600 & echo $$ $!; wait")
+		waitUntil(t, "the pids", func() bool { return readStdout(command) != "" })
+		pids, err := parseIntegers(strings.Fields(readStdout(command)))
+		require.NoError(t, err)
+		require.NoError(t, syscall.Kill(getSupervisorPID(command), syscall.SIGKILL))
+		waitForClose(t, command.Done(), "the failure")
+		_, stderr := command.ReadOutput()
+		require.Contains(t, string(stderr), "supervisor")
+		require.Equal(t, 137, command.GetExitCode())
+		waitUntil(t, "the exit of the tree", func() bool { return hasExited(pids[0]) && hasExited(pids[1]) })
+		require.Empty(t, listCgroups(t, runner))
+
+		// The death of an idle supervisor fails nothing.
+		command = startScript(t, group, "true")
+		waitForSuccess(t, command)
+		require.NoError(t, syscall.Kill(getSupervisorPID(command), syscall.SIGKILL))
+		waitUntil(t, "the exit of the supervisor", func() bool { return !command.tree.(*supervisedTree).supervisor.isAlive() })
+		waitForSuccess(t, startScript(t, group, "true"))
+	})
+}
+
+func TestNewRunnerRemovesEarlierState(t *testing.T) {
+	earlier := newTestRunner(t, Config{Freezer: FreezerCgroup, Slots: 1})
+	group := earlier.NewGroup("build")
+	command, pids := startTree(t, group)
+	waitForClose(t, group.Freeze(), "the freeze")
+
+	later := newTestRunner(t, Config{Directory: earlier.directory, Freezer: FreezerCgroup, Slots: 1})
+	require.Empty(t, listCgroups(t, later))
+	require.NoDirExists(t, command.GetDirectory())
+	for _, pid := range pids {
+		waitUntil(t, "the exit of a descendant", func() bool { return hasExited(pid) })
+	}
+}

@@ -1,0 +1,160 @@
+package command
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testTimeout bounds every wait. It is long, because commands get little time on a loaded machine.
+const testTimeout = 2 * time.Minute
+
+// roleVariable makes the test binary act as a program that a test needs.
+const roleVariable = "COMMAND_TEST_ROLE"
+
+func TestMain(m *testing.M) {
+	RunHelperIfRequested()
+	switch os.Getenv(roleVariable) {
+	case "spawner":
+		runSpawner()
+	case "agent":
+		runAgent(os.Args[1], os.Args[2], os.Args[3] == "frozen")
+	}
+	os.Exit(m.Run())
+}
+
+// runSpawner prints from several threads, and from children that another thread starts with vfork.
+func runSpawner() {
+	for range 3 {
+		go func() {
+			runtime.LockOSThread()
+			for range time.Tick(time.Millisecond) {
+				fmt.Print("t")
+			}
+		}()
+	}
+	for {
+		child := exec.Command("printf", "c")
+		child.Stdout = os.Stdout
+		if err := child.Run(); err != nil {
+			panic(err)
+		}
+	}
+}
+
+// runForFreezers runs test once for each freezer.
+func runForFreezers(t *testing.T, test func(t *testing.T, runner *Runner)) {
+	for _, freezer := range []string{FreezerCgroup, FreezerSignal} {
+		t.Run(freezer, func(t *testing.T) {
+			t.Parallel()
+			test(t, newTestRunner(t, Config{Freezer: freezer, Slots: 8}))
+		})
+	}
+}
+
+func newTestRunner(t testing.TB, config Config) *Runner {
+	if config.Directory == "" {
+		config.Directory = filepath.Join(t.TempDir(), "commands")
+	}
+	if config.Freezer == FreezerCgroup {
+		if _, err := newCgroupFactory(t.TempDir()); err != nil {
+			t.Skipf("the cgroup freezer needs a delegated cgroup: %v", err)
+		}
+	}
+	runner, err := NewRunner(config)
+	require.NoError(t, err)
+	t.Cleanup(runner.Close)
+	return runner
+}
+
+func newTestCommand(t testing.TB, group *Group) *Command {
+	command, err := group.NewCommand()
+	require.NoError(t, err)
+	return command
+}
+
+func startScript(t testing.TB, group *Group, script string, env ...string) *Command {
+	command := newTestCommand(t, group)
+	require.NoError(t, command.Start(t.Context(), []string{"sh", "-c", script}, env))
+	return command
+}
+
+func waitForClose(t testing.TB, channel <-chan struct{}, description string) {
+	t.Helper()
+	select {
+	case <-channel:
+	case <-time.After(testTimeout):
+		t.Fatalf("timeout while waiting for %s", description)
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, testTimeout, time.Millisecond, description)
+}
+
+func readStdout(command *Command) string {
+	stdout, _ := command.ReadOutput()
+	return string(stdout)
+}
+
+// waitForSuccess returns the stdout of command, which must exit with 0.
+func waitForSuccess(t testing.TB, command *Command) string {
+	t.Helper()
+	waitForClose(t, command.Done(), "the exit of the command")
+	stdout, stderr := command.ReadOutput()
+	require.Zero(t, command.GetExitCode(), "stderr: %s", stderr)
+	return string(stdout)
+}
+
+// treeScript starts a background child, a setsid child and a double-forked one. Each prints its pid.
+const treeScript = `
+	sh -c 'echo $$; exec sleep 600' &
+	setsid sh -c 'echo $$; exec sleep 600' &
+	(setsid sh -c 'echo $$; exec sleep 600' &)
+	echo $$
+	until [ -e exit ]; do sleep 0.01; done`
+
+// waitForTree returns the pids that treeScript prints.
+func waitForTree(t testing.TB, readOutput func() string) []int {
+	waitUntil(t, "four pids", func() bool { return strings.Count(readOutput(), "\n") == 4 })
+	pids, err := parseIntegers(strings.Fields(readOutput()))
+	require.NoError(t, err)
+	return pids
+}
+
+// hasExited is also true for a zombie, because the init process of a container may not reap it.
+func hasExited(pid int) bool {
+	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+	return err != nil || strings.Contains(string(stat), ") Z ")
+}
+
+func requireExited(t testing.TB, pids []int) {
+	t.Helper()
+	for _, pid := range pids {
+		require.True(t, hasExited(pid), "pid %d is alive", pid)
+	}
+}
+
+func getExecutable(t testing.TB) string {
+	path, err := os.Executable()
+	require.NoError(t, err)
+	return path
+}
