@@ -35,7 +35,7 @@ type operand struct {
 
 func (*operand) AttrNames() []string { return nil }
 
-// Attr applies a unary hook, or selects the binary hook that the following division applies.
+// Attr applies a unary hook, or selects the binary hook that the following ^ applies.
 func (o *operand) Attr(hook string) (starlark.Value, error) {
 	m, v := o.meter, o.value
 	switch hook {

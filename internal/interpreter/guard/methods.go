@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"fmt"
 	"strings"
 
 	"go.starlark.net/starlark"
@@ -18,6 +19,11 @@ var methodNames = func() map[string]bool {
 	}
 	return names
 }()
+
+// binarySetMethods accept a missing argument and then panic.
+var binarySetMethods = map[string]bool{
+	"difference": true, "intersection": true, "issubset": true, "issuperset": true, "symmetric_difference": true,
+}
 
 // method is a bound method of the interpreter that checks its arguments first. Programs never
 // hold a bound method of another type.
@@ -103,6 +109,9 @@ func (m *Meter) checkHashTableMethod(table starlark.Value, name string, argument
 			return m.checkInsertion(table, 1)
 		}
 		return m.checkMutation(table)
+	}
+	if len(arguments) == 0 && binarySetMethods[name] {
+		return fmt.Errorf("%s: got 0 arguments, want 1", name)
 	}
 	addedCount := 0
 	for index, argument := range arguments {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
 
 	"allstop/internal/interpreter/value"
 )
@@ -84,6 +85,12 @@ func (m *Meter) protectFromUnpacking(v starlark.Value, depth int) (starlark.Valu
 	if err := m.Charge(value.GetShallowSize(v)); err != nil {
 		return nil, err
 	}
+	switch v := v.(type) {
+	case *starlark.Dict:
+		return v.Union(new(starlark.Dict)), nil
+	case *starlark.Set:
+		return starlark.Binary(syntax.PIPE, v, new(starlark.Set))
+	}
 	elements := make(starlark.Tuple, 0, starlark.Len(v))
 	for element := range starlark.Elements(v.(starlark.Iterable)) {
 		element, err := m.protectFromUnpacking(element, depth-1)
@@ -91,6 +98,9 @@ func (m *Meter) protectFromUnpacking(v starlark.Value, depth int) (starlark.Valu
 			return nil, err
 		}
 		elements = append(elements, element)
+	}
+	if is[*starlark.List](v) {
+		return starlark.NewList(elements), nil
 	}
 	return elements, nil
 }

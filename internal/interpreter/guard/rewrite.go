@@ -88,7 +88,7 @@ func (r rewriter) rewriteStatements(statements []syntax.Stmt) {
 func (r rewriter) rewriteAssignment(s *syntax.AssignStmt) {
 	s.RHS = r.guardUnpacking(r.rewriteExpression(s.RHS), r.rewriteTarget(s.LHS), 0, s.OpPos)
 	if name := selectOperatorHook(s.Op, s.LHS, s.RHS); name != "" {
-		s.Op, s.RHS = syntax.SLASH_EQ, r.newHook(name, s.RHS, s.OpPos)
+		s.Op, s.RHS = syntax.CIRCUMFLEX_EQ, r.newHook(name, s.RHS, s.OpPos)
 	}
 }
 
@@ -122,7 +122,7 @@ func (r rewriter) guardUnpacking(iterable syntax.Expr, depth, loopDepth int, pos
 	if depth == 0 {
 		return iterable
 	}
-	return &syntax.BinaryExpr{X: newIntLiteral(depth + loopDepth), Op: syntax.SLASH, OpPos: position, Y: r.newHook("unpack", iterable, position)}
+	return &syntax.BinaryExpr{X: newIntLiteral(depth + loopDepth), Op: syntax.CIRCUMFLEX, OpPos: position, Y: r.newHook("unpack", iterable, position)}
 }
 
 func (r rewriter) rewriteKey(key syntax.Expr, position syntax.Position) syntax.Expr {
@@ -184,8 +184,8 @@ func (r rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 	case *syntax.BinaryExpr:
 		e.X, e.Y = r.rewriteExpression(e.X), r.rewriteExpression(e.Y)
 		if name := selectOperatorHook(e.Op, e.X, e.Y); name != "" {
-			// No value defines division by a hook, so the interpreter calls operand.Binary.
-			e.Op, e.Y = syntax.SLASH, r.newHook(name, e.Y, e.OpPos)
+			// No value defines ^ with a hook, so the interpreter calls operand.Binary.
+			e.Op, e.Y = syntax.CIRCUMFLEX, r.newHook(name, e.Y, e.OpPos)
 		}
 	case *syntax.LambdaExpr:
 		r.rewriteArguments(e.Params, false)

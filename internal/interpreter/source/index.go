@@ -163,11 +163,11 @@ func (x *Index) instrumentFunction(function *Function, definition *syntax.DefStm
 		}
 	}
 	function.isDef, function.entrySite = true, len(x.Sites)
-	var prologue []syntax.Stmt
+	definition.Body = nil
 	if loop, isLoop := body[0].(*syntax.WhileStmt); isLoop {
-		prologue = append(prologue, &syntax.ExprStmt{X: i.addSite(SiteEntry, loop.While, loop.While)})
+		definition.Body = append(definition.Body, &syntax.ExprStmt{X: i.addSite(SiteEntry, loop.While, loop.While)})
 	}
-	definition.Body = append(prologue, i.instrumentBlock(body, nil)...)
+	definition.Body = append(definition.Body, i.instrumentBlock(body, nil)...)
 }
 
 func (i *instrumenter) addSite(kind SiteKind, start, end syntax.Position) syntax.Expr {
