@@ -1,0 +1,201 @@
+// Package dapclient is a small Debug Adapter Protocol client for tests and benchmarks. It drives a
+// real adapter process over standard input and output, and shares no code with the adapter.
+package dapclient
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/go-dap"
+)
+
+// Object is the arguments of a request.
+type Object = map[string]any
+
+// Message is a response or an event.
+type Message struct {
+	Type       string          `json:"type"`
+	Event      string          `json:"event"`
+	Command    string          `json:"command"`
+	RequestSeq int             `json:"request_seq"`
+	Success    bool            `json:"success"`
+	Message    string          `json:"message"`
+	Body       json.RawMessage `json:"body"`
+	// Time is when the client had read the message.
+	Time time.Time `json:"-"`
+}
+
+// ErrClosed means that the adapter's output has ended.
+var ErrClosed = errors.New("the adapter closed its output")
+
+// Client is safe for concurrent use.
+type Client struct {
+	process *exec.Cmd
+	input   io.WriteCloser
+	closed  chan struct{}
+
+	writeMutex sync.Mutex
+
+	mu           sync.Mutex
+	lastSequence int
+	responses    map[int]chan *Message
+	// events holds the events that WaitForEvent has not returned.
+	events  []*Message
+	changed chan struct{}
+}
+
+// Start runs the adapter process, which must not have been started.
+func Start(process *exec.Cmd) (*Client, error) {
+	input, err := process.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	output, err := process.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if process.Stderr == nil {
+		process.Stderr = os.Stderr
+	}
+	if err := process.Start(); err != nil {
+		return nil, err
+	}
+	c := &Client{process: process, input: input, closed: make(chan struct{}), responses: map[int]chan *Message{}, changed: make(chan struct{})}
+	go c.readMessages(bufio.NewReaderSize(output, 1<<16))
+	return c, nil
+}
+
+// GetProcess returns the adapter's process.
+func (c *Client) GetProcess() *os.Process { return c.process.Process }
+
+// Close ends the adapter's input and waits for it to exit, killing it after a timeout.
+func (c *Client) Close() {
+	_ = c.input.Close()
+	defer time.AfterFunc(20*time.Second, func() { _ = c.process.Process.Kill() }).Stop()
+	<-c.closed
+	_ = c.process.Wait()
+}
+
+func (c *Client) readMessages(reader *bufio.Reader) {
+	defer close(c.closed)
+	for {
+		content, err := dap.ReadBaseMessage(reader)
+		message := &Message{Time: time.Now()}
+		if err != nil || json.Unmarshal(content, message) != nil {
+			return
+		}
+		c.mu.Lock()
+		if message.Type == "event" {
+			c.events = append(c.events, message)
+			close(c.changed)
+			c.changed = make(chan struct{})
+		} else if response := c.responses[message.RequestSeq]; response != nil {
+			delete(c.responses, message.RequestSeq)
+			response <- message
+		}
+		c.mu.Unlock()
+	}
+}
+
+// Pending is a request whose response has not been read.
+type Pending struct {
+	client   *Client
+	response chan *Message
+}
+
+// Send writes a request without waiting for its response.
+func (c *Client) Send(command string, arguments any) Pending {
+	pending := Pending{client: c, response: make(chan *Message, 1)}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.mu.Lock()
+	c.lastSequence++
+	sequence := c.lastSequence
+	c.responses[sequence] = pending.response
+	c.mu.Unlock()
+	content, err := json.Marshal(Object{"seq": sequence, "type": "request", "command": command, "arguments": arguments})
+	if err == nil {
+		_, err = fmt.Fprintf(c.input, "Content-Length: %d\r\n\r\n%s", len(content), content)
+	}
+	if err != nil {
+		pending.response <- &Message{Command: command, Message: err.Error()}
+	}
+	return pending
+}
+
+// Wait decodes the body of the response into body, unless that is nil. A refusal is an error.
+func (p Pending) Wait(ctx context.Context, body any) error {
+	var message *Message
+	select {
+	case message = <-p.response:
+	case <-p.client.closed:
+		if len(p.response) == 0 {
+			return ErrClosed
+		}
+		message = <-p.response
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if !message.Success {
+		return fmt.Errorf("%s: %s", message.Command, message.Message)
+	}
+	if body == nil {
+		return nil
+	}
+	return json.Unmarshal(message.Body, body)
+}
+
+// Call sends a request and waits for its response.
+func (c *Client) Call(ctx context.Context, command string, arguments, body any) error {
+	return c.Send(command, arguments).Wait(ctx, body)
+}
+
+// WaitForEvent removes and returns the oldest event with one of names. Other events stay queued.
+func (c *Client) WaitForEvent(ctx context.Context, names ...string) (*Message, error) {
+	for isClosed := false; ; {
+		c.mu.Lock()
+		index := slices.IndexFunc(c.events, func(event *Message) bool { return slices.Contains(names, event.Event) })
+		if index >= 0 {
+			event := c.events[index]
+			c.events = slices.Delete(c.events, index, index+1)
+			c.mu.Unlock()
+			return event, nil
+		}
+		changed := c.changed
+		c.mu.Unlock()
+		if isClosed {
+			return nil, fmt.Errorf("wait for %v: %w", names, ErrClosed)
+		}
+		select {
+		case <-changed:
+		case <-c.closed:
+			isClosed = true
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for %v: %w", names, ctx.Err())
+		}
+	}
+}
+
+// TakeEvents removes and returns the queued events with one of names, or all if there are no names.
+func (c *Client) TakeEvents(names ...string) []*Message {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var taken []*Message
+	c.events = slices.DeleteFunc(c.events, func(event *Message) bool {
+		matches := len(names) == 0 || slices.Contains(names, event.Event)
+		if matches {
+			taken = append(taken, event)
+		}
+		return matches
+	})
+	return taken
+}

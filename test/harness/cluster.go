@@ -1,0 +1,177 @@
+package harness
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/dapclient"
+)
+
+// Cluster is a local cluster that ends with its test.
+type Cluster struct {
+	t          testing.TB
+	Directory  string
+	ConfigPath string
+	arguments  []string
+}
+
+// Member is an element of the output of cluster status.
+type Member struct {
+	Name          string            `json:"name"`
+	Role          string            `json:"role"`
+	PID           int               `json:"pid"`
+	Running       bool              `json:"running"`
+	Address       string            `json:"address"`
+	DataDirectory string            `json:"data_directory"`
+	Labels        map[string]string `json:"labels"`
+}
+
+// StartCluster runs cluster up with further arguments, such as "--controllers", "3".
+// If the test fails, it logs the members' warnings and errors.
+func StartCluster(t testing.TB, nodeCount int, arguments ...string) *Cluster {
+	t.Helper()
+	directory := filepath.Join(t.TempDir(), "cluster")
+	c := &Cluster{
+		t: t, Directory: directory, ConfigPath: filepath.Join(directory, "client.json"),
+		arguments: append([]string{"cluster", "up", "--directory", directory, "--nodes", strconv.Itoa(nodeCount)}, arguments...),
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			c.logProblems()
+		}
+		c.Stop()
+	})
+	c.Start()
+	return c
+}
+
+// Start starts the members that are down.
+func (c *Cluster) Start() {
+	c.t.Helper()
+	Run(c.t, c.arguments...).RequireSuccess(c.t)
+}
+
+// Stop ends all members and keeps their data.
+func (c *Cluster) Stop() {
+	c.t.Helper()
+	Run(c.t, "cluster", "down", "--directory", c.Directory).RequireSuccess(c.t)
+}
+
+func (c *Cluster) logProblems() {
+	const maxTailSize = 1500
+	paths, _ := filepath.Glob(filepath.Join(c.Directory, "logs", "*"))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		var problems strings.Builder
+		for line := range strings.Lines(string(content)) {
+			if !strings.Contains(line, `"level":"INFO"`) {
+				problems.WriteString(line)
+			}
+		}
+		if text := problems.String(); text != "" {
+			c.t.Logf("%s:\n%s", filepath.Base(path), text[:min(len(text), maxTailSize)])
+		}
+	}
+}
+
+// ListMembers returns the controllers and nodes.
+func (c *Cluster) ListMembers() []Member {
+	c.t.Helper()
+	output := Run(c.t, "cluster", "status", "--directory", c.Directory, "--json").RequireSuccess(c.t)
+	return Decode[struct{ Members []Member }](c.t, output).Members
+}
+
+// GetMember returns the member called name.
+func (c *Cluster) GetMember(name string) Member {
+	c.t.Helper()
+	for _, member := range c.ListMembers() {
+		if member.Name == name {
+			return member
+		}
+	}
+	require.FailNow(c.t, "no such member", name)
+	return Member{}
+}
+
+// SendSignal sends signal to the process of the member called name.
+func (c *Cluster) SendSignal(name string, signal os.Signal) {
+	c.t.Helper()
+	process, err := os.FindProcess(c.GetMember(name).PID)
+	require.NoError(c.t, err)
+	require.NoError(c.t, process.Signal(signal))
+}
+
+// KillMember kills the member called name, and returns once it is down.
+func (c *Cluster) KillMember(name string) {
+	c.t.Helper()
+	c.SendSignal(name, os.Kill)
+	WaitUntil(c.t, name+" is down", func() bool { return !c.GetMember(name).Running })
+}
+
+// NewCommand returns a command of the binary that uses this cluster.
+func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
+	command := NewCommand(NewContext(c.t), arguments...)
+	command.Env = append(command.Env, "ALLSTOP_CONFIG="+c.ConfigPath)
+	return command
+}
+
+// Run runs the binary against this cluster.
+func (c *Cluster) Run(arguments ...string) Result {
+	c.t.Helper()
+	return RunCommand(c.t, c.NewCommand(arguments...))
+}
+
+// RunProgram runs source to its end. Each of params is NAME=VALUE.
+func (c *Cluster) RunProgram(source string, params ...string) dapclient.Build {
+	c.t.Helper()
+	return c.WaitForBuild(c.SubmitProgram(source, params...))
+}
+
+// SubmitProgram starts source and returns the id of the build.
+func (c *Cluster) SubmitProgram(source string, params ...string) string {
+	c.t.Helper()
+	arguments := []string{"run", WriteProgram(c.t, source), "--detach", "--json"}
+	for _, param := range params {
+		arguments = append(arguments, "--param", param)
+	}
+	return Decode[dapclient.Build](c.t, c.Run(arguments...).RequireSuccess(c.t)).Build
+}
+
+// WaitForBuild returns the build once it has ended, in whatever state.
+func (c *Cluster) WaitForBuild(build string) dapclient.Build {
+	c.t.Helper()
+	result := c.Run("wait", build, "--json")
+	require.Contains(c.t, []int{0, 1}, result.ExitCode, result.Stderr)
+	return Decode[dapclient.Build](c.t, result.Stdout)
+}
+
+// WaitForLog returns the log of build once it contains text.
+func (c *Cluster) WaitForLog(build, text string) (log string) {
+	c.t.Helper()
+	WaitUntil(c.t, "the log contains "+text, func() bool {
+		log = c.Run("logs", build).RequireSuccess(c.t)
+		return strings.Contains(log, text)
+	})
+	return log
+}
+
+// Inspect returns the snapshot of a stopped build.
+func (c *Cluster) Inspect(build string) dapclient.Snapshot {
+	c.t.Helper()
+	return Decode[dapclient.Snapshot](c.t, c.Run("inspect", build, "--json").RequireSuccess(c.t))
+}
+
+// StartAdapter starts a debug adapter that ends with the test. Launch and attach need "config".
+func StartAdapter(t testing.TB) *dapclient.Client {
+	t.Helper()
+	client, err := dapclient.Start(NewCommand(NewContext(t), "dap"))
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}

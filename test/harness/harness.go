@@ -1,0 +1,132 @@
+// Package harness runs the allstop binary for tests: clusters of real processes, the command line
+// and the debug adapter. It uses the public interface only.
+//
+// A package that uses it declares: func TestMain(m *testing.M) { harness.Main(m) }
+package harness
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Timeout bounds every wait. It only turns a hang into a failure, so it is generous.
+const Timeout = 3 * time.Minute
+
+// binaryVariable names an existing binary to test, such as one built with -race.
+const binaryVariable = "ALLSTOP_TEST_BINARY"
+
+var binary string
+
+// Main builds the binary and runs the tests.
+func Main(m *testing.M) {
+	directory, err := os.MkdirTemp("", "allstop-test-")
+	if err == nil {
+		err = os.Chmod(directory, 0o755)
+	}
+	if binary = os.Getenv(binaryVariable); binary == "" && err == nil {
+		binary = filepath.Join(directory, "allstop")
+		build := exec.Command("go", "build", "-o", binary, "allstop/cmd/allstop")
+		build.Stderr = os.Stderr
+		err = build.Run()
+	}
+	exitCode := 1
+	if err == nil {
+		exitCode = m.Run()
+	} else {
+		fmt.Fprintln(os.Stderr, "build allstop:", err)
+	}
+	_ = os.RemoveAll(directory)
+	os.Exit(exitCode)
+}
+
+// GetBinary returns the path of the binary under test.
+func GetBinary() string { return binary }
+
+// GetRepositoryPath returns the absolute path of a file of the repository.
+func GetRepositoryPath(elements ...string) string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(append([]string{filepath.Dir(file), "..", ".."}, elements...)...)
+}
+
+// NewContext returns a context that ends with the test or after Timeout.
+func NewContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Result is a finished run of the binary.
+type Result struct {
+	Stdout, Stderr string
+	ExitCode       int
+}
+
+// NewCommand returns a command of the binary that inherits no client configuration.
+func NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, binary, arguments...)
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "ALLSTOP_CONFIG=") })
+	command.WaitDelay = time.Second
+	return command
+}
+
+// RunCommand runs command to its end.
+func RunCommand(t testing.TB, command *exec.Cmd) Result {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if err := command.Run(); err != nil {
+		_, exited := errors.AsType[*exec.ExitError](err)
+		require.True(t, exited, "run %v: %v", command.Args, err)
+	}
+	return Result{Stdout: stdout.String(), Stderr: stderr.String(), ExitCode: command.ProcessState.ExitCode()}
+}
+
+// Run runs the binary without a client configuration.
+func Run(t testing.TB, arguments ...string) Result {
+	t.Helper()
+	return RunCommand(t, NewCommand(NewContext(t), arguments...))
+}
+
+// RequireSuccess fails the test unless the exit code is 0, and returns the standard output.
+func (r Result) RequireSuccess(t testing.TB) string {
+	t.Helper()
+	require.Zero(t, r.ExitCode, "stdout: %s\nstderr: %s", r.Stdout, r.Stderr)
+	return r.Stdout
+}
+
+// Decode parses text as JSON.
+func Decode[T any, Text ~string | ~[]byte](t testing.TB, text Text) T {
+	t.Helper()
+	var value T
+	require.NoError(t, json.Unmarshal([]byte(text), &value), "JSON: %s", text)
+	return value
+}
+
+// WriteProgram writes source as build.star in a new workspace, and returns its path.
+func WriteProgram(t testing.TB, source string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "build.star")
+	require.NoError(t, os.WriteFile(path, []byte(source), 0o644))
+	return path
+}
+
+// WaitUntil polls condition until it is true, and fails the test after Timeout.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
