@@ -1,0 +1,202 @@
+// Package controller is the controller daemon. It wires Raft, the node registry, the coordinators of
+// its builds and the client API together.
+//
+// A controller answers clients and runs coordinators only while it is ready, that is, in contact with
+// a quorum. It runs each term of a build's coordinator at most once, across restarts: when a
+// coordinator has stopped for any reason, the build continues only under a new term.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/artifact"
+	"allstop/internal/consensus"
+	"allstop/internal/identity"
+	"allstop/internal/limits"
+	"allstop/internal/membership"
+	"allstop/internal/metrics"
+	"allstop/internal/pb"
+	"allstop/internal/poolstate"
+	"allstop/internal/transport"
+)
+
+// DefaultRetention is how long an ended build, with its logs and artifacts, is kept by default.
+const DefaultRetention = 7 * 24 * time.Hour
+
+// Config holds the flags of a controller. Its name is the name in its credentials.
+type Config struct {
+	ListenAddress string
+	// AdvertiseAddress is the address that others dial. It defaults to the one in Controllers.
+	AdvertiseAddress string
+	DataDirectory    string
+	CredentialsFile  string
+	// MetricsAddress serves /metrics and /healthz, unless it is empty.
+	MetricsAddress string
+	// Controllers maps names to addresses. This controller need not be listed.
+	Controllers map[string]string
+	// Bootstrap and TrustDisk are described in consensus.Config.
+	Bootstrap, TrustDisk bool
+	// Retention defaults to DefaultRetention. The Raft leader's value applies.
+	Retention time.Duration
+	// MaxStopDuration caps how long a build stays stopped; 0 for no limit.
+	MaxStopDuration time.Duration
+	// MaxRunningBuilds is the number of running builds past which new ones queue; 0 for the default.
+	// The value of the controller that received the latest submission applies.
+	MaxRunningBuilds int
+}
+
+type controller struct {
+	config    Config
+	name      string
+	server    *transport.Server
+	dialer    *transport.Dialer
+	state     *poolstate.State
+	raft      *consensus.Node
+	registry  *membership.Registry
+	artifacts *artifact.Remote
+	audit     *auditLog
+	// coordinators is updated only under reconcileMu.
+	coordinators *coordinatorSet
+	// maintenanceNeeded has a buffer of one.
+	maintenanceNeeded chan struct{}
+
+	reconcileMu sync.Mutex
+	// view is the one that the registry has.
+	view *pb.PoolView
+	// reconciled closes at the next reconciliation.
+	reconciled chan struct{}
+}
+
+// Run serves until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) error {
+	if config.Retention < 0 || config.MaxRunningBuilds < 0 {
+		return fmt.Errorf("retention %v and running build limit %d must not be negative", config.Retention, config.MaxRunningBuilds)
+	}
+	credentials, err := identity.LoadCredentials(config.CredentialsFile)
+	if err != nil {
+		return err
+	}
+	if self := credentials.GetIdentity(); self.Role != identity.RoleController {
+		return fmt.Errorf("%s holds the credentials of %s; expected those of a controller", config.CredentialsFile, self)
+	}
+	server, err := transport.Listen(config.ListenAddress, credentials)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	dialer := transport.NewDialer(credentials)
+	defer dialer.Close()
+
+	group, ctx := errgroup.WithContext(ctx)
+	c, err := newController(ctx, config, credentials, server, dialer)
+	if err != nil {
+		return err
+	}
+	slog.Info("controller is listening", "controller", c.name, "address", c.config.AdvertiseAddress)
+	group.Go(func() error { return c.raft.Run(ctx) })
+	group.Go(func() error { return server.Serve(ctx) })
+	group.Go(func() error { return metrics.Serve(ctx, config.MetricsAddress, c.checkReady) })
+	for _, run := range []func(context.Context){c.registry.Run, c.runReconciliation, c.runMaintenance, c.audit.run, c.runGauges} {
+		group.Go(func() error {
+			run(ctx)
+			return nil
+		})
+	}
+	defer c.waitForCoordinators()
+	return group.Wait()
+}
+
+// newController registers all services with server. Coordinators run until ctx ends, at the latest.
+func newController(ctx context.Context, config Config, credentials *identity.Credentials, server *transport.Server, dialer *transport.Dialer) (*controller, error) {
+	name := credentials.GetIdentity().Name
+	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	config.MaxRunningBuilds = cmp.Or(config.MaxRunningBuilds, limits.DefaultRunningBuildCount)
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.Controllers[name], server.GetAddress())
+	if err := checkDialAddress(config.AdvertiseAddress); err != nil {
+		return nil, fmt.Errorf("%w; set --advertise", err)
+	}
+	addresses := map[string]string{name: config.AdvertiseAddress}
+	maps.Copy(addresses, config.Controllers)
+
+	c := &controller{
+		config:            config,
+		name:              name,
+		server:            server,
+		dialer:            dialer,
+		state:             poolstate.New(),
+		maintenanceNeeded: make(chan struct{}, 1),
+		view:              &pb.PoolView{},
+		reconciled:        make(chan struct{}),
+	}
+	var err error
+	c.raft, err = consensus.Open(consensus.Config{
+		Name:         name,
+		Directory:    config.DataDirectory,
+		Addresses:    addresses,
+		Bootstrap:    config.Bootstrap,
+		TrustDisk:    config.TrustDisk,
+		Listener:     server.ListenStreams(transport.LaneRaft, []identity.Role{identity.RoleController}),
+		Dialer:       dialer,
+		StateMachine: c.state,
+	})
+	if err != nil {
+		return nil, err
+	}
+	credentials.SetRevocationCheck(func(peer identity.Identity) bool { return membership.IsRevoked(c.state.ListRevocations(), peer) })
+	c.coordinators = newCoordinatorSet(ctx, name, c.newCoordinator, c.requestMaintenance)
+	c.registry = membership.NewRegistry(server, membership.RegistryConfig{
+		HandleSessionStart: c.coordinators.handleSessionStart,
+		HandleFrame:        c.coordinators.handleFrame,
+		HandleNodeChange: func() {
+			c.coordinators.handleNodeChange()
+			c.requestMaintenance()
+		},
+	})
+	c.artifacts = artifact.NewRemote(dialer, c)
+	c.audit = newAuditLog(c.applyCommand)
+
+	artifact.RegisterGateway(server, c.artifacts, c)
+	pb.RegisterPoolServiceServer(server.GetRegistrar(), &poolService{controller: c})
+	pb.RegisterBuildServiceServer(server.GetRegistrar(), &buildService{controller: c})
+	pb.RegisterDebugServiceServer(server.GetRegistrar(), &debugService{controller: c})
+	pb.RegisterAdministrationServiceServer(server.GetRegistrar(), &administrationService{controller: c})
+	pb.RegisterControllerServiceServer(server.GetRegistrar(), &controllerService{controller: c})
+	return c, nil
+}
+
+// checkDialAddress refuses an address that no other machine could dial.
+func checkDialAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() || port == "" || port == "0" {
+		return fmt.Errorf("address %q names no specific host and port", address)
+	}
+	return nil
+}
+
+// checkReady returns the reason why the controller has no quorum, if it has none.
+func (c *controller) checkReady() error {
+	if status, _ := c.raft.GetStatus(); !status.Ready {
+		return errors.New(status.WaitingReason)
+	}
+	return nil
+}
+
+// waitForCoordinators must be called after the context of the coordinators has ended.
+func (c *controller) waitForCoordinators() {
+	c.reconcileMu.Lock()
+	defer c.reconcileMu.Unlock()
+	c.coordinators.group.Wait()
+}

@@ -1,0 +1,150 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"allstop/internal/coordinator"
+	"allstop/internal/pb"
+	"allstop/internal/poolstate"
+)
+
+// coordinatorTerm is one term of one build on this controller.
+type coordinatorTerm struct {
+	term uint64
+	// coordinator and cancel are nil if an earlier process of this controller had the term.
+	coordinator *coordinator.Coordinator
+	cancel      context.CancelFunc
+	// isOver is set once the coordinator has been cancelled or has returned.
+	isOver atomic.Bool
+}
+
+func (t *coordinatorTerm) stop() {
+	if !t.isOver.Swap(true) {
+		t.cancel()
+	}
+}
+
+// coordinatorSet runs the coordinators that Raft assigns to this controller, and routes events to them.
+type coordinatorSet struct {
+	ctx            context.Context
+	controllerName string
+	create         func(*pb.BuildRecord) *coordinator.Coordinator
+	handleReturn   func()
+	group          sync.WaitGroup
+	// terms maps builds to their latest terms here. It is replaced, never changed, so that routing a
+	// frame takes no lock.
+	terms atomic.Pointer[map[uint64]*coordinatorTerm]
+	// wasReady is set once this process has had a current state.
+	wasReady bool
+}
+
+func newCoordinatorSet(ctx context.Context, controllerName string, create func(*pb.BuildRecord) *coordinator.Coordinator, handleReturn func()) *coordinatorSet {
+	s := &coordinatorSet{ctx: ctx, controllerName: controllerName, create: create, handleReturn: handleReturn}
+	s.terms.Store(&map[uint64]*coordinatorTerm{})
+	return s
+}
+
+func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordinator {
+	return coordinator.New(coordinator.Config{Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration})
+}
+
+// stopAll ends all terms, because the controller has no quorum.
+func (s *coordinatorSet) stopAll() {
+	for _, term := range *s.terms.Load() {
+		term.stop()
+	}
+}
+
+// update stops the coordinators that were replaced and starts those of new terms. The state must have
+// been current at some time since the start of the process. Calls must not overlap.
+func (s *coordinatorSet) update(state *poolstate.State) {
+	if s.ctx.Err() != nil {
+		return
+	}
+	terms := maps.Clone(*s.terms.Load())
+	maps.DeleteFunc(terms, func(build uint64, term *coordinatorTerm) bool {
+		record, _ := state.FindBuild(build)
+		if record.GetTerm() != term.term {
+			term.stop()
+			return true
+		}
+		// The coordinator of an ended build returns by itself, once it has told its nodes and clients.
+		return record.End != nil && term.isOver.Load()
+	})
+	var starts []func()
+	for _, record := range state.ListUnendedBuilds() {
+		if record.Coordinator != s.controllerName || record.Queued || terms[record.Id].hasTerm(record.Term) {
+			continue
+		}
+		if previous := terms[record.Id]; previous != nil {
+			previous.stop()
+		}
+		term := &coordinatorTerm{term: record.Term}
+		terms[record.Id] = term
+		if !s.wasReady {
+			term.isOver.Store(true)
+			continue
+		}
+		ctx, cancel := context.WithCancel(s.ctx)
+		term.coordinator, term.cancel = s.create(record), cancel
+		starts = append(starts, func() { s.runTerm(ctx, record.Id, term) })
+	}
+	s.wasReady = true
+	// A coordinator must receive the answers to its first frames.
+	s.terms.Store(&terms)
+	for _, start := range starts {
+		s.group.Go(start)
+	}
+}
+
+func (t *coordinatorTerm) hasTerm(term uint64) bool {
+	return t != nil && t.term == term
+}
+
+func (s *coordinatorSet) runTerm(ctx context.Context, build uint64, term *coordinatorTerm) {
+	slog.Info("coordinator started", "build", build, "term", term.term)
+	termCount.Inc()
+	term.coordinator.Run(ctx)
+	term.stop()
+	s.handleReturn()
+}
+
+// find returns the running coordinator of the record's term, or nil.
+func (s *coordinatorSet) find(record *pb.BuildRecord) *coordinator.Coordinator {
+	if term := (*s.terms.Load())[record.Id]; term.hasTerm(record.Term) && !term.isOver.Load() {
+		return term.coordinator
+	}
+	return nil
+}
+
+// isTermOver reports whether this controller had the record's term, and can no longer run it.
+func (s *coordinatorSet) isTermOver(record *pb.BuildRecord) bool {
+	term := (*s.terms.Load())[record.Id]
+	return term.hasTerm(record.Term) && term.isOver.Load()
+}
+
+func (s *coordinatorSet) handleFrame(node string, frame *pb.NodeFrame) {
+	if term := (*s.terms.Load())[frame.GetBuild()]; term != nil && !term.isOver.Load() {
+		term.coordinator.HandleFrame(node, frame)
+	}
+}
+
+func (s *coordinatorSet) handleSessionStart(node string) {
+	for _, term := range *s.terms.Load() {
+		if !term.isOver.Load() {
+			term.coordinator.HandleSessionStart(node)
+		}
+	}
+}
+
+func (s *coordinatorSet) handleNodeChange() {
+	for _, term := range *s.terms.Load() {
+		if !term.isOver.Load() {
+			term.coordinator.HandleNodeChange()
+		}
+	}
+}

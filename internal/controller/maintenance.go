@@ -1,0 +1,129 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"allstop/internal/consensus"
+	"allstop/internal/pb"
+)
+
+const (
+	// maintenanceInterval is the period of the checks that no event triggers.
+	maintenanceInterval = time.Second
+	// maintenanceDelay follows a round with commands, so that a burst of registrations forms few batches.
+	maintenanceDelay = 10 * time.Millisecond
+	// reservationTimeout is how long an upload may take before its build is submitted.
+	reservationTimeout = 12 * time.Hour
+)
+
+func (c *controller) requestMaintenance() {
+	select {
+	case c.maintenanceNeeded <- struct{}{}:
+	default:
+	}
+}
+
+// runMaintenance proposes the changes that no client asks for, until ctx ends. Each round derives them
+// from the present state, so one that fails or is refused needs no handling.
+func (c *controller) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		isTick := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.maintenanceNeeded:
+		case <-ticker.C:
+			isTick = true
+		}
+		status, _ := c.raft.GetStatus()
+		if !status.Ready {
+			continue
+		}
+		commands := c.planFailovers(status)
+		for _, record := range c.registry.ListUnregistered() {
+			commands = append(commands, &pb.PoolCommand{Kind: &pb.PoolCommand_RegisterNode{RegisterNode: record}})
+		}
+		if isTick {
+			commands = append(commands, c.planExpiry(status)...)
+			c.updateOwnAddress(ctx, status)
+		}
+		if len(commands) > 0 {
+			c.applyCommands(ctx, commands)
+			time.Sleep(maintenanceDelay)
+		}
+	}
+}
+
+// applyCommands proposes commands concurrently, so that they share Raft entries.
+func (c *controller) applyCommands(ctx context.Context, commands []*pb.PoolCommand) {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, command := range commands {
+		group.Go(func() {
+			if _, err := c.applyCommand(ctx, command); err != nil {
+				slog.Debug("maintenance command failed", "error", err)
+			}
+		})
+	}
+	group.Wait()
+	c.reconcile()
+}
+
+// planFailovers gives a new term to the builds whose term on this controller is over and, on the
+// leader, to those of controllers that have failed or were removed.
+func (c *controller) planFailovers(status *consensus.Status) []*pb.PoolCommand {
+	var commands []*pb.PoolCommand
+	for _, record := range c.state.ListUnendedBuilds() {
+		assignment := &pb.CoordinatorAssignment{Build: record.Id, PreviousTerm: record.Term}
+		switch member, found := status.FindMember(record.Coordinator); {
+		case c.coordinators.isTermOver(record):
+			assignment.Controllers = []string{c.name}
+		case status.Leader == c.name && (!found || member.Failed):
+			assignment.Controllers = c.listCoordinatorCandidates(status)
+		default:
+			continue
+		}
+		commands = append(commands, &pb.PoolCommand{Kind: &pb.PoolCommand_AssignCoordinator{AssignCoordinator: assignment}})
+	}
+	return commands
+}
+
+// listCoordinatorCandidates returns this controller, then the other voters that are ready.
+func (c *controller) listCoordinatorCandidates(status *consensus.Status) []string {
+	names := []string{c.name}
+	for _, member := range status.Members {
+		if member.Ready && !member.Learner && member.Name != c.name {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+func (c *controller) planExpiry(status *consensus.Status) []*pb.PoolCommand {
+	expiry := &pb.BuildExpiry{
+		EndedBeforeUnixMs:    time.Now().Add(-c.config.Retention).UnixMilli(),
+		ReservedBeforeUnixMs: time.Now().Add(-reservationTimeout).UnixMilli(),
+	}
+	if status.Leader != c.name || !c.state.HasExpiringBuilds(expiry) {
+		return nil
+	}
+	return []*pb.PoolCommand{{Kind: &pb.PoolCommand_ExpireBuilds{ExpireBuilds: expiry}}}
+}
+
+// updateOwnAddress stores the advertised address, which clients and nodes learn from the Raft group.
+func (c *controller) updateOwnAddress(ctx context.Context, status *consensus.Status) {
+	if member, found := status.FindMember(c.name); !found || member.Address == c.config.AdvertiseAddress {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if err := c.raft.AddMember(ctx, c.name, c.config.AdvertiseAddress); err != nil {
+		slog.Warn("cannot store the advertised address", "address", c.config.AdvertiseAddress, "error", err)
+	}
+}

@@ -1,0 +1,73 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"allstop/internal/membership"
+	"allstop/internal/pb"
+)
+
+const gaugeInterval = time.Second
+
+var (
+	readyGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "allstop_controller_ready",
+		Help: "1 if this controller is in contact with a quorum.",
+	})
+	leaderGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "allstop_controller_leader",
+		Help: "1 if this controller is the Raft leader.",
+	})
+	nodeGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "allstop_nodes",
+		Help: "Registered nodes, by this controller's verdict.",
+	}, []string{"health"})
+	buildGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "allstop_builds",
+		Help: "Unended builds that are assigned to this controller.",
+	}, []string{"state"})
+	termCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "allstop_coordinator_terms_total",
+		Help: "Coordinators that this controller has started, for new builds and after failovers.",
+	})
+)
+
+// runGauges samples the gauges until ctx ends.
+func (c *controller) runGauges(ctx context.Context) {
+	for {
+		c.sampleGauges()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(gaugeInterval):
+		}
+	}
+}
+
+func (c *controller) sampleGauges() {
+	toNumber := map[bool]float64{true: 1}
+	status, _ := c.raft.GetStatus()
+	readyGauge.Set(toNumber[status.Ready])
+	leaderGauge.Set(toNumber[status.Leader == c.name])
+
+	nodeCounts := map[pb.NodeHealth]float64{pb.NodeHealth_NODE_HEALTH_ALIVE: 0, pb.NodeHealth_NODE_HEALTH_UNREACHABLE: 0, pb.NodeHealth_NODE_HEALTH_DEAD: 0}
+	for _, node := range c.ListNodes() {
+		nodeCounts[node.Health]++
+	}
+	for health, count := range nodeCounts {
+		nodeGauge.WithLabelValues(membership.FormatHealth(health)).Set(count)
+	}
+
+	countsByQueued := map[bool]float64{}
+	for _, record := range c.state.ListUnendedBuilds() {
+		if record.Coordinator == c.name {
+			countsByQueued[record.Queued]++
+		}
+	}
+	buildGauge.WithLabelValues("queued").Set(countsByQueued[true])
+	buildGauge.WithLabelValues("running").Set(countsByQueued[false])
+}

@@ -1,0 +1,122 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"allstop/internal/coordinator"
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// peerStatusTimeout bounds the wait for another controller's live statuses.
+const peerStatusTimeout = 500 * time.Millisecond
+
+// describeBuilds returns a status for each record. That of a running build comes from its coordinator,
+// or says that the coordinator has not answered.
+func (c *controller) describeBuilds(ctx context.Context, records ...*pb.BuildRecord) []*pb.BuildStatus {
+	remoteStatuses := c.fetchRemoteStatuses(ctx, records)
+	statuses := make([]*pb.BuildStatus, len(records))
+	for index, record := range records {
+		if buildStatus := remoteStatuses[record.Id]; buildStatus != nil {
+			statuses[index] = buildStatus
+			continue
+		}
+		statuses[index] = c.describeBuild(record)
+		if isRunning(record) && c.coordinators.find(record) == nil {
+			statuses[index].WaitingReason = fmt.Sprintf("its coordinator on %s does not answer", record.Coordinator)
+		}
+	}
+	return statuses
+}
+
+// describeBuild returns a new status from the coordinator if it runs here, or else from the record.
+func (c *controller) describeBuild(record *pb.BuildRecord) *pb.BuildStatus {
+	if running := c.coordinators.find(record); running != nil && record.End == nil {
+		return c.addCoordinatorAddress(running.GetStatus())
+	}
+	buildStatus := c.addCoordinatorAddress(coordinator.DescribeBuild(record))
+	if record.Queued {
+		buildStatus.WaitingReason = "queued, because the pool is at its limit of running builds"
+	}
+	return buildStatus
+}
+
+// addCoordinatorAddress returns a copy of the status of an unended build, with the address set.
+func (c *controller) addCoordinatorAddress(buildStatus *pb.BuildStatus) *pb.BuildStatus {
+	if buildStatus.End != nil {
+		return buildStatus
+	}
+	raftStatus, _ := c.raft.GetStatus()
+	member, _ := raftStatus.FindMember(buildStatus.Coordinator)
+	buildStatus = buildStatus.CloneVT()
+	buildStatus.CoordinatorAddress = member.Address
+	return buildStatus
+}
+
+func isRunning(record *pb.BuildRecord) bool {
+	return record.End == nil && !record.Queued
+}
+
+// fetchRemoteStatuses returns the statuses of the running builds among records that other controllers
+// coordinate, as far as those answer in time.
+func (c *controller) fetchRemoteStatuses(ctx context.Context, records []*pb.BuildRecord) map[uint64]*pb.BuildStatus {
+	requests := map[string]*pb.CoordinatedBuildsRequest{}
+	for _, record := range records {
+		if isRunning(record) && record.Coordinator != c.name {
+			if requests[record.Coordinator] == nil {
+				requests[record.Coordinator] = &pb.CoordinatedBuildsRequest{}
+			}
+			requests[record.Coordinator].Builds = append(requests[record.Coordinator].Builds, record.Id)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerStatusTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	statuses := map[uint64]*pb.BuildStatus{}
+	raftStatus, _ := c.raft.GetStatus()
+	for _, member := range raftStatus.Members {
+		if requests[member.Name] == nil || !member.Ready {
+			continue
+		}
+		group.Go(func() {
+			connection, err := c.dialer.GetConnection(transport.Target{Address: member.Address, Role: identity.RoleController, Name: member.Name})
+			if err != nil {
+				return
+			}
+			// After an error the list is empty.
+			list, _ := pb.NewControllerServiceClient(connection).ListCoordinatedBuilds(ctx, requests[member.Name])
+			mu.Lock()
+			defer mu.Unlock()
+			for _, buildStatus := range list.GetBuilds() {
+				statuses[buildStatus.Build] = buildStatus
+			}
+		})
+	}
+	group.Wait()
+	return statuses
+}
+
+// controllerService serves other controllers.
+type controllerService struct {
+	pb.UnsafeControllerServiceServer
+	controller *controller
+}
+
+func (s *controllerService) ListCoordinatedBuilds(ctx context.Context, request *pb.CoordinatedBuildsRequest) (*pb.BuildList, error) {
+	c := s.controller
+	if _, err := c.synchronizeFor(ctx, identity.RoleController); err != nil {
+		return nil, err
+	}
+	list := &pb.BuildList{}
+	for _, build := range request.Builds {
+		if record, err := c.state.FindBuild(build); err == nil && (record.End != nil || c.coordinators.find(record) != nil) {
+			list.Builds = append(list.Builds, c.describeBuild(record))
+		}
+	}
+	return list, nil
+}
