@@ -1,0 +1,275 @@
+package debugserver_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/debugserver"
+	"allstop/internal/epoch"
+	"allstop/internal/pb"
+)
+
+// fakeNode hosts the shard with its index, and in it the thread index+1, which has one message.
+type fakeNode struct {
+	participant  *epoch.Participant
+	breakpoints  *pb.BreakpointSet
+	silent       bool
+	requestCount int
+	hitAnswers   []bool
+}
+
+// harness is the Host of a server, with Raft and two nodes. It runs in a synctest bubble.
+type harness struct {
+	t      *testing.T
+	server *debugserver.Server
+	cancel context.CancelFunc
+	frames chan func()
+
+	mutex       sync.Mutex
+	record      *pb.BuildRecord
+	statuses    []*pb.NodeStatus
+	nodes       []*fakeNode
+	lines       []*pb.LogLine
+	writeCount  int
+	raftStalled chan struct{}
+}
+
+func runTest(t *testing.T, options *pb.BuildOptions, test func(t *testing.T, h *harness)) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	synctest.Test(t, func(t *testing.T) {
+		h := &harness{t: t, frames: make(chan func(), 10_000), record: &pb.BuildRecord{Id: 12, Owner: "ada", Options: options}}
+		for index := range uint32(2) {
+			peer := &pb.Peer{Name: fmt.Sprintf("node-%d", index), Incarnation: 1}
+			configuration := &pb.LogConfiguration{Generation: 1, Owner: peer}
+			h.record.Shards = append(h.record.Shards, &pb.Shard{Id: index, Current: configuration, Active: configuration})
+			h.statuses = append(h.statuses, &pb.NodeStatus{Record: &pb.NodeRecord{Peer: peer}, Health: pb.NodeHealth_NODE_HEALTH_ALIVE})
+			h.nodes = append(h.nodes, &fakeNode{participant: epoch.NewParticipant(0)})
+		}
+		go func() {
+			for {
+				select {
+				case deliver := <-h.frames:
+					deliver()
+				case <-t.Context().Done():
+					return
+				}
+			}
+		}()
+		h.startNextTerm()
+		test(t, h)
+	})
+}
+
+// startNextTerm ends the present server, if any, and starts one from what Raft holds.
+func (h *harness) startNextTerm() {
+	if h.cancel != nil {
+		h.cancel()
+		synctest.Wait()
+	}
+	h.record = h.record.CloneVT()
+	h.record.Term++
+	h.lines = nil
+	var ctx context.Context
+	ctx, h.cancel = context.WithCancel(h.t.Context())
+	h.server = debugserver.New(debugserver.Config{Record: h.record.CloneVT(), Host: h})
+	h.server.SetTopology(h.record.Shards, h.statuses)
+	go h.server.Run(ctx)
+	synctest.Wait()
+}
+
+func (h *harness) SendFrame(name string, frame *pb.ControllerFrame) {
+	index := slices.IndexFunc(h.statuses, func(status *pb.NodeStatus) bool { return status.Record.Peer.Name == name })
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	node := h.nodes[index]
+	switch kind := frame.Kind.(type) {
+	case *pb.ControllerFrame_Directive:
+		if !node.silent {
+			h.applyDirective(index, kind.Directive)
+		}
+	case *pb.ControllerFrame_Request:
+		if !node.silent {
+			h.answerRequest(index, kind.Request)
+		}
+	case *pb.ControllerFrame_HitCountResponse:
+		node.hitAnswers = append(node.hitAnswers, kind.HitCountResponse.Satisfied)
+	}
+}
+
+func (h *harness) applyDirective(index int, directive *pb.Directive) {
+	node := h.nodes[index]
+	effects := node.participant.ApplyDirective(h.record.Term, directive, directive.Step.GetThread() == uint32(index+1), 0)
+	if directive.Breakpoints != nil {
+		node.breakpoints = directive.Breakpoints
+	}
+	if effects.GateStatus != nil {
+		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: effects.GateStatus}})
+	}
+	if effects.StopRequest != nil {
+		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_StopRequest{StopRequest: effects.StopRequest}})
+	}
+	if effects.ReportDue {
+		report := node.participant.NewReport(0)
+		thread := &pb.ThreadReport{Info: h.ListThreads(uint32(index))[0], State: pb.ThreadState_THREAD_STATE_STOPPED, MailboxCount: 1}
+		report.Shards = []*pb.ShardReport{{Shard: uint32(index), Generation: 1, Threads: []*pb.ThreadReport{thread}}}
+		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report.CloneVT()}})
+	}
+}
+
+func (h *harness) answerRequest(index int, request *pb.NodeRequest) {
+	node, response := h.nodes[index], &pb.NodeResponse{Id: request.Id}
+	node.requestCount++
+	switch {
+	case request.GetRestartThread() != 0:
+	case request.RunCount != node.participant.GetRunCount():
+		response.Error = "the node has run"
+	case request.GetQuery() != nil:
+		response.Query = &pb.QueryResult{Variable: &pb.Variable{Value: fmt.Sprint("answer ", node.requestCount)}}
+	default:
+		part := &pb.NodeResponse{Id: request.Id, More: true, Messages: []*pb.PendingMessage{{From: 9, To: uint32(index + 1), Sequence: 1}}}
+		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: part}})
+	}
+	h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
+}
+
+func (h *harness) sendToServer(index int, frame *pb.NodeFrame) {
+	server := h.server
+	frame.Term = h.record.Term
+	h.frames <- func() { server.HandleFrame(fmt.Sprintf("node-%d", index), frame) }
+}
+
+func (h *harness) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
+	h.mutex.Lock()
+	stalled := h.raftStalled
+	h.mutex.Unlock()
+	if stalled != nil {
+		select {
+		case <-stalled:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.writeCount++
+	h.record.DebugState, h.record.EpochLimit = update.DebugState, max(h.record.EpochLimit, update.EpochLimit)
+	return h.record.CloneVT(), nil
+}
+
+func (h *harness) ListThreads(shard uint32) []*pb.ThreadInfo {
+	return []*pb.ThreadInfo{{Id: shard + 1, Shard: shard}}
+}
+
+func (h *harness) FindThread(id uint32) (uint32, bool) { return id - 1, id == 1 || id == 2 }
+
+func (h *harness) PublishLogs(lines []*pb.LogLine) { h.lines = append(h.lines, lines...) }
+
+func (h *harness) HandleStateChange() {}
+
+// modify changes the fakes while nothing else runs, and waits for the consequences.
+func (h *harness) modify(change func()) {
+	synctest.Wait()
+	h.mutex.Lock()
+	change()
+	h.mutex.Unlock()
+	synctest.Wait()
+}
+
+// hitBuiltin makes the node's thread call breakpoint().
+func (h *harness) hitBuiltin(index int) {
+	h.modify(func() {
+		request := h.nodes[index].participant.AddHit(&pb.Hit{Thread: uint32(index + 1), Reason: pb.HitReason_HIT_REASON_BUILTIN}, 0)
+		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_StopRequest{StopRequest: request}})
+	})
+}
+
+func (h *harness) requireGates(expected epoch.Gate) {
+	h.t.Helper()
+	synctest.Wait()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, node := range h.nodes {
+		require.Equal(h.t, expected, node.participant.GetGate())
+	}
+}
+
+func (h *harness) pause() *pb.Snapshot {
+	shown, err := h.server.Pause(h.t.Context(), "ada", &pb.SessionRequest{})
+	require.NoError(h.t, err)
+	return shown
+}
+
+// attachment is one Attach call. It reads only when the test does.
+type attachment struct {
+	events     chan *pb.DebugEvent
+	result     chan error
+	disconnect context.CancelFunc
+}
+
+func (h *harness) attach(user, session string) *attachment {
+	ctx, cancel := context.WithCancel(h.t.Context())
+	a, server := &attachment{make(chan *pb.DebugEvent), make(chan error, 1), cancel}, h.server
+	go func() {
+		a.result <- server.Attach(ctx, user, &pb.AttachRequest{Session: session, Logs: true}, func(event *pb.DebugEvent) error {
+			select {
+			case a.events <- event:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}()
+	synctest.Wait()
+	return a
+}
+
+// readEvents describes the events that are ready.
+func (a *attachment) readEvents() (descriptions []string) {
+	for {
+		synctest.Wait()
+		select {
+		case event := <-a.events:
+			descriptions = append(descriptions, describeEvent(event))
+		default:
+			return descriptions
+		}
+	}
+}
+
+func describeEvent(event *pb.DebugEvent) string {
+	switch kind := event.Kind.(type) {
+	case *pb.DebugEvent_Stopped:
+		return fmt.Sprintf("stopped %d.%d", kind.Stopped.Epoch, kind.Stopped.Revision)
+	case *pb.DebugEvent_Running:
+		return fmt.Sprint("running ", kind.Running)
+	case *pb.DebugEvent_Logs:
+		return fmt.Sprint("lines to ", kind.Logs.Lines[len(kind.Logs.Lines)-1].Sequence)
+	case *pb.DebugEvent_LogpointOutput:
+		return "logpoint " + kind.LogpointOutput.Text
+	case *pb.DebugEvent_Ended:
+		return "ended"
+	}
+	return event.GetNotice()
+}
+
+// startCall runs call until it returns or blocks.
+func startCall(call func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	synctest.Wait()
+	return result
+}
+
+func requireCode(t *testing.T, expected codes.Code, err error) {
+	t.Helper()
+	require.Equal(t, expected, status.Code(err), "error: %v", err)
+}

@@ -1,0 +1,448 @@
+package epoch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/epoch"
+	"allstop/internal/pb"
+	"allstop/internal/snapshot"
+)
+
+// fixture scripts a coordinator. Node k hosts shard k, which has the thread k+1.
+type fixture struct {
+	*epoch.Coordinator
+	t          testing.TB
+	now        time.Time
+	config     epoch.Config
+	shards     []*pb.Shard
+	nodes      []*pb.NodeStatus
+	directives map[string]*pb.Directive
+	// directedNodes and events are the effects of the last call of collectEffects.
+	directedNodes []string
+	events        []*pb.DebugEvent
+}
+
+func getNodeName(index int) string { return fmt.Sprintf("node-%d", index) }
+
+func newFixture(t testing.TB, nodeCount int) *fixture {
+	f := &fixture{t: t, now: time.Unix(1000, 0), directives: map[string]*pb.Directive{}}
+	f.config = epoch.Config{
+		Term: 1, State: &pb.EpochState{Started: true}, MaxStopDuration: time.Hour,
+		Breakpoints: &pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: 1}}},
+		ListThreads: func(shard uint32) []*pb.ThreadInfo { return []*pb.ThreadInfo{{Id: shard + 1}} },
+	}
+	for range nodeCount {
+		f.addNode()
+	}
+	f.startCoordinator()
+	return f
+}
+
+func (f *fixture) addNode() {
+	peer := &pb.Peer{Name: getNodeName(len(f.nodes)), Incarnation: 1}
+	configuration := &pb.LogConfiguration{Generation: 1, Owner: peer}
+	f.nodes = append(f.nodes, &pb.NodeStatus{Record: &pb.NodeRecord{Peer: peer}, Health: pb.NodeHealth_NODE_HEALTH_ALIVE})
+	f.shards = append(f.shards, &pb.Shard{Id: uint32(len(f.shards)), Current: configuration, Active: configuration})
+}
+
+func (f *fixture) startCoordinator() {
+	f.Coordinator = epoch.NewCoordinator(f.config, f.now)
+	f.config.EpochLimit = f.GetRequiredEpochLimit()
+	f.HandleReservation(f.config.EpochLimit, f.now)
+	f.applyTopology()
+}
+
+// failOver starts a successor from state, and answers its probe for the first nodes.
+func (f *fixture) failOver(state *pb.EpochState, statuses ...*pb.GateStatus) {
+	f.config.Term, f.config.State = f.config.Term+1, state
+	f.startCoordinator()
+	for index, status := range statuses {
+		f.answerProbe(index, status)
+	}
+}
+
+func (f *fixture) answerProbe(node int, status *pb.GateStatus) {
+	directive := f.getDirective(node)
+	require.Equal(f.t, pb.Mode_MODE_PROBE, directive.Mode)
+	status.Sequence = directive.Sequence
+	f.HandleGateStatus(getNodeName(node), status, f.now)
+	f.collectEffects()
+}
+
+func (f *fixture) collectEffects() {
+	effects := f.TakeEffects()
+	f.directedNodes, f.events = nil, effects.Events
+	for _, outgoing := range effects.Directives {
+		f.directives[outgoing.Node], f.directedNodes = outgoing.Directive, append(f.directedNodes, outgoing.Node)
+	}
+}
+
+func (f *fixture) getDirective(node int) *pb.Directive { return f.directives[getNodeName(node)] }
+
+func (f *fixture) applyTopology() {
+	f.SetTopology(f.shards, f.nodes, f.now)
+	f.collectEffects()
+}
+
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.now = f.now.Add(duration)
+	f.HandleTimeout(f.now)
+	f.collectEffects()
+}
+
+func (f *fixture) pause() {
+	f.Pause("ada", f.now)
+	f.collectEffects()
+}
+
+func (f *fixture) resume() {
+	require.NoError(f.t, f.Resume(0, f.now))
+	f.collectEffects()
+}
+
+func (f *fixture) step(thread uint32) *pb.Step {
+	require.NoError(f.t, f.Step(0, thread, pb.StepKind_STEP_KIND_OVER, f.now))
+	f.collectEffects()
+	return f.getDirective(int(thread - 1)).Step
+}
+
+func (f *fixture) requestStop(node int) {
+	f.HandleStopRequest(getNodeName(node), &pb.StopRequest{Sequence: f.getDirective(node).Sequence, ClockNs: 77}, f.now)
+	f.collectEffects()
+}
+
+func (f *fixture) newReport(node int, hits ...*pb.Hit) *pb.Report {
+	thread := &pb.ThreadReport{Info: &pb.ThreadInfo{Id: uint32(node + 1)}, State: stateStopped, Frames: []uint32{0, 1}}
+	return &pb.Report{
+		Sequence: f.getDirective(node).Sequence, RunCount: 1, Hits: hits,
+		Shards: []*pb.ShardReport{{Shard: uint32(node), Generation: 1, Threads: []*pb.ThreadReport{thread}}},
+	}
+}
+
+func (f *fixture) sendReport(node int, report *pb.Report) {
+	f.HandleReport(getNodeName(node), snapshot.PrepareReport(report), f.now)
+	f.collectEffects()
+}
+
+func (f *fixture) confirm(nodes ...int) {
+	for _, node := range nodes {
+		f.sendReport(node, f.newReport(node))
+	}
+}
+
+func newHit(id uint64, thread uint32) *pb.Hit {
+	return &pb.Hit{Id: id, Thread: thread, Reason: pb.HitReason_HIT_REASON_BREAKPOINT, BreakpointIds: []uint32{1}}
+}
+
+// requireStop checks the published revision. states has the first letter of each thread's state, with ? for unconfirmed.
+func (f *fixture) requireStop(expectedEpoch uint64, expectedRevision uint32, states string) *pb.Snapshot {
+	f.t.Helper()
+	require.Equal(f.t, epoch.PhaseStopped, f.GetPhase())
+	shown, letters := f.GetRevision().Snapshot, ""
+	for _, thread := range shown.Threads {
+		letters += string(" s?ul"[thread.State])
+	}
+	require.Equal(f.t, fmt.Sprint(expectedEpoch, ".", expectedRevision, " ", states), fmt.Sprint(shown.Epoch, ".", shown.Revision, " ", letters))
+	return shown
+}
+
+func TestStormOpensOneEpoch(t *testing.T) {
+	f := newFixture(t, 150)
+	requestSequence := f.getDirective(149).Sequence
+	f.requestStop(0)
+	require.Len(t, f.directedNodes, 150)
+	require.True(t, f.getDirective(149).Coalesce)
+	require.EqualValues(t, 77, f.getDirective(149).ClockNs)
+	for node := range 150 {
+		f.HandleStopRequest(getNodeName(node), &pb.StopRequest{Sequence: requestSequence}, f.now)
+		f.sendReport(node, f.newReport(node, newHit(9, uint32(node+1))))
+		require.Empty(t, f.directedNodes)
+	}
+	require.Len(t, f.events, 1)
+	require.Len(t, f.events[0].GetStopped().Hits, 150)
+	require.Equal(t, "node-149", f.events[0].GetStopped().Timing.SlowestNode)
+
+	require.ErrorContains(t, f.Resume(2, f.now), "epoch 2 is not open")
+	f.resume()
+	require.EqualValues(t, 9, f.getDirective(149).ConsumedHitId)
+	f.HandleStopRequest("node-149", &pb.StopRequest{Sequence: requestSequence}, f.now)
+	require.Equal(t, epoch.PhaseRunning, f.GetPhase(), "a request from before the resume is stale")
+}
+
+func TestSilentNodeDoesNotHangStop(t *testing.T) {
+	f := newFixture(t, 2)
+	f.pause()
+	f.confirm(0)
+	f.advanceTime(epoch.StopTimeout)
+	first := f.requireStop(1, 1, "s?")
+	original := first.CloneVT()
+
+	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+	f.applyTopology()
+	f.requireStop(1, 2, "su")
+	require.True(t, first.EqualVT(original), "a revision is immutable")
+
+	f.resume()
+	f.pause()
+	f.confirm(0)
+	f.requireStop(2, 1, "su")
+}
+
+func TestLateHitAppearsOnRefreshOrInNextEpoch(t *testing.T) {
+	for _, refreshes := range []bool{false, true} {
+		f := newFixture(t, 2)
+		f.pause()
+		f.confirm(0)
+		f.advanceTime(epoch.StopTimeout)
+		f.sendReport(1, f.newReport(1, newHit(4, 2)))
+		require.Contains(t, f.events[0].GetNotice(), "node-1 has confirmed the stop late")
+		f.requireStop(1, 1, "s?")
+		if refreshes {
+			f.Refresh()
+			f.Refresh()
+			require.Len(t, f.requireStop(1, 2, "ss").Hits, 1)
+		}
+		f.resume()
+		require.Equal(t, refreshes, f.getDirective(1).ConsumedHitId == 4)
+	}
+}
+
+func TestRefreshRejectsNodeThatBreaksCut(t *testing.T) {
+	f := newFixture(t, 3)
+	f.pause()
+	f.confirm(0)
+	f.advanceTime(epoch.StopTimeout)
+	report := f.newReport(1)
+	report.Shards[0].Accepted = []uint64{1}
+	f.sendReport(1, report)
+	f.confirm(2)
+	f.Refresh()
+	require.Empty(t, f.requireStop(1, 2, "s?s").CutViolations)
+}
+
+func TestSlowThreadIsAwaitedUntilDeadline(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pause()
+	partial := f.newReport(0)
+	partial.Shards[0].Threads[0].State = pb.ThreadState_THREAD_STATE_UNCONFIRMED
+	f.sendReport(0, partial)
+	require.Equal(t, epoch.PhaseStopping, f.GetPhase())
+	f.advanceTime(epoch.StopTimeout)
+	f.requireStop(1, 1, "?")
+	f.confirm(0)
+	f.sendReport(0, partial)
+	f.Refresh()
+	f.requireStop(1, 2, "s")
+}
+
+func TestStaleHitsDoNotLeaveBuildStopped(t *testing.T) {
+	for _, hit := range []*pb.Hit{
+		{Id: 3, Thread: 1, Reason: pb.HitReason_HIT_REASON_BREAKPOINT, BreakpointIds: []uint32{8}},
+		{Id: 3, Thread: 1, Reason: pb.HitReason_HIT_REASON_STEP, StepId: 5},
+		{Id: 3, Thread: 1, Reason: pb.HitReason_HIT_REASON_FAILURE},
+	} {
+		f := newFixture(t, 1)
+		f.requestStop(0)
+		f.sendReport(0, f.newReport(0, hit))
+		require.Empty(t, f.events)
+		require.Equal(t, pb.Mode_MODE_RUN, f.getDirective(0).Mode)
+		require.EqualValues(t, 3, f.getDirective(0).ConsumedHitId)
+		f.pause()
+		f.confirm(0)
+		f.requireStop(1, 1, "s")
+	}
+}
+
+func TestStopWaitsForSlowRequester(t *testing.T) {
+	f := newFixture(t, 2)
+	f.requestStop(1)
+	f.confirm(0)
+	f.advanceTime(epoch.StopTimeout)
+	f.sendReport(1, f.newReport(1, newHit(1, 2)))
+	require.Len(t, f.requireStop(1, 1, "ss").Hits, 1)
+}
+
+func TestShardChangesDuringStop(t *testing.T) {
+	f := newFixture(t, 3)
+	f.pause()
+	f.confirm(0, 1, 2)
+
+	f.shards[0].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[0].Record.Peer}
+	f.addNode()
+	f.applyTopology()
+	f.requireStop(1, 1, "sss")
+	require.Equal(t, pb.Mode_MODE_STOP, f.getDirective(3).Mode, "a node that joins is stopped")
+
+	f.shards[1].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[0].Record.Peer}
+	f.applyTopology()
+	f.requireStop(1, 2, "sls")
+
+	f.nodes[2].Record = &pb.NodeRecord{Peer: &pb.Peer{Name: "node-2", Incarnation: 2}}
+	f.applyTopology()
+	f.confirm(2)
+	f.Refresh()
+	f.requireStop(1, 3, "sll")
+}
+
+func TestUnreportedShardIsQueuedOnlyInFirstGeneration(t *testing.T) {
+	f := newFixture(t, 2)
+	f.shards[1].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[1].Record.Peer}
+	f.applyTopology()
+	f.pause()
+	f.sendReport(0, &pb.Report{Sequence: f.getDirective(0).Sequence})
+	f.sendReport(1, &pb.Report{Sequence: f.getDirective(1).Sequence})
+	require.Equal(t, pb.Activity_ACTIVITY_QUEUED, f.requireStop(1, 1, "sl").Threads[0].Activity)
+}
+
+func TestClockIgnoresStopsAndLateNodes(t *testing.T) {
+	f := newFixture(t, 2)
+	f.advanceTime(time.Second)
+	f.pause()
+	f.advanceTime(5 * time.Millisecond)
+	for node, clock := range []time.Duration{1003 * time.Millisecond, 3 * time.Second} {
+		report := f.newReport(node)
+		report.ClockNs = int64(clock)
+		f.sendReport(node, report)
+	}
+	f.advanceTime(time.Minute)
+	f.resume()
+	require.EqualValues(t, 1003*time.Millisecond, f.getDirective(0).ClockNs)
+
+	f.advanceTime(time.Second)
+	f.addNode()
+	f.applyTopology()
+	require.EqualValues(t, 2003*time.Millisecond, f.getDirective(2).ClockNs)
+}
+
+func TestStepInvolvesOnlyItsNode(t *testing.T) {
+	f := newFixture(t, 3)
+	f.requestStop(1)
+	f.confirm(0)
+	f.sendReport(1, f.newReport(1, newHit(1, 2)))
+	f.advanceTime(epoch.StopTimeout)
+	require.ErrorContains(t, f.Step(1, 3, pb.StepKind_STEP_KIND_IN, f.now), "thread 3 is not stopped")
+
+	step := f.step(1)
+	require.Equal(t, []string{"node-0"}, f.directedNodes)
+	f.requestStop(0)
+	require.Equal(t, []string{"node-0"}, f.directedNodes)
+	require.False(t, f.getDirective(0).Coalesce)
+	f.sendReport(0, f.newReport(0, &pb.Hit{Id: 1, Thread: 1, Reason: pb.HitReason_HIT_REASON_STEP, StepId: step.Id}))
+	shown := f.requireStop(2, 1, "ss?")
+	require.Len(t, shown.Hits, 1, "the hit of epoch 1 is consumed")
+	require.False(t, shown.StepCancelled)
+}
+
+func TestBlockedStepRunsBuildUntilNextStop(t *testing.T) {
+	for _, completes := range []bool{true, false} {
+		f := newFixture(t, 2)
+		f.pause()
+		f.confirm(0, 1)
+		step := f.step(1)
+		f.HandleStepBlocked(&pb.StepBlocked{StepId: step.Id}, f.now)
+		f.collectEffects()
+		require.Equal(t, pb.Mode_MODE_RUN, f.getDirective(1).Mode)
+		require.Equal(t, step, f.getDirective(1).Step)
+
+		hit := newHit(1, 2)
+		if completes {
+			hit = &pb.Hit{Id: 1, Thread: 2, Reason: pb.HitReason_HIT_REASON_STEP, StepId: step.Id}
+		}
+		f.requestStop(1)
+		f.confirm(0)
+		f.sendReport(1, f.newReport(1, hit))
+		require.Equal(t, !completes, f.requireStop(2, 1, "ss").StepCancelled)
+		f.resume()
+		require.Nil(t, f.getDirective(0).Step)
+	}
+}
+
+func TestStepEndsWhenItsNodeFallsSilent(t *testing.T) {
+	f := newFixture(t, 2)
+	f.pause()
+	f.confirm(0, 1)
+	f.step(1)
+	f.nodes[0].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+	f.applyTopology()
+	require.True(t, f.requireStop(2, 1, "us").StepCancelled)
+}
+
+func TestStopEndsAtMaxStopDuration(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pause()
+	f.Hold("ada")
+	f.confirm(0)
+	f.advanceTime(time.Hour - 1)
+	f.requireStop(1, 1, "s")
+	f.advanceTime(1)
+	require.Contains(t, f.events[0].GetNotice(), "limit of 1h")
+	require.Equal(t, pb.Mode_MODE_RUN, f.getDirective(0).Mode)
+}
+
+func TestEpochsAreReservedAhead(t *testing.T) {
+	f := newFixture(t, 1)
+	for expected := uint64(1); expected <= epoch.ReservationSize; expected++ {
+		f.pause()
+		f.confirm(0)
+		f.requireStop(expected, 1, "s")
+		f.resume()
+		require.Greater(t, f.GetRequiredEpochLimit(), expected+epoch.ReservationSize/4)
+	}
+	f.pause()
+	f.confirm(0)
+	require.Equal(t, epoch.PhaseStopping, f.GetPhase(), "an epoch that Raft does not hold is not published")
+	f.HandleReservation(f.GetRequiredEpochLimit(), f.now)
+	f.requireStop(epoch.ReservationSize+1, 1, "s")
+}
+
+func newStoppedStatus() *pb.GateStatus {
+	return &pb.GateStatus{Mode: pb.Mode_MODE_STOP, Epoch: 1, RunCount: 1}
+}
+
+func TestSuccessorKeepsRevisionOnlyIfNothingRan(t *testing.T) {
+	for runCount, expectedEpoch := range map[uint64]uint64{1: 1, 2: epoch.ReservationSize + 1} {
+		f := newFixture(t, 2)
+		f.pause()
+		f.confirm(0, 1)
+		before := f.GetRevision().Snapshot
+		f.failOver(f.ExportState()(), newStoppedStatus(), newStoppedStatus())
+		require.Nil(t, f.GetRevision(), "nothing is shown before the nodes confirm in this term")
+		f.confirm(0)
+		report := f.newReport(1)
+		report.RunCount = runCount
+		f.sendReport(1, report)
+		require.Equal(t, expectedEpoch == 1, before.EqualVT(f.requireStop(expectedEpoch, 1, "ss")))
+	}
+}
+
+func TestSuccessorCompletesInterruptedResume(t *testing.T) {
+	f := newFixture(t, 2)
+	f.requestStop(1)
+	f.confirm(0)
+	f.sendReport(1, f.newReport(1, newHit(6, 2)))
+	f.failOver(f.ExportState()(), &pb.GateStatus{Mode: pb.Mode_MODE_RUN, Epoch: 1, RunCount: 2}, newStoppedStatus())
+	require.Equal(t, pb.Mode_MODE_RUN, f.getDirective(1).Mode)
+	require.EqualValues(t, 6, f.getDirective(1).ConsumedHitId)
+}
+
+func TestSuccessorNeverResumesNodeThatItHasNotProbed(t *testing.T) {
+	f := newFixture(t, 2)
+	f.failOver(f.ExportState()(), &pb.GateStatus{Mode: pb.Mode_MODE_RUN, RunCount: 1})
+	f.advanceTime(epoch.TakeoverTimeout)
+	f.answerProbe(1, newStoppedStatus())
+	f.confirm(0, 1)
+	f.requireStop(epoch.ReservationSize+1, 1, "ss")
+}
+
+func TestSuccessorDoesNotClaimCompleteStopBesideUnknownShard(t *testing.T) {
+	f := newFixture(t, 2)
+	f.config.ListThreads = func(uint32) []*pb.ThreadInfo { return nil }
+	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+	f.failOver(f.ExportState()(), newStoppedStatus())
+	f.confirm(0)
+	require.False(t, f.requireStop(epoch.ReservationSize+1, 1, "s").Complete)
+}

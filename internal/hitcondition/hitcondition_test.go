@@ -1,0 +1,30 @@
+package hitcondition
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestConditionSelectsPasses(t *testing.T) {
+	for text, expected := range map[string][]uint64{
+		"2": {2}, " == 2 ": {2}, "!=2": {1, 3, 4}, "<2": {1}, "<= 2": {1, 2}, "> 2": {3, 4}, ">=2": {2, 3, 4}, "% 2": {2, 4},
+	} {
+		condition, err := Parse(text)
+		require.NoError(t, err)
+		var passes []uint64
+		for pass := uint64(1); pass <= 4; pass++ {
+			if condition.IsSatisfied(pass) {
+				passes = append(passes, pass)
+			}
+		}
+		require.Equal(t, expected, passes, text)
+	}
+}
+
+func TestParseRefusesInvalidConditions(t *testing.T) {
+	for _, text := range []string{"", "% 0", "-1", "=> 2", "2 > 1", "x"} {
+		_, err := Parse(text)
+		require.ErrorContains(t, err, "is invalid", text)
+	}
+}
