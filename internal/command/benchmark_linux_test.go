@@ -1,7 +1,6 @@
 package command
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -39,7 +38,11 @@ func measureFreeze(b *testing.B, runner *Runner, script string, otherCount int) 
 	defer workers.Wait()
 	defer runner.Close()
 	for _, group := range append(slices.Repeat([]*Group{other}, otherCount), target, target) {
-		workers.Go(func() { repeatScript(group, script) })
+		workers.Go(func() {
+			for err := error(nil); err == nil; {
+				err = runScript(group, script)
+			}
+		})
 	}
 	time.Sleep(time.Second)
 	random := rand.New(rand.NewPCG(1, 2))
@@ -62,20 +65,6 @@ func measureFreeze(b *testing.B, runner *Runner, script string, otherCount int) 
 		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
 	}
 	b.ReportMetric(0, "ns/op")
-}
-
-// repeatScript runs script until group is closed.
-func repeatScript(group *Group, script string) {
-	for {
-		command, err := group.NewCommand()
-		if err != nil {
-			return
-		}
-		if command.Start(context.Background(), []string{"sh", "-c", script}, nil) == nil {
-			<-command.Done()
-		}
-		command.Close()
-	}
 }
 
 // BenchmarkRun measures the whole life of a command that does nothing, beside the floor of os/exec.

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -85,6 +86,18 @@ func startScript(t testing.TB, group *Group, script string, env ...string) *Comm
 	command := newTestCommand(t, group)
 	require.NoError(t, command.Start(t.Context(), []string{"sh", "-c", script}, env))
 	return command
+}
+
+// runScript is for goroutines other than the test's own.
+func runScript(group *Group, script string) error {
+	command, err := group.NewCommand()
+	if err != nil {
+		return err
+	}
+	defer command.Close()
+	err = command.Start(context.Background(), []string{"sh", "-c", script}, nil)
+	<-command.Done()
+	return err
 }
 
 func waitForClose(t testing.TB, channel <-chan struct{}, description string) {

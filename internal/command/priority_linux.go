@@ -22,6 +22,9 @@ func lowerPriority(tid int) error {
 	if experimentPolicy == "idle" {
 		attributes.Policy = unix.SCHED_IDLE
 	}
+	if nice, err := strconv.Atoi(os.Getenv("EXPERIMENT_NICE")); err == nil {
+		attributes.Nice = int32(nice)
+	}
 	slice, _ := strconv.Atoi(experimentSlice)
 	attributes.Runtime = uint64(slice) * 1000
 	if err := unix.SchedSetAttr(tid, &attributes, 0); err != nil {
