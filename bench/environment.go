@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+
+	"github.com/google/go-dap"
+
+	"allstop/test/dapclient"
+)
+
+// environment is the binary and the cluster that a scenario measures.
+type environment struct {
+	binary, configPath string
+	nodeCount, slots   int
+	// directory holds the workspace and, if the benchmark made them, the binary and the cluster.
+	directory, clusterDirectory string
+}
+
+func defineEnvironment(flags *flag.FlagSet) *environment {
+	env := &environment{}
+	flags.StringVar(&env.binary, "allstop", "", "the allstop binary (default: built from this checkout)")
+	flags.StringVar(&env.configPath, "config", "", "the client configuration of a running cluster (default: a local cluster)")
+	flags.IntVar(&env.nodeCount, "nodes", 300, "the number of nodes of the local cluster")
+	flags.IntVar(&env.slots, "slots", 2, "the CPU slots of each node of the local cluster")
+	return env
+}
+
+func (e *environment) open(ctx context.Context) (err error) {
+	if e.directory, err = os.MkdirTemp("", "allstop-bench-"); err != nil {
+		return err
+	}
+	if err := os.CopyFS(e.getProgramPath(""), programs); err != nil {
+		return err
+	}
+	if e.binary == "" {
+		e.binary = filepath.Join(e.directory, "allstop")
+		if output, err := exec.CommandContext(ctx, "go", "build", "-o", e.binary, "allstop/cmd/allstop").CombinedOutput(); err != nil {
+			return fmt.Errorf("build allstop: %w\n%s", err, output)
+		}
+	}
+	if e.configPath != "" {
+		return nil
+	}
+	e.clusterDirectory = filepath.Join(e.directory, "cluster")
+	e.configPath = filepath.Join(e.clusterDirectory, "client.json")
+	return e.run(ctx, nil, "cluster", "up", "--directory", e.clusterDirectory, "--nodes", strconv.Itoa(e.nodeCount), "--controllers", "3", "--slots", strconv.Itoa(e.slots))
+}
+
+func (e *environment) close() {
+	if e.clusterDirectory != "" {
+		if err := e.run(context.Background(), nil, "cluster", "down", "--directory", e.clusterDirectory); err != nil {
+			fmt.Fprintln(os.Stderr, "bench:", err)
+			return
+		}
+	}
+	_ = os.RemoveAll(e.directory)
+}
+
+func (e *environment) getProgramPath(name string) string {
+	return filepath.Join(e.directory, "workspace", name)
+}
+
+func (e *environment) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, e.binary, arguments...)
+	command.Env = append(os.Environ(), "ALLSTOP_CONFIG="+e.configPath)
+	return command
+}
+
+// run runs the binary, and decodes its output into result unless that is nil.
+func (e *environment) run(ctx context.Context, result any, arguments ...string) error {
+	output, err := e.newCommand(ctx, arguments...).Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return fmt.Errorf("allstop %v: %w\n%s", arguments, err, exit.Stderr)
+	}
+	if err != nil || result == nil {
+		return err
+	}
+	return json.Unmarshal(output, result)
+}
+
+// launch starts a program under a new debug adapter, with breakpoints on the lines that contain markers.
+func (e *environment) launch(ctx context.Context, name string, params map[string]int, markers ...string) (*dapclient.Client, error) {
+	// The adapter outlives ctx, so that it kills its build when its input closes.
+	client, err := dapclient.Start(e.newCommand(context.WithoutCancel(ctx), "dap"))
+	if err != nil {
+		return nil, err
+	}
+	textParams := map[string]string{}
+	for key, value := range params {
+		textParams[key] = strconv.Itoa(value)
+	}
+	arguments := dapclient.Object{"program": e.getProgramPath(name), "config": e.configPath, "params": textParams}
+	if err := client.Begin(ctx, "launch", arguments, func() error { return e.setBreakpoints(ctx, client, name, markers...) }); err != nil {
+		client.Close()
+		return nil, err
+	}
+	return client, nil
+}
+
+func (e *environment) setBreakpoints(ctx context.Context, client *dapclient.Client, name string, markers ...string) error {
+	var breakpoints []dap.SourceBreakpoint
+	for _, marker := range markers {
+		breakpoints = append(breakpoints, dap.SourceBreakpoint{Line: findLine(name, marker)})
+	}
+	return client.SetBreakpoints(ctx, e.getProgramPath(name), breakpoints...)
+}
+
+func findLine(name, marker string) int {
+	source, _ := programs.ReadFile(name)
+	return dapclient.FindLine(string(source), marker)
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/google/go-dap"
+
+	"allstop/test/dapclient"
+)
+
+// checkSnapshot returns an error unless snapshot is the coherent picture that stopped announced.
+func checkSnapshot(snapshot dapclient.Snapshot, stopped dapclient.Stopped, threadCount int) error {
+	if snapshot.Epoch != stopped.Epoch || len(snapshot.Threads) != threadCount {
+		return fmt.Errorf("snapshot has epoch %d and %d threads, expected %d and %d", snapshot.Epoch, len(snapshot.Threads), stopped.Epoch, threadCount)
+	}
+	pendingCounts := map[int]int{}
+	for index, message := range snapshot.Messages {
+		pendingCounts[message.To]++
+		if index == 0 || !snapshot.Complete {
+			continue
+		}
+		if previous := snapshot.Messages[index-1]; previous.From == message.From && previous.To == message.To &&
+			(message.Sequence != previous.Sequence+1 || previous.Location == "in_flight" && message.Location == "mailbox") {
+			return fmt.Errorf("pending message %+v follows %+v", message, previous)
+		}
+	}
+	hitCount, isComplete := 0, true
+	for index, thread := range snapshot.Threads {
+		isStopped := thread.State == "stopped"
+		isComplete = isComplete && isStopped
+		if thread.Hit {
+			hitCount++
+		}
+		switch {
+		case index > 0 && thread.ID <= snapshot.Threads[index-1].ID:
+			return fmt.Errorf("thread %d follows thread %d", thread.ID, snapshot.Threads[index-1].ID)
+		case isStopped && thread.Activity != "queued" && len(thread.Frames) == 0, !isStopped && len(thread.Frames) > 0:
+			return fmt.Errorf("thread has the wrong frames for its state: %+v", thread)
+		case thread.PendingCount != pendingCounts[thread.ID]:
+			return fmt.Errorf("thread %d has pending_count %d and %d messages", thread.ID, thread.PendingCount, pendingCounts[thread.ID])
+		}
+	}
+	if isComplete != snapshot.Complete || snapshot.Revision == stopped.Revision && hitCount != stopped.HitCount {
+		return fmt.Errorf("snapshot says complete=%t and has %d hits; its threads say %t and the event %d", snapshot.Complete, hitCount, isComplete, stopped.HitCount)
+	}
+	return nil
+}
+
+// showStop makes the requests with which an editor shows a stop.
+func showStop(ctx context.Context, client *dapclient.Client, stopped dapclient.Stopped) error {
+	if err := client.Call(ctx, "threads", nil, &dap.ThreadsResponseBody{}); err != nil {
+		return err
+	}
+	frames, err := client.GetStack(ctx, stopped.ThreadId)
+	if err != nil || len(frames) == 0 {
+		return fmt.Errorf("thread %d has %d frames: %w", stopped.ThreadId, len(frames), err)
+	}
+	variables, err := client.GetScope(ctx, frames[0].Id, "Locals")
+	if err == nil && len(variables) == 0 {
+		return fmt.Errorf("thread %d has no local variables", stopped.ThreadId)
+	}
+	return err
+}
+
+// listStacks requests the thread list and every stack.
+func listStacks(ctx context.Context, client *dapclient.Client, threadCount int, pipelined bool) error {
+	var list dap.ThreadsResponseBody
+	if err := client.Call(ctx, "threads", nil, &list); err != nil {
+		return err
+	}
+	if len(list.Threads) != threadCount {
+		return fmt.Errorf("threads lists %d threads, expected %d", len(list.Threads), threadCount)
+	}
+	var pending []dapclient.Pending
+	for index, thread := range list.Threads {
+		pending = append(pending, client.Send("stackTrace", dapclient.Object{"threadId": thread.Id}))
+		if pipelined && index < len(list.Threads)-1 {
+			continue
+		}
+		for _, request := range pending {
+			var stack dap.StackTraceResponseBody
+			if err := request.Wait(ctx, &stack); err != nil || len(stack.StackFrames) == 0 {
+				return fmt.Errorf("a stack has %d frames: %w", len(stack.StackFrames), err)
+			}
+		}
+		pending = pending[:0]
+	}
+	return nil
+}

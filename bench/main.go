@@ -1,0 +1,55 @@
+// Command bench measures Allstop through its public interface, and checks every answer.
+//
+//	go run ./bench SCENARIO [flags]
+//
+// Without --config it starts a local cluster and removes it afterwards.
+package main
+
+import (
+	"context"
+	"embed"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+)
+
+//go:embed *.star
+var programs embed.FS
+
+// scenario declares its flags, and returns the function that runs it.
+type scenario func(flags *flag.FlagSet) func(ctx context.Context, env *environment) error
+
+var scenarios = map[string]scenario{
+	"storms": defineStorms,
+}
+
+func main() {
+	if len(os.Args) < 2 || scenarios[os.Args[1]] == nil {
+		fmt.Fprintf(os.Stderr, "usage: bench SCENARIO [flags]\nscenarios: %v\n", slices.Sorted(maps.Keys(scenarios)))
+		os.Exit(2)
+	}
+	if err := runScenario(os.Args[1], os.Args[2:]); err != nil {
+		fmt.Fprintln(os.Stderr, "bench:", err)
+		os.Exit(1)
+	}
+}
+
+func runScenario(name string, arguments []string) error {
+	flags := flag.NewFlagSet(name, flag.ExitOnError)
+	env := defineEnvironment(flags)
+	run := scenarios[name](flags)
+	if err := flags.Parse(arguments); err != nil {
+		return err
+	}
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer cancel()
+	defer env.close()
+	if err := env.open(ctx); err != nil {
+		return err
+	}
+	return run(ctx, env)
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// samples holds the durations of one measure.
+type samples []time.Duration
+
+func (s *samples) add(duration time.Duration) { *s = append(*s, duration) }
+
+// measure adds the duration of operation.
+func (s *samples) measure(operation func() error) error {
+	start := time.Now()
+	err := operation()
+	s.add(time.Since(start))
+	return err
+}
+
+// getQuantileMs uses the nearest rank.
+func (s samples) getQuantileMs(quantile float64) float64 {
+	slices.Sort(s)
+	return s[int(math.Ceil(quantile*float64(len(s))))-1].Seconds() * 1000
+}
+
+func (s samples) printRow(label string) {
+	if len(s) > 0 {
+		fmt.Printf("%-52s p50 %7.1f  p99 %7.1f  max %7.1f ms  (n=%d)\n", label, s.getQuantileMs(0.5), s.getQuantileMs(0.99), s.getQuantileMs(1), len(s))
+	}
+}

@@ -1,0 +1,180 @@
+"""The typical build: messengers with Zipf-distributed receivers, compilers with heavy-tailed
+commands, and threads that pass two breakpoint lines together. Every thread checks what it gets.
+
+The build clock has three phases: warm-up, a quiet phase in which delivery times are recorded, and the storms.
+"""
+
+THREAD_COUNT = get_param("threads", 4000)
+MESSAGE_RATE = get_param("rate", 20000)
+STORM_COUNT = get_param("storms", 1000)
+STORM_INTERVAL_MS = get_param("storm_interval_ms", 50)
+STORM_THREAD_COUNT = get_param("storm_threads", 200)
+COMPILER_COUNT = get_param("compilers", 600)
+WARMUP_MS = get_param("warmup_ms", 10000)
+QUIET_MS = get_param("quiet_ms", 5000)
+STEP_COUNT = get_param("steps", 100)
+
+DURATION_MS = WARMUP_MS + QUIET_MS + (STORM_COUNT + 1) * STORM_INTERVAL_MS
+MESSENGER_COUNT = THREAD_COUNT - 1 - STORM_THREAD_COUNT - COMPILER_COUNT
+MESSAGES_PER_MESSENGER = MESSAGE_RATE * DURATION_MS // 1000 // MESSENGER_COUNT
+RECEIVERS_PER_MESSENGER = 16
+
+# Compile times of a large C++ project in milliseconds: median 1.7 s, 99th percentile 12 s, maximum 59 s.
+COMPILE_MS_QUANTILES = [(0, 100), (100, 580), (500, 1700), (900, 5000), (990, 12000), (1000, 59000)]
+ITERATIONS_PER_MS = 30000
+COMPILER = 'BEGIN { for (i = 0; i < n; i++) sum += i % 8; printf "%.0f\\n", sum > "unit.o"; for (i = 0; i < lines; i++) printf "%63d\\n", i > "padding" }'
+
+def draw_random(seed):
+    return (seed * 6364136223846793005 + 1442695040888963407) % (1 << 64)
+
+def draw_compile_ms(seed):
+    rank = (seed >> 32) % 1000
+    for (low_rank, low), (high_rank, high) in zip(COMPILE_MS_QUANTILES, COMPILE_MS_QUANTILES[1:]):
+        if rank < high_rank:
+            return low + (high - low) * (rank - low_rank) // (high_rank - low_rank)
+    return 0
+
+def draw_zipf_rank(seed, count):
+    """Every octave of ranks is equally likely, so rank r has a probability of about 1/r."""
+    octave_count = len("%o" % count) * 3
+    while True:
+        seed = draw_random(seed)
+        low = 1 << ((seed >> 48) % octave_count)
+        rank = low + (seed >> 16) % low - 1
+        if rank < count:
+            return rank
+
+def sleep_until(time_ms):
+    sleep_ms(max(0, time_ms - 3 - get_time_ms()))
+    while get_time_ms() < time_ms:
+        sleep_ms(1)
+
+def run_storms(start_ms, _early_messages):
+    passes = 0
+    for index in range(STORM_COUNT):
+        sleep_until(start_ms + WARMUP_MS + QUIET_MS + index * STORM_INTERVAL_MS)
+        passes += 1  # storm breakpoint
+        passes += 1  # immediate breakpoint
+    for _ in range(STEP_COUNT):
+        pass
+    return passes
+
+def run_compiler(_start_ms, _early_messages, seed):
+    while True:
+        seed = draw_random(seed)
+        compile_ms = draw_compile_ms(seed)
+        iterations = compile_ms * ITERATIONS_PER_MS
+        result = run_command(["awk", "-v", "n=%d" % iterations, "-v", "lines=%d" % (compile_ms * 3), COMPILER], outputs = ["unit.o", "padding"])
+        if int(read_artifact(sync_artifact(result.outputs["unit.o"])).strip()) != iterations // 8 * 28:
+            fail("wrong compiler output")
+
+def run_messenger(start_ms, early_messages, index, receivers, expected_count):
+    handle = write_artifact("messenger %d" % index)
+    sent_count, received_count = 0, 0
+    sent_sequences, received_sequences, delivery_ms = {}, {}, {}
+    now_ms = get_time_ms()
+    while sent_count < MESSAGES_PER_MESSENGER or received_count < expected_count:
+        timeout_ms = None
+        if sent_count < MESSAGES_PER_MESSENGER:
+            timeout_ms = start_ms + (sent_count * MESSENGER_COUNT + index) * DURATION_MS // (MESSAGES_PER_MESSENGER * MESSENGER_COUNT) - now_ms
+            if timeout_ms <= 0:
+                receiver = receivers[sent_count % len(receivers)]
+                sent_sequences[receiver] = sent_sequences.get(receiver, 0) + 1
+                send_message(receiver, (index, sent_sequences[receiver], now_ms, handle if sent_count % 4 == 0 else None))
+                sent_count += 1
+                continue
+        message = early_messages.pop(0) if early_messages else receive_message(timeout_ms = timeout_ms)
+        now_ms = get_time_ms()
+        if message:
+            sender, sequence, sent_ms, _ = message
+            if sequence != received_sequences.get(sender, 0) + 1:
+                fail("message %d of messenger %d follows %s" % (sequence, sender, received_sequences.get(sender)))
+            received_sequences[sender] = sequence
+            received_count += 1
+            if WARMUP_MS <= sent_ms - start_ms and sent_ms - start_ms < WARMUP_MS + QUIET_MS:
+                delivery_ms[now_ms - sent_ms] = delivery_ms.get(now_ms - sent_ms, 0) + 1
+    sleep_until(start_ms + DURATION_MS)
+    return struct(received_count = received_count, delivery_ms = delivery_ms)
+
+def run_worker(index, parent):
+    send_message(parent, (index, get_node().name))
+    function, arguments = receive_message()
+    send_message(parent, None)
+
+    # A messenger that has started may overtake the start time from main.
+    early_messages = []
+    message = receive_message()
+    while type(message) != "int":
+        early_messages.append(message)
+        message = receive_message()
+    return function(message, early_messages, *arguments)
+
+def take_workers(queues, count):
+    """Removes count workers from queues, which are lists by node, one from each in turn."""
+    taken = []
+    while len(taken) < count:
+        available = [queue for queue in queues if queue]
+        if not available:
+            fail("too few threads for the storm and the compilers")
+        taken += [queue.pop() for queue in available[:count - len(taken)]]
+    return taken
+
+def plan_messages(messengers):
+    """Returns the arguments of run_messenger for each of messengers."""
+    expected_counts = [0] * len(messengers)
+    plans = []
+    for index in range(len(messengers)):
+        ranks = [draw_zipf_rank(draw_random(index * 1000003 + slot), len(messengers)) for slot in range(RECEIVERS_PER_MESSENGER)]
+        for slot, rank in enumerate(ranks):
+            expected_counts[rank] += (MESSAGES_PER_MESSENGER - slot + RECEIVERS_PER_MESSENGER - 1) // RECEIVERS_PER_MESSENGER
+        plans.append([messengers[rank] for rank in ranks])
+    return [(index, plans[index], expected_counts[index]) for index in range(len(messengers))]
+
+def main():
+    spawn_ms = get_time_ms()
+    workers = [spawn_thread(run_worker, index, get_current_thread(), name = "worker %d" % index) for index in range(THREAD_COUNT - 1)]
+    by_node = {}
+    for _ in workers:
+        index, node = receive_message()
+        by_node.setdefault(node, []).append(workers[index])
+    spawn_ms = get_time_ms() - spawn_ms
+
+    queues = by_node.values()
+    storm_queues = queues[:max(1, min(STORM_THREAD_COUNT * 3 // 4, len(queues)))]
+    stormers = take_workers(storm_queues, STORM_THREAD_COUNT)
+    compilers = take_workers(queues[::-1], COMPILER_COUNT)
+    messengers = take_workers(queues, MESSENGER_COUNT)
+    for worker in stormers:
+        send_message(worker, (run_storms, ()))
+    for index, worker in enumerate(compilers):
+        send_message(worker, (run_compiler, (index,)))
+    for worker, arguments in zip(messengers, plan_messages(messengers)):
+        send_message(worker, (run_messenger, arguments))
+    for _ in workers:
+        receive_message()
+    start_ms = get_time_ms() + 200
+    for worker in workers:
+        send_message(worker, start_ms)
+    print("started %d threads on %d nodes" % (THREAD_COUNT, len(by_node)))
+
+    passes = 0
+    for worker in stormers:
+        passes += join_thread(worker)
+    received_count, delivery_ms = 0, {}
+    for worker in messengers:
+        result = join_thread(worker)
+        received_count += result.received_count
+        for duration, count in result.delivery_ms.items():
+            delivery_ms[duration] = delivery_ms.get(duration, 0) + count
+    for worker in compilers:
+        cancel_thread(worker)
+    return {
+        "node_count": len(by_node),
+        "storm_node_count": len(storm_queues),
+        "spawn_ms": spawn_ms,
+        "passes": passes,
+        "sent_count": MESSAGES_PER_MESSENGER * MESSENGER_COUNT,
+        "received_count": received_count,
+        "duration_ms": get_time_ms() - start_ms,
+        "delivery_ms": sorted(delivery_ms.items()),
+    }
