@@ -155,7 +155,7 @@ With --json, each line is {"thread", "thread_name", "node", "time_ms", "text"}.`
 				if app.json {
 					_ = writeJSON(writer, logListing{line.Thread, line.ThreadName, line.Node, time.Duration(line.ClockNs).Milliseconds(), string(line.Text)})
 				} else {
-					fmt.Fprintln(writer, formatLogLine(line))
+					fmt.Fprintln(writer, client.FormatLogLine(line))
 				}
 			}
 			_ = writer.Flush()

@@ -58,10 +58,11 @@ inspect and resume on all machines at once.`,
 	root.SetErr(app.Stderr)
 	root.PersistentFlags().StringVar(&app.configFlag, "config", "", "client configuration `FILE` (default $"+client.ConfigVariable+")")
 	addGroup(root, "Builds", app.newRunCommand(), app.newPsCommand(), app.newWaitCommand(), app.newLogsCommand(),
-		app.newKillCommand(), app.newArtifactCommand())
-	addGroup(root, "Debugging", app.newDAPCommand(), app.newPauseCommand(), app.newInspectCommand(),
+		app.newKillCommand(), app.newShareCommand(), app.newAuditCommand(), app.newArtifactCommand())
+	addGroup(root, "Debugging", app.newDebugCommand(), app.newDAPCommand(), app.newPauseCommand(), app.newInspectCommand(),
 		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())
-	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllerCommand(), app.newNodeCommand())
+	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(),
+		app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
 	root.AddCommand(app.newVersionCommand())
 	return root
 }

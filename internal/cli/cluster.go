@@ -105,7 +105,7 @@ func (app *application) printClusterStatus(directory string) error {
 		if member.Running {
 			state, pid = "running", strconv.Itoa(member.PID)
 		}
-		rows = append(rows, []string{member.Name, string(member.Role), state, pid, member.Address, formatLabels(member.Labels)})
+		rows = append(rows, []string{member.Name, string(member.Role), state, pid, member.Address, client.FormatLabels(member.Labels)})
 	}
 	return writeTable(app.Stdout, rows)
 }

@@ -1,22 +1,16 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
-	"net"
-	"runtime"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"allstop/internal/controller"
 	"allstop/internal/node"
 )
-
-const defaultRetention = 7 * 24 * time.Hour
 
 // daemonFlags are the flags that controllers and nodes share.
 type daemonFlags struct {
@@ -42,10 +36,8 @@ func (f *daemonFlags) register(command *cobra.Command, controllersUsage string) 
 
 // runDaemon validates the addresses, installs the structured log and calls run until ctx ends.
 func (app *application) runDaemon(ctx context.Context, flags *daemonFlags, controllerAddresses []string, run func() error) error {
-	for _, address := range append(controllerAddresses, flags.listenAddress) {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return newUsageError("invalid address %q, expected HOST:PORT", address)
-		}
+	if err := validateAddresses(append(controllerAddresses, flags.listenAddress)); err != nil {
+		return err
 	}
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(flags.logLevel)); err != nil {
@@ -80,7 +72,9 @@ controller that starts with an empty data directory and without --bootstrap catc
 	}
 	flags.register(command, "all controllers, as `NAME=HOST:PORT,...`")
 	command.Flags().BoolVar(&config.Bootstrap, "bootstrap", false, "create a new pool")
-	command.Flags().DurationVar(&config.Retention, "retention", defaultRetention, "how long an ended build keeps its log and artifacts")
+	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false, "start with a bare majority of controllers; asserts that DIR is not a restored backup")
+	command.Flags().IntVar(&config.MaxRunningBuilds, "max-running-builds", 0, "queue new builds while `N` are running (default by the size of the pool)")
+	command.Flags().DurationVar(&config.Retention, "retention", controller.DefaultRetention, "how long an ended build keeps its log and artifacts")
 	command.Flags().DurationVar(&config.MaxStopDuration, "max-stop-duration", 0, "resume a build that has been stopped for this long (default no limit)")
 	return command
 }
@@ -100,7 +94,6 @@ func (app *application) newNodeCommand() *cobra.Command {
 			if config.Slots < 0 {
 				return newUsageError("--slots is %d, expected at least 1", config.Slots)
 			}
-			config.Slots = cmp.Or(config.Slots, runtime.NumCPU())
 			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
 			config.DataDirectory, config.CredentialsFile, config.Controllers = flags.dataDirectory, flags.credentialsFile, flags.controllers
 			return app.runDaemon(ctx, &flags, config.Controllers, func() error { return node.Run(ctx, config) })

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 
@@ -55,4 +56,13 @@ func addChoiceFlag(command *cobra.Command, name string, value *string, usage str
 func addFreezerFlag(command *cobra.Command, freezer *string, defaultValue string) {
 	*freezer = defaultValue
 	addChoiceFlag(command, "freezer", freezer, "how a stop freezes commands; auto prefers cgroup v2", "auto", "cgroup", "signal")
+}
+
+func validateAddresses(addresses []string) error {
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return newUsageError("invalid address %q, expected HOST:PORT", address)
+		}
+	}
+	return nil
 }

@@ -5,14 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"regexp"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
-	"allstop/internal/pb"
 	"allstop/internal/safetext"
 )
 
@@ -55,32 +52,11 @@ func writeTable(writer io.Writer, rows [][]string) error {
 	return nil
 }
 
-// formatLogLine returns one line, without its newline, that ends in the printed text.
-func formatLogLine(line *pb.LogLine) string {
-	return safetext.EscapeLine(fmt.Sprintf("[%s #%d %s] %s", line.ThreadName, line.Thread, line.Node, line.Text))
-}
-
 func formatDuration(duration time.Duration) string {
 	if duration < 10*time.Second {
 		return fmt.Sprintf("%.1fs", max(duration, 0).Seconds())
 	}
 	return duration.Round(time.Second).String()
-}
-
-// formatCount returns, for example, "1 thread" or "2 threads".
-func formatCount[Count int | uint32 | uint64](count Count, noun string) string {
-	if count == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", count, noun)
-}
-
-func formatLabels(labels map[string]string) string {
-	var pairs []string
-	for _, key := range slices.Sorted(maps.Keys(labels)) {
-		pairs = append(pairs, key+"="+labels[key])
-	}
-	return strings.Join(pairs, ",")
 }
 
 var shellWordPattern = regexp.MustCompile(`^[\w./-]+$`)

@@ -51,7 +51,25 @@ With --json, the output is {"nodes": [{"name", "state", "address", "labels", "sl
 		}),
 	}
 	app.addJSONFlag(command)
+	command.AddCommand(app.newRemoveNodeCommand())
 	return command
+}
+
+func (app *application) newRemoveNodeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Remove a node from the pool",
+		Long: `Remove NODE from the pool. Drain it and stop its agent first. Unless its credentials are revoked,
+it joins again when its agent starts. For administrators.`,
+		Args: cobra.ExactArgs(1),
+		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
+			_, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RemoveNode, &pb.RemoveNodeRequest{Node: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return writeText(app.Stdout, "Removed node "+arguments[0]+".")
+		}),
+	}
 }
 
 func newNodeListing(node *pb.NodeStatus) nodeListing {
@@ -72,7 +90,7 @@ func newNodeTable(nodes []nodeListing) [][]string {
 			node.State += ", draining"
 		}
 		rows = append(rows, []string{node.Name, node.State, node.Address, fmt.Sprintf("%d/%d", node.SlotDemand, node.Slots),
-			strconv.Itoa(int(node.ThreadCount)), strconv.Itoa(int(node.BuildCount)), formatLabels(node.Labels)})
+			strconv.Itoa(int(node.ThreadCount)), strconv.Itoa(int(node.BuildCount)), client.FormatLabels(node.Labels)})
 	}
 	return rows
 }

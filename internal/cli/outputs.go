@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/client"
+	"allstop/internal/debugger"
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
 )
@@ -43,7 +44,7 @@ func (app *application) saveOutputs(ctx context.Context, pool *client.Client, re
 	outputs, err := interpreter.ListOutputs(result)
 	if directory == "" {
 		if len(outputs) > 0 {
-			fmt.Fprintf(app.Stderr, "Pass --output-directory DIR to save %s.\n", formatCount(len(outputs), "output"))
+			fmt.Fprintf(app.Stderr, "Pass --output-directory DIR to save %s.\n", debugger.FormatCount(len(outputs), "output"))
 		}
 		return nil
 	}
@@ -53,7 +54,7 @@ func (app *application) saveOutputs(ctx context.Context, pool *client.Client, re
 	if err := writeOutputs(ctx, pool.DownloadArtifact, outputs, directory); err != nil {
 		return err
 	}
-	return writeText(app.Stderr, fmt.Sprintf("Wrote %s to %s.", formatCount(len(outputs), "output"), directory))
+	return writeText(app.Stderr, fmt.Sprintf("Wrote %s to %s.", debugger.FormatCount(len(outputs), "output"), directory))
 }
 
 // writeOutputs downloads outputs into directory. No key can write outside it, by ".." or through a

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"allstop/internal/client"
+	"allstop/internal/debugger"
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
 )
@@ -78,7 +79,7 @@ func (p *progressPrinter) handleProgress(progress *pb.BuildProgress, now time.Ti
 	if len(progress.Lines) > 0 {
 		lines := make([]string, len(progress.Lines))
 		for index, line := range progress.Lines {
-			lines[index] = formatLogLine(line)
+			lines[index] = client.FormatLogLine(line)
 		}
 		p.printLines(lines)
 	}
@@ -147,8 +148,8 @@ func describeCondition(status *pb.BuildStatus) string {
 }
 
 func describeThreads(status *pb.BuildStatus) string {
-	text := fmt.Sprintf("%s on %s, %d ended", formatCount(status.LiveThreadCount, "thread"),
-		formatCount(status.NodeCount, "node"), status.EndedThreadCount)
+	text := fmt.Sprintf("%s on %s, %d ended", debugger.FormatCount(int(status.LiveThreadCount), "thread"),
+		debugger.FormatCount(int(status.NodeCount), "node"), status.EndedThreadCount)
 	if status.FailedThreadCount > 0 {
 		text += fmt.Sprintf(", %d failed", status.FailedThreadCount)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/debugger"
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
 )
@@ -16,6 +17,7 @@ import (
 type runFlags struct {
 	submissionFlags
 	outputDirectory string
+	reportPath      string
 	detach          bool
 }
 
@@ -45,18 +47,29 @@ succeeded, failed or cancelled. An artifact in result is {"digest", "size"}.`,
 	flags.register(command)
 	addOutputDirectoryFlag(command, &flags.outputDirectory)
 	command.Flags().BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and leave it running")
+	command.Flags().StringVar(&flags.reportPath, "report-on-failure", "", "if the build fails, write the page of \"inspect --html\" at its failure to `FILE`")
 	app.addJSONFlag(command)
 	return command
 }
 
-func (app *application) runBuild(ctx context.Context, file string, flags *runFlags) error {
-	if flags.detach && app.getConfigPath() == "" {
+func (app *application) validateRunFlags(flags *runFlags) error {
+	switch {
+	case flags.detach && app.getConfigPath() == "":
 		return newUsageError("--detach needs a cluster that outlives this command: pass --config FILE or set %s", client.ConfigVariable)
-	}
-	if flags.detach && flags.outputDirectory != "" {
+	case flags.detach && flags.outputDirectory != "":
 		return newUsageError("--detach writes no outputs: pass --output-directory to `allstop wait` instead")
+	case flags.detach && flags.reportPath != "":
+		return newUsageError("--report-on-failure needs this command to stay attached, so it excludes --detach")
+	default:
+		return nil
 	}
-	build, err := flags.prepareBuild(ctx, file)
+}
+
+func (app *application) runBuild(ctx context.Context, file string, flags *runFlags) error {
+	if err := app.validateRunFlags(flags); err != nil {
+		return err
+	}
+	submission, build, err := flags.prepareBuild(ctx, file)
 	if err != nil {
 		return err
 	}
@@ -68,25 +81,35 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 		return err
 	}
 	defer closePool()
+	if flags.reportPath != "" {
+		return app.runWithFailureReport(ctx, pool, submission, flags)
+	}
 	status, err := pool.Submit(ctx, build)
 	if err != nil {
 		return err
 	}
-	id := client.FormatBuildID(status.Build)
 	if flags.detach && ctx.Err() == nil {
 		return writeJSON(app.Stdout, client.NewBuildSummary(status))
 	}
+	if status, err = app.superviseBuild(ctx, pool, status.Build); err != nil {
+		return err
+	}
+	return app.reportResult(ctx, pool, status, flags.outputDirectory)
+}
+
+// superviseBuild follows a build that this command has started, and kills it if ctx ends.
+func (app *application) superviseBuild(ctx context.Context, pool *client.Client, build uint64) (*pb.BuildStatus, error) {
+	id := client.FormatBuildID(build)
 	fmt.Fprintf(app.Stderr, "%s: started\n", id)
-	endStatus, err := app.followBuild(ctx, pool, status.Build)
+	status, err := app.followBuild(ctx, pool, build)
 	if ctx.Err() != nil {
 		fmt.Fprintf(app.Stderr, "%s: interrupted, killing the build\n", id)
-		ctx = context.WithoutCancel(ctx)
-		endStatus, err = pool.KillBuild(ctx, status.Build)
+		status, err = pool.KillBuild(context.WithoutCancel(ctx), build)
 	}
 	if err != nil {
-		return withExitCode(exitCluster, fmt.Errorf("%w\nBuild %s may still be running; see `allstop wait %[2]s`", err, id))
+		return nil, withExitCode(exitCluster, fmt.Errorf("%w\nBuild %s may still be running; see `allstop wait %[2]s`", err, id))
 	}
-	return app.reportResult(ctx, pool, endStatus, flags.outputDirectory)
+	return status, nil
 }
 
 func (app *application) newWaitCommand() *cobra.Command {
@@ -128,9 +151,9 @@ func (app *application) reportResult(ctx context.Context, pool *client.Client, s
 		_ = writeText(app.Stderr, status.End.Error)
 	}
 	fmt.Fprintf(app.Stderr, "%s: %s after %s, %s\n", summary.Build, summary.State,
-		formatDuration(getBuildDuration(status, time.Now())), formatCount(status.End.GetThreadCount(), "thread"))
+		formatDuration(getBuildDuration(status, time.Now())), debugger.FormatCount(int(status.End.GetThreadCount()), "thread"))
 	if count := status.End.GetDroppedMessageCount(); count > 0 {
-		fmt.Fprintf(app.Stderr, "%s: dropped %s to threads that had ended\n", summary.Build, formatCount(count, "message"))
+		fmt.Fprintf(app.Stderr, "%s: dropped %s to threads that had ended\n", summary.Build, debugger.FormatCount(int(count), "message"))
 	}
 	result := status.End.GetResult()
 	var outputErr, printErr error

@@ -3,10 +3,10 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
@@ -30,33 +30,13 @@ func (app *application) newRefreshCommand() *cobra.Command {
 }
 
 // newStopCommand completes a command that obtains a stop with getStop and prints its summary.
-func (app *application) newStopCommand(getStop func(context.Context, *client.Client, uint64) (*debugger.Stop, error), command *cobra.Command) *cobra.Command {
+func (app *application) newStopCommand(getStop func(context.Context, debugger.Caller, uint64) (*debugger.Stop, error), command *cobra.Command) *cobra.Command {
 	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
 		stop, err := getStop(ctx, pool, build)
 		if err != nil {
 			return err
 		}
 		return app.printStop(ctx, stop, "summary")
-	})
-	app.addJSONFlag(command)
-	return command
-}
-
-func (app *application) newInspectCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "inspect BUILD [REPORT [ARGUMENT]...]",
-		Short: "Show the threads, stacks and messages of a stopped build",
-		Args:  cobra.MinimumNArgs(1),
-	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
-		stop, err := debugger.GetStop(ctx, pool, build)
-		if err != nil {
-			return err
-		}
-		if len(arguments) > 0 {
-			return app.printStop(ctx, stop, strings.Join(arguments, " "))
-		}
-		return app.printStop(ctx, stop, "summary", "stacks")
 	})
 	app.addJSONFlag(command)
 	return command
@@ -74,6 +54,9 @@ func (app *application) printStop(ctx context.Context, stop *debugger.Stop, repo
 	var texts []string
 	for _, report := range reports {
 		text, err := stop.RunReport(ctx, report)
+		if _, isFromPool := status.FromError(err); !isFromPool {
+			return withExitCode(exitUsage, err)
+		}
 		if err != nil {
 			return err
 		}
@@ -107,11 +90,11 @@ not have ended; it may be stopped at its failure. In a stopped build it restarts
 		Args: cobra.ExactArgs(2),
 	}
 	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
-		thread, err := strconv.ParseUint(arguments[0], 10, 31)
-		if err != nil || thread == 0 {
-			return newUsageError("invalid thread id %q, expected a positive integer", arguments[0])
+		thread, err := debugger.ParseThreadID(arguments[0])
+		if err != nil {
+			return withExitCode(exitUsage, err)
 		}
-		if err := debugger.RestartThread(ctx, pool, build, uint32(thread)); err != nil {
+		if err := debugger.RestartThread(ctx, pool, build, thread); err != nil {
 			return err
 		}
 		return app.confirmAction(ctx, pool, build, "thread "+arguments[0]+" restarts from its checkpoint")
@@ -125,9 +108,9 @@ func (app *application) confirmAction(ctx context.Context, pool *client.Client, 
 	if !app.json {
 		return writeText(app.Stdout, client.FormatBuildID(build)+": "+message)
 	}
-	status, err := pool.GetBuild(ctx, build)
+	buildStatus, err := pool.GetBuild(ctx, build)
 	if err != nil {
 		return err
 	}
-	return writeJSON(app.Stdout, client.NewBuildSummary(status))
+	return writeJSON(app.Stdout, client.NewBuildSummary(buildStatus))
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -35,17 +36,14 @@ func (f *submissionFlags) register(command *cobra.Command) {
 }
 
 // prepareBuild validates the flags and compiles file, before any cluster is involved.
-func (f *submissionFlags) prepareBuild(ctx context.Context, file string) (*client.PreparedBuild, error) {
-	if err := validateNodeCount(f.nodeCount); err != nil {
-		return nil, err
-	}
+func (f *submissionFlags) prepareBuild(ctx context.Context, file string) (client.Submission, *client.PreparedBuild, error) {
 	params, err := parseAssignments("param", f.params)
-	if err != nil {
-		return nil, err
+	submission := client.Submission{File: file, Workspace: f.workspace, Params: params, Options: &pb.BuildOptions{MaxNodes: f.maxNodeCount}}
+	if err := cmp.Or(err, validateNodeCount(f.nodeCount)); err != nil {
+		return submission, nil, err
 	}
-	return client.Prepare(ctx, client.Submission{
-		File: file, Workspace: f.workspace, Params: params, Options: &pb.BuildOptions{MaxNodes: f.maxNodeCount},
-	})
+	build, err := client.Prepare(ctx, submission)
+	return submission, build, err
 }
 
 func validateNodeCount(nodeCount int) error {

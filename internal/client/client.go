@@ -58,32 +58,31 @@ func (c *Client) CallBuild(ctx context.Context, build uint64, call Call) error {
 	return c.router.route(ctx, build, call)
 }
 
-// GetBuild returns the status of build.
-func (c *Client) GetBuild(ctx context.Context, build uint64) (status *pb.BuildStatus, err error) {
+// CallMethod is CallPool for one unary method, given as a method expression of the client that newService returns.
+func CallMethod[Service, Request, Response any](ctx context.Context, c *Client, newService func(grpc.ClientConnInterface) Service,
+	method func(Service, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (response Response, err error) {
 	err = c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
-		status, err = pb.NewPoolServiceClient(connection).GetBuild(ctx, &pb.BuildRequest{Build: build})
+		response, err = method(newService(connection), ctx, request)
 		return err
 	})
-	return status, err
+	return response, err
 }
 
-// ListBuilds returns the builds that the user may see.
+// GetBuild returns the status of build.
+func (c *Client) GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error) {
+	return CallMethod(ctx, c, pb.NewPoolServiceClient, pb.PoolServiceClient.GetBuild, &pb.BuildRequest{Build: build})
+}
+
+// ListBuilds returns the builds of all users, without their results.
 func (c *Client) ListBuilds(ctx context.Context) ([]*pb.BuildStatus, error) {
-	var list *pb.BuildList
-	err := c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
-		list, err = pb.NewPoolServiceClient(connection).ListBuilds(ctx, &pb.Empty{})
-		return err
-	})
+	list, err := CallMethod(ctx, c, pb.NewPoolServiceClient, pb.PoolServiceClient.ListBuilds, &pb.Empty{})
 	return list.GetBuilds(), err
 }
 
 // ListNodes returns all registered nodes.
 func (c *Client) ListNodes(ctx context.Context) ([]*pb.NodeStatus, error) {
-	var list *pb.NodeList
-	err := c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
-		list, err = pb.NewPoolServiceClient(connection).ListNodes(ctx, &pb.Empty{})
-		return err
-	})
+	list, err := CallMethod(ctx, c, pb.NewPoolServiceClient, pb.PoolServiceClient.ListNodes, &pb.Empty{})
 	return list.GetNodes(), err
 }
 

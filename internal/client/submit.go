@@ -112,18 +112,14 @@ func resolveDirectory(directory string) (string, error) {
 
 // Submit uploads the workspace and starts the build. If ctx ends during the upload, no build starts.
 // The final request ignores the end of ctx, so that no build starts without the caller learning its id.
-func (c *Client) Submit(ctx context.Context, build *PreparedBuild) (status *pb.BuildStatus, err error) {
+func (c *Client) Submit(ctx context.Context, build *PreparedBuild) (*pb.BuildStatus, error) {
 	request := &pb.SubmitBuildRequest{UploadId: rand.Text(), Program: build.Program, Options: build.Options}
-	err = c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+	err := c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 		build.Program.Workspace, err = build.snapshot.Upload(ctx, connection, request.UploadId)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	err = c.CallPool(context.WithoutCancel(ctx), func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
-		status, err = pb.NewPoolServiceClient(connection).SubmitBuild(ctx, request)
-		return err
-	})
-	return status, err
+	return CallMethod(context.WithoutCancel(ctx), c, pb.NewPoolServiceClient, pb.PoolServiceClient.SubmitBuild, request)
 }

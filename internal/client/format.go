@@ -3,11 +3,14 @@ package client
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
+	"allstop/internal/safetext"
 )
 
 const buildIDPrefix = "b-"
@@ -59,4 +62,31 @@ func GetExitCode(status *pb.BuildStatus) int {
 		return 1
 	}
 	return 0
+}
+
+// FormatLogLine returns one line that is safe for a terminal and ends in the printed text.
+func FormatLogLine(line *pb.LogLine) string {
+	return safetext.EscapeLine(fmt.Sprintf("[%s #%d %s] %s", line.ThreadName, line.Thread, line.Node, line.Text))
+}
+
+// ListSourceLines returns the lines of the module file, without line endings or a byte order mark.
+func ListSourceLines(program *pb.Program, file string) []string {
+	var lines []string
+	for _, module := range program.Modules {
+		if module.Path == file {
+			for line := range strings.Lines(strings.TrimPrefix(string(module.Source), "\ufeff")) {
+				lines = append(lines, strings.TrimRight(line, "\r\n"))
+			}
+		}
+	}
+	return lines
+}
+
+// FormatLabels returns the labels as sorted KEY=VALUE pairs, separated by commas.
+func FormatLabels(labels map[string]string) string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		pairs = append(pairs, key+"="+labels[key])
+	}
+	return strings.Join(pairs, ",")
 }

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/client"
+	"allstop/internal/debugger"
+	"allstop/internal/terminal"
+)
+
+func (app *application) newDebugCommand() *cobra.Command {
+	var flags submissionFlags
+	var attachedBuild string
+	command := &cobra.Command{
+		Use:   "debug (FILE | --attach BUILD)",
+		Short: "Debug a build in the terminal, with GDB's commands",
+		Long: `Debug the build program FILE, or stop the running build BUILD and debug it. Ctrl-C pauses the build.
+If stdin is not a terminal, it is a script with one command a line. If the build has ended when
+the debugger quits, the exit code is that of run.
+
+` + terminal.FormatHelp(),
+		Example: `  allstop debug build.star --param jobs=40
+  printf 'stacks\nwaits\n' | allstop debug --attach b-12`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if (len(arguments) == 1) == (attachedBuild != "") {
+				return newUsageError("expected either FILE or --attach BUILD")
+			}
+			app.hasStarted = true
+			// SIGINT belongs to the debugger, so only SIGTERM and the loss of the terminal end it.
+			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGTERM, syscall.SIGHUP)
+			defer stop()
+			if attachedBuild != "" {
+				return app.attachDebugger(ctx, attachedBuild)
+			}
+			return app.launchDebugger(ctx, arguments[0], &flags)
+		},
+	}
+	flags.register(command)
+	command.Flags().StringVar(&attachedBuild, "attach", "", "attach to `BUILD`")
+	_ = command.RegisterFlagCompletionFunc("attach", app.completeBuildID)
+	return command
+}
+
+func (app *application) attachDebugger(ctx context.Context, buildID string) error {
+	build, err := client.ParseBuildID(buildID)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	pool, err := openClient(app.getConfigPath())
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	return app.runDebugger(ctx, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
+		return debugger.Attach(ctx, pool, build, handle)
+	})
+}
+
+func (app *application) launchDebugger(ctx context.Context, file string, flags *submissionFlags) error {
+	// Until the debugger handles it, SIGINT ends the start of a temporary cluster, which then cleans up.
+	startCtx, stop := signal.NotifyContext(ctx, os.Interrupt)
+	defer stop()
+	submission, _, err := flags.prepareBuild(startCtx, file)
+	if err != nil {
+		return err
+	}
+	pool, closePool, err := app.openPool(startCtx, flags.nodeCount)
+	if err != nil {
+		return err
+	}
+	defer closePool()
+	return app.runDebugger(ctx, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
+		return debugger.Launch(ctx, pool, submission, handle)
+	})
+}
+
+func (app *application) runDebugger(ctx context.Context, open func(context.Context, func(debugger.Event)) (*debugger.Session, error)) error {
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	defer signal.Stop(interrupts)
+	options := terminal.Options{Open: open, Input: app.Stdin, Output: app.Stdout, ErrorOutput: app.Stderr, Interrupts: interrupts}
+	if directory, err := os.UserCacheDir(); err == nil {
+		options.HistoryPath = filepath.Join(directory, "allstop", "history")
+	}
+	status, err := terminal.Run(ctx, options)
+	switch {
+	case ctx.Err() != nil:
+		return errInterrupted
+	case err != nil || status == nil:
+		return err
+	default:
+		return &exitError{code: client.GetExitCode(status)}
+	}
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/client"
+	"allstop/internal/pb"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+func (app *application) newDrainCommand() *cobra.Command {
+	var undo, detach bool
+	command := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Move all work off a node, without failing builds",
+		Long: `Give NODE no new work, move its present work away, and return once its agent can be stopped.
+Ctrl-C ends the waiting, not the draining. For administrators.`,
+		Args: cobra.ExactArgs(1),
+		RunE: app.wrapPoolRun(func(ctx context.Context, pool *client.Client, arguments []string) error {
+			request := &pb.DrainNodeRequest{Node: arguments[0], Draining: !undo}
+			for printedState := ""; ; {
+				response, err := client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.DrainNode, request)
+				if err != nil {
+					return err
+				}
+				if undo {
+					return writeText(app.Stdout, request.Node+": in service")
+				}
+				state := describeDraining(response)
+				if response.Drained || detach {
+					return writeText(app.Stdout, request.Node+": "+state)
+				}
+				if state != printedState {
+					printedState = state
+					_ = writeText(app.Stderr, request.Node+": "+state)
+				}
+				time.Sleep(drainPollInterval)
+			}
+		}),
+	}
+	command.Flags().BoolVar(&undo, "undo", false, "return the node to service")
+	command.Flags().BoolVar(&detach, "detach", false, "do not wait")
+	return command
+}
+
+func describeDraining(response *pb.DrainNodeResponse) string {
+	if response.Drained {
+		return "drained"
+	}
+	if len(response.Builds) == 0 {
+		return "draining, copying its artifacts to other nodes"
+	}
+	ids := make([]string, len(response.Builds))
+	for index, build := range response.Builds {
+		ids[index] = client.FormatBuildID(build)
+	}
+	return "draining, still used by " + strings.Join(ids, ", ")
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"allstop/internal/client"
+	"allstop/internal/debugger"
+	"allstop/internal/htmlreport"
+	"allstop/internal/pb"
+)
+
+// failurePageLimit bounds the stops and the memory that a build with many handled failures pays for a report.
+const failurePageLimit = 50
+
+// failurePage is the report of one stop in which threads failed.
+type failurePage struct {
+	// failure is the message and the stack of the thread that the page focuses on.
+	failure string
+	content []byte
+}
+
+// runWithFailureReport runs a build under a debug session that renders a page at each failure of a
+// thread and resumes. A failure may be retried or collected, so the page to keep is known only at the end.
+func (app *application) runWithFailureReport(ctx context.Context, pool *client.Client, submission client.Submission, flags *runFlags) error {
+	if _, err := os.Stat(filepath.Dir(flags.reportPath)); err != nil {
+		return newUsageError("directory of --report-on-failure: %w", err)
+	}
+	recordCtx, stopRecording := context.WithCancel(ctx)
+	defer stopRecording()
+	stops := make(chan *debugger.Stop)
+	session, err := debugger.Launch(ctx, pool, submission, func(event debugger.Event) {
+		if event.Kind == debugger.EventStopped {
+			select {
+			case stops <- event.Stop:
+			case <-recordCtx.Done():
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if err = session.SetBreakpoints(ctx, debugger.Breakpoints{StopOnFailure: true}); err == nil {
+		err = session.Start(ctx)
+	}
+	if err != nil {
+		_, killErr := session.Kill(context.WithoutCancel(ctx))
+		return errors.Join(err, killErr)
+	}
+	var pages []failurePage
+	var recorder sync.WaitGroup
+	recorder.Go(func() { pages = app.recordFailures(recordCtx, session, stops) })
+	status, err := app.superviseBuild(ctx, pool, session.GetBuild())
+	stopRecording()
+	recorder.Wait()
+	if err != nil {
+		return err
+	}
+	if status.State == pb.BuildState_BUILD_STATE_FAILED {
+		if len(pages) == 0 {
+			fmt.Fprintln(app.Stderr, "No report was written, because no thread stopped at a failure.")
+		} else if err := app.writePage(flags.reportPath, selectFailurePage(pages, status.End.GetError())); err != nil {
+			_ = writeText(app.Stderr, err.Error())
+		}
+	}
+	return app.reportResult(ctx, pool, status, flags.outputDirectory)
+}
+
+// recordFailures handles stops until ctx ends or the limit is reached, and returns their pages in order.
+func (app *application) recordFailures(ctx context.Context, session *debugger.Session, stops <-chan *debugger.Stop) (pages []failurePage) {
+	for len(pages) < failurePageLimit {
+		var stop *debugger.Stop
+		select {
+		case stop = <-stops:
+		case <-ctx.Done():
+			return pages
+		}
+		if hit := stop.GetPrimaryHit(); hit.GetReason() == pb.HitReason_HIT_REASON_FAILURE {
+			if content, err := htmlreport.Render(ctx, stop); err == nil {
+				pages = append(pages, failurePage{failure: hit.Text, content: content})
+			}
+		}
+		// This session causes the stops at failures and at breakpoint(). Any other belongs to a user.
+		isOwnStop := slices.ContainsFunc(stop.GetSnapshot().Hits, func(hit *pb.Hit) bool {
+			return hit.Reason == pb.HitReason_HIT_REASON_FAILURE || hit.Reason == pb.HitReason_HIT_REASON_BUILTIN
+		})
+		if isOwnStop && stop.GetSnapshot().PausedBy == "" {
+			// A refusal means that another user has resumed; the progress shows a build that stays stopped.
+			_ = session.Resume(ctx, stop)
+		}
+	}
+	if err := session.Detach(ctx, false); err != nil && ctx.Err() == nil {
+		_ = writeText(app.Stderr, "Detach the session of --report-on-failure: "+err.Error())
+	}
+	return pages
+}
+
+// selectFailurePage returns the first page whose failure is part of buildError: the root cause,
+// which the failures of its joiners quote. Without such a page it returns the last.
+func selectFailurePage(pages []failurePage, buildError string) []byte {
+	for _, page := range pages {
+		if message, _, _ := strings.Cut(page.failure, "\n"); strings.Contains(buildError, message) {
+			return page.content
+		}
+	}
+	return pages[len(pages)-1].content
+}

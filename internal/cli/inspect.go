@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/client"
+	"allstop/internal/debugger"
+	"allstop/internal/htmlreport"
+)
+
+func (app *application) newInspectCommand() *cobra.Command {
+	var htmlPath string
+	var reportNames []string
+	var reportHelp strings.Builder
+	for _, report := range debugger.Reports {
+		reportNames = append(reportNames, report.Name)
+		fmt.Fprintf(&reportHelp, "  %-19s%s\n", report.Name+" "+report.Arguments, report.Summary)
+	}
+	command := &cobra.Command{
+		Use:   "inspect BUILD [REPORT [ARGUMENT]...]",
+		Short: "Show the threads, stacks and messages of a stopped build",
+		Long: "Show the summary and the merged stacks of a stopped build, or one REPORT:\n\n" + reportHelp.String() + "\n" + debugger.FilterHelp + `
+
+With --json, print the whole snapshot. Two inspections of one revision are identical.`,
+		Example: `  allstop inspect b-12 waits
+  allstop inspect b-12 stacks label=os=linux activity=command
+  allstop inspect b-12 --html stop.html`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
+		if len(arguments) > 0 && (app.json || htmlPath != "") {
+			return newUsageError("--json and --html show the whole snapshot, so they exclude the report %q", arguments[0])
+		}
+		stop, err := debugger.GetStop(ctx, pool, build)
+		if err != nil {
+			return err
+		}
+		if len(arguments) > 0 {
+			return app.printStop(ctx, stop, strings.Join(arguments, " "))
+		}
+		if htmlPath == "" {
+			return app.printStop(ctx, stop, "summary", "stacks")
+		}
+		page, err := htmlreport.Render(ctx, stop)
+		if err != nil {
+			return err
+		}
+		if err := app.writePage(htmlPath, page); err != nil {
+			return err
+		}
+		return app.printStop(ctx, stop, "summary")
+	})
+	command.ValidArgsFunction = func(command *cobra.Command, arguments []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
+		if len(arguments) == 1 {
+			return reportNames, cobra.ShellCompDirectiveNoFileComp
+		}
+		return app.completeBuildID(command, arguments, prefix)
+	}
+	command.Flags().StringVar(&htmlPath, "html", "", "write a self-contained page with charts of the stop to `FILE`")
+	app.addJSONFlag(command)
+	return command
+}
+
+func (app *application) writePage(path string, page []byte) error {
+	if err := os.WriteFile(path, page, 0o666); err != nil {
+		return newUsageError("write the report: %w", err)
+	}
+	return writeText(app.Stderr, "Wrote the report to "+path+".")
+}

@@ -1,0 +1,88 @@
+package terminal
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"allstop/internal/client"
+	"allstop/internal/debugger"
+	"allstop/internal/interpreter"
+	"allstop/internal/pb"
+	"allstop/internal/safetext"
+)
+
+func (s *shell) handleEvent(ctx context.Context, event debugger.Event) {
+	switch event.Kind {
+	case debugger.EventStopped:
+		s.handleStop(ctx, event.Stop)
+	case debugger.EventRevised:
+		// s.stop is nil if this session has resumed the epoch since.
+		if s.stop != nil {
+			s.stop = event.Stop
+			s.printf("Revision %d: %s\n", s.stop.GetSnapshot().Revision, s.stop.Describe())
+		}
+	case debugger.EventRunning:
+		if s.stop != nil {
+			s.stop = nil
+			s.printf("The build is running. `continue` waits for the next stop, and `interrupt` pauses it.\n")
+		}
+	case debugger.EventLogs:
+		for _, line := range event.Lines {
+			s.printErrorf("%s\n", client.FormatLogLine(line))
+		}
+	case debugger.EventLogpoint:
+		s.printf("[logpoint #%d] %s\n", event.Thread, safetext.EscapeLine(event.Text))
+	case debugger.EventNotice:
+		s.printf("%s\n", event.Text)
+	case debugger.EventEnded:
+		s.stop, s.endStatus = nil, event.Status
+		s.printEnd(event.Status)
+	case debugger.EventDisconnected:
+		s.stop, s.connectionErr = nil, event.Err
+	}
+}
+
+// handleStop selects the thread that explains the stop, and shows why and where it stopped.
+func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
+	previousThread, previousFunction := s.thread, s.listing.function
+	s.stop, s.thread, s.frameIndex = stop, stop.GetSnapshot().FocusThread, 0
+	hit := stop.GetPrimaryHit()
+	frame, _ := s.getSelectedFrame()
+	isPlainStep := hit.GetReason() == pb.HitReason_HIT_REASON_STEP && stop.CountHits() <= 1 && stop.GetSnapshot().Complete
+	if !isPlainStep {
+		s.printf("%s%s.\n", s.describeHitBreakpoints(hit), stop.Describe())
+	}
+	if text := hit.GetText(); text != "" {
+		s.printf("%s\n", strings.TrimSpace(text))
+	}
+	s.printf("%s", stop.DescribeHazards())
+	if !isPlainStep || s.thread != previousThread || frame.Function != previousFunction {
+		s.printThread()
+	}
+	s.printSourceLine()
+	s.printDisplays(ctx)
+	if err := s.countBreakpointHits(ctx); err != nil {
+		s.printErrorf("%v\n", err)
+	}
+}
+
+func (s *shell) describeHitBreakpoints(hit *pb.Hit) string {
+	var text strings.Builder
+	for _, breakpoint := range s.session.ListHitBreakpoints(s.stop, hit) {
+		fmt.Fprintf(&text, "Breakpoint %d: ", breakpoint.Id)
+	}
+	return text.String()
+}
+
+func (s *shell) printEnd(status *pb.BuildStatus) {
+	if text := status.End.GetError(); text != "" {
+		s.printErrorf("%s\n", strings.TrimSpace(text))
+	}
+	s.printf("[Build %s %s]\n", s.getBuildID(), client.FormatBuildState(status.State))
+	if result := status.End.GetResult(); result != nil {
+		if text, err := interpreter.FormatValue(result, s.session.GetProgram().Functions); err == nil {
+			s.printf("Result: %s\n", text)
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package terminal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"allstop/internal/client"
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
+)
+
+func (s *shell) getBuildID() string { return client.FormatBuildID(s.session.GetBuild()) }
+
+func (s *shell) requireLiveBuild() error {
+	if s.endStatus != nil {
+		return fmt.Errorf("build %s has ended", s.getBuildID())
+	}
+	return nil
+}
+
+// requireStop fails unless the build is stopped. It first runs a build that has not started to its entry.
+func (s *shell) requireStop(ctx context.Context) error {
+	if !s.isStarted && s.endStatus == nil {
+		if err := s.startBuild(ctx, true); err != nil {
+			return err
+		}
+	}
+	if err := s.requireLiveBuild(); err != nil || s.stop != nil {
+		return err
+	}
+	return errors.New("the build is running; `interrupt` pauses it")
+}
+
+func (s *shell) runBuild(ctx context.Context, _ string) error   { return s.startBuild(ctx, false) }
+func (s *shell) runToEntry(ctx context.Context, _ string) error { return s.startBuild(ctx, true) }
+
+func (s *shell) startBuild(ctx context.Context, stopOnEntry bool) error {
+	if s.endStatus != nil && s.session.IsLaunched() {
+		if err := s.openSession(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.requireLiveBuild(); err != nil {
+		return err
+	}
+	if s.isStarted {
+		return errors.New("the build has started already; `continue` resumes it")
+	}
+	if stopOnEntry {
+		breakpoints := s.selectBreakpoints(s.breakpoints)
+		breakpoints.StopOnEntry = true
+		if err := s.session.SetBreakpoints(ctx, breakpoints); err != nil {
+			return err
+		}
+	}
+	s.printf("Starting build %s.\n", s.getBuildID())
+	if err := s.session.Start(ctx); err != nil {
+		return err
+	}
+	s.isStarted = true
+	return s.waitForStop(ctx)
+}
+
+func (s *shell) continueBuild(ctx context.Context, _ string) error {
+	if err := s.requireLiveBuild(); err != nil {
+		return err
+	}
+	if !s.isStarted {
+		return s.startBuild(ctx, false)
+	}
+	if s.stop != nil {
+		if err := s.session.Resume(ctx, s.stop); err != nil {
+			return err
+		}
+	}
+	s.stop = nil
+	s.printf("Continuing.\n")
+	return s.waitForStop(ctx)
+}
+
+func newStepCommand(kind pb.StepKind) func(*shell, context.Context, string) error {
+	return func(s *shell, ctx context.Context, countText string) error {
+		count, err := parseCount(countText)
+		if err != nil {
+			return err
+		}
+		if !s.isStarted {
+			return s.requireStop(ctx)
+		}
+		for range count {
+			if err := s.stepThread(ctx, kind); err != nil {
+				return err
+			}
+			if s.stop == nil || s.stop.GetPrimaryHit().GetReason() != pb.HitReason_HIT_REASON_STEP {
+				break
+			}
+		}
+		return nil
+	}
+}
+
+func (s *shell) stepThread(ctx context.Context, kind pb.StepKind) error {
+	if err := s.requireStop(ctx); err != nil {
+		return err
+	}
+	thread, err := s.getSelectedThread()
+	if err != nil {
+		return err
+	}
+	if err := s.session.Step(ctx, s.stop, thread.ID, kind); err != nil {
+		return err
+	}
+	s.stop = nil
+	return s.waitForStop(ctx)
+}
+
+func (s *shell) pauseBuild(ctx context.Context, _ string) error {
+	if !s.isStarted || s.endStatus != nil {
+		return s.requireStop(ctx)
+	}
+	if err := s.session.Pause(ctx); err != nil {
+		return err
+	}
+	return s.waitForStop(ctx)
+}
+
+// waitForStop applies events until the build has stopped or ended. Ctrl-C pauses the build.
+func (s *shell) waitForStop(ctx context.Context) error {
+	for s.stop == nil && s.endStatus == nil && s.connectionErr == nil {
+		select {
+		case event := <-s.events:
+			s.handleEvent(ctx, event)
+		case <-s.options.Interrupts:
+			s.printf("\n")
+			if err := s.session.Pause(ctx); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (s *shell) restartThread(ctx context.Context, threadText string) (err error) {
+	thread := s.thread
+	if threadText != "" {
+		if thread, err = debugger.ParseThreadID(threadText); err != nil {
+			return err
+		}
+	}
+	if err := s.session.RestartThread(ctx, thread); err != nil {
+		return err
+	}
+	s.printf("Thread %s restarts from its checkpoint at the next continue.\n", s.stop.FormatThread(thread))
+	return nil
+}
+
+func (s *shell) refreshStop(ctx context.Context, _ string) error {
+	return s.session.Refresh(ctx)
+}
+
+func (s *shell) killBuild(ctx context.Context, _ string) error {
+	if err := s.requireLiveBuild(); err != nil {
+		return err
+	}
+	if _, err := s.session.Kill(ctx); err != nil {
+		return err
+	}
+	for s.endStatus == nil && s.connectionErr == nil {
+		s.stop = nil
+		if err := s.waitForStop(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *shell) detachSession(ctx context.Context, mode string) error {
+	if mode != "" && mode != "stopped" {
+		return fmt.Errorf("invalid argument %q, expected `detach` or `detach stopped`", mode)
+	}
+	if err := s.requireLiveBuild(); err != nil {
+		return err
+	}
+	// Detach closes the session even if it fails.
+	s.isDetached, s.isQuitting = true, true
+	if err := s.session.Detach(ctx, mode == "stopped"); err != nil {
+		return err
+	}
+	s.printf("Detached from build %s.\n", s.getBuildID())
+	return nil
+}

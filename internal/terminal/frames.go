@@ -1,0 +1,183 @@
+package terminal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
+	"allstop/internal/safetext"
+)
+
+func (s *shell) getSelectedThread() (*debugger.Thread, error) {
+	if s.stop == nil || s.thread == 0 {
+		return nil, errors.New("no thread is selected")
+	}
+	return s.stop.GetThread(s.thread)
+}
+
+// getSelectedStack returns the frames of the selected thread, of which there is at least one.
+func (s *shell) getSelectedStack() ([]debugger.Frame, error) {
+	thread, err := s.getSelectedThread()
+	if err != nil {
+		return nil, err
+	}
+	if len(thread.Frames) == 0 {
+		return nil, fmt.Errorf("thread %d has no stack; it is %s", thread.ID, thread.DescribeState())
+	}
+	return thread.Frames, nil
+}
+
+func (s *shell) getSelectedFrame() (debugger.Frame, error) {
+	frames, err := s.getSelectedStack()
+	if err != nil {
+		return debugger.Frame{}, err
+	}
+	return frames[s.frameIndex], nil
+}
+
+// printThread names the selected thread, if there is one, with its position.
+func (s *shell) printThread() {
+	thread, err := s.getSelectedThread()
+	if err != nil {
+		return
+	}
+	frame, err := s.getSelectedFrame()
+	if err != nil {
+		s.printf("Thread %s is %s\n", s.stop.FormatThread(thread.ID), thread.DescribeState())
+		return
+	}
+	activity := ""
+	if thread.Activity != pb.Activity_ACTIVITY_CODE {
+		activity = " [" + debugger.FormatActivity(thread.Activity) + "]"
+	}
+	s.printf("Thread %s on %s, %s%s\n", s.stop.FormatThread(thread.ID), thread.Node, safetext.EscapeLine(frame.String()), activity)
+}
+
+func (s *shell) runThreadCommand(ctx context.Context, arguments string) error {
+	if word, rest := cutWord(arguments); word == "apply" {
+		return s.applyToThreads(ctx, rest)
+	}
+	if arguments != "" {
+		thread, err := s.parseThread(arguments)
+		if err != nil {
+			return err
+		}
+		s.thread, s.frameIndex = thread.ID, 0
+	}
+	if _, err := s.getSelectedThread(); err != nil {
+		return err
+	}
+	s.printThread()
+	s.printSourceLine()
+	return nil
+}
+
+func (s *shell) parseThread(text string) (*debugger.Thread, error) {
+	id, err := debugger.ParseThreadID(text)
+	if err != nil {
+		return nil, err
+	}
+	return s.stop.GetThread(id)
+}
+
+// applyToThreads runs a command in each of the threads that arguments start with, and keeps the selection.
+func (s *shell) applyToThreads(ctx context.Context, arguments string) error {
+	var threads []*debugger.Thread
+	word, rest := cutWord(arguments)
+	if word == "all" {
+		threads = s.stop.ListThreads(debugger.Filter{})
+		word, rest = cutWord(rest)
+	}
+	for ; word != "" && word[0] >= '0' && word[0] <= '9'; word, rest = cutWord(rest) {
+		thread, err := s.parseThread(word)
+		if err != nil {
+			return err
+		}
+		threads = append(threads[:len(threads):len(threads)], thread)
+	}
+	if len(threads) == 0 || word == "" {
+		return errors.New("expected `thread apply all COMMAND` or `thread apply N... COMMAND`")
+	}
+	command, err := findCommand(listCommands(), word)
+	if err != nil {
+		return err
+	}
+	if command.awaitsStop {
+		return fmt.Errorf("`thread apply` cannot run %s, which ends the stop", command.name)
+	}
+	defer func(thread uint32, frameIndex int) { s.thread, s.frameIndex = thread, frameIndex }(s.thread, s.frameIndex)
+	for _, thread := range threads {
+		s.thread, s.frameIndex = thread.ID, 0
+		s.printf("\nThread %s:\n", s.stop.FormatThread(thread.ID))
+		if err := command.run(s, ctx, rest); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			s.printf("%v\n", err)
+		}
+	}
+	return nil
+}
+
+func (s *shell) printBacktrace(ctx context.Context, mode string) error {
+	if mode != "" && mode != "full" {
+		return fmt.Errorf("invalid argument %q, expected `bt` or `bt full`", mode)
+	}
+	frames, err := s.getSelectedStack()
+	if err != nil {
+		return err
+	}
+	for index, frame := range frames {
+		s.printFrame(index, frame)
+		if mode == "full" {
+			if err := s.printScope(ctx, debugger.ScopeLocals, index, "        "); err != nil {
+				return err
+			}
+		}
+	}
+	if thread, _ := s.getSelectedThread(); thread.Parent != 0 {
+		s.printf("Spawned by thread %s in %s\n", s.stop.FormatThread(thread.Parent), safetext.EscapeLine(thread.SpawnSite.String()))
+	}
+	return nil
+}
+
+func (s *shell) printFrame(index int, frame debugger.Frame) {
+	s.printf("#%-2d %s\n", index, safetext.EscapeLine(frame.String()))
+}
+
+func (s *shell) selectFrame(_ context.Context, indexText string) error {
+	if indexText == "" {
+		return s.moveToFrame(s.frameIndex)
+	}
+	index, err := strconv.Atoi(indexText)
+	if err != nil {
+		return fmt.Errorf("invalid frame number %q, expected an integer", indexText)
+	}
+	return s.moveToFrame(index)
+}
+
+func newFrameMoveCommand(direction int) func(*shell, context.Context, string) error {
+	return func(s *shell, _ context.Context, countText string) error {
+		count, err := parseCount(countText)
+		if err != nil {
+			return err
+		}
+		return s.moveToFrame(s.frameIndex + direction*count)
+	}
+}
+
+func (s *shell) moveToFrame(index int) error {
+	frames, err := s.getSelectedStack()
+	if err != nil {
+		return err
+	}
+	if index < 0 || index >= len(frames) {
+		return fmt.Errorf("no frame %d: the thread has frames 0 to %d", index, len(frames)-1)
+	}
+	s.frameIndex = index
+	s.printFrame(index, frames[index])
+	s.printSourceLine()
+	return nil
+}

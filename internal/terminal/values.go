@@ -1,0 +1,112 @@
+package terminal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"allstop/internal/debugger"
+)
+
+// variableLimit bounds the variables that `info` prints for one scope.
+const variableLimit = 500
+
+func listInfoTopics() []command {
+	return []command{
+		{name: "breakpoints", run: (*shell).printBreakpoints},
+		{name: "threads", aliases: []string{"t"}, run: newReportCommand("threads"), needsStop: true},
+		{name: "frame", run: (*shell).selectFrame, needsStop: true},
+		// Starlark does not distinguish parameters from other locals.
+		{name: "locals", aliases: []string{"args"}, run: newScopeCommand(debugger.ScopeLocals), needsStop: true},
+		{name: "globals", run: newScopeCommand(debugger.ScopeGlobals), needsStop: true},
+		{name: "command", run: newScopeCommand(debugger.ScopeCommand), needsStop: true},
+		{name: "artifacts", run: newScopeCommand(debugger.ScopeArtifacts), needsStop: true},
+	}
+}
+
+func (s *shell) printInfo(ctx context.Context, arguments string) error {
+	word, rest := cutWord(arguments)
+	topic, err := findCommand(listInfoTopics(), word)
+	if err != nil {
+		return fmt.Errorf("unknown topic %q, expected one of %s", word, strings.Join(listNames(listInfoTopics()), ", "))
+	}
+	if topic.needsStop {
+		if err := s.requireStop(ctx); err != nil {
+			return err
+		}
+	}
+	return topic.run(s, ctx, rest)
+}
+
+func newReportCommand(name string) func(*shell, context.Context, string) error {
+	return func(s *shell, ctx context.Context, arguments string) error {
+		text, err := s.stop.RunReport(ctx, name+" "+arguments)
+		s.printf("%s", text)
+		return err
+	}
+}
+
+func newScopeCommand(scope debugger.Scope) func(*shell, context.Context, string) error {
+	return func(s *shell, ctx context.Context, _ string) error { return s.printScope(ctx, scope, s.frameIndex, "") }
+}
+
+func (s *shell) printScope(ctx context.Context, scope debugger.Scope, frameIndex int, indent string) error {
+	result, err := s.stop.Inspect(ctx, debugger.Selector{Scope: scope, Thread: s.thread, Frame: uint32(frameIndex)}, 0, variableLimit)
+	if err != nil {
+		return err
+	}
+	if len(result.Children) == 0 {
+		s.printf("%sNo %s.\n", indent, strings.ToLower(string(scope)))
+	}
+	for _, variable := range result.Children {
+		s.printf("%s%s = %s\n", indent, variable.Name, variable.Value)
+	}
+	if count := result.Variable.GetChildCount(); count > variableLimit {
+		s.printf("%s... and %d more\n", indent, count-variableLimit)
+	}
+	return nil
+}
+
+func (s *shell) evaluateExpression(ctx context.Context, expression string) (string, error) {
+	if _, err := s.getSelectedFrame(); err != nil {
+		return "", err
+	}
+	variable, err := s.stop.Evaluate(ctx, s.thread, uint32(s.frameIndex), expression)
+	return variable.GetValue(), err
+}
+
+func (s *shell) printExpression(ctx context.Context, expression string) error {
+	if expression == "" {
+		return errors.New("expected `print EXPRESSION`")
+	}
+	value, err := s.evaluateExpression(ctx, expression)
+	if err != nil {
+		return err
+	}
+	s.valueCount++
+	s.printf("$%d = %s\n", s.valueCount, value)
+	return nil
+}
+
+func (s *shell) addDisplay(ctx context.Context, expression string) error {
+	if expression != "" {
+		s.displayExpressions = append(s.displayExpressions, expression)
+	}
+	s.printDisplays(ctx)
+	return nil
+}
+
+func (s *shell) removeDisplays(context.Context, string) error {
+	s.displayExpressions = nil
+	return nil
+}
+
+// printDisplays prints the display expressions that have a value in the selected frame.
+func (s *shell) printDisplays(ctx context.Context) {
+	for index, expression := range s.displayExpressions {
+		if value, err := s.evaluateExpression(ctx, expression); err == nil {
+			s.printf("%d: %s = %s\n", index+1, expression, value)
+		}
+	}
+}
