@@ -96,7 +96,11 @@ func Run(ctx context.Context, config Config) error {
 	defer server.Close()
 	dialer := transport.NewDialer(credentials)
 	defer dialer.Close()
+	return serve(ctx, config, credentials, server, dialer)
+}
 
+// serve is Run on a server that is already bound.
+func serve(ctx context.Context, config Config, credentials *identity.Credentials, server *transport.Server, dialer *transport.Dialer) error {
 	group, ctx := errgroup.WithContext(ctx)
 	c, err := newController(ctx, config, credentials, server, dialer)
 	if err != nil {

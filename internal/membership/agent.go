@@ -160,8 +160,12 @@ func (a *Agent) removeSession(session *Session) {
 	close(session.removed)
 }
 
+func (a *Agent) buildHeartbeat() *pb.NodeSessionFrame {
+	return &pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Heartbeat{Heartbeat: a.config.GetLoad()}}
+}
+
 func (a *Agent) tickSessions(elapsed time.Duration) {
-	heartbeat := &pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Heartbeat{Heartbeat: a.config.GetLoad()}}
+	heartbeat := a.buildHeartbeat()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, session := range a.sessions {

@@ -103,6 +103,7 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	session.bulk.Store(bulk)
 	bulk.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: &pb.SessionHello{Session: hello.Session}}})
 	a.mu.Unlock()
+	control.Send(a.buildHeartbeat())
 
 	handle := func(frame *pb.ControllerSessionFrame) { a.handleSessionFrame(session, frame) }
 	handle(firstFrame)

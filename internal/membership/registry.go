@@ -52,7 +52,7 @@ type Registry struct {
 	viewIsStale bool
 }
 
-// nodeEntry is guarded by Registry.mu, apart from its atomic fields.
+// nodeEntry is guarded by Registry.mu, apart from silence.
 type nodeEntry struct {
 	// registered is the record in Raft. announced is the record of the latest session, until Raft has
 	// a newer one. Either may be nil.
@@ -61,7 +61,6 @@ type nodeEntry struct {
 	session               *nodeSession
 	// silence covers the control links of all sessions.
 	silence silenceTimer
-	load    atomic.Pointer[pb.NodeLoad]
 }
 
 // NewRegistry returns a registry that accepts node sessions once server serves.
@@ -122,7 +121,8 @@ func (r *Registry) SetReady(ready bool) {
 }
 
 // ListNodes returns the registered nodes, sorted by name, with this controller's verdicts and the
-// incarnations that it last heard. The caller must not mutate the result.
+// incarnations that it last heard. Only a node with a session has a load. The caller must not mutate
+// the result.
 func (r *Registry) ListNodes() []*pb.NodeStatus {
 	if statuses := r.statuses.Load(); statuses != nil {
 		return *statuses
@@ -131,7 +131,9 @@ func (r *Registry) ListNodes() []*pb.NodeStatus {
 	defer r.mu.RUnlock()
 	statuses := r.buildStatusesLocked()
 	for _, status := range statuses {
-		status.Load = r.nodes[getNodeName(status)].load.Load()
+		if session := r.nodes[getNodeName(status)].session; session != nil {
+			status.Load = session.load.Load()
+		}
 	}
 	r.statuses.Store(&statuses)
 	return statuses

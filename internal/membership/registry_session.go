@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,7 @@ type nodeSession struct {
 	readers sync.WaitGroup
 	// started closes when HandleSessionStart has returned, and closed when the links close.
 	started, closed chan struct{}
+	load            atomic.Pointer[pb.NodeLoad]
 	bulkSilence     silenceTimer
 
 	// Registry.mu guards the following fields.
@@ -74,7 +76,7 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 	}
 	session := &nodeSession{id: hello.Session, control: link, started: make(chan struct{}), closed: make(chan struct{})}
 	entry := r.addSession(session, hello.Record)
-	err = readFrames(link, &entry.silence, func(frame *pb.NodeSessionFrame) { r.handleSessionFrame(name, entry, session, frame) })
+	err = readFrames(link, &entry.silence, func(frame *pb.NodeSessionFrame) { r.handleSessionFrame(name, session, frame) })
 	slog.Debug("node session ended", "node", name, "error", err)
 
 	r.mu.Lock()
@@ -138,7 +140,7 @@ func (r *Registry) serveBulkLink(link *transport.Link) {
 	if err != nil {
 		return
 	}
-	entry, session := r.attachBulkLink(name, frame.GetHello().GetSession(), link)
+	session := r.attachBulkLink(name, frame.GetHello().GetSession(), link)
 	if session == nil {
 		return
 	}
@@ -147,33 +149,37 @@ func (r *Registry) serveBulkLink(link *transport.Link) {
 	sessionCount.Inc()
 	r.config.HandleSessionStart(name)
 	close(session.started)
-	err = readFrames(link, &session.bulkSilence, func(frame *pb.NodeSessionFrame) { r.handleSessionFrame(name, entry, session, frame) })
+	err = readFrames(link, &session.bulkSilence, func(frame *pb.NodeSessionFrame) { r.handleSessionFrame(name, session, frame) })
 	slog.Debug("bulk link closed", "node", name, "error", err)
 }
 
-// attachBulkLink returns a nil session unless the node's current session has this id and waits for its bulk link.
-func (r *Registry) attachBulkLink(name string, id uint64, link *transport.Link) (*nodeEntry, *nodeSession) {
+// attachBulkLink returns nil unless the node's current session has this id and waits for its bulk link.
+func (r *Registry) attachBulkLink(name string, id uint64, link *transport.Link) *nodeSession {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	entry := r.nodes[name]
 	if entry == nil || entry.session == nil || entry.session.id != id || !entry.session.acceptsBulkLink || entry.session.isClosed() {
-		return nil, nil
+		return nil
 	}
 	session := entry.session
 	session.bulk, session.acceptsBulkLink = link, false
 	session.readers.Add(1)
 	signalChange(r.viewChanged) // A subscription may have preceded the link.
-	return entry, session
+	return session
 }
 
-func (r *Registry) handleSessionFrame(name string, entry *nodeEntry, session *nodeSession, frame *pb.NodeSessionFrame) {
+func (r *Registry) handleSessionFrame(name string, session *nodeSession, frame *pb.NodeSessionFrame) {
 	switch kind := frame.Kind.(type) {
 	case *pb.NodeSessionFrame_Build:
 		if session.waitUntilStarted() {
 			r.config.HandleFrame(name, kind.Build)
 		}
 	case *pb.NodeSessionFrame_Heartbeat:
-		entry.load.Store(kind.Heartbeat)
+		if session.load.Swap(kind.Heartbeat) == nil {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.statuses.Store(nil)
+		}
 	case *pb.NodeSessionFrame_Subscription:
 		r.mu.Lock()
 		defer r.mu.Unlock()
