@@ -78,7 +78,7 @@ func TestEvaluationCannotChangeTheThread(t *testing.T) {
 			"get_current_thread(), math.pow(2, 3)":   "(Thread(1), 8.0)",
 			"1 if items else later":                  "1",
 			"[c for (a, b), c in [([1, 2], items)]]": "[[0, 2, 4]]",
-			"[a for (a,) in [table['key'].members]]":   "error: too many values to unpack (got 2, want 1)",
+			"[a for (a,) in [table['key'].members]]": "error: too many values to unpack (got 2, want 1)",
 			"later":                                  "error: local variable later referenced before assignment",
 			"x":                                      "error: undefined: x",
 			"shared.append(1)":                       "error: append: cannot append to frozen list",

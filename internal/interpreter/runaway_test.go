@@ -1,9 +1,12 @@
 package interpreter
 
 import (
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/limits"
 )
 
 const runawayPrelude = `
@@ -81,12 +84,16 @@ func TestThreadMemoryIsBounded(t *testing.T) {
 	if testing.Short() {
 		t.Skip("allocates more than 1 GiB")
 	}
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(2 * limits.ThreadMemory))
 	const block = "block = 'a' * (8 << 20)\n    "
 	for statement, expected := range map[string]string{
-		"nest(lambda v: (v or 'a') + (v or 'a'))":                      "limit of 268435456",
-		block + "v = []\n    while True: v.append(block + 'b')":        "the thread holds at least",
-		block + "[[block + 'b' for _ in [0]] for _ in range(1 << 40)]": "the thread holds at least",
+		"nest(lambda v: (v or 'a') + (v or 'a'))":                                               "limit of 268435456",
+		block + "def grow(): return [block + 'b', grow()]\n    grow()":                          "its process holds more than",
+		"n = nest(lambda v: (v or 3) * (v or 3), 19)\n    v = []\n    while True: v.append(-n)": "the thread holds at least",
+		block + "v = []\n    while True: v.append(block + 'b')":                                 "the thread holds at least",
+		block + "[[block + 'b' for _ in [0]] for _ in range(1 << 40)]":                          "the thread holds at least",
 	} {
+		debug.FreeOSMemory()
 		require.Contains(t, newFixture(t, runawayPrelude+statement).thread.Run().Error, expected, statement)
 	}
 }

@@ -64,10 +64,10 @@ var operands = []string{
 
 func TestOperatorsBehaveAsWithoutHooks(t *testing.T) {
 	statements := []string{"r = x[y]", "x[y] = 1", "r = {x: y}", "(a, b), r = x, y", "r = [a for a, b in [x, y]]"}
-	for _, operator := range strings.Fields("+ * % | in == != < <= > >=") {
+	for _, operator := range strings.Fields("+ - * % | & ^ in == != < <= > >=") {
 		statements = append(statements, "r = x "+operator+" y")
 	}
-	statements = append(statements, "r = 1 if x not in y else 0", "x += y", "x *= y", "x %= y", "x |= y", "x += x", "r = [x]; r[0] += y")
+	statements = append(statements, "r = 1 if x not in y else 0", "x += y", "x *= y", "x %= y", "x |= y", "x -= y", "x &= y", "x ^= y", "x += x", "r = [x]; r[0] += y")
 	for _, statement := range statements {
 		for _, left := range operands {
 			for _, right := range operands {

@@ -3,6 +3,7 @@ package guard
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
 	"go.starlark.net/starlark"
@@ -12,11 +13,17 @@ import (
 	"allstop/internal/limits"
 )
 
-// Binary implements `$meter & site`.
-func (m *Meter) Binary(_ syntax.Token, site starlark.Value, _ starlark.Side) (starlark.Value, error) {
-	index, _ := site.(starlark.Int).Int64()
-	return starlark.True, m.observer.ReachSite(int(index))
+// Attr implements `$meter.12`, the hook of site 12.
+func (m *Meter) Attr(site string) (starlark.Value, error) {
+	index, err := strconv.Atoi(site)
+	if err != nil {
+		return nil, err
+	}
+	return starlark.True, m.observer.ReachSite(index)
 }
+
+// AttrNames implements starlark.HasAttrs.
+func (*Meter) AttrNames() []string { return nil }
 
 // Get implements `$meter[operand]`.
 func (m *Meter) Get(v starlark.Value) (result starlark.Value, found bool, err error) {
@@ -70,6 +77,12 @@ func (o *operand) Binary(_ syntax.Token, left starlark.Value, _ starlark.Side) (
 		return m.combine(syntax.PLUS, left, right)
 	case "union":
 		return m.combine(syntax.PIPE, left, right)
+	case "subtract":
+		return m.combine(syntax.MINUS, left, right)
+	case "and":
+		return m.combine(syntax.AMP, left, right)
+	case "xor":
+		return m.combine(syntax.CIRCUMFLEX, left, right)
 	case "add_in_place":
 		if list, isList := left.(*starlark.List); isList && is[starlark.Iterable](right) {
 			return left, m.callMethod(list, "extend", right)

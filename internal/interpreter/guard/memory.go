@@ -3,10 +3,9 @@ package guard
 import (
 	"fmt"
 	"maps"
-	"math"
-	"runtime/debug"
-	"runtime/metrics"
+	"runtime"
 	"slices"
+	"time"
 	"unsafe"
 
 	"go.starlark.net/starlark"
@@ -16,17 +15,20 @@ import (
 )
 
 const (
-	// minimumAuditInterval is the estimated allocation between two readings of the heap size.
-	minimumAuditInterval = 32 << 20
+	// heapCheckInterval is the estimated allocation between two readings of the heap size.
+	heapCheckInterval = 16 << 20
+	// sparedSize is the memory that a thread may hold even when the heap is over its limit.
+	sparedSize = 4 << 20
 	// sharedTextSize is the size from which an audit recognizes the same string twice.
 	sharedTextSize = 64
-	// defaultHeapLimit applies to a process without GOMEMLIMIT.
-	defaultHeapLimit = 8 * limits.ThreadMemory
 )
 
 // memoryAudit decides when to measure the memory that a thread can reach.
 type memoryAudit struct {
-	// allowance is the estimated allocation that remains until the next audit.
+	// uncheckedSize is the estimated allocation since the heap size was read.
+	uncheckedSize int
+	pollTime      time.Time
+	// allowance is the estimated allocation that remains until the next traversal is due.
 	allowance int
 	// elements are those of the unfinished comprehensions, each of which begins at one of starts.
 	elements []starlark.Value
@@ -49,35 +51,38 @@ func (a *memoryAudit) endComprehension() {
 	}
 }
 
-func readMetric(name string) int {
-	samples := [1]metrics.Sample{{Name: name}}
-	metrics.Read(samples[:])
-	return int(samples[0].Value.Uint64())
-}
-
 // auditMemory fails if the thread holds too much memory. While the whole heap is within the limit of
 // one thread, which is the usual case, it traverses nothing.
 func (m *Meter) auditMemory(estimatedAllocation int) error {
-	if m.memory.allowance -= estimatedAllocation; m.memory.allowance > 0 {
+	audit := &m.memory
+	// Counting a byte for each nanosecond covers the operations that have no hook.
+	now := time.Now()
+	if !audit.pollTime.IsZero() {
+		audit.uncheckedSize += int(min(now.Sub(audit.pollTime), time.Second/4))
+	}
+	audit.pollTime = now
+	if audit.uncheckedSize += estimatedAllocation; audit.uncheckedSize < heapCheckInterval {
 		return nil
 	}
-	if heapSize := readMetric("/memory/classes/heap/objects:bytes"); heapSize < limits.ThreadMemory {
-		m.memory.allowance = minimumAuditInterval
+	audit.allowance -= audit.uncheckedSize
+	audit.uncheckedSize = 0
+	isHeapFull := isLiveHeapOverLimit()
+	if !isHeapFull && (audit.allowance > 0 || getHeapSize() < limits.ThreadMemory) {
 		return nil
 	}
 	size, err := m.measureReachable()
 	if err != nil {
 		return err
 	}
-	m.memory.allowance = max(limits.ThreadMemory-size, limits.ThreadMemory/4)
-	// The heap limit covers what no audit sees: operands of unfinished expressions, and many
-	// threads that are each within their limit. It spares the threads that hold little.
-	heapLimit := debug.SetMemoryLimit(-1)
-	if heapLimit == math.MaxInt64 {
-		heapLimit = defaultHeapLimit
+	audit.allowance = max(limits.ThreadMemory-size, limits.ThreadMemory/4)
+	// The heap limit covers what the limit of a thread cannot: operands of unfinished expressions,
+	// and many threads that each stay within theirs.
+	if !isHeapFull || max(size, estimatedAllocation) < sparedSize {
+		return nil
 	}
-	if liveSize := readMetric("/gc/heap/live:bytes"); int64(liveSize) > heapLimit && max(size, estimatedAllocation) > minimumAuditInterval/8 {
-		return fmt.Errorf("the thread is allocating memory while the process holds %d bytes, which exceeds the limit of %d", liveSize, heapLimit)
+	runtime.GC() // The live size may still include threads that have ended.
+	if isLiveHeapOverLimit() {
+		return fmt.Errorf("the thread is allocating memory while its process holds more than the limit of %d bytes", getHeapLimit())
 	}
 	return nil
 }

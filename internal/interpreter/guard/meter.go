@@ -63,7 +63,7 @@ type Meter struct {
 
 // NewMeter returns a Meter whose executions report to observer.
 func NewMeter(observer Observer) *Meter {
-	m := &Meter{observer: observer, memory: memoryAudit{allowance: minimumAuditInterval}}
+	m := &Meter{observer: observer}
 	m.operand.meter = m
 	m.Thread.SetLocal(meterKey, m)
 	m.Thread.SetMaxExecutionSteps(pollSteps)

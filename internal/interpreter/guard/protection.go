@@ -23,7 +23,7 @@ func (m *Meter) Protect(roots []starlark.Value) {
 		m.protection = new(protection)
 	}
 	*m.protection = protection{roots: roots}
-	m.memory = memoryAudit{allowance: minimumAuditInterval}
+	m.memory = memoryAudit{}
 	m.Thread.Steps, m.polledSteps, m.chargedSize = 0, 0, 0
 	m.schedulePoll()
 	if m.err != nil {

@@ -1,6 +1,8 @@
 package guard
 
 import (
+	"strconv"
+
 	"go.starlark.net/syntax"
 )
 
@@ -17,6 +19,9 @@ const (
 var operatorHooks = map[syntax.Token]string{
 	syntax.PLUS: "add", syntax.PLUS_EQ: "add_in_place",
 	syntax.PIPE: "union", syntax.PIPE_EQ: "union_in_place",
+	syntax.MINUS: "subtract", syntax.MINUS_EQ: "subtract",
+	syntax.AMP: "and", syntax.AMP_EQ: "and",
+	syntax.CIRCUMFLEX: "xor", syntax.CIRCUMFLEX_EQ: "xor",
 	syntax.STAR: "multiply", syntax.STAR_EQ: "multiply",
 	syntax.PERCENT: "modulo", syntax.PERCENT_EQ: "modulo",
 	syntax.IN: "in", syntax.NOT_IN: "not_in",
@@ -37,11 +42,7 @@ func Rewrite(file *syntax.File) {
 
 // NewSiteHook returns an expression that calls Observer.ReachSite and is true. It is valid inside a def.
 func NewSiteHook(site int, position syntax.Position) syntax.Expr {
-	return &syntax.BinaryExpr{X: &syntax.Ident{Name: MeterName}, Op: syntax.AMP, OpPos: position, Y: newIntLiteral(site)}
-}
-
-func newIntLiteral(number int) syntax.Expr {
-	return &syntax.Literal{Token: syntax.INT, Value: int64(number)}
+	return &syntax.DotExpr{X: &syntax.Ident{Name: MeterName}, Dot: position, Name: &syntax.Ident{Name: strconv.Itoa(site)}}
 }
 
 func newCall(name string, position syntax.Position) syntax.Expr {
@@ -122,7 +123,8 @@ func (r rewriter) guardUnpacking(iterable syntax.Expr, depth, loopDepth int, pos
 	if depth == 0 {
 		return iterable
 	}
-	return &syntax.BinaryExpr{X: newIntLiteral(depth + loopDepth), Op: syntax.CIRCUMFLEX, OpPos: position, Y: r.newHook("unpack", iterable, position)}
+	totalDepth := &syntax.Literal{Token: syntax.INT, Value: int64(depth + loopDepth)}
+	return &syntax.BinaryExpr{X: totalDepth, Op: syntax.CIRCUMFLEX, OpPos: position, Y: r.newHook("unpack", iterable, position)}
 }
 
 func (r rewriter) rewriteKey(key syntax.Expr, position syntax.Position) syntax.Expr {
@@ -139,6 +141,8 @@ func (r rewriter) rewriteArguments(arguments []syntax.Expr, isCall bool) {
 			a.Y = r.rewriteExpression(a.Y)
 		} else if a, ok := argument.(*syntax.UnaryExpr); ok && a.Op == syntax.STAR && isCall {
 			a.X = r.newHook("expand", r.rewriteExpression(a.X), a.OpPos)
+		} else if ok && a.Op == syntax.STARSTAR && isCall {
+			a.X = r.newHook("allocated", r.rewriteExpression(a.X), a.OpPos)
 		} else if isCall {
 			arguments[index] = r.rewriteExpression(argument)
 		}
@@ -206,8 +210,10 @@ func selectOperatorHook(operator syntax.Token, left, right syntax.Expr) string {
 		if leftLiteral != nil || rightLiteral != nil {
 			return ""
 		}
-	case syntax.PLUS, syntax.PLUS_EQ, syntax.PIPE, syntax.PIPE_EQ, syntax.PERCENT, syntax.PERCENT_EQ:
-		if isNumber(leftLiteral) || isNumber(rightLiteral) && operator != syntax.PERCENT && operator != syntax.PERCENT_EQ {
+	case syntax.STAR, syntax.STAR_EQ, syntax.IN, syntax.NOT_IN, syntax.PERCENT, syntax.PERCENT_EQ:
+		// The other operand of a number may be a long string or list.
+	default:
+		if isNumber(leftLiteral) || isNumber(rightLiteral) {
 			return ""
 		}
 	}
