@@ -122,3 +122,14 @@ func sleepContext(ctx context.Context, duration time.Duration) error {
 func newLostError(name digest) error {
 	return fmt.Errorf("%w: no live node has an intact copy of %s", ErrLost, name)
 }
+
+func parseRefs(refs []*pb.ArtifactRef) (digests []digest, err error) {
+	for _, ref := range refs {
+		id, err := parseRef(ref)
+		if err != nil {
+			return nil, err
+		}
+		digests = append(digests, id.digest)
+	}
+	return digests, nil
+}

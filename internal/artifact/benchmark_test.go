@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -23,7 +24,6 @@ func benchmarkSizes(b *testing.B, run func(b *testing.B, content []byte)) {
 		value int
 	}{{"4KB", 4_000}, {"300KB", 300_000}, {"300MB", 300_000_000}} {
 		b.Run(size.name, func(b *testing.B) {
-			b.SetBytes(int64(size.value))
 			run(b, generateContent(1, size.value))
 		})
 	}
@@ -32,20 +32,21 @@ func benchmarkSizes(b *testing.B, run func(b *testing.B, content []byte)) {
 // benchmarkOperation times operation on new content from the first node. Connections are open.
 func benchmarkOperation(b *testing.B, c *testCluster, content []byte, operation func(*pb.ArtifactRef) error) {
 	require.NoError(b, operation(c.nodes[0].putContent(content[:min(len(content), 1<<20)])))
+	// b.StopTimer stops the world, which would disturb an operation of microseconds.
+	var duration time.Duration
 	for iteration := uint64(0); b.Loop(); iteration++ {
-		b.StopTimer()
 		binary.LittleEndian.PutUint64(content, iteration)
 		ref := c.nodes[0].putContent(content)
-		b.StartTimer()
+		startTime := time.Now()
 		require.NoError(b, operation(ref))
-		b.StopTimer()
+		duration += time.Since(startTime)
 		if len(content) > inlineSize {
 			for _, n := range c.nodes {
 				n.store.collectGarbage(func(uint64) bool { return true }, false)
 			}
 		}
-		b.StartTimer()
 	}
+	b.ReportMetric(float64(duration.Nanoseconds())/float64(b.N), "ns/op")
 }
 
 func BenchmarkSync(b *testing.B) {
@@ -65,7 +66,6 @@ func BenchmarkFetch(b *testing.B) {
 func BenchmarkFetchBy300Readers(b *testing.B) {
 	c := startCluster(b, 301)
 	content := generateContent(1, 6_400_000)
-	b.SetBytes(300 * int64(len(content)))
 	benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error {
 		var group errgroup.Group
 		for _, n := range c.nodes[1:] {

@@ -59,8 +59,9 @@ func (w *hashingWriter) getID() contentID {
 // may follow its progress, to forward content that is still arriving.
 type temporaryFile struct {
 	*hashingWriter
-	disk *disk
-	file *os.File
+	disk      *disk
+	file      *os.File
+	isRenamed bool
 
 	mutex       sync.Mutex
 	writtenSize int64
@@ -108,9 +109,17 @@ func (t *temporaryFile) getProgress() (int64, <-chan struct{}) {
 	return t.writtenSize, t.changed
 }
 
-// close deletes the file unless the store has renamed it.
+func (t *temporaryFile) renameFile(path string) error {
+	err := os.Rename(t.file.Name(), path)
+	t.isRenamed = err == nil
+	return err
+}
+
+// close deletes the file unless it has been renamed.
 func (t *temporaryFile) close() {
 	t.publishProgress(0, true)
 	_ = t.file.Close()
-	_ = os.Remove(t.file.Name())
+	if !t.isRenamed {
+		_ = os.Remove(t.file.Name())
+	}
 }
