@@ -52,10 +52,6 @@ func (s *store) makeDurable(replicas []replicaPins) error {
 		}
 	}
 
-	const fileSystemSyncCount = 32
-	if len(volatileIndexes) >= fileSystemSyncCount && syncFileSystem(s.disk.objectDirectory) == nil {
-		volatileIndexes = nil
-	}
 	var group errgroup.Group
 	group.SetLimit(syncConcurrency)
 	for build, buildRecords := range records {

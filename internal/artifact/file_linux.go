@@ -5,8 +5,6 @@ import (
 	"os"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // closeExecutable closes file and waits until no process has it open for writing. A child that
@@ -29,14 +27,4 @@ func closeExecutable(file *os.File) error {
 		}
 	}
 	return nil
-}
-
-// syncFileSystem flushes the whole file system that holds path.
-func syncFileSystem(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return unix.Syncfs(int(file.Fd()))
 }

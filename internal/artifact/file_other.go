@@ -5,5 +5,3 @@ package artifact
 import "os"
 
 func closeExecutable(file *os.File) error { return file.Close() }
-
-func syncFileSystem(string) error { return os.ErrInvalid }
