@@ -288,6 +288,28 @@ func TestShardChangesDuringStop(t *testing.T) {
 	f.requireStop(1, 3, "sll")
 }
 
+func TestReportFromBeforeLostContactOrOwnershipIsNotShown(t *testing.T) {
+	f := newFixture(t, 3)
+	f.pause()
+	f.confirm(0, 1)
+	f.nodes[0].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+	f.shards[1].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[2].Record.Peer}
+	f.applyTopology()
+	f.shards[1].Current = &pb.LogConfiguration{Generation: 3, Owner: f.nodes[1].Record.Peer}
+	f.applyTopology()
+	f.confirm(1, 2)
+	f.requireStop(1, 1, "uls")
+}
+
+func TestPauseOfNewBuildWaitsForMain(t *testing.T) {
+	f := newFixture(t, 0)
+	f.pause()
+	f.addNode()
+	f.applyTopology()
+	f.confirm(0)
+	f.requireStop(1, 1, "s")
+}
+
 func TestUnreportedShardIsQueuedOnlyInFirstGeneration(t *testing.T) {
 	f := newFixture(t, 2)
 	f.shards[1].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[1].Record.Peer}

@@ -12,7 +12,7 @@ import (
 
 // The simulation is deterministic only while the state machines have no I/O, clock, randomness or goroutine.
 func TestStateMachinesArePure(t *testing.T) {
-	allowed := []string{"allstop/internal/pb", "allstop/internal/snapshot", "bytes", "cmp", "crypto/sha256", "encoding/binary", "errors", "fmt", "maps", "slices", "time"}
+	allowed := []string{"allstop/internal/pb", "allstop/internal/snapshot", "bytes", "cmp", "crypto/sha256", "encoding/binary", "errors", "fmt", "slices", "strings", "time"}
 	impure := regexp.MustCompile(`time\.(Now|Since|Until|Sleep|After|Tick|New)|fmt\.(Print|Fprint)|(?m)^\s*go `)
 	for _, directory := range []string{".", "../snapshot"} {
 		imported, err := build.ImportDir(directory, 0)

@@ -122,7 +122,8 @@ func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time)
 // publishIfReady publishes the first revision, or abandons a stop whose hits are all stale.
 func (c *Coordinator) publishIfReady(now time.Time) {
 	s := c.stop
-	if c.phase != PhaseStopping || !s.overdue && c.isAnyMemberAwaited() {
+	// A new build has no shard until main is placed.
+	if c.phase != PhaseStopping || !s.overdue && (len(c.shards) == 0 || c.isAnyMemberAwaited()) {
 		return
 	}
 	v := c.buildView()

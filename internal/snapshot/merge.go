@@ -38,28 +38,13 @@ type Revision struct {
 	holdsMessages []bool
 }
 
-type sourceKind uint8
-
-// The order is the precedence among the sources of one thread.
-const (
-	sourceReport sourceKind = iota
-	sourceSpawn
-	sourceTable
-)
-
-// threadSource locates the description of a thread: element index of a list of that kind in shard.
-type threadSource struct {
-	id, shard, index uint32
-	kind             sourceKind
-}
-
 // Merge builds a revision from shards, which it retains, and from those hits whose thread it lists
 // or has ended in a step. It fills the snapshot's threads, stacks, hits and cut; the caller fills the rest.
 func Merge(shards []Shard, hits []*pb.Hit) *Revision {
 	r := &Revision{Snapshot: &pb.Snapshot{}, Shards: shards, holdsMessages: make([]bool, len(shards))}
-	r.collectSources()
-	r.buildThreads()
-	r.Violations = checkCut(shards, r.countInFlight())
+	inFlight := r.listInFlight()
+	r.listThreads(inFlight)
+	r.Violations = checkCut(shards, r.countInFlight(inFlight))
 	for _, violation := range r.Violations[:min(len(r.Violations), maxViolationCount)] {
 		r.Snapshot.CutViolations = append(r.Snapshot.CutViolations, violation.String())
 	}
@@ -79,7 +64,7 @@ func (r *Revision) FindThread(id uint32) *pb.SnapshotThread {
 // FindReportingShard returns the shard whose report lists the thread. There is none for a spawn in flight.
 func (r *Revision) FindReportingShard(id uint32) (shard uint32, found bool) {
 	index, found := slices.BinarySearch(r.threadIDs, id)
-	if !found || r.sources[index].kind != sourceReport {
+	if !found || !r.sources[index].reported {
 		return 0, false
 	}
 	return r.sources[index].shard, true
@@ -94,155 +79,41 @@ func (r *Revision) isInFlight(fromShard, toShard uint32, linkSequence uint64) bo
 	return receiver == nil || linkSequence > getCounter(receiver.Accepted, fromShard)
 }
 
-func (r *Revision) collectSources() {
-	capacity := 0
-	for index := range r.Shards {
-		if report := r.Shards[index].Report; report != nil {
-			capacity += len(report.threadIDs)
-		}
-	}
-	sources := make([]threadSource, 0, capacity)
-	var spawns, known []threadSource
-	for shardIndex := range r.Shards {
-		shard, id := &r.Shards[shardIndex], uint32(shardIndex)
-		if shard.Report == nil {
-			for index, info := range shard.KnownThreads {
-				known = append(known, threadSource{info.Id, id, uint32(index), sourceTable})
-			}
+// inFlightEnvelope is an envelope that its receiver has not accepted.
+type inFlightEnvelope struct {
+	*reportedEnvelope
+	fromShard uint32
+}
+
+func (r *Revision) listInFlight() (inFlight []inFlightEnvelope) {
+	for from := range r.Shards {
+		report := r.Shards[from].Report
+		if report == nil {
 			continue
 		}
-		for index, threadID := range shard.Report.threadIDs {
-			sources = append(sources, threadSource{threadID, id, uint32(index), sourceReport})
-		}
-		for index, header := range shard.Report.Unacknowledged {
-			if header.Spawn != nil && r.isInFlight(id, header.ToShard, header.LinkSequence) {
-				spawns = append(spawns, threadSource{header.Spawn.Id, id, uint32(index), sourceSpawn})
+		for index := range report.envelopes {
+			if envelope := &report.envelopes[index]; r.isInFlight(uint32(from), envelope.toShard, envelope.linkSequence) {
+				inFlight = append(inFlight, inFlightEnvelope{envelope, uint32(from)})
 			}
 		}
 	}
-	sources = sortByID(append(append(sources, spawns...), known...))
-	r.sources = slices.CompactFunc(sources, func(a, b threadSource) bool { return a.id == b.id })
-}
-
-// sortByID is a stable radix sort. It may overwrite sources.
-func sortByID(sources []threadSource) []threadSource {
-	const digitBits = 11
-	const digitMask = 1<<digitBits - 1
-	var usedBits uint32
-	for _, source := range sources {
-		usedBits |= source.id
-	}
-	sorted := make([]threadSource, len(sources))
-	for shift := 0; usedBits>>shift != 0; shift += digitBits {
-		var offsets [digitMask + 1]uint32
-		for _, source := range sources {
-			offsets[source.id>>shift&digitMask]++
-		}
-		var total uint32
-		for digit, count := range offsets {
-			offsets[digit] = total
-			total += count
-		}
-		for _, source := range sources {
-			digit := source.id >> shift & digitMask
-			sorted[offsets[digit]] = source
-			offsets[digit]++
-		}
-		sources, sorted = sorted, sources
-	}
-	return sources
-}
-
-// internStacks fills Snapshot.stacks, and returns for each stopped shard the index there of each of its stacks.
-func (r *Revision) internStacks() [][]uint32 {
-	r.Snapshot.Stacks = []*pb.Stack{{}}
-	indexesByKey := map[string]uint32{"": 0}
-	indexes := make([][]uint32, len(r.Shards))
-	for shardIndex := range r.Shards {
-		shard := &r.Shards[shardIndex]
-		if !shard.isFrozen() {
-			continue
-		}
-		indexes[shardIndex] = make([]uint32, len(shard.Report.stacks))
-		for localIndex, stack := range shard.Report.stacks {
-			index, found := indexesByKey[stack.key]
-			if !found {
-				index = uint32(len(r.Snapshot.Stacks))
-				indexesByKey[stack.key] = index
-				r.Snapshot.Stacks = append(r.Snapshot.Stacks, &pb.Stack{Frames: stack.frames})
-			}
-			indexes[shardIndex][localIndex] = index
-		}
-	}
-	return indexes
-}
-
-func (r *Revision) buildThreads() {
-	stackIndexes := r.internStacks()
-	storage := make([]pb.SnapshotThread, len(r.sources))
-	r.Snapshot.Threads = make([]*pb.SnapshotThread, len(r.sources))
-	r.threadIDs = make([]uint32, len(r.sources))
-	r.Snapshot.Complete = true
-	for index, source := range r.sources {
-		thread, shard := &storage[index], &r.Shards[source.shard]
-		r.Snapshot.Threads[index], r.threadIDs[index] = thread, source.id
-		switch source.kind {
-		case sourceReport:
-			reported := shard.Report.Threads[source.index]
-			thread.Info, thread.Node, thread.Attempt = reported.Info, shard.Node, reported.Attempt
-			thread.State = max(shard.State, reported.State)
-			if shard.State == stateStopped && reported.MailboxCount > 0 {
-				thread.PendingCount = reported.MailboxCount
-				r.holdsMessages[source.shard] = true
-			}
-			if thread.State == stateStopped {
-				thread.Stack = stackIndexes[source.shard][shard.Report.stackIndexes[source.index]]
-				thread.WaitsFor, thread.Blocked = reported.WaitsFor, reported.Blocked
-			}
-			if shard.State == stateStopped {
-				thread.Activity = reported.Activity
-			}
-		case sourceSpawn:
-			header := shard.Report.Unacknowledged[source.index]
-			fillUnreportedThread(thread, header.Spawn, &r.Shards[header.ToShard])
-		case sourceTable:
-			fillUnreportedThread(thread, shard.KnownThreads[source.index], shard)
-		}
-		if thread.State != stateStopped {
-			r.Snapshot.Complete = false
-		}
-	}
-}
-
-func fillUnreportedThread(thread *pb.SnapshotThread, info *pb.ThreadInfo, shard *Shard) {
-	thread.Info, thread.Node, thread.State = info, shard.Node, shard.State
-	if shard.State == stateStopped {
-		thread.Activity, thread.Attempt = pb.Activity_ACTIVITY_QUEUED, 1
-	}
+	return inFlight
 }
 
 // countInFlight adds the envelopes that stopped senders hold to the counts, and returns the sum of their links' weights.
-func (r *Revision) countInFlight() (balance uint64) {
-	for shardIndex := range r.Shards {
-		if !r.Shards[shardIndex].isFrozen() {
+func (r *Revision) countInFlight(inFlight []inFlightEnvelope) (balance uint64) {
+	for _, envelope := range inFlight {
+		if !r.Shards[envelope.fromShard].isFrozen() {
 			continue
 		}
-		for _, header := range r.Shards[shardIndex].Report.Unacknowledged {
-			if !r.isInFlight(uint32(shardIndex), header.ToShard, header.LinkSequence) {
-				continue
-			}
-			r.Snapshot.InFlightCount++
-			balance += computeLinkWeight(uint32(shardIndex), header.ToShard)
-			receiverID, messageCount := header.ToThread, uint32(1)
-			if header.Spawn != nil {
-				receiverID, messageCount = header.Spawn.Id, header.MailboxCount
-			} else if header.MessageSequence == 0 {
-				continue
-			}
-			if receiver := r.FindThread(receiverID); receiver != nil && messageCount > 0 {
-				receiver.PendingCount += messageCount
-				r.holdsMessages[shardIndex] = true
-			}
+		r.Snapshot.InFlightCount++
+		balance += computeLinkWeight(envelope.fromShard, envelope.toShard)
+		if envelope.messageCount == 0 {
+			continue
+		}
+		if receiver := r.FindThread(envelope.receiverID); receiver != nil {
+			receiver.PendingCount += envelope.messageCount
+			r.holdsMessages[envelope.fromShard] = true
 		}
 	}
 	return balance

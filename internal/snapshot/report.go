@@ -25,15 +25,50 @@ type Report struct {
 	shards           []ShardReport
 }
 
-// ShardReport is the part of a Report about one shard.
+// ShardReport is the part of a Report about one shard. It repeats what Merge reads in contiguous
+// arrays, because cache misses on the decoded messages would dominate the merge.
 type ShardReport struct {
 	*pb.ShardReport
-	// stacks holds the distinct stacks, and stackIndexes the index in it of each thread's.
-	stacks       []keyedStack
-	stackIndexes []uint32
-	threadIDs    []uint32
+	threads   []reportedThread
+	threadIDs []uint32
+	envelopes []reportedEnvelope
+	// stacks holds the distinct stacks.
+	stacks []keyedStack
 	// linkBalance is this shard's term of the cut's checksum.
 	linkBalance uint64
+}
+
+type reportedThread struct {
+	info                  threadInfo
+	waitsFor              []uint32
+	attempt, mailboxCount uint32
+	// stack is an index into ShardReport.stacks.
+	stack    uint32
+	state    pb.ThreadState
+	activity pb.Activity
+	blocked  bool
+}
+
+// threadInfo holds the fields of a pb.ThreadInfo by value.
+type threadInfo struct {
+	name                                        string
+	id, shard, parent, spawnFunction, spawnLine uint32
+}
+
+func newThreadInfo(info *pb.ThreadInfo) threadInfo {
+	return threadInfo{info.GetName(), info.GetId(), info.GetShard(), info.GetParent(), info.GetSpawnFunction(), info.GetSpawnLine()}
+}
+
+func (t *threadInfo) copyTo(info *pb.ThreadInfo) *pb.ThreadInfo {
+	info.Name, info.Id, info.Shard, info.Parent, info.SpawnFunction, info.SpawnLine = t.name, t.id, t.shard, t.parent, t.spawnFunction, t.spawnLine
+	return info
+}
+
+// reportedEnvelope is an unacknowledged envelope that carries messageCount messages to the thread receiverID.
+type reportedEnvelope struct {
+	spawn                             *pb.ThreadInfo
+	linkSequence                      uint64
+	toShard, receiverID, messageCount uint32
 }
 
 type keyedStack struct {
@@ -65,18 +100,24 @@ func (r *Report) FindShard(shard uint32) *ShardReport {
 	return nil
 }
 
+// HasThread reports whether the report, which may be nil, lists the thread.
+func (r *ShardReport) HasThread(id uint32) bool {
+	return r != nil && slices.Contains(r.threadIDs, id)
+}
+
 func prepareShard(shard *pb.ShardReport) ShardReport {
 	prepared := ShardReport{
-		ShardReport:  shard,
-		stackIndexes: make([]uint32, len(shard.Threads)),
-		threadIDs:    make([]uint32, len(shard.Threads)),
-		linkBalance:  computeLinkBalance(shard),
+		ShardReport: shard,
+		threads:     make([]reportedThread, len(shard.Threads)),
+		envelopes:   make([]reportedEnvelope, len(shard.Unacknowledged)),
+		threadIDs:   make([]uint32, len(shard.Threads)),
+		linkBalance: computeLinkBalance(shard),
 	}
 	indexesByKey := map[string]uint32{}
 	var key []byte
 	for index, thread := range shard.Threads {
 		var frames []uint32
-		if thread.State == pb.ThreadState_THREAD_STATE_STOPPED {
+		if thread.State == stateStopped {
 			frames = thread.Frames
 		}
 		key = key[:0]
@@ -90,13 +131,20 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 			indexesByKey[stack.key] = stackIndex
 			prepared.stacks = append(prepared.stacks, stack)
 		}
-		prepared.stackIndexes[index] = stackIndex
 		prepared.threadIDs[index] = thread.Info.GetId()
+		prepared.threads[index] = reportedThread{
+			info: newThreadInfo(thread.Info), waitsFor: thread.WaitsFor, attempt: thread.Attempt, mailboxCount: thread.MailboxCount,
+			stack: stackIndex, state: thread.State, activity: thread.Activity, blocked: thread.Blocked,
+		}
+	}
+	for index, header := range shard.Unacknowledged {
+		envelope := reportedEnvelope{spawn: header.Spawn, linkSequence: header.LinkSequence, toShard: header.ToShard}
+		if header.Spawn != nil {
+			envelope.receiverID, envelope.messageCount = header.Spawn.Id, header.MailboxCount
+		} else if header.MessageSequence != 0 {
+			envelope.receiverID, envelope.messageCount = header.ToThread, 1
+		}
+		prepared.envelopes[index] = envelope
 	}
 	return prepared
-}
-
-// HasThread reports whether the report, which may be nil, lists the thread.
-func (r *ShardReport) HasThread(id uint32) bool {
-	return r != nil && slices.Contains(r.threadIDs, id)
 }

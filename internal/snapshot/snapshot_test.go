@@ -69,6 +69,23 @@ func TestMergeListsEachThreadOnce(t *testing.T) {
 	require.Empty(t, merged.CutViolations)
 }
 
+func TestMergeCopiesEveryFieldOfThreadInfo(t *testing.T) {
+	info := &pb.ThreadInfo{Id: 1, Shard: 2, Name: "src/a.c", Parent: 3, SpawnFunction: 4, SpawnLine: 5}
+	fields := info.ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		require.True(t, info.ProtoReflect().Has(fields.Get(index)), "set %s here and in threadInfo", fields.Get(index).Name())
+	}
+	shard := newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{{Info: info}}})
+	require.True(t, info.EqualVT(Merge([]Shard{shard}, nil).Snapshot.Threads[0].Info))
+}
+
+func TestMergeIgnoresOrderOfThreadsInReport(t *testing.T) {
+	first, second := newThread(1, 0, 2, 20), newThread(2, 0, 1, 10)
+	forward := Merge([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{first, second}})}, nil)
+	backward := Merge([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{second, first}})}, nil)
+	require.True(t, forward.Snapshot.EqualVT(backward.Snapshot))
+}
+
 func TestShardThatFallsSilentKeepsItsThreadsAndCounters(t *testing.T) {
 	shards := newTestShards()
 	shards[1].State = pb.ThreadState_THREAD_STATE_LOST
