@@ -77,7 +77,7 @@ func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 	if breakpoints == nil && !completesStep || t.host.IsReplaying() {
 		return nil
 	}
-	trap := Trap{Reason: pb.HitReason_HIT_REASON_STEP, CompletesStep: completesStep}
+	trap := Trap{Reason: pb.HitReason_HIT_REASON_STEP}
 	if breakpoints != nil {
 		for _, b := range *breakpoints {
 			isHit, err := t.applyBreakpoint(b)
@@ -89,7 +89,8 @@ func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 			}
 		}
 	}
-	if completesStep {
+	// The step may have been cleared while the host counted a hit or wrote a logpoint.
+	if trap.CompletesStep = completesStep && t.doesStepEndAt(site); trap.CompletesStep {
 		t.endStep()
 	} else if trap.BreakpointIDs == nil {
 		return t.checkAborted()

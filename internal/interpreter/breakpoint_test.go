@@ -172,3 +172,15 @@ func TestStepFromABlockingCall(t *testing.T) {
 		require.Equal(t, map[bool][]string{false: {"main:3"}}[isCleared], frames)
 	}
 }
+
+func TestStepClearedDuringAHitCountDoesNotTrap(t *testing.T) {
+	f := newFixture(t, "def main():\n    return 1")
+	f.setBreakpoints(&pb.Breakpoint{Line: 2, HitCondition: "2"})
+	f.thread.SetStep(pb.StepKind_STEP_KIND_IN)
+	f.onCountHit = func() bool {
+		f.thread.ClearStep()
+		return false
+	}
+	f.onTrap = func(trap Trap) { t.Errorf("unexpected trap %v", trap) }
+	f.runToResult()
+}
