@@ -100,7 +100,7 @@ func TestDeadBackupBoundsMemoryAndCatchesUp(t *testing.T) {
 		if f.shouldCompact() {
 			f.compactLog(randomContent[:1000])
 		}
-		require.Less(t, f.trimmedSize+cap(f.buffer), 4*compactionFloor)
+		require.Less(t, f.buffer.Cap(), 4*compactionFloor)
 	}
 	f.now += time.Minute
 	f.advance(f.now)

@@ -131,6 +131,12 @@ func (s *simulation) drawContent() []byte {
 	return randomContent[s.random.IntN(chunkSize):][:size]
 }
 
+func (s *simulation) appendEntry() {
+	entry := s.drawContent()
+	s.entries = append(s.entries, entry)
+	s.writer.appendEntry(s.now, rawEntry(entry))
+}
+
 func (s *simulation) createSnapshot() []byte {
 	snapshot := append(binary.BigEndian.AppendUint64(nil, uint64(len(s.entries))), s.drawContent()...)
 	s.snapshots = append(s.snapshots, snapshot)
@@ -207,8 +213,7 @@ func (s *simulation) runRandomAction() {
 	backupNode := firstBackupNode + s.random.IntN(len(s.backups))
 	switch draw := s.random.IntN(1000); {
 	case draw < 550:
-		s.entries = append(s.entries, s.drawContent())
-		s.writer.appendEntry(s.now, rawEntry(s.entries[len(s.entries)-1]))
+		s.appendEntry()
 	case draw < 830:
 		s.writer.flushEntries()
 	case draw < 890:
@@ -256,10 +261,8 @@ func (s *simulation) runSchedule() (err error) {
 	}
 	isWriterLive := !s.nodes[writerNode].isDown && !s.hasLostCopy && s.nodes[firstRecoveryNode].recovery == nil && s.nodes[secondRecoveryNode].recovery == nil
 	if isWriterLive && s.random.IntN(3) == 0 {
-		s.healFaults()
-		s.runFor(3 * time.Second)
-		if s.writer.commitIndex != uint64(len(s.entries)) || !s.writer.isReady() || s.writer.advance(s.now) != never {
-			return fmt.Errorf("writer is not idle on a healthy network: it has committed %d of %d entries", s.writer.commitIndex, len(s.entries))
+		if err := s.checkWriterLiveness(); err != nil {
+			return err
 		}
 	}
 	s.startRecovery(firstRecoveryNode)
@@ -275,6 +278,25 @@ func (s *simulation) runSchedule() (err error) {
 		return fmt.Errorf("two recoveries returned %d and %d entries", first, second)
 	}
 	return errors.Join(firstErr, secondErr)
+}
+
+// checkWriterLiveness heals the network, and then requires a commit from each backup alone.
+func (s *simulation) checkWriterLiveness() error {
+	s.healFaults()
+	s.runFor(3 * time.Second)
+	if s.writer.commitIndex != uint64(len(s.entries)) || !s.writer.isReady() || s.writer.advance(s.now) != never {
+		return fmt.Errorf("writer is not idle on a healthy network: it has committed %d of %d entries", s.writer.commitIndex, len(s.entries))
+	}
+	for index := range s.backups {
+		s.isCut[writerNode][firstBackupNode], s.isCut[writerNode][secondBackupNode] = index != 0, index != 1
+		s.appendEntry()
+		s.advanceNode(writerNode)
+		s.runFor(2 * time.Second)
+		if s.writer.commitIndex != uint64(len(s.entries)) {
+			return fmt.Errorf("backup %d alone has not committed entry %d", index, len(s.entries))
+		}
+	}
+	return nil
 }
 
 // checkRecovery returns the index of the last recovered entry, or -1 if recovery failed.

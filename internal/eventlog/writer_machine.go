@@ -23,6 +23,8 @@ const (
 	initialRoundTrip = 3 * time.Millisecond
 	// compactionFloor keeps small snapshots from being rewritten often.
 	compactionFloor = 1 << 20
+	// maxSpareCapacity is the size above which a nearly empty buffer is replaced by a smaller one.
+	maxSpareCapacity = 1 << 20
 )
 
 // sendFunc encodes and transmits a frame. It retains nothing and does not call the state machine.
@@ -42,9 +44,8 @@ type writerMachine struct {
 
 	// buffer is the entry stream from bufferOffset to its end. It has all that is uncommitted, and
 	// all that a backup needs after the newest snapshot.
-	buffer       []byte
+	buffer       bytes.Buffer
 	bufferOffset uint64
-	trimmedSize  int // Unreachable bytes that may precede buffer in its array.
 
 	dueOffset    uint64 // The stream before it must be committed now.
 	lazyDeadline time.Duration
@@ -82,15 +83,18 @@ func newWriterMachine(id ID, writerID uint64, backups []*pb.Peer, snapshot []byt
 }
 
 func (m *writerMachine) getEndOffset() uint64 {
-	return m.bufferOffset + uint64(len(m.buffer))
+	return m.bufferOffset + uint64(m.buffer.Len())
 }
 
 func (m *writerMachine) appendEntry(now time.Duration, entry transport.Message) (index uint64) {
-	var err error
-	m.buffer, err = transport.AppendMessage(binary.AppendUvarint(m.buffer, uint64(entry.SizeVT())), entry)
+	size := entry.SizeVT()
+	m.buffer.Grow(binary.MaxVarintLen64 + size)
+	encoded := binary.AppendUvarint(m.buffer.AvailableBuffer(), uint64(size))
+	encoded, err := transport.AppendMessage(encoded, entry)
 	if err != nil {
 		panic(fmt.Sprintf("encode event log entry of type %T: %v", entry, err))
 	}
+	m.buffer.Write(encoded)
 	m.entryEnds = append(m.entryEnds, m.getEndOffset())
 	m.lazyDeadline = min(m.lazyDeadline, now+lazyDelay)
 	return m.commitIndex + uint64(len(m.entryEnds))
@@ -154,10 +158,10 @@ func (m *writerMachine) trimBuffer() {
 		m.snapshotContent = nil
 	}
 	offset := max(m.bufferOffset, sharedOffset, min(m.commitOffset, m.snapshot.BaseOffset))
-	size := int(offset - m.bufferOffset)
-	m.buffer, m.bufferOffset, m.trimmedSize = m.buffer[size:], offset, m.trimmedSize+size
-	if m.trimmedSize > max(len(m.buffer), compactionFloor) {
-		m.buffer, m.trimmedSize = bytes.Clone(m.buffer), 0
+	m.buffer.Next(int(offset - m.bufferOffset))
+	m.bufferOffset = offset
+	if m.buffer.Cap() > max(8*m.buffer.Len(), maxSpareCapacity) {
+		m.buffer = *bytes.NewBuffer(bytes.Clone(m.buffer.Bytes()))
 	}
 }
 
@@ -210,7 +214,7 @@ func (m *writerMachine) sendEntries(now time.Duration, r *replica) {
 		if !found {
 			return
 		}
-		m.sendChunk(r, nil, start, m.buffer[start-m.bufferOffset:end-m.bufferOffset])
+		m.sendChunk(r, nil, start, m.buffer.Bytes()[start-m.bufferOffset:end-m.bufferOffset])
 	}
 }
 

@@ -80,7 +80,7 @@ func newTLSConfig(credentials *identity.Credentials, protocol string) *tls.Confi
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		NextProtos: []string{protocol},
-		// Go's default adds ML-KEM, which costs CPU and 2 KB in each of a mesh's handshakes.
+		// Go's default adds ML-KEM, which costs a quarter more CPU and 4 KiB for each link.
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -1,0 +1,80 @@
+# Event log replication
+
+## Problem
+
+Every message waits for a commit of its sender's log, so the log's frames are paid 20,000 times a second in a
+typical build, and its latency is part of every delivery. The same links carry snapshots and entries of up to
+70 MiB. Either backup may be slow or dead.
+
+Figures come from one 32-core AMD EPYC virtual machine, with three nodes in one process, TLS over loopback,
+200-byte entries and `GOMAXPROCS=8`. Other jobs ran beside the benchmarks (load average 50 to 120), so frame and
+byte counts are reliable and times are noisy. Variants ran alternately, three times each. Nothing here was
+measured on a real network. Each variant is the one-line change that its section names.
+
+    go test ./internal/eventlog -run '^$' -bench . -cpu 8 -benchtime 0.3s -benchmem
+
+## One backup or both for each flush
+
+Recovery must seal and read every backup, because an entry commits on either. So a second copy of an entry adds
+no safety: it only shortens a later hedge. The first plan was to send to the second backup after 50 ms. A writer
+in a typical build flushes a few times a second, so that would still cost a second frame for nearly every flush.
+The second backup now gets entries only when it lags by 32 KiB, or when the first is overdue by two smoothed
+round trips (2 to 15 ms). Whichever backup advances the commit becomes the first.
+
+| Variant | Frames for each commit | Allocations | Commit p50, µs | p99, µs |
+|---|---|---|---|---|
+| Always both (the condition on `hedgeTime` in `advance` made true) | 2.00, 1.54, 2.00 | 29 to 36 | 93, 48, 100 | 262, 454, 281 |
+| One, with a hedge (chosen) | 1.006 | 21 | 77, 109, 28 | 783, 342, 417 |
+
+Each frame has one acknowledgement. Sending to both has the better tail, as it takes the faster of two answers,
+and it doubles the frames. With one backup dead, a commit took 1.001 frames and 110 to 118 µs at p50, against 114
+to 136 µs with both alive in the same runs (32 cores).
+
+## Window size
+
+`windowFrameCount` bounds the frames in flight to one backup, each of up to 128 KiB. It provides group commit,
+and bounds how much of a large transfer is ahead of a small frame on the same link.
+
+| Frames in flight | Frames for each flush under load | ns for each append and flush | Small commit beside 16 MiB entries: p50, ms | p99, ms | Recovery, MB/s |
+|---|---|---|---|---|---|
+| 1 | 0.003 | 1,059, 1,454, 1,383 | 0.4, 0.4, 0.5 | 2.4, 2.3, 4.1 | 177 to 219 |
+| 4 (chosen) | 0.009 | 951, 962, 1,018 | 1.1, 0.9, 0.9 | 12, 9.5, 13 | 494 to 528 |
+| 256 | 0.35 to 0.54 | 1,964, 1,848, 1,797 | 1.9, 2.7, 0.7 | 134, 109, 127 | 417 to 423 |
+
+One writer sustains about a million flushed appends a second. A window of 1 is best for the neighbours of a
+transfer, but makes a flush wait up to two round trips, and caps a transfer at 13 MB/s when the round trip is
+10 ms. A window of 4 caps it at 52 MB/s.
+
+## The writer's buffer
+
+The first version dropped acknowledged bytes by reslicing, so every append eventually reallocated. A
+`bytes.Buffer` moves the remainder to the front of its array instead. By itself that took a flushed append from
+1,301, 1,381 and 2,081 ns to 951, 962 and 1,018 ns, and its allocation, backups included, from 2.4 to 1.3 KB.
+
+## Spilling
+
+A backup handles frames in the reader goroutine of a mesh link, where a write to a slow disk would delay
+envelopes. So copies live in 128 KiB blocks in memory, and one goroutine moves the oldest to disk while the node
+holds more than 32 MiB. A block leaves memory only when its file is complete, and its checksum stays in memory.
+With a full disk, the backup stops acknowledging at 192 MiB and the writer uses the other one. Writing through to
+disk was not built.
+
+## Simulation
+
+`simulation_test.go` runs the real writer, backup and recovery state machines under delay, loss, duplication,
+reordering, one-way cuts, full backups, restarts, drops, and recoveries beside a live writer. The default 3,000
+schedules take about a second; 30,000 found no violation. Eight seeded defects tested the checker:
+
+| Defect | Caught |
+|---|---|
+| A sealed backup acknowledges | Yes |
+| A restarted backup answers for its old incarnation | Yes |
+| A drop leaves no tombstone | Yes |
+| A snapshot is installed before it is complete | Yes |
+| Recovery takes the shorter copy | Yes |
+| Entries are sent before the first snapshot | Yes |
+| A timeout does not rewind | Yes |
+| The writer discards entries that the second backup lacks | Not at first |
+
+The last one loses nothing, but leaves the second backup unable to catch up, which shows only when the first
+fails. The simulation now requires a commit from each backup alone after the faults have healed, and catches it.
