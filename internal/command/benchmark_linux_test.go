@@ -16,6 +16,7 @@ import (
 // BenchmarkFreeze measures the time to confirm the freeze of two busy commands beside those of another
 // group. Run it on one core: GOMAXPROCS=2 taskset -c 0 go test -bench Freeze -benchtime 1000x.
 // In the "short" workload each command lasts about 30 ms, so freezes often meet starts and exits.
+// The wake figures say how late the agent wakes from a timer while the commands run.
 func BenchmarkFreeze(b *testing.B) {
 	workloads := map[string]string{
 		"long":  `sh -c 'while :; do :; done'; :`,
@@ -46,25 +47,33 @@ func measureFreeze(b *testing.B, runner *Runner, script string, otherCount int) 
 	}
 	time.Sleep(time.Second)
 	random := rand.New(rand.NewPCG(1, 2))
-	var latencies []time.Duration
+	var freezeLatencies, wakeLatencies []time.Duration
 	for b.Loop() {
-		time.Sleep(time.Duration(10+random.IntN(20)) * time.Millisecond)
+		runDuration := time.Duration(10+random.IntN(20)) * time.Millisecond
+		wakeTime := time.Now().Add(runDuration)
+		time.Sleep(runDuration)
 		startTime := time.Now()
+		wakeLatencies = append(wakeLatencies, startTime.Sub(wakeTime))
 		confirmed := target.Freeze()
 		if os.Getenv("EXPERIMENT_OTHERS") != "" {
 			other.Freeze()
 		}
 		<-confirmed
-		latencies = append(latencies, time.Since(startTime))
+		freezeLatencies = append(freezeLatencies, time.Since(startTime))
 		other.Thaw()
 		time.Sleep(5 * time.Millisecond)
 		target.Thaw()
 	}
+	reportPercentiles(b, "freeze", freezeLatencies)
+	reportPercentiles(b, "wake", wakeLatencies)
+	b.ReportMetric(0, "ns/op")
+}
+
+func reportPercentiles(b *testing.B, name string, latencies []time.Duration) {
 	slices.Sort(latencies)
 	for _, percentile := range []int{50, 99, 100} {
-		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
+		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", name, percentile))
 	}
-	b.ReportMetric(0, "ns/op")
 }
 
 // BenchmarkRun measures the whole life of a command that does nothing, beside the floor of os/exec.
