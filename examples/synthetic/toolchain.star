@@ -13,5 +13,5 @@ def run_compiler(platform, unit, cpu_ms):
     return run_command(["awk"] + variables + [COMPILER], outputs = ["unit.o"]).outputs["unit.o"]
 
 def run_linker(objects):
-    inputs = {"%06d.o" % index: artifact for index, artifact in enumerate(objects)}
+    inputs = {"%d.o" % (1000000 + index): artifact for index, artifact in enumerate(objects)}
     return run_command(["sh", "-c", "cat *.o > app"], inputs = inputs, outputs = ["app"]).outputs["app"]

@@ -175,3 +175,10 @@ func StartAdapter(t testing.TB) *dapclient.Client {
 	t.Cleanup(client.Close)
 	return client
 }
+
+// WithTest returns the same cluster for use in a subtest.
+func (c *Cluster) WithTest(t testing.TB) *Cluster {
+	shared := *c
+	shared.t = t
+	return &shared
+}

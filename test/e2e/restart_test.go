@@ -1,0 +1,79 @@
+package e2e_test
+
+import (
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+// flakyProgram's task fails after its effects until the marker file exists. Its first failure creates that file.
+const flakyProgram = `
+DIRECTORY = get_param("directory")
+def record(name):
+    return run_command(["sh", "-c", "cd %s; echo ran >> %s; wc -l < %s" % (DIRECTORY, name, name)]).stdout
+def double(value):
+    return 2 * value
+def task(parent):
+    record("before")
+    print("checkpoint")
+    save_checkpoint()
+    run_count = record("after")
+    first = receive_message()
+    child = spawn_thread(double, first)
+    send_message(parent, run_count if get_param("diverge", False) else (first, get_time_ms()))
+    print("sent")
+    second = receive_message()
+    run_command(["sh", "-c", "cd %s; test -e marker || { touch marker; exit 1; }" % DIRECTORY])
+    print("finished")
+    return [join_thread(child), second, receive_message()]
+def main():
+    thread = spawn_thread(task, get_current_thread(), retries = get_param("retries", 0))
+    for value in [1, 2, 3]:
+        send_message(thread, value)
+    result = join_thread(thread)
+    return [result, receive_message()[0], receive_message(timeout_ms = 100, default = "no repeat")]
+`
+
+const cleanResult = `[[2, 2, 3], 1, "no repeat"]`
+
+func requireOneRestart(t *testing.T, cluster *harness.Cluster, build, directory string) {
+	t.Helper()
+	requireResult(t, cleanResult, cluster.WaitForBuild(build))
+	require.Equal(t, "ran\n", readFile(filepath.Join(directory, "before")))
+	require.Equal(t, "ran\nran\n", readFile(filepath.Join(directory, "after")))
+	log := cluster.Run("logs", build).RequireSuccess(t)
+	require.Equal(t, []string{"checkpoint", "sent", "finished"}, regexp.MustCompile(`(?m)\w+$`).FindAllString(log, -1))
+}
+
+func TestRestartFromCheckpoint(t *testing.T) {
+	shared := harness.StartCluster(t, 4)
+	t.Run("clean run", func(t *testing.T) {
+		directory := t.TempDir()
+		createFile(t, filepath.Join(directory, "marker"))
+		requireResult(t, cleanResult, shared.WithTest(t).RunProgram(flakyProgram, "directory="+directory))
+	})
+	t.Run("retries", func(t *testing.T) {
+		cluster, directory := shared.WithTest(t), t.TempDir()
+		requireOneRestart(t, cluster, cluster.SubmitProgram(flakyProgram, "directory="+directory, "retries=1"), directory)
+	})
+	t.Run("restart command", func(t *testing.T) {
+		cluster, directory := shared.WithTest(t), t.TempDir()
+		s := launchProgram(t, cluster, flakyProgram, map[string]string{"directory": directory})
+		stopped := s.requireStop()
+		require.Equal(t, "exception", stopped.Reason)
+		snapshot := s.requireSnapshot()
+		require.Equal(t, "failed", findThread(t, snapshot, "task").Activity)
+		cluster.Run("restart", snapshot.Build, strconv.Itoa(stopped.ThreadId)).RequireSuccess(t)
+		s.resume(stopped.ThreadId)
+		requireOneRestart(t, cluster, snapshot.Build, directory)
+	})
+	t.Run("divergence", func(t *testing.T) {
+		build := shared.WithTest(t).RunProgram(flakyProgram, "directory="+t.TempDir(), "retries=1", "diverge=true")
+		requireFailure(t, build, "diverged", `earlier: send_message(thread 1, "1\n")`, `send_message(thread 1, "2\n")`)
+	})
+}
