@@ -3,7 +3,6 @@ package command
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"slices"
 	"sync"
@@ -54,13 +53,8 @@ func measureFreeze(b *testing.B, runner *Runner, script string, otherCount int) 
 		time.Sleep(runDuration)
 		startTime := time.Now()
 		wakeLatencies = append(wakeLatencies, startTime.Sub(wakeTime))
-		confirmed := target.Freeze()
-		if os.Getenv("EXPERIMENT_OTHERS") != "" {
-			other.Freeze()
-		}
-		<-confirmed
+		<-target.Freeze()
 		freezeLatencies = append(freezeLatencies, time.Since(startTime))
-		other.Thaw()
 		time.Sleep(5 * time.Millisecond)
 		target.Thaw()
 	}

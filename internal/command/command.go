@@ -165,11 +165,11 @@ func (c *Command) controlTree(tree processTree) int {
 // holdFrozen keeps tree frozen until request is thawed or tree has exited.
 func (c *Command) holdFrozen(tree processTree, request *freezeRequest) (exitCode int, hasExited bool) {
 	defer tree.thaw()
-	if tree.freeze(request.thawed, c.killed) {
+	tree.freeze(request.thawed, c.killed, func() {
 		c.group.runner.mutex.Lock()
+		defer c.group.runner.mutex.Unlock()
 		c.group.confirmFreezeLocked(request, c)
-		c.group.runner.mutex.Unlock()
-	}
+	})
 	select {
 	case <-request.thawed:
 		return 0, false

@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -139,10 +140,11 @@ func TestPriorityStaysLowAfterFreezes(t *testing.T) {
 		group := runner.NewGroup("build")
 		command := startScript(t, group, "while :; do nice; done")
 		requireNoProgress(t, group, command, 50)
+		require.GreaterOrEqual(t, getCommandNice(), 10)
 		command.Kill()
 		waitForClose(t, command.Done(), "the kill")
 		for line := range strings.Lines(readStdout(command)) {
-			require.Equal(t, "19\n", line)
+			require.Equal(t, fmt.Sprintln(getCommandNice()), line)
 		}
 	})
 }

@@ -109,15 +109,6 @@ func waitForClose(t testing.TB, channel <-chan struct{}, description string) {
 	}
 }
 
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
-}
-
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, testTimeout, time.Millisecond, description)

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -63,7 +64,7 @@ func (p *outputPipe) captureUntilClosed() {
 	_ = p.connection.Read(func(descriptor uintptr) bool {
 		for {
 			if size, err := p.captureChunk(descriptor); size <= 0 {
-				return err != unix.EAGAIN
+				return !errors.Is(err, unix.EAGAIN)
 			}
 		}
 	})

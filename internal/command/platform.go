@@ -16,9 +16,9 @@ type processTree interface {
 	start(argv, env []string) error
 	// getExit returns the channel that delivers the exit code once every process has exited.
 	getExit() <-chan int
-	// freeze returns true once the kernel has confirmed that no process runs, or false once thawed
-	// or killed has closed. A call of thaw must follow in both cases.
-	freeze(thawed, killed <-chan struct{}) bool
+	// freeze calls confirm once the kernel has confirmed that no process runs. It may return without
+	// doing so once thawed or killed has closed, or the tree has exited. A call of thaw must follow.
+	freeze(thawed, killed <-chan struct{}, confirm func())
 	thaw()
 	kill()
 	readOutput() (stdout, stderr []byte)

@@ -3,51 +3,89 @@ package command
 import (
 	"fmt"
 	"os"
-	"strconv"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Experiment switches; see journal/freeze-confirmation.md.
-var (
-	experimentPolicy = os.Getenv("EXPERIMENT_POLICY")
-	experimentSlice  = os.Getenv("EXPERIMENT_SLICE_US")
-	experimentBoost  = os.Getenv("EXPERIMENT_BOOST")
-	experimentPoll   = os.Getenv("EXPERIMENT_POLL_US")
+// A process stops only when the scheduler next runs it, so priorities decide how long a freeze takes on a
+// busy machine. journal/freeze-confirmation.md has the measurements behind these values.
+const (
+	// commandNice gives a command a ninth of the agent's weight. At 19, an unprivileged agent would wait
+	// hundreds of milliseconds for a command to stop beside one busy process of normal priority.
+	commandNice = 10
+	// commandSlice shortens the round of the run queue. Kernels before Linux 6.12 ignore it.
+	commandSlice = 500 * time.Microsecond
+	// boostNice applies between the request to stop a thread and its stop, when it runs no user code.
+	boostNice = -20
 )
+
+// getCommandNice never returns a higher priority than the agent's, which would need privilege.
+var getCommandNice = sync.OnceValue(func() int {
+	return max(commandNice, readNice(os.Getpid()))
+})
+
+// readNice returns the nice value of thread tid, or 20 if it has exited.
+func readNice(tid int) int {
+	// The system call returns 20 minus the nice value.
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, tid)
+	return 20 - max(priority, 0)
+}
 
 // lowerPriority gives thread tid the priority of commands.
 func lowerPriority(tid int) error {
-	attributes := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: 19}
-	if experimentPolicy == "idle" {
-		attributes.Policy = unix.SCHED_IDLE
+	attributes := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(getCommandNice()), Runtime: uint64(commandSlice)}
+	// Some sandboxes lack sched_setattr.
+	if unix.SchedSetAttr(tid, &attributes, 0) == nil {
+		return nil
 	}
-	if nice, err := strconv.Atoi(os.Getenv("EXPERIMENT_NICE")); err == nil {
-		attributes.Nice = int32(nice)
-	}
-	slice, _ := strconv.Atoi(experimentSlice)
-	attributes.Runtime = uint64(slice) * 1000
-	if err := unix.SchedSetAttr(tid, &attributes, 0); err != nil {
+	if err := unix.Setpriority(unix.PRIO_PROCESS, tid, getCommandNice()); err != nil {
 		return fmt.Errorf("lower the priority of thread %d: %w", tid, err)
 	}
 	return nil
 }
 
-func raisePriority(tid int) {
-	var attributes unix.SchedAttr
-	switch experimentBoost {
-	case "":
-		return
-	case "nice":
-		attributes = unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: -20}
-	case "niceslice":
-		attributes = unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: -20, Runtime: 100_000}
-	case "slice":
-		attributes = unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: 19, Runtime: 100_000}
-	case "fifo":
-		attributes = unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}
+// priorityBoost moves threads that must stop to the front of the run queue. It does nothing unless the
+// agent has CAP_SYS_NICE or an RLIMIT_NICE of 40. The zero value is ready for one freeze.
+type priorityBoost struct {
+	raisedTIDs map[int]bool
+}
+
+func (b *priorityBoost) isActive() bool {
+	return len(b.raisedTIDs) > 0
+}
+
+func (b *priorityBoost) raisePriorities(tids []int) {
+	if b.raisedTIDs == nil {
+		b.raisedTIDs = make(map[int]bool, len(tids))
 	}
-	if err := unix.SchedSetAttr(tid, &attributes, 0); err != nil && !isProcessGone(err) {
-		panic(err)
+	for _, tid := range tids {
+		if b.raisedTIDs[tid] {
+			continue
+		}
+		if err := unix.Setpriority(unix.PRIO_PROCESS, tid, boostNice); err == nil {
+			b.raisedTIDs[tid] = true
+		} else if !isProcessGone(err) {
+			return
+		}
+	}
+}
+
+// restorePriorities also covers descendants of supervisorPID that have inherited the boost.
+func (b *priorityBoost) restorePriorities(supervisorPID int) {
+	if !b.isActive() {
+		return
+	}
+	// A failed listing leaves the threads that were raised directly.
+	threads, _ := listDescendantThreads(supervisorPID)
+	for _, thread := range threads {
+		b.raisedTIDs[thread.tid] = true
+	}
+	for tid := range b.raisedTIDs {
+		if readNice(tid) == boostNice {
+			// An agent that could raise the priority fails to lower it only if the thread has exited.
+			_ = lowerPriority(tid)
+		}
 	}
 }

@@ -28,7 +28,7 @@ func checkProcChildren() error {
 }
 
 // listDescendantThreads returns the threads of all descendants of rootPID, parents first. It may miss a
-// process while others fork or exit.
+// process while others fork or exit, so one that exits during the listing appears as not stopped.
 func listDescendantThreads(rootPID int) ([]threadStatus, error) {
 	var threads []threadStatus
 	for queue := []int{rootPID}; len(queue) > 0; queue = queue[1:] {
@@ -36,6 +36,9 @@ func listDescendantThreads(rootPID int) ([]threadStatus, error) {
 		tids, err := listThreadIDs(pid)
 		if err != nil && !isProcessGone(err) {
 			return threads, err
+		}
+		if len(tids) == 0 && pid != rootPID {
+			threads = append(threads, threadStatus{pid: pid, tid: pid})
 		}
 		for _, tid := range tids {
 			path := fmt.Sprintf("/proc/%d/task/%d/", pid, tid)

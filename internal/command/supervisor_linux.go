@@ -59,7 +59,7 @@ func (s *supervisor) startProcess() error {
 		// This path stays valid when an upgrade replaces the executable.
 		Path:       "/proc/self/exe",
 		Args:       []string{supervisorName, string(s.cgroup)},
-		Env:        []string{"GOMAXPROCS=2", "EXPERIMENT_POLICY=" + experimentPolicy, "EXPERIMENT_SLICE_US=" + experimentSlice, "EXPERIMENT_NICE=" + os.Getenv("EXPERIMENT_NICE")},
+		Env:        []string{"GOMAXPROCS=2"},
 		Dir:        "/",
 		Stderr:     os.Stderr,
 		ExtraFiles: []*os.File{supervisorEnd},

@@ -13,6 +13,9 @@ const (
 	// minimumPollInterval and maximumPollInterval bound the time between two checks of a freeze.
 	minimumPollInterval = 100 * time.Microsecond
 	maximumPollInterval = 10 * time.Millisecond
+	// boostCompletionTimeout is how long a freeze that has raised priorities goes on despite a thaw.
+	// Only in a frozen tree is no fork under way whose child would keep the raised priority.
+	boostCompletionTimeout = 50 * time.Millisecond
 )
 
 // supervisedTree implements processTree with a supervisor from the pool.
@@ -90,47 +93,38 @@ func (t *supervisedTree) getExit() <-chan int {
 }
 
 // freeze retries after an error, such as a lack of descriptors; the group stays unconfirmed meanwhile.
-func (t *supervisedTree) freeze(thawed, killed <-chan struct{}) bool {
-	startTime := time.Now()
+func (t *supervisedTree) freeze(thawed, killed <-chan struct{}, confirm func()) {
+	var boost priorityBoost
+	defer boost.restorePriorities(t.supervisor.process.Process.Pid)
 	hasLogged := false
-	raised := map[int]bool{}
-	defer func() {
-		for tid := range raised {
-			_ = lowerPriority(tid)
-		}
-	}()
-	minimumPollInterval := minimumPollInterval
-	if interval, err := time.ParseDuration(experimentPoll + "us"); err == nil {
-		minimumPollInterval = interval
-	}
-	for {
+	for startTime := time.Now(); ; {
 		isFrozen, tids, err := t.supervisor.freezer.advanceFreeze()
 		if isFrozen {
-			return true
-		}
-		for _, tid := range tids {
-			if !raised[tid] && experimentBoost != "" {
-				raised[tid] = true
-				raisePriority(tid)
-			}
+			confirm()
+			return
 		}
 		if err != nil && !hasLogged {
 			slog.Warn("cannot freeze a command", "directory", t.directory, "error", err)
 			hasLogged = true
 		}
+		boost.raisePriorities(tids)
+		elapsed := time.Since(startTime)
 		// Go's timers have a resolution of a millisecond in an idle process.
-		interval := unix.NsecToTimespec(int64(min(max(time.Since(startTime)/16, minimumPollInterval), maximumPollInterval)))
+		interval := unix.NsecToTimespec(int64(min(max(elapsed/16, minimumPollInterval), maximumPollInterval)))
 		_ = unix.Nanosleep(&interval, nil)
-		select {
-		case <-thawed:
-			return false
-		case <-killed:
-			return false
-		default:
+		isAbandoned := isClosed(thawed) && (!boost.isActive() || elapsed > boostCompletionTimeout)
+		if isAbandoned || isClosed(killed) || len(t.exit) > 0 {
+			return
 		}
-		if len(t.exit) > 0 {
-			return false
-		}
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
 	}
 }
 
