@@ -1,0 +1,92 @@
+# The epoch protocol
+
+One hit must stop 4,000 threads on 300 nodes and yield one consistent snapshot within 300 ms, while nodes and the
+coordinator itself may fail. `internal/epoch` holds both state machines, `internal/snapshot` the merge, and
+`internal/debugserver` the sessions, timers and saved state around them.
+
+## The protocol
+
+The first stop request opens an epoch, and the coordinator sends every node a directive to stop. A closed node accepts,
+acknowledges and releases nothing, so its one report is its state at the cut: no markers and no draining. The coordinator
+publishes when the reachable nodes have reported, or after 230 ms. Directives are absolute, and each has a new sequence, so
+repeating one repairs any loss and makes all earlier answers recognizable.
+
+The following choices were made by reasoning and checked by tests. The alternatives were not built or timed.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| All hits of a stop are stale | Resume, and give the unpublished number to the next epoch | Publishing it leaves a build stopped for no visible reason |
+| The requester has not reported at the deadline, and nobody else has a hit | Wait for its report or its failure verdict (2 s) | Resuming repeats the same stop for as long as the node is slow. Publishing shows a stop with no cause |
+| Step | Direct only the thread's node, and reuse all other reports: 2 directives and 1 report | Stopping all nodes again costs 300 reports, and 230 ms for each step beside a silent node |
+| Clock at resume | The highest reported clock that is not above the coordinator's own estimate | With the plain maximum, a node that stopped 2 s late advances everyone by 2 s, in this epoch or the next |
+| When a shard counts as moved | When its owner changes | By generation, replacing a dead backup would show healthy threads as lost |
+| A node falls silent during a stop | Keep its report for thread ids and accepted counters | Without the counters, accepted spawns of threads that have ended reappear as in flight |
+| Epoch numbers | Blocks of 1,000, reserved with the first session or hold and renewed at half | Reserving at every start costs each build a Raft write, and a first stop after a failover is not epoch 1 |
+
+## Failover
+
+Raft is never on the path from a hit to `stopped`, so the saved state lags, and a successor completes it with a probe. A node that was
+told to run after epoch n proves that a user resumed n. A node stopped in a later epoch, or stepping, makes the successor stop everyone
+in its own term. A node that has not answered is never told to run until it does, or a user resumes.
+
+| Call | Waits for Raft | Because otherwise a successor would |
+|---|---|---|
+| First attach, pause without a session | Yes | Find nobody who holds the stop, and resume |
+| Set breakpoints, start, detach | Yes | Undo the call |
+| Resume | Yes, after sending the directives; the next stop ends the wait | Keep the build stopped |
+| Step | No | Publish a stop either way |
+
+A published revision is saved 20 ms later as a SHA-256 of its threads, stacks and hits and of each confirmed node's incarnation and run count.
+A successor that computes the same digest keeps the epoch and revision. A failover inside those 20 ms, or after a breakpoint that was hit has
+been removed, gives a fresh epoch, which shows the unconsumed hits again.
+
+A wrong guess: stacks were first numbered in the order of the reports' threads. A node lists threads from a map, so two reports of the
+same state could differ in digest. The simulation's nodes use slices and could not show it; reading the node's code did. Stacks are now sorted.
+
+## From the last report to `stopped`
+
+`go test ./internal/epoch -run '^$' -bench Stop`: counters on every link, 5 messages in flight from each shard, 20 stacks, 200 hits.
+Medians in ms, lowest and highest of three alternating runs, on one 32-core AMD EPYC shared with other work (load average about 80).
+Encoding is on the same path, so the sum counts.
+
+| Version | 4,000 threads, 300 shards: merge | encode | 40,000 threads, 1,000 shards: merge | encode |
+|---|---|---|---|---|
+| 1. Read the decoded reports in order of thread id (commit 86c09c9) | 1.5 to 1.9 | 0.8 to 1.1 | 10.9 to 12.9 | 12.9 to 15.0 |
+| 2. Flatten each report on arrival; store threads in order of shard | 1.0 to 1.1 | 1.0 to 1.2 | 6.3 to 6.7 | 21.4 to 24.0 |
+| 3. Flatten on arrival; store each thread beside its info, in order of id | 1.3 to 1.5 | 0.3 | 10.1 to 10.4 | 2.7 to 3.1 |
+| 3 with a scan of all links in place of the checksum | 1.7 to 1.9 | 0.3 | 19.2 to 21.5 | 2.8 to 3.1 |
+| 3 with `slices.SortFunc` in place of the radix sort | 1.7 to 1.9 | 0.3 | 15.8 to 20.9 | 2.7 to 3.3 |
+
+The profile of version 1 showed cache misses, not computation. Version 2 was the wrong fix: it has the fastest merge, but moves the
+misses into the encoder and is slower overall at 40,000 threads. Version 3 is in use. With sorted stacks, in a later run, it took 1.4 to 1.6 ms
+and 10.5 to 14.0 ms. The work on arrival is 7 µs and 15 µs for each report, mostly outside the lock.
+
+**The cut check** is quadratic by definition: `accepted <= sent` on every link. In a consistent cut, `sent - accepted` equals the link's
+envelopes in flight. A weighted sum of these equations splits into one term for each report, computed on arrival, so the check at the end is
+one addition for each shard and each envelope in flight. If the sum is not 0, as in most partial stops, the exact scan decides.
+
+Not tried: merging in parallel, and encoding a snapshot once for all sessions. Each session now encodes the shared snapshot in its own goroutine.
+
+## Simulation
+
+`TestSimulation` runs the real `Coordinator` and `Participant` on 2 to 4 shards for 16 simulated seconds, under delay, duplication, reset, partition,
+crash, shard moves and failover, with a deposed coordinator that still serves its user. 3,000 schedules take 4 s. 20,000 schedules passed, with
+90,354 partial stops, 45,388 completed steps, 13,660 epochs kept across a failover and 8,726 stops by a deposed coordinator. It does not model
+spawns, slow threads or the coalescing window; scenario tests cover the first two, and the window belongs to the node.
+
+It passed at its first run, so twelve defects were seeded to see whether it can fail:
+
+| Defect | First failing seed |
+|---|---|
+| Never consume hits | 1 |
+| Always keep the epoch after a failover | 1 |
+| Consume hits that were not published | 2 |
+| Publish an unreserved epoch | 2 |
+| No directive on a new node session | 5 |
+| Abandon an inherited stop that has no hit | 6 |
+| Trust the saved state without the probe | 7 |
+| Ignore the loss of the stepping node | 12 |
+| Accept a report for an earlier directive | 44 |
+| Resume a node that has not answered the probe | None of 3,000; a scenario test fails |
+| Keep the report of a node that fell silent before publication | None; a scenario test was added |
+| Accept a shard report from an earlier ownership | None; a scenario test was added |
