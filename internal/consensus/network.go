@@ -3,11 +3,13 @@ package consensus
 import (
 	"bufio"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -161,6 +163,10 @@ func (n *Node) keepStream(ctx context.Context, peer *peer) {
 			err = exchangeMessages(ctx, stream, peer.requests, streamTimeout, func(status *pb.RaftStatus) error {
 				return n.submitAction(ctx, func() { n.handleStatus(peer, status) })
 			})
+		}
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			// The process has exited, so there is no reason to wait for the timeout.
+			_ = n.submitAction(ctx, func() { peer.unreadyTicks = failureTicks }) // Fails only if ctx has ended.
 		}
 		// One warning for each outage: when the delay reaches its maximum.
 		if delay < maximumRedialDelay && 2*delay >= maximumRedialDelay {

@@ -32,7 +32,7 @@ type Member struct {
 	Name, Address string
 	Learner       bool
 	Ready         bool
-	// Failed means that the member has lost its quorum or restarted, or has not been ready for 2 s.
+	// Failed means that the member has exited, restarted or lost its quorum, or has not been ready for 2 s.
 	Failed bool
 }
 

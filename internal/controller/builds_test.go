@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"allstop/internal/identity"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -166,6 +167,18 @@ func TestCoordinatorFailsOverUnderHigherTerm(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+func TestControllerCutOffFromNodesHandsOverItsBuilds(t *testing.T) {
+	t.Parallel()
+	pool := startPool(t, 3, Config{})
+	nodes, submitted := pool.startNodes(3), pool.submitBuild()
+	term := waitForTerm(t, nodes, submitted.Build, 1)
+	for _, node := range nodes {
+		node.credentials.SetRevocationCheck(func(peer identity.Identity) bool { return peer.Name == submitted.Coordinator })
+		node.dialer.CloseRevoked()
+	}
+	waitForTerm(t, nodes, submitted.Build, term+1)
 }
 
 func TestRestartedControllerCoordinatesUnderNewTerm(t *testing.T) {

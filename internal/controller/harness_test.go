@@ -162,7 +162,9 @@ func (c *testController) waitForNodeCount(expected int) {
 // testNode records the coordinator terms that it sees, and confirms the end of a build.
 type testNode struct {
 	*membership.Agent
-	stop func()
+	credentials *identity.Credentials
+	dialer      *transport.Dialer
+	stop        func()
 	// terms maps a build to the term of its last frame.
 	terms sync.Map
 }
@@ -183,8 +185,9 @@ func (p *testPool) startNodes(count int) []*testNode {
 }
 
 func (p *testPool) newNode(name string) *testNode {
-	node, credentials := &testNode{}, p.authority.IssueCredentials(identity.RoleNode, name)
+	credentials := p.authority.IssueCredentials(identity.RoleNode, name)
 	dialer := transport.NewDialer(credentials)
+	node := &testNode{credentials: credentials, dialer: dialer}
 	p.t.Cleanup(dialer.Close)
 	node.Agent = membership.NewAgent(membership.AgentConfig{
 		Self:             &pb.NodeRecord{Peer: &pb.Peer{Name: name, Address: "127.0.0.1:1", Incarnation: rand.Uint64()}, Slots: 1},

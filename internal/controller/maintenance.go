@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,7 +50,7 @@ func (c *controller) runMaintenance(ctx context.Context) {
 			commands = append(commands, &pb.PoolCommand{Kind: &pb.PoolCommand_RegisterNode{RegisterNode: record}})
 		}
 		if isTick {
-			commands = append(commands, c.planExpiry(status)...)
+			commands = slices.Concat(commands, c.planHandovers(ctx), c.planExpiry(status))
 			c.updateOwnAddress(ctx, status)
 		}
 		if len(commands) > 0 {
@@ -80,27 +81,52 @@ func (c *controller) applyCommands(ctx context.Context, commands []*pb.PoolComma
 func (c *controller) planFailovers(status *consensus.Status) []*pb.PoolCommand {
 	var commands []*pb.PoolCommand
 	for _, record := range c.state.ListUnendedBuilds() {
-		assignment := &pb.CoordinatorAssignment{Build: record.Id, PreviousTerm: record.Term}
 		switch member, found := status.FindMember(record.Coordinator); {
 		case c.coordinators.isTermOver(record):
-			assignment.Controllers = []string{c.name}
+			commands = append(commands, buildAssignment(record, []string{c.name}))
 		case status.Leader == c.name && (!found || member.Failed):
-			assignment.Controllers = c.listCoordinatorCandidates(status)
-		default:
-			continue
+			commands = append(commands, buildAssignment(record, c.listCoordinatorCandidates(status)))
 		}
-		commands = append(commands, &pb.PoolCommand{Kind: &pb.PoolCommand_AssignCoordinator{AssignCoordinator: assignment}})
 	}
 	return commands
+}
+
+// planHandovers gives this controller's builds to those that reach more than twice as many nodes. A
+// controller that is cut off from the nodes, but not from its peers, would otherwise hold them forever.
+func (c *controller) planHandovers(ctx context.Context) []*pb.PoolCommand {
+	nodes := c.ListNodes()
+	aliveCount := countNodes(nodes, func(node *pb.NodeStatus) bool { return node.Health == pb.NodeHealth_NODE_HEALTH_ALIVE })
+	if 2*aliveCount >= len(nodes) {
+		return nil
+	}
+	var successors []string
+	for name, sessions := range callPeers(ctx, c, func(ctx context.Context, _ string, client pb.ControllerServiceClient) (*pb.NodeSessionCount, error) {
+		return client.CountNodeSessions(ctx, &pb.Empty{})
+	}) {
+		if int(sessions.Count) > 2*aliveCount {
+			successors = append(successors, name)
+		}
+	}
+	var commands []*pb.PoolCommand
+	for _, record := range c.state.ListUnendedBuilds() {
+		if record.Coordinator == c.name && len(successors) > 0 {
+			commands = append(commands, buildAssignment(record, successors))
+		}
+	}
+	return commands
+}
+
+// buildAssignment returns the command that gives the term after the record's to one of controllers.
+func buildAssignment(record *pb.BuildRecord, controllers []string) *pb.PoolCommand {
+	assignment := &pb.CoordinatorAssignment{Build: record.Id, PreviousTerm: record.Term, Controllers: controllers}
+	return &pb.PoolCommand{Kind: &pb.PoolCommand_AssignCoordinator{AssignCoordinator: assignment}}
 }
 
 // listCoordinatorCandidates returns this controller, then the other voters that are ready.
 func (c *controller) listCoordinatorCandidates(status *consensus.Status) []string {
 	names := []string{c.name}
-	for _, member := range status.Members {
-		if member.Ready && !member.Learner && member.Name != c.name {
-			names = append(names, member.Name)
-		}
+	for _, member := range c.listReadyPeers(status) {
+		names = append(names, member.Name)
 	}
 	return names
 }

@@ -54,12 +54,9 @@ func (c *controller) sampleGauges() {
 	readyGauge.Set(toNumber[status.Ready])
 	leaderGauge.Set(toNumber[status.Leader == c.name])
 
-	nodeCounts := map[pb.NodeHealth]float64{pb.NodeHealth_NODE_HEALTH_ALIVE: 0, pb.NodeHealth_NODE_HEALTH_UNREACHABLE: 0, pb.NodeHealth_NODE_HEALTH_DEAD: 0}
-	for _, node := range c.ListNodes() {
-		nodeCounts[node.Health]++
-	}
-	for health, count := range nodeCounts {
-		nodeGauge.WithLabelValues(membership.FormatHealth(health)).Set(count)
+	for _, health := range []pb.NodeHealth{pb.NodeHealth_NODE_HEALTH_ALIVE, pb.NodeHealth_NODE_HEALTH_UNREACHABLE, pb.NodeHealth_NODE_HEALTH_DEAD} {
+		count := countNodes(c.ListNodes(), func(node *pb.NodeStatus) bool { return node.Health == health })
+		nodeGauge.WithLabelValues(membership.FormatHealth(health)).Set(float64(count))
 	}
 
 	countsByQueued := map[bool]float64{}

@@ -3,17 +3,10 @@ package controller
 import (
 	"context"
 	"fmt"
-	"sync"
-	"time"
 
 	"allstop/internal/coordinator"
-	"allstop/internal/identity"
 	"allstop/internal/pb"
-	"allstop/internal/transport"
 )
-
-// peerStatusTimeout bounds the wait for another controller's live statuses.
-const peerStatusTimeout = 500 * time.Millisecond
 
 // describeBuilds returns a status for each record. That of a running build comes from its coordinator,
 // or says that the coordinator has not answered.
@@ -73,50 +66,19 @@ func (c *controller) fetchRemoteStatuses(ctx context.Context, records []*pb.Buil
 			requests[record.Coordinator].Builds = append(requests[record.Coordinator].Builds, record.Id)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerStatusTimeout)
-	defer cancel()
-	var group sync.WaitGroup
-	var mu sync.Mutex
 	statuses := map[uint64]*pb.BuildStatus{}
-	raftStatus, _ := c.raft.GetStatus()
-	for _, member := range raftStatus.Members {
-		if requests[member.Name] == nil || !member.Ready {
-			continue
-		}
-		group.Go(func() {
-			connection, err := c.dialer.GetConnection(transport.Target{Address: member.Address, Role: identity.RoleController, Name: member.Name})
-			if err != nil {
-				return
-			}
-			// After an error the list is empty.
-			list, _ := pb.NewControllerServiceClient(connection).ListCoordinatedBuilds(ctx, requests[member.Name])
-			mu.Lock()
-			defer mu.Unlock()
-			for _, buildStatus := range list.GetBuilds() {
-				statuses[buildStatus.Build] = buildStatus
-			}
-		})
+	if len(requests) == 0 {
+		return statuses
 	}
-	group.Wait()
+	for _, list := range callPeers(ctx, c, func(ctx context.Context, name string, client pb.ControllerServiceClient) (*pb.BuildList, error) {
+		if requests[name] == nil {
+			return &pb.BuildList{}, nil
+		}
+		return client.ListCoordinatedBuilds(ctx, requests[name])
+	}) {
+		for _, buildStatus := range list.Builds {
+			statuses[buildStatus.Build] = buildStatus
+		}
+	}
 	return statuses
-}
-
-// controllerService serves other controllers.
-type controllerService struct {
-	pb.UnsafeControllerServiceServer
-	controller *controller
-}
-
-func (s *controllerService) ListCoordinatedBuilds(ctx context.Context, request *pb.CoordinatedBuildsRequest) (*pb.BuildList, error) {
-	c := s.controller
-	if _, err := c.synchronizeFor(ctx, identity.RoleController); err != nil {
-		return nil, err
-	}
-	list := &pb.BuildList{}
-	for _, build := range request.Builds {
-		if record, err := c.state.FindBuild(build); err == nil && (record.End != nil || c.coordinators.find(record) != nil) {
-			list.Builds = append(list.Builds, c.describeBuild(record))
-		}
-	}
-	return list, nil
 }

@@ -23,6 +23,50 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type NodeSessionCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeSessionCount) Reset() {
+	*x = NodeSessionCount{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSessionCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSessionCount) ProtoMessage() {}
+
+func (x *NodeSessionCount) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSessionCount.ProtoReflect.Descriptor instead.
+func (*NodeSessionCount) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *NodeSessionCount) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type CoordinatedBuildsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Builds        []uint64               `protobuf:"varint,1,rep,packed,name=builds,proto3" json:"builds,omitempty"`
@@ -32,7 +76,7 @@ type CoordinatedBuildsRequest struct {
 
 func (x *CoordinatedBuildsRequest) Reset() {
 	*x = CoordinatedBuildsRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +88,7 @@ func (x *CoordinatedBuildsRequest) String() string {
 func (*CoordinatedBuildsRequest) ProtoMessage() {}
 
 func (x *CoordinatedBuildsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +101,7 @@ func (x *CoordinatedBuildsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatedBuildsRequest.ProtoReflect.Descriptor instead.
 func (*CoordinatedBuildsRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{0}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CoordinatedBuildsRequest) GetBuilds() []uint64 {
@@ -79,7 +123,7 @@ type SubmitBuildRequest struct {
 
 func (x *SubmitBuildRequest) Reset() {
 	*x = SubmitBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -91,7 +135,7 @@ func (x *SubmitBuildRequest) String() string {
 func (*SubmitBuildRequest) ProtoMessage() {}
 
 func (x *SubmitBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[1]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -104,7 +148,7 @@ func (x *SubmitBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBuildRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SubmitBuildRequest) GetUploadId() string {
@@ -137,7 +181,7 @@ type BuildList struct {
 
 func (x *BuildList) Reset() {
 	*x = BuildList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +193,7 @@ func (x *BuildList) String() string {
 func (*BuildList) ProtoMessage() {}
 
 func (x *BuildList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[2]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +206,7 @@ func (x *BuildList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildList.ProtoReflect.Descriptor instead.
 func (*BuildList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildList) GetBuilds() []*BuildStatus {
@@ -181,7 +225,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +237,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +250,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeList) GetNodes() []*NodeStatus {
@@ -225,7 +269,7 @@ type ControllerList struct {
 
 func (x *ControllerList) Reset() {
 	*x = ControllerList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +281,7 @@ func (x *ControllerList) String() string {
 func (*ControllerList) ProtoMessage() {}
 
 func (x *ControllerList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +294,7 @@ func (x *ControllerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerList.ProtoReflect.Descriptor instead.
 func (*ControllerList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ControllerList) GetControllers() []*ControllerStatus {
@@ -278,7 +322,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +334,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +347,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -359,7 +403,7 @@ type ShareBuildRequest struct {
 
 func (x *ShareBuildRequest) Reset() {
 	*x = ShareBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +415,7 @@ func (x *ShareBuildRequest) String() string {
 func (*ShareBuildRequest) ProtoMessage() {}
 
 func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +428,7 @@ func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildRequest.ProtoReflect.Descriptor instead.
 func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShareBuildRequest) GetBuild() uint64 {
@@ -417,7 +461,7 @@ type ShareBuildResponse struct {
 
 func (x *ShareBuildResponse) Reset() {
 	*x = ShareBuildResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +473,7 @@ func (x *ShareBuildResponse) String() string {
 func (*ShareBuildResponse) ProtoMessage() {}
 
 func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +486,7 @@ func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildResponse.ProtoReflect.Descriptor instead.
 func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShareBuildResponse) GetSharedWith() []string {
@@ -467,7 +511,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +523,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +536,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditRecord) GetTimeUnixMs() int64 {
@@ -539,7 +583,7 @@ type AuditRecordList struct {
 
 func (x *AuditRecordList) Reset() {
 	*x = AuditRecordList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +595,7 @@ func (x *AuditRecordList) String() string {
 func (*AuditRecordList) ProtoMessage() {}
 
 func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +608,7 @@ func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecordList.ProtoReflect.Descriptor instead.
 func (*AuditRecordList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuditRecordList) GetRecords() []*AuditRecord {
@@ -585,7 +629,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +641,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +654,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -639,7 +683,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +695,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +708,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainNodeResponse) GetBuilds() []uint64 {
@@ -690,7 +734,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +746,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +759,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -735,7 +779,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +791,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +804,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -786,7 +830,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +842,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +855,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -826,7 +870,9 @@ var File_allstop_v1_pool_api_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/pool_api.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"2\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"(\n" +
+	"\x10NodeSessionCount\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\"2\n" +
 	"\x18CoordinatedBuildsRequest\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\"\x94\x01\n" +
 	"\x12SubmitBuildRequest\x12\x1b\n" +
@@ -893,9 +939,10 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
 	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
-	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2i\n" +
+	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xaf\x01\n" +
 	"\x11ControllerService\x12T\n" +
-	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildListB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12D\n" +
+	"\x11CountNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1c.allstop.v1.NodeSessionCountB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_pool_api_proto_rawDescOnce sync.Once
@@ -909,66 +956,69 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
-	(*CoordinatedBuildsRequest)(nil), // 0: allstop.v1.CoordinatedBuildsRequest
-	(*SubmitBuildRequest)(nil),       // 1: allstop.v1.SubmitBuildRequest
-	(*BuildList)(nil),                // 2: allstop.v1.BuildList
-	(*NodeList)(nil),                 // 3: allstop.v1.NodeList
-	(*ControllerList)(nil),           // 4: allstop.v1.ControllerList
-	(*ControllerStatus)(nil),         // 5: allstop.v1.ControllerStatus
-	(*ShareBuildRequest)(nil),        // 6: allstop.v1.ShareBuildRequest
-	(*ShareBuildResponse)(nil),       // 7: allstop.v1.ShareBuildResponse
-	(*AuditRecord)(nil),              // 8: allstop.v1.AuditRecord
-	(*AuditRecordList)(nil),          // 9: allstop.v1.AuditRecordList
-	(*DrainNodeRequest)(nil),         // 10: allstop.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 11: allstop.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 12: allstop.v1.RemoveNodeRequest
-	(*AddControllerRequest)(nil),     // 13: allstop.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 14: allstop.v1.RemoveControllerRequest
-	(*Program)(nil),                  // 15: allstop.v1.Program
-	(*BuildOptions)(nil),             // 16: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),              // 17: allstop.v1.BuildStatus
-	(*NodeStatus)(nil),               // 18: allstop.v1.NodeStatus
-	(*BuildRequest)(nil),             // 19: allstop.v1.BuildRequest
-	(*Empty)(nil),                    // 20: allstop.v1.Empty
-	(*Revocation)(nil),               // 21: allstop.v1.Revocation
+	(*NodeSessionCount)(nil),         // 0: allstop.v1.NodeSessionCount
+	(*CoordinatedBuildsRequest)(nil), // 1: allstop.v1.CoordinatedBuildsRequest
+	(*SubmitBuildRequest)(nil),       // 2: allstop.v1.SubmitBuildRequest
+	(*BuildList)(nil),                // 3: allstop.v1.BuildList
+	(*NodeList)(nil),                 // 4: allstop.v1.NodeList
+	(*ControllerList)(nil),           // 5: allstop.v1.ControllerList
+	(*ControllerStatus)(nil),         // 6: allstop.v1.ControllerStatus
+	(*ShareBuildRequest)(nil),        // 7: allstop.v1.ShareBuildRequest
+	(*ShareBuildResponse)(nil),       // 8: allstop.v1.ShareBuildResponse
+	(*AuditRecord)(nil),              // 9: allstop.v1.AuditRecord
+	(*AuditRecordList)(nil),          // 10: allstop.v1.AuditRecordList
+	(*DrainNodeRequest)(nil),         // 11: allstop.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 12: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 13: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),     // 14: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 15: allstop.v1.RemoveControllerRequest
+	(*Program)(nil),                  // 16: allstop.v1.Program
+	(*BuildOptions)(nil),             // 17: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 18: allstop.v1.BuildStatus
+	(*NodeStatus)(nil),               // 19: allstop.v1.NodeStatus
+	(*BuildRequest)(nil),             // 20: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 21: allstop.v1.Empty
+	(*Revocation)(nil),               // 22: allstop.v1.Revocation
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	15, // 0: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	16, // 1: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	17, // 2: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	18, // 3: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
-	5,  // 4: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
-	8,  // 5: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	1,  // 6: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	19, // 7: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	20, // 8: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	20, // 9: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	20, // 10: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	6,  // 11: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	19, // 12: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	10, // 13: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	12, // 14: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	21, // 15: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	13, // 16: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	14, // 17: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	0,  // 18: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	17, // 19: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	17, // 20: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	2,  // 21: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	3,  // 22: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	4,  // 23: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	7,  // 24: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	9,  // 25: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	11, // 26: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	20, // 27: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	20, // 28: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	4,  // 29: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	4,  // 30: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	2,  // 31: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	19, // [19:32] is the sub-list for method output_type
-	6,  // [6:19] is the sub-list for method input_type
+	16, // 0: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	17, // 1: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	18, // 2: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	19, // 3: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	6,  // 4: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
+	9,  // 5: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	2,  // 6: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
+	20, // 7: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	21, // 8: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	21, // 9: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	21, // 10: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	7,  // 11: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	20, // 12: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	11, // 13: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	13, // 14: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	22, // 15: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	14, // 16: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	15, // 17: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	1,  // 18: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	21, // 19: allstop.v1.ControllerService.CountNodeSessions:input_type -> allstop.v1.Empty
+	18, // 20: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	18, // 21: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	3,  // 22: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	4,  // 23: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	5,  // 24: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	8,  // 25: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	10, // 26: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	12, // 27: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	21, // 28: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	21, // 29: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	5,  // 30: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	5,  // 31: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	3,  // 32: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	0,  // 33: allstop.v1.ControllerService.CountNodeSessions:output_type -> allstop.v1.NodeSessionCount
+	20, // [20:34] is the sub-list for method output_type
+	6,  // [6:20] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -989,7 +1039,7 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

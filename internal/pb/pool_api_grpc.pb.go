@@ -630,6 +630,7 @@ var AdministrationService_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	ControllerService_ListCoordinatedBuilds_FullMethodName = "/allstop.v1.ControllerService/ListCoordinatedBuilds"
+	ControllerService_CountNodeSessions_FullMethodName     = "/allstop.v1.ControllerService/CountNodeSessions"
 )
 
 // ControllerServiceClient is the client API for ControllerService service.
@@ -640,6 +641,7 @@ const (
 type ControllerServiceClient interface {
 	// Omits the builds that have not ended and whose coordinator does not run on this controller.
 	ListCoordinatedBuilds(ctx context.Context, in *CoordinatedBuildsRequest, opts ...grpc.CallOption) (*BuildList, error)
+	CountNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionCount, error)
 }
 
 type controllerServiceClient struct {
@@ -660,6 +662,16 @@ func (c *controllerServiceClient) ListCoordinatedBuilds(ctx context.Context, in 
 	return out, nil
 }
 
+func (c *controllerServiceClient) CountNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionCount, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeSessionCount)
+	err := c.cc.Invoke(ctx, ControllerService_CountNodeSessions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControllerServiceServer is the server API for ControllerService service.
 // All implementations must embed UnimplementedControllerServiceServer
 // for forward compatibility.
@@ -668,6 +680,7 @@ func (c *controllerServiceClient) ListCoordinatedBuilds(ctx context.Context, in 
 type ControllerServiceServer interface {
 	// Omits the builds that have not ended and whose coordinator does not run on this controller.
 	ListCoordinatedBuilds(context.Context, *CoordinatedBuildsRequest) (*BuildList, error)
+	CountNodeSessions(context.Context, *Empty) (*NodeSessionCount, error)
 	mustEmbedUnimplementedControllerServiceServer()
 }
 
@@ -680,6 +693,9 @@ type UnimplementedControllerServiceServer struct{}
 
 func (UnimplementedControllerServiceServer) ListCoordinatedBuilds(context.Context, *CoordinatedBuildsRequest) (*BuildList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCoordinatedBuilds not implemented")
+}
+func (UnimplementedControllerServiceServer) CountNodeSessions(context.Context, *Empty) (*NodeSessionCount, error) {
+	return nil, status.Error(codes.Unimplemented, "method CountNodeSessions not implemented")
 }
 func (UnimplementedControllerServiceServer) mustEmbedUnimplementedControllerServiceServer() {}
 func (UnimplementedControllerServiceServer) testEmbeddedByValue()                           {}
@@ -720,6 +736,24 @@ func _ControllerService_ListCoordinatedBuilds_Handler(srv interface{}, ctx conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControllerService_CountNodeSessions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControllerServiceServer).CountNodeSessions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControllerService_CountNodeSessions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControllerServiceServer).CountNodeSessions(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControllerService_ServiceDesc is the grpc.ServiceDesc for ControllerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -730,6 +764,10 @@ var ControllerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListCoordinatedBuilds",
 			Handler:    _ControllerService_ListCoordinatedBuilds_Handler,
+		},
+		{
+			MethodName: "CountNodeSessions",
+			Handler:    _ControllerService_CountNodeSessions_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

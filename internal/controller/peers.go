@@ -1,0 +1,89 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"allstop/internal/consensus"
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// peerCallTimeout bounds a call to another controller, whose answer is never essential.
+const peerCallTimeout = 500 * time.Millisecond
+
+// callPeers runs call for all other voters that are ready, concurrently. It returns the responses of
+// those that answered in time, by name.
+func callPeers[Response any](
+	ctx context.Context, c *controller, call func(ctx context.Context, name string, client pb.ControllerServiceClient) (Response, error),
+) map[string]Response {
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	responses := map[string]Response{}
+	raftStatus, _ := c.raft.GetStatus()
+	for _, member := range c.listReadyPeers(raftStatus) {
+		group.Go(func() {
+			connection, err := c.dialer.GetConnection(transport.Target{Address: member.Address, Role: identity.RoleController, Name: member.Name})
+			if err != nil {
+				return
+			}
+			if response, err := call(ctx, member.Name, pb.NewControllerServiceClient(connection)); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				responses[member.Name] = response
+			}
+		})
+	}
+	group.Wait()
+	return responses
+}
+
+// listReadyPeers returns the other voters that are ready.
+func (c *controller) listReadyPeers(status *consensus.Status) []consensus.Member {
+	return slices.DeleteFunc(slices.Clone(status.Members), func(member consensus.Member) bool {
+		return !member.Ready || member.Learner || member.Name == c.name
+	})
+}
+
+// controllerService serves other controllers.
+type controllerService struct {
+	pb.UnsafeControllerServiceServer
+	controller *controller
+}
+
+func (s *controllerService) ListCoordinatedBuilds(ctx context.Context, request *pb.CoordinatedBuildsRequest) (*pb.BuildList, error) {
+	c := s.controller
+	if _, err := c.synchronizeFor(ctx, identity.RoleController); err != nil {
+		return nil, err
+	}
+	list := &pb.BuildList{}
+	for _, build := range request.Builds {
+		if record, err := c.state.FindBuild(build); err == nil && (record.End != nil || c.coordinators.find(record) != nil) {
+			list.Builds = append(list.Builds, c.describeBuild(record))
+		}
+	}
+	return list, nil
+}
+
+func (s *controllerService) CountNodeSessions(ctx context.Context, _ *pb.Empty) (*pb.NodeSessionCount, error) {
+	if _, err := transport.RequireRole(ctx, identity.RoleController); err != nil {
+		return nil, err
+	}
+	count := countNodes(s.controller.ListNodes(), func(node *pb.NodeStatus) bool { return node.Load != nil })
+	return &pb.NodeSessionCount{Count: uint32(count)}, nil
+}
+
+func countNodes(nodes []*pb.NodeStatus, matches func(*pb.NodeStatus) bool) int {
+	count := 0
+	for _, node := range nodes {
+		if matches(node) {
+			count++
+		}
+	}
+	return count
+}
