@@ -2,6 +2,7 @@ package interpreter
 
 import (
 	"runtime/debug"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,9 +81,14 @@ func TestRunawayThreadFails(t *testing.T) {
 	}
 }
 
+func isRaceDetectorEnabled() bool {
+	info, found := debug.ReadBuildInfo()
+	return found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 func TestThreadMemoryIsBounded(t *testing.T) {
-	if testing.Short() {
-		t.Skip("allocates more than 1 GiB")
+	if testing.Short() || isRaceDetectorEnabled() {
+		t.Skip("allocates more than 1 GiB, on one goroutine")
 	}
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(2 * limits.ThreadMemory))
 	const block = "block = 'a' * (8 << 20)\n    "
