@@ -20,7 +20,7 @@ const (
 
 // stormOptions are the parameters of typical.star.
 type stormOptions struct {
-	threadCount, rate, stormCount, stormThreadCount, compilerCount, warmupMs, stepCount int
+	threadCount, rate, stormCount, stormIntervalMs, stormThreadCount, compilerCount, warmupMs, stepCount int
 }
 
 func defineStormOptions(flags *flag.FlagSet) *stormOptions {
@@ -28,6 +28,7 @@ func defineStormOptions(flags *flag.FlagSet) *stormOptions {
 	flags.IntVar(&options.threadCount, "threads", 4000, "threads of the build")
 	flags.IntVar(&options.rate, "rate", 20000, "messages a second")
 	flags.IntVar(&options.stormCount, "storms", 1000, "breakpoint storms")
+	flags.IntVar(&options.stormIntervalMs, "storm-interval-ms", 100, "build time between storms")
 	flags.IntVar(&options.stormThreadCount, "storm-threads", 200, "threads that hit in each storm")
 	flags.IntVar(&options.compilerCount, "compilers", 16, "threads that run CPU-bound commands; two for each core saturate a cluster")
 	flags.IntVar(&options.warmupMs, "warmup-ms", 10000, "build time before anything is measured")
@@ -77,7 +78,7 @@ func defineStorms(flags *flag.FlagSet) func(context.Context, *environment) error
 func (r *stormRun) drive(ctx context.Context) (err error) {
 	params := map[string]int{
 		"threads": r.threadCount, "rate": r.rate, "storms": r.stormCount, "storm_threads": r.stormThreadCount,
-		"compilers": r.compilerCount, "warmup_ms": r.warmupMs, "steps": r.stepCount,
+		"compilers": r.compilerCount, "warmup_ms": r.warmupMs, "steps": r.stepCount, "storm_interval_ms": r.stormIntervalMs,
 	}
 	if r.client, err = r.env.launch(ctx, typicalProgram, params, stormMarker, immediateMarker); err != nil {
 		return err

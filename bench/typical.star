@@ -7,16 +7,14 @@ The build clock has three phases: warm-up, a quiet phase in which delivery times
 THREAD_COUNT = get_param("threads", 4000)
 MESSAGE_RATE = get_param("rate", 20000)
 STORM_COUNT = get_param("storms", 1000)
-STORM_INTERVAL_MS = get_param("storm_interval_ms", 50)
+STORM_INTERVAL_MS = get_param("storm_interval_ms", 100)
 STORM_THREAD_COUNT = get_param("storm_threads", 200)
 COMPILER_COUNT = get_param("compilers", 600)
 WARMUP_MS = get_param("warmup_ms", 10000)
 QUIET_MS = get_param("quiet_ms", 5000)
 STEP_COUNT = get_param("steps", 100)
 
-DURATION_MS = WARMUP_MS + QUIET_MS + (STORM_COUNT + 1) * STORM_INTERVAL_MS
 MESSENGER_COUNT = THREAD_COUNT - 1 - STORM_THREAD_COUNT - COMPILER_COUNT
-MESSAGES_PER_MESSENGER = MESSAGE_RATE * DURATION_MS // 1000 // MESSENGER_COUNT
 RECEIVERS_PER_MESSENGER = 16
 
 # Compile times of a large C++ project in milliseconds: median 1.7 s, 99th percentile 12 s, maximum 59 s.
@@ -68,24 +66,23 @@ def run_compiler(_start_ms, _early_messages, seed):
         if int(read_artifact(sync_artifact(result.outputs["unit.o"])).strip()) != iterations // 8 * 28:
             fail("wrong compiler output")
 
-def run_messenger(start_ms, early_messages, index, receivers, expected_count):
+def run_messenger(start_ms, early_messages, index, receivers, parent):
+    """Sends until main says "finish", then receives until it has as many messages as main says were sent to it."""
     handle = write_artifact("messenger %d" % index)
-    sent_count, received_count = 0, 0
+    sent_count, received_count, expected_count, is_sending = 0, 0, None, True
     sent_sequences, received_sequences, delivery_ms = {}, {}, {}
     now_ms = get_time_ms()
-    while sent_count < MESSAGES_PER_MESSENGER or received_count < expected_count:
-        timeout_ms = None
-        if sent_count < MESSAGES_PER_MESSENGER:
-            timeout_ms = start_ms + (sent_count * MESSENGER_COUNT + index) * DURATION_MS // (MESSAGES_PER_MESSENGER * MESSENGER_COUNT) - now_ms
-            if timeout_ms <= 0:
-                receiver = receivers[sent_count % len(receivers)]
-                sent_sequences[receiver] = sent_sequences.get(receiver, 0) + 1
-                send_message(receiver, (index, sent_sequences[receiver], now_ms, handle if sent_count % 4 == 0 else None))
-                sent_count += 1
-                continue
+    while received_count != expected_count:
+        timeout_ms = start_ms + (sent_count * MESSENGER_COUNT + index) * 1000 // MESSAGE_RATE - now_ms if is_sending else None
+        if is_sending and timeout_ms <= 0:
+            receiver = receivers[sent_count % len(receivers)]
+            sent_sequences[receiver] = sent_sequences.get(receiver, 0) + 1
+            send_message(receiver, (index, sent_sequences[receiver], now_ms, handle if sent_count % 4 == 0 else None))
+            sent_count += 1
+            continue
         message = early_messages.pop(0) if early_messages else receive_message(timeout_ms = timeout_ms)
         now_ms = get_time_ms()
-        if message:
+        if type(message) == "tuple":
             sender, sequence, sent_ms, _ = message
             if sequence != received_sequences.get(sender, 0) + 1:
                 fail("message %d of messenger %d follows %s" % (sequence, sender, received_sequences.get(sender)))
@@ -93,8 +90,12 @@ def run_messenger(start_ms, early_messages, index, receivers, expected_count):
             received_count += 1
             if WARMUP_MS <= sent_ms - start_ms and sent_ms - start_ms < WARMUP_MS + QUIET_MS:
                 delivery_ms[now_ms - sent_ms] = delivery_ms.get(now_ms - sent_ms, 0) + 1
-    sleep_until(start_ms + DURATION_MS)
-    return struct(received_count = received_count, delivery_ms = delivery_ms)
+        elif message == "finish":
+            is_sending = False
+            send_message(parent, sent_sequences)
+        elif message != None:
+            expected_count = message
+    return struct(sent_count = sent_count, received_count = received_count, delivery_ms = delivery_ms)
 
 def run_worker(index, parent):
     send_message(parent, (index, get_node().name))
@@ -119,16 +120,16 @@ def take_workers(queues, count):
         taken += [queue.pop() for queue in available[:count - len(taken)]]
     return taken
 
-def plan_messages(messengers):
-    """Returns the arguments of run_messenger for each of messengers."""
-    expected_counts = [0] * len(messengers)
-    plans = []
-    for index in range(len(messengers)):
-        ranks = [draw_zipf_rank(draw_random(index * 1000003 + slot), len(messengers)) for slot in range(RECEIVERS_PER_MESSENGER)]
-        for slot, rank in enumerate(ranks):
-            expected_counts[rank] += (MESSAGES_PER_MESSENGER - slot + RECEIVERS_PER_MESSENGER - 1) // RECEIVERS_PER_MESSENGER
-        plans.append([messengers[rank] for rank in ranks])
-    return [(index, plans[index], expected_counts[index]) for index in range(len(messengers))]
+def finish_messengers(messengers):
+    expected_counts = {messenger: 0 for messenger in messengers}
+    for messenger in messengers:
+        send_message(messenger, "finish")
+    for _ in messengers:
+        for receiver, count in receive_message().items():
+            expected_counts[receiver] += count
+    for messenger, count in expected_counts.items():
+        send_message(messenger, count)
+    return [join_thread(messenger) for messenger in messengers]
 
 def main():
     spawn_ms = get_time_ms()
@@ -148,8 +149,9 @@ def main():
         send_message(worker, (run_storms, ()))
     for index, worker in enumerate(compilers):
         send_message(worker, (run_compiler, (index,)))
-    for worker, arguments in zip(messengers, plan_messages(messengers)):
-        send_message(worker, (run_messenger, arguments))
+    for index, worker in enumerate(messengers):
+        ranks = [draw_zipf_rank(draw_random(index * 1000003 + slot), MESSENGER_COUNT) for slot in range(RECEIVERS_PER_MESSENGER)]
+        send_message(worker, (run_messenger, (index, [messengers[rank] for rank in ranks], get_current_thread())))
     for _ in workers:
         receive_message()
     start_ms = get_time_ms() + 200
@@ -160,12 +162,13 @@ def main():
     passes = 0
     for worker in stormers:
         passes += join_thread(worker)
-    received_count, delivery_ms = 0, {}
-    for worker in messengers:
-        result = join_thread(worker)
+    duration_ms = get_time_ms() - start_ms
+    sent_count, received_count, delivery_ms = 0, 0, {}
+    for result in finish_messengers(messengers):
+        sent_count += result.sent_count
         received_count += result.received_count
-        for duration, count in result.delivery_ms.items():
-            delivery_ms[duration] = delivery_ms.get(duration, 0) + count
+        for delay_ms, count in result.delivery_ms.items():
+            delivery_ms[delay_ms] = delivery_ms.get(delay_ms, 0) + count
     for worker in compilers:
         cancel_thread(worker)
     return {
@@ -173,8 +176,8 @@ def main():
         "storm_node_count": len(storm_queues),
         "spawn_ms": spawn_ms,
         "passes": passes,
-        "sent_count": MESSAGES_PER_MESSENGER * MESSENGER_COUNT,
+        "sent_count": sent_count,
         "received_count": received_count,
-        "duration_ms": get_time_ms() - start_ms,
+        "duration_ms": duration_ms,
         "delivery_ms": sorted(delivery_ms.items()),
     }

@@ -15,6 +15,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/debugserver"
 	"allstop/internal/pb"
+	"allstop/internal/shard"
 )
 
 // ErrDeposed means that the build has another coordinator, or has ended.
@@ -90,6 +91,10 @@ func New(config Config) *Coordinator {
 		threads:          newThreadTable(),
 		log:              newBuildLog(config.Record),
 		changed:          make(chan struct{}),
+	}
+	if c.record.Term == 1 {
+		// A stop may come before any node has heard of main.
+		c.threads.placeThread(shard.NewMainInfo(), 0)
 	}
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Host: debugHost{c}, MaxStopDuration: config.MaxStopDuration})

@@ -296,7 +296,7 @@ func (b *build) receiveBatch(batch *pb.EnvelopeBatch) {
 		}
 		return
 	}
-	if b.gate.phase == phaseOpen {
+	if b.gate.phase == phaseOpen && batch.ClockNs-b.clock.readNs() < int64(maxClockSkew) {
 		b.clock.advance(batch.ClockNs)
 	}
 	host.shard.ReceiveBatch(batch)

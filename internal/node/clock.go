@@ -6,10 +6,14 @@ import (
 	"time"
 )
 
+// maxClockSkew bounds how far a peer's reading may advance the clock. A peer that is further ahead
+// missed a stop, and following it would make every timeout fire.
+const maxClockSkew = 250 * time.Millisecond
+
 // clock is the build clock of one node. It stands still during an epoch and never runs backwards.
 // The build's lock guards it.
 type clock struct {
-	// baseNs is the reading at startTime, which is zero while the clock stands still.
+	// baseNs is the reading until startTime, which is zero while the clock is stopped.
 	baseNs    int64
 	startTime time.Time
 	alarms    alarmHeap
@@ -29,14 +33,17 @@ func (c *clock) readNs() int64 {
 	if c.startTime.IsZero() {
 		return c.baseNs
 	}
-	return c.baseNs + int64(time.Since(c.startTime))
+	return c.baseNs + int64(max(time.Since(c.startTime), 0))
 }
 
-func (c *clock) start() {
+// start resumes the clock from the build's reading. A clock that is ahead of that, because its node
+// stopped late, stands still until the others have caught up.
+func (c *clock) start(readingNs int64) {
 	if c.startTime.IsZero() {
-		c.startTime = time.Now()
+		c.startTime = time.Now().Add(time.Duration(max(c.baseNs-readingNs, 0)))
 		c.fireAlarms()
 	}
+	c.advance(readingNs)
 }
 
 func (c *clock) stop() {
@@ -79,7 +86,7 @@ func (c *clock) fireAlarms() {
 		heap.Pop(&c.alarms).(*alarm).fire()
 	}
 	if len(c.alarms) > 0 {
-		c.timer.Reset(time.Duration(c.alarms[0].deadlineNs - nowNs))
+		c.timer.Reset(max(time.Duration(c.alarms[0].deadlineNs-nowNs), time.Until(c.startTime)))
 	}
 }
 

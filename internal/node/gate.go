@@ -111,8 +111,8 @@ func (b *build) moveGate(directive *pb.Directive, stepper *thread) {
 	switch g.participant.GetGate() {
 	case epoch.GateOpen:
 		b.cancelStaleStep()
-		b.clock.advance(directive.ClockNs)
 		b.setPhase(phaseOpen)
+		b.clock.start(directive.ClockNs)
 	case epoch.GateStepping:
 		b.cancelStaleStep()
 		b.setPhase(phaseStepping)
@@ -189,9 +189,7 @@ func (b *build) setPhase(next phase) {
 	} else {
 		b.freezeCommands()
 	}
-	if g.admitsEnvelopes() {
-		b.clock.start()
-	} else {
+	if !g.admitsEnvelopes() {
 		b.clock.stop()
 	}
 	for _, host := range b.shards {

@@ -86,13 +86,15 @@ func (s *Shard) IterateThreads() iter.Seq[*pb.ThreadImage] {
 	return maps.Values(s.state.threads)
 }
 
+// NewMainInfo describes the first thread of a build.
+func NewMainInfo() *pb.ThreadInfo { return &pb.ThreadInfo{Id: MainThreadID, Name: "main"} }
+
 // StartMain creates the first thread of a build, unless the shard has done so before. Its entry is absent.
 func (s *Shard) StartMain() {
 	if s.state.threads[MainThreadID] != nil || s.state.ended[MainThreadID] {
 		return
 	}
-	info := &pb.ThreadInfo{Id: MainThreadID, Shard: s.state.id, Name: "main"}
-	s.record(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: info, Attempt: 1}}})
+	s.record(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: NewMainInfo(), Attempt: 1}}})
 }
 
 // RecordCall completes a call of thread and returns its outcome.
