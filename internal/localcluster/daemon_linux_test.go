@@ -103,6 +103,7 @@ func (r fakeRegistry) ListNodes(ctx context.Context, _ *pb.Empty) (*pb.NodeList,
 			list.Nodes = append(list.Nodes, &pb.NodeStatus{
 				Record: &pb.NodeRecord{Peer: &pb.Peer{Name: name, Incarnation: incarnation}},
 				Health: pb.NodeHealth_NODE_HEALTH_ALIVE,
+				Load:   &pb.NodeLoad{},
 			})
 		}
 	}
