@@ -109,8 +109,7 @@ func TestRunRefusesInvalidConfiguration(t *testing.T) {
 	}
 }
 
-// BenchmarkRegistration measures the time until all nodes, started at once, list each other. The
-// proxies take four more file descriptors for each session.
+// BenchmarkRegistration measures the time until all nodes, started at once, list each other.
 func BenchmarkRegistration(b *testing.B) {
 	const nodeCount = 1000
 	for range b.N {

@@ -68,6 +68,19 @@ func (r *Registry) publishView(previous *pb.PoolView) *pb.PoolView {
 	return view
 }
 
+// GetHighestSubscribedIndex returns the index of the newest view that a subscriber already had.
+func (r *Registry) GetHighestSubscribedIndex() uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	var index uint64
+	for _, entry := range r.nodes {
+		if entry.session != nil {
+			index = max(index, entry.session.subscription.GetMinimumIndex())
+		}
+	}
+	return index
+}
+
 // broadcastView encodes view once for all links.
 func broadcastView(links []*transport.Link, view *pb.PoolView) {
 	if len(links) == 0 {

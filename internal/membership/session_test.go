@@ -236,6 +236,7 @@ func TestStaleControllerCannotRollBackView(t *testing.T) {
 	waitUntil(t, func() bool { return agent.CheckHealth() != nil })
 	stale.SetPool(buildPool(4))
 	require.Never(t, func() bool { return !agent.HasBuildEnded(4) }, 4*heartbeatInterval, time.Millisecond)
+	waitUntil(t, func() bool { return stale.GetHighestSubscribedIndex() == 5 })
 	require.False(t, agent.HasBuildEnded(5))
 	require.False(t, agent.IsPinExpired(6))
 
