@@ -47,7 +47,7 @@ def sleep_until(time_ms):
     while get_time_ms() < time_ms:
         sleep_ms(1)
 
-def run_storms(start_ms, _early_messages):
+def run_storms(start_ms, _early_messages, parent):
     passes = 0
     for index in range(STORM_COUNT):
         sleep_until(start_ms + WARMUP_MS + QUIET_MS + index * STORM_INTERVAL_MS)
@@ -55,7 +55,10 @@ def run_storms(start_ms, _early_messages):
         passes += 1  # immediate breakpoint
     for _ in range(STEP_COUNT):
         pass
-    return passes
+    send_message(parent, passes)
+
+    # The number of threads stays the same until every storm thread is done.
+    receive_message()
 
 def run_compiler(_start_ms, _early_messages, seed):
     while True:
@@ -146,7 +149,7 @@ def main():
     compilers = take_workers(queues[::-1], COMPILER_COUNT)
     messengers = take_workers(queues, MESSENGER_COUNT)
     for worker in stormers:
-        send_message(worker, (run_storms, ()))
+        send_message(worker, (run_storms, (get_current_thread(),)))
     for index, worker in enumerate(compilers):
         send_message(worker, (run_compiler, (index,)))
     for index, worker in enumerate(messengers):
@@ -160,8 +163,8 @@ def main():
     print("started %d threads on %d nodes" % (THREAD_COUNT, len(by_node)))
 
     passes = 0
-    for worker in stormers:
-        passes += join_thread(worker)
+    for _ in stormers:
+        passes += receive_message()
     duration_ms = get_time_ms() - start_ms
     sent_count, received_count, delivery_ms = 0, 0, {}
     for result in finish_messengers(messengers):
@@ -169,7 +172,7 @@ def main():
         received_count += result.received_count
         for delay_ms, count in result.delivery_ms.items():
             delivery_ms[delay_ms] = delivery_ms.get(delay_ms, 0) + count
-    for worker in compilers:
+    for worker in compilers + stormers:
         cancel_thread(worker)
     return {
         "node_count": len(by_node),
