@@ -94,7 +94,7 @@ func (app *application) newClusterStatusCommand(directory *string) *cobra.Comman
 func (app *application) printClusterStatus(directory string) error {
 	status, err := localcluster.GetStatus(directory)
 	if err != nil {
-		return err
+		return withExitCode(exitUsage, err)
 	}
 	if app.json {
 		return writeJSON(app.Stdout, status)

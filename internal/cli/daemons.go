@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/controller"
+	"allstop/internal/limits"
 	"allstop/internal/node"
 )
 
@@ -73,7 +74,7 @@ controller that starts with an empty data directory and without --bootstrap catc
 	flags.register(command, "all controllers, as `NAME=HOST:PORT,...`")
 	command.Flags().BoolVar(&config.Bootstrap, "bootstrap", false, "create a new pool")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false, "start with a bare majority of controllers; asserts that DIR is not a restored backup")
-	command.Flags().IntVar(&config.MaxRunningBuilds, "max-running-builds", 0, "queue new builds while `N` are running (default by the size of the pool)")
+	command.Flags().IntVar(&config.MaxRunningBuilds, "max-running-builds", limits.DefaultRunningBuildCount, "queue new builds while `N` are running")
 	command.Flags().DurationVar(&config.Retention, "retention", controller.DefaultRetention, "how long an ended build keeps its log and artifacts")
 	command.Flags().DurationVar(&config.MaxStopDuration, "max-stop-duration", 0, "resume a build that has been stopped for this long (default no limit)")
 	return command

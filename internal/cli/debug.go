@@ -58,7 +58,7 @@ func (app *application) attachDebugger(ctx context.Context, buildID string) erro
 		return err
 	}
 	defer pool.Close()
-	return app.runDebugger(ctx, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
+	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
 		return debugger.Attach(ctx, pool, build, handle)
 	})
 }
@@ -76,16 +76,17 @@ func (app *application) launchDebugger(ctx context.Context, file string, flags *
 		return err
 	}
 	defer closePool()
-	return app.runDebugger(ctx, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
+	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
 		return debugger.Launch(ctx, pool, submission, handle)
 	})
 }
 
-func (app *application) runDebugger(ctx context.Context, open func(context.Context, func(debugger.Event)) (*debugger.Session, error)) error {
+func (app *application) runDebugger(ctx context.Context, pool *client.Client, open func(context.Context, func(debugger.Event)) (*debugger.Session, error)) error {
 	interrupts := make(chan os.Signal, 1)
 	signal.Notify(interrupts, os.Interrupt)
 	defer signal.Stop(interrupts)
-	options := terminal.Options{Open: open, Input: app.Stdin, Output: app.Stdout, ErrorOutput: app.Stderr, Interrupts: interrupts}
+	options := terminal.Options{Pool: pool, Open: open, Input: app.Stdin, Output: app.Stdout, ErrorOutput: app.Stderr, Interrupts: interrupts}
+	options.IsClusterTemporary = app.getConfigPath() == ""
 	if directory, err := os.UserCacheDir(); err == nil {
 		options.HistoryPath = filepath.Join(directory, "allstop", "history")
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
@@ -37,6 +39,9 @@ With --json, print the whole snapshot. Two inspections of one revision are ident
 			return newUsageError("--json and --html show the whole snapshot, so they exclude the report %q", arguments[0])
 		}
 		stop, err := debugger.GetStop(ctx, pool, build)
+		if status.Code(err) == codes.FailedPrecondition {
+			return fmt.Errorf("%w\n`allstop pause %s` stops a running build", err, client.FormatBuildID(build))
+		}
 		if err != nil {
 			return err
 		}

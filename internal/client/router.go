@@ -30,6 +30,8 @@ type timeouts struct {
 	failover time.Duration
 	// silence is the time after which a controller that has not answered a probe is abandoned.
 	silence time.Duration
+	// overdue is the time after which an unanswered probe makes the router look for a new coordinator.
+	overdue time.Duration
 	// probeInterval separates the probes that accompany a long call.
 	probeInterval time.Duration
 	// retryInterval separates attempts, and the hedged requests within one lookup.
@@ -40,6 +42,7 @@ var defaultTimeouts = timeouts{
 	firstContact:  2 * time.Second,
 	failover:      30 * time.Second,
 	silence:       3 * time.Second,
+	overdue:       250 * time.Millisecond,
 	probeInterval: time.Second,
 	retryInterval: 100 * time.Millisecond,
 }
@@ -70,7 +73,7 @@ func (r *router) route(ctx context.Context, build uint64, call Call) error {
 	for {
 		address, err := r.findAddress(ctx, build)
 		if err == nil {
-			err = r.callWithProbes(ctx, address, call, &lastAliveTime)
+			err = r.callWithProbes(ctx, build, address, call, &lastAliveTime)
 		}
 		switch {
 		case err == nil:
@@ -94,7 +97,7 @@ func (r *router) route(ctx context.Context, build uint64, call Call) error {
 
 // callWithProbes runs call, and cancels it if the controller stops answering: a paused process or a
 // partition closes no connection. Each answered probe advances lastAliveTime.
-func (r *router) callWithProbes(ctx context.Context, address string, call Call, lastAliveTime *time.Time) error {
+func (r *router) callWithProbes(ctx context.Context, build uint64, address string, call Call, lastAliveTime *time.Time) error {
 	connection, err := r.connect(address)
 	if err != nil {
 		return err
@@ -103,7 +106,7 @@ func (r *router) callWithProbes(ctx context.Context, address string, call Call, 
 	var prober sync.WaitGroup
 	prober.Go(func() {
 		for sleepWithContext(callCtx, r.timeouts.probeInterval) {
-			_, err := r.requestStatus(callCtx, address, noBuild)
+			err := r.probeController(callCtx, build, address)
 			if errors.Is(err, errSilent) {
 				cancel(err)
 			} else if callCtx.Err() == nil && status.Code(err) != codes.Unavailable {
@@ -114,10 +117,31 @@ func (r *router) callWithProbes(ctx context.Context, address string, call Call, 
 	err = call(callCtx, connection)
 	cancel(nil)
 	prober.Wait()
-	if err != nil && errors.Is(context.Cause(callCtx), errSilent) {
-		return status.Errorf(codes.Unavailable, "controller %s has not answered for %s", address, r.timeouts.silence)
+	if cause := context.Cause(callCtx); err != nil && errors.Is(cause, errSilent) {
+		return status.Errorf(codes.Unavailable, "%s: %v", address, cause)
 	}
 	return err
+}
+
+// probeController returns errSilent if the controller at address does not answer in time or, while
+// its answer is overdue, the pool gives build to another controller.
+func (r *router) probeController(ctx context.Context, build uint64, address string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	verdicts := make(chan error, 2)
+	go func() {
+		_, err := r.requestStatus(ctx, address, noBuild)
+		verdicts <- err
+	}()
+	go func() {
+		for build != noBuild && sleepWithContext(ctx, r.timeouts.overdue) {
+			if current, err := r.lookUpAddress(ctx, build); err == nil && current != address {
+				verdicts <- fmt.Errorf("%w, and %s has replaced it", errSilent, current)
+				return
+			}
+		}
+	}()
+	return <-verdicts
 }
 
 // requestStatus asks the controller at address for the status of build.
@@ -145,12 +169,21 @@ type lookupResult struct {
 	err     error
 }
 
-// findAddress returns the address that serves build. It asks one controller, and the next as soon
-// as the previous has failed or has taken retryInterval.
+// findAddress returns the address that last served build, or else looks it up.
 func (r *router) findAddress(ctx context.Context, build uint64) (string, error) {
 	if address, found := r.routes.Load(build); found {
 		return address.(string), nil
 	}
+	address, err := r.lookUpAddress(ctx, build)
+	if err == nil {
+		r.routes.Store(build, address)
+	}
+	return address, err
+}
+
+// lookUpAddress asks one controller which address serves build, and the next as soon as the
+// previous has failed or has taken retryInterval.
+func (r *router) lookUpAddress(ctx context.Context, build uint64) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan lookupResult, len(r.controllers))
@@ -170,7 +203,7 @@ func (r *router) findAddress(ctx context.Context, build uint64) (string, error) 
 		case <-hedge:
 		case result := <-results:
 			if !errors.Is(result.err, errSilent) && status.Code(result.err) != codes.Unavailable {
-				return r.storeRoute(build, result)
+				return deriveAddress(build, result)
 			}
 			failures = append(failures, fmt.Sprintf("\n  %s: %v", result.address, result.err))
 		}
@@ -179,21 +212,20 @@ func (r *router) findAddress(ctx context.Context, build uint64) (string, error) 
 	return "", status.Errorf(codes.Unavailable, "no controller is available:%s", strings.Join(failures, ""))
 }
 
-// storeRoute derives the address that serves build from a controller's answer, and caches it.
-func (r *router) storeRoute(build uint64, result lookupResult) (string, error) {
-	address := result.address
+// deriveAddress returns the address that serves build, according to one controller's answer.
+func deriveAddress(build uint64, result lookupResult) (string, error) {
 	switch {
 	case build == noBuild && status.Code(result.err) == codes.NotFound:
+		return result.address, nil
 	case result.err != nil:
 		return "", result.err
 	case result.status.End != nil:
+		return result.address, nil
 	case result.status.CoordinatorAddress == "":
 		return "", status.Errorf(codes.Unavailable, "build %s has no coordinator", FormatBuildID(build))
 	default:
-		address = result.status.CoordinatorAddress
+		return result.status.CoordinatorAddress, nil
 	}
-	r.routes.Store(build, address)
-	return address, nil
 }
 
 // sleepWithContext waits for duration, and returns false if ctx ended first.

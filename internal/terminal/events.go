@@ -17,11 +17,7 @@ func (s *shell) handleEvent(ctx context.Context, event debugger.Event) {
 	case debugger.EventStopped:
 		s.handleStop(ctx, event.Stop)
 	case debugger.EventRevised:
-		// s.stop is nil if this session has resumed the epoch since.
-		if s.stop != nil {
-			s.stop = event.Stop
-			s.printf("Revision %d: %s\n", s.stop.GetSnapshot().Revision, s.stop.Describe())
-		}
+		s.adoptRevision(event.Stop)
 	case debugger.EventRunning:
 		if s.stop != nil {
 			s.stop = nil
@@ -41,6 +37,17 @@ func (s *shell) handleEvent(ctx context.Context, event debugger.Event) {
 	case debugger.EventDisconnected:
 		s.stop, s.connectionErr = nil, event.Err
 	}
+}
+
+// adoptRevision replaces the present stop, if revised is a later revision of its epoch.
+func (s *shell) adoptRevision(revised *debugger.Stop) (isAdopted bool) {
+	snapshot := revised.GetSnapshot()
+	if s.stop == nil || snapshot.Epoch != s.stop.GetSnapshot().Epoch || snapshot.Revision <= s.stop.GetSnapshot().Revision {
+		return false
+	}
+	s.stop = revised
+	s.printf("Revision %d: %s.\n", snapshot.Revision, revised.Describe())
+	return true
 }
 
 // handleStop selects the thread that explains the stop, and shows why and where it stopped.

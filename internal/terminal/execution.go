@@ -158,7 +158,12 @@ func (s *shell) restartThread(ctx context.Context, threadText string) (err error
 }
 
 func (s *shell) refreshStop(ctx context.Context, _ string) error {
-	return s.session.Refresh(ctx)
+	// The answer, unlike the session's event, is certain to precede the next command.
+	stop, err := debugger.Refresh(ctx, s.options.Pool, s.session.GetBuild())
+	if err == nil && !s.adoptRevision(stop) {
+		s.printf("No thread has confirmed the stop late.\n")
+	}
+	return err
 }
 
 func (s *shell) killBuild(ctx context.Context, _ string) error {
@@ -183,6 +188,9 @@ func (s *shell) detachSession(ctx context.Context, mode string) error {
 	}
 	if err := s.requireLiveBuild(); err != nil {
 		return err
+	}
+	if s.options.IsClusterTemporary {
+		return errors.New("cannot detach: the temporary cluster ends with this debugger; use --config for a lasting one")
 	}
 	// Detach closes the session even if it fails.
 	s.isDetached, s.isQuitting = true, true

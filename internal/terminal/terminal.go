@@ -20,6 +20,7 @@ import (
 
 // Options configure Run.
 type Options struct {
+	Pool debugger.Caller
 	// Open launches or attaches to the build. For a launched build, `run` calls it again after the end.
 	Open func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error)
 	// Input is edited interactively if it and Output are terminals, and is otherwise a script.
@@ -29,6 +30,8 @@ type Options struct {
 	ErrorOutput io.Writer
 	// Interrupts delivers SIGINT, which pauses a running build or cancels a slow command.
 	Interrupts <-chan os.Signal
+	// IsClusterTemporary is set if the cluster ends with the debugger, so that no build can be left running.
+	IsClusterTemporary bool
 	// HistoryPath is the file that keeps the interactive history; empty for none.
 	HistoryPath string
 }

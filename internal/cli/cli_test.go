@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/client"
+	"allstop/internal/pb"
+)
+
+func TestUsageErrorsExitWithTwo(t *testing.T) {
+	t.Setenv(client.ConfigVariable, "")
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("valid.star", []byte("def main():\n    pass\n"), 0o644))
+	require.NoError(t, os.WriteFile("invalid.star", []byte("def main():\n    return missing\n"), 0o644))
+	require.NoError(t, os.Mkdir("other", 0o755))
+	for line, expected := range map[string]string{
+		"unknown":                            "unknown command",
+		"cluster":                            "needs a subcommand",
+		"cluster start":                      "unknown command",
+		"cluster up":                         `"directory" not set`,
+		"cluster up --directory c --nodes 2": "--nodes is 2, expected at least 3",
+		"cluster up --directory c --controllers 2":     "expected 1, 3 or 5",
+		"cluster up --directory c --freezer none":      "expected one of auto, cgroup, signal",
+		"cluster status --directory c":                 "no cluster",
+		"ps":                                           "no client configuration",
+		"ps --config absent.json":                      "absent.json",
+		"run":                                          "accepts 1 arg",
+		"run absent.star":                              "absent.star",
+		"run invalid.star":                             "invalid.star:2:12",
+		"run valid.star --detach":                      "--detach needs a cluster",
+		"run valid.star --nodes 2":                     "expected at least 3",
+		"run valid.star --param x":                     "expected KEY=VALUE",
+		"run valid.star --workspace other":             "outside the workspace",
+		"run valid.star --output-directory valid.star": "--output-directory",
+		"debug":             "either FILE or --attach",
+		"debug --attach 1x": "invalid build id",
+		"credentials issue node n --authority c -o n":                        "open authority",
+		"node --listen 1 --data-directory d --credentials c --controllers 2": "expected HOST:PORT",
+	} {
+		var stdout, stderr strings.Builder
+		require.Equal(t, exitUsage, Execute(t.Context(), strings.Fields(line), Streams{Stdout: &stdout, Stderr: &stderr}), line)
+		require.Contains(t, stderr.String(), expected, line)
+		require.Empty(t, stdout.String(), line)
+	}
+}
+
+func writeDigest(_ context.Context, digest []byte, path string, _ bool) error {
+	if len(digest) == 0 {
+		return errors.New("lost")
+	}
+	return os.WriteFile(path, digest, 0o644)
+}
+
+func TestOutputsStayInsideTheirDirectory(t *testing.T) {
+	outside := t.TempDir()
+	directory := filepath.Join(outside, "out")
+	require.NoError(t, os.Mkdir(directory, 0o755))
+	require.NoError(t, os.Symlink(outside, filepath.Join(directory, "parent")))
+	require.NoError(t, os.Symlink(filepath.Join(outside, "target"), filepath.Join(directory, "link")))
+	content := &pb.ArtifactRef{Digest: []byte("content")}
+	for _, key := range []string{"", ".", "../file", "a/../../file", filepath.Join(outside, "file"), "parent/file", "parent/a/file"} {
+		err := writeOutputs(t.Context(), writeDigest, map[string]*pb.ArtifactRef{key: content}, directory)
+		require.Equal(t, exitUsage, classifyError(err), key)
+	}
+	require.ErrorContains(t, writeOutputs(t.Context(), writeDigest, map[string]*pb.ArtifactRef{"a": content, "./a": content}, directory), "same file")
+	require.ErrorContains(t, writeOutputs(t.Context(), writeDigest, map[string]*pb.ArtifactRef{"a": content, "b": {}}, directory), "lost")
+	require.NoError(t, writeOutputs(t.Context(), writeDigest, map[string]*pb.ArtifactRef{"link": content, "b/c d": content}, directory))
+
+	require.Equal(t, []string{"out"}, listEntries(t, outside))
+	require.Equal(t, []string{"b", "link", "parent"}, listEntries(t, directory))
+	require.FileExists(t, filepath.Join(directory, "b", "c d"))
+}
+
+func listEntries(t *testing.T, directory string) (names []string) {
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
+func TestPlainProgressShowsLastingConditionsOnce(t *testing.T) {
+	var output strings.Builder
+	now := time.UnixMilli(0)
+	printer := newProgressPrinter(&output, now)
+	showStatus := func(state pb.BuildState, waitingReason string, duration time.Duration) {
+		printer.handleProgress(&pb.BuildProgress{Status: &pb.BuildStatus{Build: 1, State: state, WaitingReason: waitingReason, LiveThreadCount: 2, NodeCount: 1}}, now)
+		for endTime := now.Add(duration); now.Before(endTime); now = now.Add(redrawInterval) {
+			printer.refreshStatus(now)
+		}
+	}
+	showStatus(pb.BuildState_BUILD_STATE_STOPPED, "", 100*time.Millisecond)
+	showStatus(pb.BuildState_BUILD_STATE_RUNNING, "no node has os=\x1b", 5*time.Second)
+	showStatus(pb.BuildState_BUILD_STATE_RUNNING, "", 6*time.Second)
+	showStatus(pb.BuildState_BUILD_STATE_STOPPED, "", time.Minute)
+	require.Equal(t, `b-1: waiting: no node has os=\x1b
+b-1: running
+b-1: running, 10s: 2 threads on 1 node, 0 ended
+b-1: stopped by a breakpoint
+`, output.String())
+}
+
+func TestFailurePageIsThatOfTheRootCause(t *testing.T) {
+	pages := []failurePage{
+		{"retried\n  at f", []byte("retried")},
+		{"root cause\n  at g", []byte("root")},
+		{"join_thread: root cause\n  at main", []byte("joiner")},
+	}
+	require.Equal(t, "root", string(selectFailurePage(pages, "thread 1 failed: join_thread: root cause")))
+	require.Equal(t, "joiner", string(selectFailurePage(pages, "the event log is incomplete")))
+}

@@ -1,0 +1,84 @@
+package htmlreport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
+)
+
+type resumedBuild struct{}
+
+func (resumedBuild) CallBuild(context.Context, uint64, func(context.Context, grpc.ClientConnInterface) error) error {
+	return errors.New("the build has resumed")
+}
+
+// newTestStop returns a stop on 300 nodes in which thread N has its own stack and joins thread N+1.
+// The last thread has hit, and joins the one before it. All of the user's text is text.
+func newTestStop(threadCount uint32, text string) *debugger.Stop {
+	program := &pb.Program{
+		MainFile: text, Modules: []*pb.Module{{Path: text, Source: []byte(strings.Repeat(text+"\n", int(threadCount)))}},
+		Functions: []*pb.Function{{Name: text, File: text}},
+	}
+	snapshot := &pb.Snapshot{
+		Build: 1, Complete: true, Stacks: []*pb.Stack{{}}, FocusThread: threadCount,
+		Hits: []*pb.Hit{{Thread: threadCount, Reason: pb.HitReason_HIT_REASON_FAILURE, Text: text}},
+	}
+	for index := range 300 {
+		snapshot.Nodes = append(snapshot.Nodes, &pb.SnapshotNode{
+			Name: fmt.Sprint(text, index), Labels: map[string]string{text: text}, State: pb.ThreadState_THREAD_STATE_STOPPED,
+		})
+	}
+	for id := uint32(1); id <= threadCount; id++ {
+		snapshot.Stacks = append(snapshot.Stacks, &pb.Stack{Frames: []uint32{0, id}})
+		snapshot.Threads = append(snapshot.Threads, &pb.SnapshotThread{
+			Info: &pb.ThreadInfo{Id: id, Name: text, Parent: 1}, Node: id % 300, State: pb.ThreadState_THREAD_STATE_STOPPED, Stack: id,
+			Activity: pb.Activity_ACTIVITY_JOIN, Blocked: true, WaitsFor: []uint32{id + 1}, PendingCount: id, Hit: id == threadCount,
+		})
+	}
+	snapshot.Threads[threadCount-1].WaitsFor = []uint32{threadCount - 1}
+	return debugger.NewStop(resumedBuild{}, program, snapshot)
+}
+
+func renderPage(t *testing.T, stop *debugger.Stop) string {
+	page, err := Render(t.Context(), stop)
+	require.NoError(t, err)
+	return string(page)
+}
+
+func TestTextFromTheBuildStaysText(t *testing.T) {
+	page := renderPage(t, newTestStop(3, "</script><img src=x>\"'\u202e\x1b"))
+	require.Equal(t, 1, strings.Count(page, "</script>"))
+	for _, forbidden := range []string{"<img", "\u202e", "\x1b", "ZgotmplZ"} {
+		require.NotContains(t, page, forbidden)
+	}
+	require.Contains(t, page, "&lt;img src=x&gt;")
+}
+
+func TestChartsAreBoundedAndKeepWhatMatters(t *testing.T) {
+	stop := newTestStop(4000, "unit")
+	page := renderPage(t, stop)
+	require.Equal(t, page, renderPage(t, stop))
+	require.Less(t, len(page), 1<<20)
+	require.Equal(t, 1+2*(icicleGroupLimit+1)+1, strings.Count(page, `class="cell`), "the root, the drawn stacks, the hit and the rest")
+	require.Contains(t, page, "<span>unit:4000</span>")
+	require.Equal(t, vertexLimit, strings.Count(page, `class="vertex`))
+	require.Equal(t, 2, strings.Count(page, `class="edge cycle"`))
+	require.Equal(t, mailboxLimit, strings.Count(page, `class="mailbox"`))
+	require.Equal(t, 300, strings.Count(page, `class="tile stopped`))
+	require.Contains(t, page, "The local variables are not available: the build has resumed")
+}
+
+func TestWaitingThreadsAreLeftOfTheThreadsTheyWaitFor(t *testing.T) {
+	stop := newTestStop(4, "unit")
+	for _, vertex := range newWaitDiagram(stop, debugger.MergeStacks(stop.ListThreads(debugger.Filter{}))).Vertices {
+		require.Equal(t, int(vertex.threads[0].ID)-1, vertex.column)
+	}
+}

@@ -1,0 +1,178 @@
+//go:build linux
+
+package cli_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/dapclient"
+	"allstop/test/harness"
+)
+
+func TestRunSeparatesResultsFromLogs(t *testing.T) {
+	cluster := harness.StartCluster(t, 3)
+	directory := filepath.Join(t.TempDir(), "out")
+	program := harness.WriteProgram(t, `
+def main():
+    print("two\nlines \x1b[31m")
+    print(get_param("text", ""))
+    tool = run_command(["sh", "-c", "printf '#!/bin/sh\necho ran' > t; chmod +x t"], outputs = ["t"]).outputs["t"]
+    return {"bin/tool": tool, "count": 2}
+`)
+	result := cluster.Run("run", program, "--json", "--param", "text=a,b=c", "--output-directory", directory)
+	const content = "#!/bin/sh\necho ran"
+	digest := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
+	expected := fmt.Sprintf(`{"build": "b-1", "state": "succeeded", "error": null, "result": {"bin/tool": {"digest": %q, "size": 18}, "count": 2}}`, digest)
+	require.JSONEq(t, expected, result.RequireSuccess(t))
+	require.Contains(t, result.Stderr, `two\nlines \x1b[31m`)
+	require.NotContains(t, result.Stderr, "\x1b")
+	output, err := exec.Command(filepath.Join(directory, "bin", "tool")).Output()
+	require.NoError(t, err)
+	require.Equal(t, "ran\n", string(output))
+
+	require.Equal(t, result.Stdout, cluster.Run("wait", "b-1", "--json").RequireSuccess(t))
+	require.Regexp(t, `^\[main #1 node-\d\] two\\nlines \\x1b\[31m\n\[main #1 node-\d\] a,b=c\n$`, cluster.Run("logs", "b-1").RequireSuccess(t))
+	path := filepath.Join(directory, "copy")
+	cluster.Run("artifact", "get", digest, "--output", path).RequireSuccess(t)
+	require.Equal(t, content, readFile(t, path))
+	requireFailure(t, cluster.Run("artifact", "get", strings.Repeat("0", 64), "--output", path), 3, "not found")
+	requireFailure(t, cluster.Run("wait", "b-99"), 2, "b-99")
+
+	escaping := harness.WriteProgram(t, "def main():\n    return {'../escaped': write_artifact('x')}\n")
+	requireFailure(t, cluster.Run("run", escaping, "--output-directory", directory), 2, `"../escaped"`)
+	require.NoFileExists(t, filepath.Join(directory, "..", "escaped"))
+
+	cluster.Stop()
+	requireFailure(t, cluster.Run("ps"), 3, "cannot connect to the cluster")
+}
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestReportOnFailureShowsTheRootCause(t *testing.T) {
+	cluster := harness.StartCluster(t, 3)
+	program := harness.WriteProgram(t, `
+def divide(label, divisor):
+    return 1 // divisor if divisor != None else fail("collected")
+
+def main():
+    breakpoint()
+    join_thread(spawn_thread(divide, "first-" + "label", None), check = False)
+    join_thread(spawn_thread(divide, "second-" + "label", get_param("divisor", 0)))
+`)
+	path := filepath.Join(t.TempDir(), "report.html")
+	cluster.Run("run", program, "--report-on-failure", path, "--param", "divisor=1").RequireSuccess(t)
+	require.NoFileExists(t, path)
+
+	result := cluster.Run("run", program, "--report-on-failure", path, "--json")
+	requireFailure(t, result, 1, "build.star:3")
+	require.Equal(t, "failed", harness.Decode[dapclient.Build](t, result.Stdout).State)
+	requireInOrder(t, readFile(t, path), "Paused on failure", "division by zero", "second-label")
+}
+
+func TestInterruptRemovesTheTemporaryCluster(t *testing.T) {
+	pidPath, temporaryDirectory := filepath.Join(t.TempDir(), "pid"), t.TempDir()
+	program := harness.WriteProgram(t, `
+def main():
+    run_command(["sh", "-c", 'echo $$ $PPID > "$0.new"; mv "$0.new" "$0"; exec sleep 3600', get_param("path")])
+`)
+	command := harness.NewCommand(harness.NewContext(t), "run", program, "--nodes", "3", "--json", "--param", "path="+pidPath)
+	command.Env = append(command.Env, "TMPDIR="+temporaryDirectory)
+	// A terminal sends Ctrl-C to the whole foreground process group.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	stdout, stderr := startCommand(t, command)
+	harness.WaitUntil(t, "the command runs", func() bool { _, err := os.Stat(pidPath); return err == nil })
+	require.NoError(t, syscall.Kill(-command.Process.Pid, syscall.SIGINT))
+
+	require.Equal(t, 1, waitForExitCode(command), stderr)
+	require.Equal(t, "cancelled", harness.Decode[dapclient.Build](t, stdout.String()).State)
+	commandPID, parentPID, _ := strings.Cut(strings.TrimSpace(readFile(t, pidPath)), " ")
+	require.NoDirExists(t, "/proc/"+commandPID)
+	// The command's parent exits after the node, and is a zombie until init reaps it.
+	if parentStatus, err := os.ReadFile("/proc/" + parentPID + "/status"); err == nil {
+		require.Contains(t, string(parentStatus), "State:\tZ")
+	}
+	entries, err := os.ReadDir(temporaryDirectory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+type buildListing struct {
+	Build, Name, Owner, State, Coordinator string
+	StoppedBy                              string `json:"stopped_by"`
+}
+
+func getBuildListing(t *testing.T, cluster *harness.Cluster) buildListing {
+	builds := harness.Decode[struct{ Builds []buildListing }](t, cluster.Run("ps", "--json").RequireSuccess(t)).Builds
+	require.Len(t, builds, 1)
+	return builds[0]
+}
+
+func TestLogsFollowAFailover(t *testing.T) {
+	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "silent": syscall.SIGSTOP} {
+		t.Run(name, func(t *testing.T) {
+			cluster := harness.StartCluster(t, 3, "--controllers", "3")
+			build := cluster.SubmitProgram("def main():\n    for index in range(100000):\n        print(index)\n        sleep_ms(10)\n")
+			command := cluster.NewCommand("logs", "--follow", build)
+			stdout, stderr := startCommand(t, command)
+			stdout.expectText(t, "] 20\n")
+			coordinator := getBuildListing(t, cluster).Coordinator
+			cluster.SendSignal(coordinator, signal)
+			stdout.expectText(t, fmt.Sprintf("] %d\n", strings.Count(stdout.String(), "\n")+100))
+			if signal == syscall.SIGSTOP {
+				cluster.KillMember(coordinator)
+			}
+			cluster.Run("kill", build).RequireSuccess(t)
+			require.Zero(t, waitForExitCode(command), stderr)
+			for index, line := range strings.Split(strings.TrimSpace(stdout.String()), "\n") {
+				require.True(t, strings.HasSuffix(line, "] "+strconv.Itoa(index)), "line %d is %q", index, line)
+			}
+		})
+	}
+}
+
+func TestPauseInspectResumeAndKill(t *testing.T) {
+	cluster := harness.StartCluster(t, 3)
+	build := cluster.SubmitProgram(idleProgram)
+	cluster.WaitForLog(build, "ready")
+	requireFailure(t, cluster.Run("inspect", build), 2, "allstop pause "+build)
+
+	snapshot := cluster.Run("pause", build, "--json").RequireSuccess(t)
+	require.Len(t, harness.Decode[dapclient.Snapshot](t, snapshot).Threads, 4)
+	for _, command := range []string{"inspect", "pause", "refresh"} {
+		require.Equal(t, snapshot, cluster.Run(command, build, "--json").RequireSuccess(t))
+	}
+	listing := getBuildListing(t, cluster)
+	require.Equal(t, buildListing{build, "build.star", listing.Owner, "stopped", listing.Coordinator, listing.Owner}, listing)
+	require.Contains(t, cluster.Run("ps").RequireSuccess(t), "stopped by "+listing.Owner+" for ")
+
+	threads := cluster.Run("inspect", build, "threads", "server").RequireSuccess(t)
+	require.Equal(t, 3, strings.Count(threads, `server\x1b[2J`))
+	require.NotContains(t, threads, "main")
+	require.Contains(t, cluster.Run("inspect", build).RequireSuccess(t), "main at build.star:8")
+	requireFailure(t, cluster.Run("inspect", build, "threads", "colour=red"), 2, "unknown key")
+	path := filepath.Join(t.TempDir(), "stop.html")
+	cluster.Run("inspect", build, "--html", path).RequireSuccess(t)
+	require.Contains(t, readFile(t, path), "4 threads on")
+	require.Contains(t, cluster.Run("__complete", "inspect", "").RequireSuccess(t), build+"\tbuild.star, stopped")
+
+	cluster.Run("restart", build, "2").RequireSuccess(t)
+	require.Equal(t, "running", harness.Decode[dapclient.Build](t, cluster.Run("resume", build, "--json").RequireSuccess(t)).State)
+	require.Equal(t, build+": cancelled\n", cluster.Run("kill", build).RequireSuccess(t))
+	requireFailure(t, cluster.Run("wait", build), 1, "cancelled")
+	requireFailure(t, cluster.Run("pause", build), 2, "has ended")
+}
