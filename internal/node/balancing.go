@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"allstop/internal/pb"
-	"allstop/internal/shard"
 )
 
 const (
@@ -38,8 +37,7 @@ func isPinning(request *pb.Request) bool {
 }
 
 func (b *build) addWaitingThread(t *thread) {
-	isHome := t.image.Info.Shard == t.host.id
-	if isHome && !t.pinned && t.getID() != shard.MainThreadID && len(t.image.History) <= maxMovableHistorySize {
+	if t.host.shard.CanMove(t.image) && !t.pinned && len(t.image.History) <= maxMovableHistorySize {
 		b.balancer.waiting = append(b.balancer.waiting, waitingThread{thread: t, run: t.command})
 	}
 }

@@ -84,8 +84,9 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 			s.changes.woken = envelope.Thread
 		}
 	case *pb.Envelope_Credit:
-		if thread != nil {
-			thread.Channels[kind.Credit.Receiver].OutstandingSize -= kind.Credit.Size
+		// A fenced owner can get the credit for messages that its successor sent.
+		if channel := thread.GetChannels()[kind.Credit.Receiver]; channel != nil {
+			channel.OutstandingSize -= kind.Credit.Size
 			s.changes.woken = envelope.Thread
 		}
 	}

@@ -64,7 +64,8 @@ func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) {
 			s.waitingPeers = append(s.waitingPeers, id)
 		}
 	}
-	peer.receivedAcknowledgement = max(peer.receivedAcknowledgement, batch.Acknowledged)
+	// Only a fenced owner is acknowledged more than it released: the rest was its successor's.
+	peer.receivedAcknowledgement = max(peer.receivedAcknowledgement, min(batch.Acknowledged, peer.released))
 	if s.open {
 		s.acceptWaitingEnvelopes()
 		s.transmit(id)

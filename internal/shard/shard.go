@@ -131,6 +131,12 @@ func (s *Shard) EndThread(result *pb.ThreadResult) {
 	s.recordAndDeliver(&pb.Record{Thread: result.Thread, Kind: &pb.Record_End{End: result}})
 }
 
+// CanMove says whether thread may leave this shard. A thread moves at most once, and not after it
+// has printed or sent: its next line or message could overtake those that leave from this shard.
+func (s *Shard) CanMove(thread *pb.ThreadImage) bool {
+	return thread.Info.Shard == s.state.id && thread.Info.Id != MainThreadID && thread.LogSize == 0 && len(thread.Channels) == 0
+}
+
 // MoveThread hands thread, which must have this shard's address, to another shard.
 func (s *Shard) MoveThread(thread, toShard uint32) {
 	s.record(&pb.Record{Thread: thread, Kind: &pb.Record_Move{Move: toShard}})

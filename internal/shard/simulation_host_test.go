@@ -1,0 +1,193 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"allstop/internal/pb"
+)
+
+// This file models what a node does for a shard: its event log, its generations and its network.
+
+// modelLog is one generation of an event log.
+type modelLog struct {
+	// snapshots maps the number of records that a snapshot covers to that snapshot.
+	snapshots map[int][]byte
+	records   [][]byte
+	// committedCount is what the writer knows. Once the log is sealed, it cannot exceed sealedCount.
+	committedCount, sealedCount int
+	isSealed                    bool
+}
+
+func newModelLog(snapshot []byte) *modelLog {
+	return &modelLog{snapshots: map[int][]byte{0: snapshot}}
+}
+
+// readPrefix returns the first count records, of which the newest possible snapshot replaces some.
+func (l *modelLog) readPrefix(count int) (snapshot []byte, records [][]byte) {
+	base := count
+	for ; base > 0 && l.snapshots[base] == nil; base-- {
+	}
+	return l.snapshots[base], l.records[base:count]
+}
+
+// instance is one owner's copy of a shard. It implements Host.
+type instance struct {
+	world *world
+	id    uint32
+	shard *Shard
+	log   *modelLog
+	// routes is the instance's shard table, which may be stale.
+	routes []*instance
+	// events are on their way to the coordinator.
+	events []*pb.ShardEvents
+	// report is set from the instance's report until the resume.
+	report *pb.ShardReport
+
+	isActive, isRunning, isCrashed bool
+	runnable                       []uint32
+	blocked                        map[uint32]*pb.Request
+}
+
+type packet struct {
+	receiver *instance
+	encoded  []byte
+}
+
+func (w *world) addInstance(id uint32) *instance {
+	i := &instance{world: w, id: id, routes: slices.Clone(w.owners), blocked: map[uint32]*pb.Request{}}
+	w.owners[id], w.instances = i, append(w.instances, i)
+	return i
+}
+
+func (i *instance) isOwner() bool { return i.world.owners[i.id] == i }
+
+func (i *instance) AppendRecord(record *pb.Record) uint64 {
+	encoded, err := record.MarshalVT()
+	assertf(err == nil, "encode record: %v", err)
+	i.log.records = append(i.log.records, encoded)
+	return uint64(len(i.log.records))
+}
+
+func (i *instance) FlushLog() {}
+
+func (i *instance) SendBatch(batch *pb.EnvelopeBatch) {
+	assertf(i.isActive, "shard %d sends a batch under an inactive log", i.id)
+	assertf(i.report == nil, "shard %d sends a batch after its report", i.id)
+	encoded, err := batch.MarshalVT()
+	assertf(err == nil, "encode batch: %v", err)
+	i.world.packets = append(i.world.packets, packet{receiver: i.routes[batch.ToShard], encoded: encoded})
+}
+
+func (i *instance) SendEvents(events *pb.ShardEvents) {
+	i.events = append(i.events, events.CloneVT())
+}
+
+func (p packet) deliverBatch() {
+	if receiver := p.receiver; receiver.isRunning && !receiver.isCrashed {
+		batch := &pb.EnvelopeBatch{}
+		err := batch.UnmarshalVT(p.encoded)
+		assertf(err == nil, "decode batch: %v", err)
+		if !receiver.isOwner() {
+			receiver.world.coverage["batches to fenced owners"]++
+		}
+		receiver.shard.ReceiveBatch(batch)
+	}
+}
+
+// commitRecords commits up to count more records.
+func (i *instance) commitRecords(count int) {
+	limit := len(i.log.records)
+	if i.log.isSealed {
+		limit = i.log.sealedCount
+	}
+	i.log.committedCount = min(i.log.committedCount+count, limit)
+	i.shard.Commit(uint64(i.log.committedCount))
+}
+
+// switchLog starts a new generation. The coordinator ignores the events of the previous one.
+func (i *instance) switchLog() {
+	i.log, i.isActive, i.events = newModelLog(i.shard.SwitchLog()), false, nil
+}
+
+func (i *instance) activateLog() {
+	if i.isActive || !i.isOwner() {
+		return
+	}
+	i.world.activeLogs[i.id], i.isActive = i.log, true
+	if !i.isRunning {
+		i.isRunning, i.runnable = true, slices.Sorted(maps.Keys(i.shard.state.threads))
+		if i.id == 0 {
+			i.shard.StartMain()
+		}
+		i.shard.SetOpen(!i.world.isStopping)
+	}
+	i.shard.Activate()
+}
+
+func (i *instance) updateRoute(id uint32) {
+	if owner := i.world.owners[id]; i.routes[id] != owner {
+		i.routes[id] = owner
+		i.shard.Retransmit(id)
+	}
+}
+
+// recoverShard seals the active log of a shard at any prefix that includes the committed records,
+// and gives the shard a new owner. Unless it has crashed, the previous owner keeps running.
+func (w *world) recoverShard(id uint32, hasCrashed bool) {
+	previous, log := w.owners[id], w.activeLogs[id]
+	if previous.isCrashed = hasCrashed; hasCrashed {
+		w.instances = slices.DeleteFunc(w.instances, func(other *instance) bool { return other == previous })
+	}
+	if !log.isSealed {
+		log.isSealed, log.sealedCount = true, log.committedCount+w.random.IntN(len(log.records)-log.committedCount+1)
+		w.coverage["lost records"] += len(log.records) - log.sealedCount
+	}
+	i := w.addInstance(id)
+	snapshot, records := log.readPrefix(log.sealedCount)
+	var err error
+	i.shard, err = Restore(id, i, snapshot, records)
+	assertf(err == nil, "restore shard %d: %v", id, err)
+	i.switchLog()
+}
+
+// modelCoordinator collects the build's log and the ends of threads.
+type modelCoordinator struct {
+	lines []*pb.LogLine
+	// savedCount is the number of lines that survive a failover.
+	savedCount int
+	ended      map[uint32]bool
+}
+
+func countLines(lines []*pb.LogLine, shard uint32) (count uint64) {
+	for _, line := range lines {
+		if line.Shard == shard {
+			count++
+		}
+	}
+	return count
+}
+
+func (i *instance) deliverEvents() {
+	if len(i.events) == 0 || !i.isOwner() {
+		return
+	}
+	c, events := &i.world.coordinator, i.events[0]
+	i.events = i.events[1:]
+	addToSet(c.ended, events.Ended)
+	for _, line := range events.Lines {
+		if line.Sequence == countLines(c.lines, line.Shard)+1 {
+			c.lines = append(c.lines, line)
+		}
+	}
+}
+
+func (w *world) replaceCoordinator() {
+	c := &w.coordinator
+	c.lines, c.ended = c.lines[:c.savedCount], map[uint32]bool{}
+	for _, owner := range w.owners {
+		if owner.events = nil; owner.isActive {
+			owner.shard.ResendState()
+		}
+	}
+}
