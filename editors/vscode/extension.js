@@ -3,7 +3,7 @@
 
 const path = require("node:path");
 const vscode = require("vscode");
-const { listBuilds } = require("./builds");
+const { checkExecutable, listBuilds } = require("./cli");
 
 const DEBUG_TYPE = "allstop";
 const LAUNCH_CONFIGURATION = { type: DEBUG_TYPE, request: "launch", name: "Debug build", program: "${file}" };
@@ -38,6 +38,7 @@ const configurationProvider = {
   },
 
   async resolveDebugConfigurationWithSubstitutedVariables(folder, configuration) {
+    await checkExecutable(getSetting("executable"));
     const directory = folder?.uri.fsPath;
     const configPath = configuration.config || getSetting("config");
     const resolved = { cwd: directory, ...configuration, config: configPath && path.resolve(directory ?? "", configPath) };

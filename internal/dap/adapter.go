@@ -106,9 +106,6 @@ func (a *adapter) readRequests() {
 	takeover.Stop()
 	for a.readRequest() {
 		a.writer.waitForCapacity()
-		if a.reader.hasBufferedRequest() {
-			continue
-		}
 		takeover.Reset(takeoverDelay)
 		a.writer.flush()
 		if !takeover.Stop() {

@@ -1,6 +1,7 @@
 package dap
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -171,24 +172,21 @@ func (a *adapter) announceRevision() {
 	a.refreshThreads()
 }
 
-// refreshThreads updates the client's thread list during a stop. A client that is driven strictly
-// and ignores invalidated events sees the change at its next threads request.
+// refreshThreads updates the client's thread list during a stop. An editor that needs corrections
+// gets the whole stop again: after one, VS Code answers an invalidated event by showing every thread
+// as running. A client that gets neither sees the change at its next threads request.
 func (a *adapter) refreshThreads() {
-	snapshot := a.stop.GetSnapshot()
-	focus, err := a.stop.GetThread(a.focusThread)
-	hasLostFocus := (err != nil || !focus.IsStopped()) && snapshot.FocusThread != 0
-	switch {
-	case a.editor.pausesOnlyAllThreads && hasLostFocus:
-		a.writer.writeEvent("continued", continuedBody{ThreadID: a.focusThread, AllThreadsContinued: true})
-		a.focusThread = snapshot.FocusThread
-		a.presentThreads()
-	case a.editor.supportsInvalidated:
-		// VS Code replays the original stopped event, and with it the need for the correction.
-		a.needsCorrection = !snapshot.Complete && a.editor.pausesOnlyAllThreads
-		a.writer.writeEvent("invalidated", godap.InvalidatedEventBody{Areas: []godap.InvalidatedAreas{"threads", "stacks", "variables"}})
-	case a.editor.pausesOnlyAllThreads:
-		a.presentThreads()
+	if !a.editor.pausesOnlyAllThreads {
+		if a.editor.supportsInvalidated {
+			a.writer.writeEvent("invalidated", godap.InvalidatedEventBody{Areas: []godap.InvalidatedAreas{"threads", "stacks", "variables"}})
+		}
+		return
 	}
+	a.writer.writeEvent("continued", continuedBody{ThreadID: a.focusThread, AllThreadsContinued: true})
+	if focus, err := a.stop.GetThread(a.focusThread); err != nil || !focus.IsStopped() {
+		a.focusThread = cmp.Or(a.stop.GetSnapshot().FocusThread, a.focusThread)
+	}
+	a.presentThreads()
 }
 
 func (a *adapter) writeStopped(allThreadsStopped bool) {

@@ -41,14 +41,6 @@ func newRequestReader(input io.Reader) *requestReader {
 	return &requestReader{input: bufio.NewReaderSize(input, readBufferSize)}
 }
 
-// hasBufferedRequest reports whether readRequest can return without waiting for input: a message
-// is complete if the header of another follows it.
-func (r *requestReader) hasBufferedRequest() bool {
-	buffered, _ := r.input.Peek(r.input.Buffered())
-	_, rest, _ := bytes.Cut(buffered, []byte(lengthHeader))
-	return bytes.Contains(rest, []byte(lengthHeader))
-}
-
 // readRequest returns a nil request only if input has failed. A request together with an error is
 // invalid, and holds as much of its seq and command as could be found. warn reports an oversized
 // message before its content is skipped, because that content may never arrive.

@@ -178,7 +178,7 @@ func (a *adapter) describeFrames(thread *debugger.Thread) []godap.StackFrame {
 	}
 	if thread.IsStopped() && thread.Parent != 0 && a.editor.isInteractive {
 		spawnSite := a.describeFrame(thread.SpawnSite)
-		spawnSite.Name = fmt.Sprintf("spawned in %s by thread %d, on %s", spawnSite.Name, thread.Parent, thread.Node)
+		spawnSite.Name = fmt.Sprintf("spawned in %s by thread %d, to run on %s", spawnSite.Name, thread.Parent, thread.Node)
 		spawnSite.PresentationHint = "subtle"
 		frames = append(frames, spawnSite)
 	}

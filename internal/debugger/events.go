@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -78,11 +79,18 @@ func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
 	streamContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	s.cancelStream = cancel
 	stream := &eventStream{session: s, attached: make(chan error, 1), lineCounts: map[uint32]uint64{}}
+	var handleMutex sync.Mutex
 	stream.handle = func(event Event) {
+		handleMutex.Lock()
+		defer handleMutex.Unlock()
 		if streamContext.Err() == nil {
 			handle(event)
 		}
+		if event.Kind == EventEnded || event.Kind == EventDisconnected {
+			cancel()
+		}
 	}
+	s.watchStatus = sync.OnceFunc(func() { go s.reportWaitingReasons(streamContext, stream.handle) })
 	go stream.run(streamContext)
 	select {
 	case err := <-stream.attached:
@@ -94,6 +102,20 @@ func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
 		cancel()
 		return ctx.Err()
 	}
+}
+
+// reportWaitingReasons explains why a build does not proceed, as when no live node has a thread's labels.
+func (s *Session) reportWaitingReasons(ctx context.Context, handle func(Event)) {
+	var lastReason string
+	// The event stream reports a lost connection.
+	_, _ = s.pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: s.GetBuild(), Follow: true}, func(progress *pb.BuildProgress) {
+		if progress.Status == nil || progress.Status.WaitingReason == lastReason {
+			return
+		}
+		if lastReason = progress.Status.WaitingReason; lastReason != "" {
+			handle(Event{Kind: EventNotice, Text: "The build is waiting: " + lastReason})
+		}
+	})
 }
 
 func (e *eventStream) run(ctx context.Context) {

@@ -31,6 +31,8 @@ type Session struct {
 	status       *pb.BuildStatus
 	workspace    string
 	cancelStream context.CancelFunc
+	// watchStatus starts reportWaitingReasons, once.
+	watchStatus func()
 
 	isStarted  atomic.Bool
 	stop       atomic.Pointer[Stop]
@@ -41,8 +43,8 @@ type Session struct {
 	breakpoints     atomic.Pointer[installedBreakpoints]
 }
 
-// Launch submits a build whose main starts only at Start. The session's goroutine calls handle
-// with each event in order, possibly before Launch returns; no method of Session calls it or waits for it.
+// Launch submits a build whose main starts only at Start. The session's goroutines call handle
+// with one event at a time, possibly before Launch returns; no method of Session calls it or waits for it.
 // ctx bounds the call, not the session.
 func Launch(ctx context.Context, pool Pool, submission client.Submission, handle func(Event)) (*Session, error) {
 	session := &Session{pool: pool, id: rand.Text()}
@@ -107,8 +109,10 @@ func (s *Session) IsLaunched() bool { return s.workspace != "" }
 // GetStop returns the stop of the latest event, or nil while the build runs.
 func (s *Session) GetStop() *Stop { return s.stop.Load() }
 
-// Start lets a launched build run. It does nothing to an attached one.
+// Start lets a launched build run. It does nothing to an attached one. From then on, notices say
+// why the build is waiting.
 func (s *Session) Start(ctx context.Context) error {
+	defer s.watchStatus()
 	if !s.IsLaunched() {
 		return nil
 	}

@@ -64,8 +64,10 @@ func (p *fakePool) GetBuild(_ context.Context, build uint64) (*pb.BuildStatus, e
 	return &pb.BuildStatus{Build: build, End: p.end.Load()}, nil
 }
 
-func (p *fakePool) WatchBuild(_ context.Context, _ *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error) {
-	handle(&pb.BuildProgress{Lines: p.savedLines})
+func (p *fakePool) WatchBuild(_ context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error) {
+	if request.Logs {
+		handle(&pb.BuildProgress{Lines: p.savedLines})
+	}
 	return &pb.BuildStatus{}, nil
 }
 

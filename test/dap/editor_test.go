@@ -3,6 +3,7 @@
 package dap_test
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"os/exec"
@@ -64,7 +65,7 @@ func startEditor(t *testing.T, clientID string) *editor {
 		return readTranscript(t, transcriptPath)
 	})}
 	t.Cleanup(func() { checkTranscript(t, e.finish()) })
-	e.sendRequest("initialize", object{"clientID": clientID, "adapterID": "allstop", "supportsInvalidatedEvent": clientID == "vscode"})
+	e.sendRequest("initialize", object{"clientID": clientID, "adapterID": "allstop", "supportsInvalidatedEvent": true})
 	return e
 }
 
@@ -114,6 +115,15 @@ func (e *editor) waitForEvent(name string) *dapclient.Message {
 	event, err := e.WaitForEvent(e.ctx, name)
 	require.NoError(e.t, err)
 	return event
+}
+
+func (e *editor) waitForOutput(text string) {
+	e.t.Helper()
+	for {
+		if bytes.Contains(e.waitForEvent("output").Body, []byte(text)) {
+			return
+		}
+	}
 }
 
 func (e *editor) waitForStop() dapclient.Stopped {

@@ -116,7 +116,7 @@ def main():
 	require.Equal(t, "spawned in main by thread 1", strings.Split(e.getStack(e.listThreads()[1].Id)[1].Name, ",")[0])
 
 	require.Equal(t, "Showing 2 of 3 threads.", e.evaluateInThread(1, ":filter right"))
-	e.waitForEvent("invalidated")
+	e.waitForStop()
 	require.False(t, slices.ContainsFunc(e.listThreads(), func(thread dap.Thread) bool { return thread.Name == "left" }))
 	require.Contains(t, joinOutput(e.finish(), "console"), "nothing can make progress")
 }

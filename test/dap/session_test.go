@@ -103,9 +103,7 @@ func TestSessionSurvivesCoordinatorFailover(t *testing.T) {
 		Builds []struct{ Coordinator string }
 	}](t, cluster.Run("ps", "--json").RequireSuccess(t))
 	cluster.KillMember(listing.Builds[0].Coordinator)
-	for !strings.Contains(string(e.waitForEvent("output").Body), "Reconnected") {
-		t.Log("waiting for the reconnection")
-	}
+	e.waitForOutput("Reconnected")
 	require.Equal(t, before, cluster.Inspect(before.Build))
 	require.Equal(t, "3", e.evaluateInThread(1, "1 + 2"))
 
@@ -145,7 +143,11 @@ def main():
 func TestPartialStopSuitsEachEditor(t *testing.T) {
 	cluster := startCluster(t)
 	launcher, build, remote := stopWithRemoteThread(t, cluster)
+	vscode := attachEditor(t, cluster, "vscode", build)
+	require.True(t, vscode.waitForStop().Complete)
 	cluster.KillMember(remote.Node)
+	require.False(t, vscode.waitForStop().Complete, "a revision repeats the stop for a known editor")
+	launcher.waitForEvent("invalidated")
 	for !strings.Contains(launcher.evaluateInThread(1, ":threads remote"), "lost") {
 		launcher.waitForEvent("allstop/revision")
 	}
@@ -174,6 +176,9 @@ func TestPartialStopSuitsEachEditor(t *testing.T) {
 		require.Equal(t, expected, describeStopSequence(e.finish()), "clientID %q", clientID)
 	}
 	require.Empty(t, launcher.TakeEvents("stopped"), "a revision is no new stop for an unknown editor")
+
+	// No other node has the labels of the lost thread.
+	launcher.waitForOutput("The build is waiting")
 }
 
 func describeStopSequence(messages []message) string {

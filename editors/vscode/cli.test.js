@@ -2,7 +2,7 @@
 
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
-const { describeBuilds, listBuilds } = require("./builds");
+const { checkExecutable, describeBuilds } = require("./cli");
 
 test("describeBuilds omits builds that have ended", () => {
   const builds = ["running", "succeeded", "stopped", "failed"].map((state, index) => ({
@@ -17,6 +17,6 @@ test("describeBuilds omits builds that have ended", () => {
   ]);
 });
 
-test("listBuilds names an executable that is missing", async () => {
-  await assert.rejects(listBuilds("./missing-allstop", ""), /missing-allstop/);
+test("checkExecutable names the setting if the binary is missing", async () => {
+  await assert.rejects(checkExecutable("./missing-allstop"), /missing-allstop.*allstop\.executable/);
 });
