@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+type member struct {
+	Name, Role    string
+	PID           int
+	Running       bool
+	DataDirectory string `json:"data_directory"`
+}
+
+// localCluster is a cluster of processes that this suite started, and the only target of its faults.
+type localCluster struct {
+	client    client
+	directory string
+	// members is fixed once the cluster has started, so its PIDs are stale.
+	members []member
+}
+
+// startCluster also saves each member's disk, so that an old one always exists.
+func startCluster(ctx context.Context, binary, directory string, nodeCount int, freezer string) (*localCluster, error) {
+	c := &localCluster{client: client{binary: binary, configPath: filepath.Join(directory, "client.json")}, directory: directory}
+	err := c.startMembers(ctx, "--nodes", strconv.Itoa(nodeCount), "--controllers", "3", "--slots", "8", "--freezer", freezer)
+	if err == nil {
+		c.members, err = c.listMembers(ctx)
+	}
+	if err = errors.Join(err, c.stopMembers()); err != nil {
+		return nil, err
+	}
+	for _, member := range c.members {
+		if err := c.saveDisk(member); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.startMembers(ctx); err != nil {
+		return nil, errors.Join(err, c.stopMembers())
+	}
+	return c, nil
+}
+
+func (c *localCluster) startMembers(ctx context.Context, arguments ...string) error {
+	if _, err := c.client.runCommand(ctx, hangTimeout, append([]string{"cluster", "up", "--directory", c.directory}, arguments...)...); err != nil {
+		return fmt.Errorf("cluster up: %w", err)
+	}
+	return nil
+}
+
+func (c *localCluster) stopMembers() error {
+	if _, err := c.client.runCommand(context.Background(), hangTimeout, "cluster", "down", "--directory", c.directory); err != nil {
+		return fmt.Errorf("cluster down: %w", err)
+	}
+	return nil
+}
+
+func (c *localCluster) listMembers(ctx context.Context) ([]member, error) {
+	var status struct{ Members []member }
+	err := c.client.queryJSON(ctx, &status, "cluster", "status", "--directory", c.directory)
+	return status.Members, err
+}
+
+// findOwner returns the name of the member whose data directory holds path, or "".
+func (c *localCluster) findOwner(path string) string {
+	for _, member := range c.members {
+		if strings.HasPrefix(path, member.DataDirectory+"/") {
+			return member.Name
+		}
+	}
+	return ""
+}
+
+// haltProcess sends SIGKILL or SIGSTOP, and returns once no thread of the process can run.
+func haltProcess(pid int, signal syscall.Signal) error {
+	if err := syscall.Kill(pid, signal); err != nil {
+		return fmt.Errorf("send %v to process %d: %w", signal, pid, err)
+	}
+	for deadline := time.Now().Add(hangTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+		isHalted := true
+		for _, path := range paths {
+			if content, err := os.ReadFile(path); err == nil {
+				state := string(content[strings.LastIndexByte(string(content), ')')+1:])
+				isHalted = isHalted && strings.ContainsAny(state[:min(2, len(state))], "TZX")
+			}
+		}
+		if isHalted {
+			return nil
+		}
+	}
+	return fmt.Errorf("process %d still runs %v after %v", pid, hangTimeout, signal)
+}
+
+func (c *localCluster) getBackupDirectory(member member) string {
+	return filepath.Join(c.directory, "backups", member.Name)
+}
+
+// saveDisk replaces the backup of a member that is down.
+func (c *localCluster) saveDisk(member member) error {
+	return replaceDirectory(c.getBackupDirectory(member), member.DataDirectory)
+}
+
+func (c *localCluster) restoreDisk(member member) error {
+	return replaceDirectory(member.DataDirectory, c.getBackupDirectory(member))
+}
+
+// wipeDirectory renames path first, because commands of a killed node may still be writing in it.
+func wipeDirectory(path string) error {
+	removed := fmt.Sprintf("%s.removed-%d", path, time.Now().UnixNano())
+	if err := os.Rename(path, removed); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	_ = os.RemoveAll(removed)
+	return os.MkdirAll(path, 0o700)
+}
+
+func replaceDirectory(destination, source string) error {
+	if err := wipeDirectory(destination); err != nil {
+		return err
+	}
+	return filepath.WalkDir(source, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			err = copyEntry(filepath.Join(destination, strings.TrimPrefix(path, source)), path, entry)
+		}
+		if errors.Is(err, fs.ErrNotExist) { // A command has removed it.
+			return nil
+		}
+		return err
+	})
+}
+
+func copyEntry(destination, source string, entry fs.DirEntry) error {
+	info, err := entry.Info()
+	switch {
+	case err != nil:
+		return err
+	case info.IsDir():
+		return os.MkdirAll(destination, info.Mode().Perm())
+	case !info.Mode().IsRegular():
+		return nil
+	}
+	content, err := os.ReadFile(source)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(destination, content, info.Mode().Perm())
+}

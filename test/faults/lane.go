@@ -1,0 +1,151 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"allstop/test/dapclient"
+	"allstop/test/faults/record"
+	"allstop/test/faults/workload"
+)
+
+// lane runs one build after another. A debugged lane stops, steps and restarts its builds all the time,
+// and fires the faults. Any other lane has no debugger, and pauses a build only to see that it has recovered.
+type lane struct {
+	*trial
+	isDebugged bool
+	random     *rand.Rand
+	// armed is the fault that waits for its phase.
+	armed atomic.Pointer[trigger]
+
+	mu    sync.Mutex
+	build string
+	// All threads were in order at some time after confirmedTime. Somebody waits until that passes requiredTime.
+	confirmedTime, requiredTime time.Time
+}
+
+func (l *lane) getBuild() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.build
+}
+
+func (l *lane) confirmRecovery(since time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.confirmedTime = since
+}
+
+func (l *lane) requireRecovery(since time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.requiredTime = since
+}
+
+func (l *lane) isRecovered() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.confirmedTime.Before(l.requiredTime)
+}
+
+// runBuilds runs builds until finish is closed.
+func (l *lane) runBuilds(ctx context.Context, finish <-chan struct{}) error {
+	for {
+		if err := l.runBuild(ctx); err != nil {
+			return err
+		}
+		select {
+		case <-finish:
+			return nil
+		default:
+		}
+	}
+}
+
+func (l *lane) runBuild(ctx context.Context) error {
+	seconds := 6 + l.random.IntN(6)
+	params := workload.Params{
+		Nonce:     fmt.Sprintf("%x-%x", time.Now().UnixNano(), l.random.Uint32()),
+		PeerCount: l.options.peerCount, RoundCount: seconds * workload.RoundsPerSecond,
+		TaskCount: l.options.peerCount / 2, StepCount: seconds * 3 / 2, TickerCount: l.options.peerCount / 2,
+	}
+	if l.cluster != nil {
+		params.TickFile = filepath.Join(l.directory, "ticks-"+params.Nonce)
+		defer os.Remove(params.TickFile)
+	}
+	var start time.Time
+	var submitted dapclient.Build
+	var err error
+	if !waitUntil(ctx, hangTimeout, func() bool {
+		start = time.Now()
+		err = l.client.queryJSON(ctx, &submitted, append([]string{"run", l.programPath, "--detach"}, params.FormatArguments()...)...)
+		return err == nil
+	}) {
+		return l.recordTimeout(ctx, "", fmt.Sprintf("a build is accepted (%v)", err))
+	}
+	build := submitted.Build
+	l.recorder.Append(record.Entry{Start: start, Build: build, Submission: &params})
+	l.mu.Lock()
+	l.build, l.confirmedTime = build, start
+	l.mu.Unlock()
+
+	running, cancel := context.WithTimeout(ctx, l.options.buildTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	group.Go(func() { (&session{lane: l, build: build, params: params}).driveBuild(running) })
+	var outcome record.Outcome
+	isEnded := waitUntil(running, l.options.buildTimeout, func() bool {
+		output, _ := l.client.runCommand(running, l.options.buildTimeout, "wait", build, "--json")
+		return json.Unmarshal(output, &outcome.Build) == nil && hasEnded(outcome.State)
+	})
+	cancel()
+	group.Wait()
+	if !isEnded {
+		_, _ = l.client.runCommand(context.WithoutCancel(ctx), 5*time.Second, "kill", build)
+		return l.recordTimeout(ctx, build, "the build ends")
+	}
+	if !waitUntil(ctx, hangTimeout, func() bool {
+		outcome.Log, err = l.client.readLog(ctx, build)
+		return err == nil
+	}) {
+		return l.recordTimeout(ctx, build, fmt.Sprintf("the log is readable (%v)", err))
+	}
+	l.auditor.addLog(outcome.Log)
+	if l.cluster != nil {
+		outcome.Ticks = readTicks(params.TickFile, l.cluster)
+	}
+	l.recorder.Append(record.Entry{Start: start, Build: build, Outcome: &outcome})
+	return nil
+}
+
+// readTicks parses lines of the form "THREAD TIME DIRECTORY". Each execution has its own directory.
+func readTicks(path string, cluster *localCluster) []record.Ticks {
+	content, _ := os.ReadFile(path) // It is absent if no command has run.
+	var executions []record.Ticks
+	indexes := map[string]int{}
+	for line := range strings.Lines(string(content)) {
+		fields := strings.SplitN(line, " ", 3)
+		if len(fields) < 3 {
+			continue
+		}
+		thread, _ := strconv.Atoi(fields[0])
+		tick, _ := strconv.ParseInt(fields[1], 10, 64)
+		key := fields[0] + fields[2]
+		if _, exists := indexes[key]; !exists {
+			indexes[key] = len(executions)
+			executions = append(executions, record.Ticks{Thread: thread, Node: cluster.findOwner(fields[2])})
+		}
+		execution := &executions[indexes[key]]
+		execution.Times = append(execution.Times, tick)
+	}
+	return executions
+}
