@@ -1,0 +1,63 @@
+"use strict";
+
+const assert = require("node:assert/strict");
+const { test } = require("node:test");
+const { Fixture, findLine, waitUntil } = require("./support/harness");
+const { Workbench } = require("./support/vscode");
+
+test("F5 debugs a .star file without any configuration", async (testContext) => {
+  const fixture = new Fixture(testContext);
+  const program = fixture.copyProgram("test/clients/programs/mailbox.star");
+  const workbench = await Workbench.open(fixture, program);
+  const line = findLine(program, 'target = "app-"');
+  await workbench.addBreakpoint(line);
+
+  await workbench.page.keyboard.press("F5");
+  await workbench.waitForFrame("main", line);
+  await workbench.getRows("variables", /platform\s*=\s*"linux"/).waitFor();
+  assert.deepEqual((await workbench.listThreads()).map(({ name }) => name), ["main", "worker-0", "worker-1"]);
+
+  await workbench.page.keyboard.press("F10");
+  await workbench.waitForFrame("main", line + 1);
+  await workbench.getRows("variables", /target\s*=\s*"app-linux"/).waitFor();
+
+  await workbench.expandRow("variables", /^Messages/);
+  await workbench.getRows("variables", /#1, .*"compiled a\.c"/).waitFor();
+  await workbench.getRows("variables", /#2, .*"compiled b\.c"/).waitFor();
+
+  await workbench.page.keyboard.press("F5");
+  await workbench.waitForConsoleText("received compiled a.c and compiled b.c");
+  await workbench.waitForConsoleText(/Build b-\d+ succeeded/);
+  await workbench.waitForSessionEnd();
+});
+
+test("attach offers the running builds, and a disconnect resumes the chosen one", async (testContext) => {
+  const fixture = new Fixture(testContext);
+  const program = fixture.copyProgram("test/clients/programs/idle.star");
+  const cluster = await fixture.startCluster(3);
+  const startBuild = async () => (await cluster.runCommand("run", program, "--detach")).build;
+  const [endedBuild, otherBuild, chosenBuild] = [await startBuild(), await startBuild(), await startBuild()];
+  await cluster.runCommand("kill", endedBuild);
+  const getStates = async () => {
+    const { builds } = await cluster.runCommand("ps");
+    return [otherBuild, chosenBuild].map((id) => builds.find(({ build }) => build === id).state);
+  };
+  const workbench = await Workbench.open(fixture, program, { "allstop.config": cluster.configPath });
+  const line = findLine(program, "sleep_ms(");
+  await workbench.addBreakpoint(line);
+
+  await workbench.runCommand("Allstop: Attach to a Running Build");
+  const items = workbench.getQuickPickItems(/build\.star.*running/);
+  await items.first().waitFor();
+  assert.deepEqual((await workbench.getQuickPickItems().locator(".label-name").allTextContents()).sort(), [otherBuild, chosenBuild].sort());
+  await items.filter({ hasText: chosenBuild }).click();
+  await workbench.waitForFrame("main", line);
+  assert.deepEqual(await getStates(), ["running", "stopped"]);
+
+  await workbench.runCommand("Allstop: Show Merged Stacks");
+  await workbench.waitForConsoleText(/2 threads/);
+
+  await workbench.page.keyboard.press("Shift+F5");
+  await workbench.waitForSessionEnd();
+  await waitUntil(async () => assert.deepEqual(await getStates(), ["running", "running"]));
+});
