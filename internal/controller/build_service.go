@@ -41,6 +41,18 @@ func (s *buildService) WatchBuild(request *pb.WatchBuildRequest, stream grpc.Ser
 	return access.coordinator.Watch(ctx, request, send)
 }
 
+func (s *buildService) GetTrace(request *pb.BuildRequest, stream grpc.ServerStreamingServer[pb.TraceSegment]) error {
+	c, ctx := s.controller, stream.Context()
+	access, err := c.routeBuild(ctx, request.Build)
+	if err != nil {
+		return err
+	}
+	if access.coordinator == nil {
+		return coordinator.SendSavedTrace(ctx, request.Build, access.record.TraceSegments, c.artifacts, stream.Send)
+	}
+	return access.coordinator.SendTrace(ctx, stream.Send)
+}
+
 func (s *buildService) KillBuild(ctx context.Context, request *pb.BuildRequest) (*pb.BuildStatus, error) {
 	c := s.controller
 	access, err := c.routeBuild(ctx, request.Build)

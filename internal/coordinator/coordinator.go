@@ -16,6 +16,7 @@ import (
 	"allstop/internal/debugserver"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
+	"allstop/internal/trace"
 )
 
 // ErrDeposed means that the build has another coordinator, or has ended.
@@ -51,7 +52,7 @@ type Coordinator struct {
 	done context.Context
 	stop context.CancelFunc
 	// Each of these wakes one goroutine of Run.
-	placementSignal, logSignal signal
+	placementSignal, logSignal, traceSignal signal
 	// verdictReady closes when verdict is set.
 	verdictReady chan struct{}
 
@@ -73,6 +74,7 @@ type Coordinator struct {
 	hasMovableThreads bool
 	threads           threadTable
 	log               buildLog
+	trace             *trace.Collector
 	// verdict is how the build is going to end, and end is set once Raft has recorded that.
 	verdict, end *pb.BuildEnd
 	// abandonLog gives up saving the last log lines.
@@ -85,11 +87,12 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	c := &Coordinator{
 		record: config.Record, pool: config.Pool, artifacts: config.Artifacts,
-		placementSignal: newSignal(), logSignal: newSignal(), verdictReady: make(chan struct{}),
+		placementSignal: newSignal(), logSignal: newSignal(), traceSignal: newSignal(), verdictReady: make(chan struct{}),
 		members:          map[string]*member{},
 		readyGenerations: map[uint32]uint32{},
 		threads:          newThreadTable(),
 		log:              newBuildLog(config.Record),
+		trace:            trace.NewCollector(config.Record.TraceSegments),
 		changed:          make(chan struct{}),
 	}
 	if c.record.Term == 1 {
@@ -97,7 +100,9 @@ func New(config Config) *Coordinator {
 		c.threads.placeThread(shard.NewMainInfo(), 0)
 	}
 	c.done, c.stop = context.WithCancel(context.Background())
-	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Host: debugHost{c}, MaxStopDuration: config.MaxStopDuration})
+	c.debug = debugserver.New(debugserver.Config{
+		Record: config.Record, Host: debugHost{c}, MaxStopDuration: config.MaxStopDuration, ObserveEvent: c.addEpochSpans,
+	})
 	return c
 }
 
@@ -117,6 +122,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { c.runPlacement(running) })
 	workers.Go(func() { c.runLogSaver(running) })
+	workers.Go(func() { c.runTraceSaver(running) })
 	select {
 	case <-c.verdictReady:
 	case <-c.done.Done():

@@ -78,6 +78,7 @@ func (c *Coordinator) finish() {
 	c.debug.PrepareEnd()
 	c.admissionMutex.Unlock()
 
+	waitForTraceUpdate := c.startLastTraceWrite()
 	logContext, abandonLog := context.WithCancel(c.done)
 	defer abandonLog()
 	c.mu.Lock()
@@ -91,8 +92,9 @@ func (c *Coordinator) finish() {
 		slog.Warn("the last log lines of a build were not saved", "build", c.record.Id, "error", err)
 	}
 
-	verdict.EndTimeUnixMs = time.Now().UnixMilli()
-	if _, err := c.updateBuild(c.done, &pb.BuildUpdate{End: verdict}); err != nil {
+	update := waitForTraceUpdate()
+	update.End, verdict.EndTimeUnixMs = verdict, time.Now().UnixMilli()
+	if _, err := c.updateBuild(c.done, update); err != nil {
 		return
 	}
 	slog.Info("build ended", "build", c.record.Id, "state", verdict.State.String(), "thread_count", verdict.ThreadCount)

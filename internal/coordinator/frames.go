@@ -25,6 +25,8 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 		})
 	case *pb.NodeFrame_SlotStatus:
 		c.updateMember(node, func(m *member) { c.applySlotStatusLocked(m, kind.SlotStatus) })
+	case *pb.NodeFrame_Spans:
+		c.addSpans(node, kind.Spans)
 	case *pb.NodeFrame_Ended:
 		c.updateMember(node, func(m *member) {
 			m.ended = true

@@ -42,6 +42,8 @@ type Config struct {
 	Host   Host
 	// MaxStopDuration is the time after which a stop ends by itself; 0 for no limit.
 	MaxStopDuration time.Duration
+	// ObserveEvent, unless nil, sees each event of the state machine after the sessions have. It runs with the mutex held.
+	ObserveEvent func(*pb.DebugEvent)
 }
 
 // State is the debugger's part of a build's status.
@@ -56,9 +58,10 @@ type State struct {
 
 // Server serves DebugService for one term of one build.
 type Server struct {
-	host Host
-	term uint64
-	log  *slog.Logger
+	host         Host
+	term         uint64
+	log          *slog.Logger
+	observeEvent func(*pb.DebugEvent)
 	// closed is closed with closeError set, when the server stops serving.
 	closed chan struct{}
 
@@ -90,7 +93,7 @@ type Server struct {
 func New(config Config) *Server {
 	record := config.Record
 	s := &Server{
-		host: config.Host, term: record.Term, log: slog.With("build", record.Id, "term", record.Term),
+		host: config.Host, term: record.Term, log: slog.With("build", record.Id, "term", record.Term), observeEvent: config.ObserveEvent,
 		closed: make(chan struct{}), changed: make(chan struct{}),
 		sessions: map[string]*session{}, launchSession: record.Options.GetDebugSession(),
 		hitCountAnswers: map[string]*answerHistory{}, inspectionSlots: map[string]chan struct{}{},
@@ -296,6 +299,9 @@ func (s *Server) publishEventLocked(event *pb.DebugEvent) {
 		}
 	}
 	s.broadcastLocked(event)
+	if s.observeEvent != nil {
+		s.observeEvent(event)
+	}
 }
 
 func (s *Server) closeLocked() {

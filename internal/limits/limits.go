@@ -13,6 +13,8 @@ const (
 	LogLineSize = 64 << 10
 	// BuildLogSize bounds the text of all prints of a build.
 	BuildLogSize = 256 << 20
+	// TraceSize bounds the trace of a build: about 500,000 spans. Later ones are left out.
+	TraceSize = 64 << 20
 	// LiveThreadCount bounds the threads of a build that have not ended.
 	LiveThreadCount = 500_000
 	// MessageWindow is the number of bytes that one thread may have sent to another without their

@@ -16,6 +16,7 @@ import (
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
+	"allstop/internal/trace"
 	"allstop/internal/workspace"
 )
 
@@ -66,6 +67,7 @@ type build struct {
 	gate     gate
 	clock    clock
 	balancer balancer
+	trace    *trace.Recorder
 
 	lastRequestID uint64
 	leases        map[string]*lease
@@ -88,6 +90,7 @@ func newBuild(n *node, id uint64) *build {
 		hitCounts:        map[uint64]*hitCount{},
 	}
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
+	b.trace = b.newTraceRecorder(firstSequence)
 	b.tickTimer = b.newTimer(b.tick)
 	b.balancer.timer = b.newTimer(b.sendSlotStatus)
 	b.gate.timer = b.newTimer(func() {})
@@ -188,6 +191,8 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 		b.answerRequest(kind.Request)
 	case *pb.ControllerFrame_HitCountResponse:
 		b.applyHitCount(kind.HitCountResponse)
+	case *pb.ControllerFrame_SavedSpanLimit:
+		b.trace.DiscardSpans(kind.SavedSpanLimit)
 	case *pb.ControllerFrame_LogAcknowledgement:
 		if host := b.findRunningShard(kind.LogAcknowledgement.Shard); host != nil {
 			host.shard.DiscardLines(kind.LogAcknowledgement.SavedLineCount)
@@ -240,6 +245,7 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 }
 
 func (b *build) resendState() {
+	b.trace.SendUnsavedSpans(b.sendSpanBatch)
 	b.balancer.sent = nil
 	b.noteSlotChange()
 	for _, host := range b.shards {

@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/command"
 	"allstop/internal/pb"
+	"allstop/internal/trace"
 )
 
 // commandRun is one execution of a native command.
@@ -23,6 +24,8 @@ type commandRun struct {
 	started *command.Command
 	// result is set, under the build's lock, once the process has ended.
 	result *pb.CommandResult
+	// span covers first the wait, then the process. It is nil for a regeneration, which has no thread.
+	span *pb.Span
 }
 
 func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
@@ -31,6 +34,8 @@ func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	}
 	run := &commandRun{request: request, producer: t.getProducer()}
 	t.command = run
+	run.span = t.build.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.getID(), "wait for inputs and CPU slots")
+	defer func() { t.build.trace.EndSpan(run.span, "") }()
 	t.build.addWaitingThread(t)
 	defer func() { t.command = nil }()
 	return t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
@@ -111,6 +116,10 @@ func (b *build) awaitCommand(ctx context.Context, run *commandRun, process *comm
 	var timeout *alarm
 	b.runLocked(func() {
 		run.started = process
+		if run.span != nil {
+			b.trace.EndSpan(run.span, "")
+			run.span = b.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, run.span.Thread, trace.DescribeCommand(run.request.Argv))
+		}
 		if run.request.TimeoutNs >= 0 {
 			timeout = b.clock.setAlarm(run.request.TimeoutNs, process.Kill)
 		}
@@ -121,6 +130,7 @@ func (b *build) awaitCommand(ctx context.Context, run *commandRun, process *comm
 	result.Stdout, result.Stderr = process.ReadOutput()
 	b.runLocked(func() {
 		run.result = result
+		b.trace.EndSpan(run.span, fmt.Sprint("exit code ", result.ExitCode))
 		b.noteSlotChange()
 		if timeout != nil {
 			result.TimedOut = timeout.hasFired() && result.ExitCode != 0

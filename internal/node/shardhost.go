@@ -88,6 +88,10 @@ func (h *shardHost) SendBatch(batch *pb.EnvelopeBatch) {
 }
 
 func (h *shardHost) SendEvents(events *pb.ShardEvents) {
+	if events.Passive != nil || len(events.Results) > 0 {
+		// These events may end the build.
+		h.build.sendNewSpans()
+	}
 	events.Generation = h.configuration.Generation
 	h.build.sendEvents(&pb.BuildEvents{Shards: []*pb.ShardEvents{events}})
 }

@@ -59,6 +59,7 @@ type thread struct {
 	queryMutex sync.Mutex
 	// command is the thread's native command, if it has one.
 	command *commandRun
+	span    *pb.Span
 }
 
 func (h *shardHost) addThread(image *pb.ThreadImage, recovering bool) {
@@ -66,6 +67,7 @@ func (h *shardHost) addThread(image *pb.ThreadImage, recovering bool) {
 	h.threads[t.getID()], h.build.threads[t.getID()] = t, t
 	h.build.threadCount.Add(1)
 	liveThreadCount.Inc()
+	t.span = h.build.trace.StartSpan(pb.SpanKind_SPAN_KIND_THREAD, t.getID(), image.Info.Name)
 	t.signal()
 }
 
@@ -86,6 +88,7 @@ func (t *thread) close() {
 	delete(t.build.threads, t.getID())
 	t.build.threadCount.Add(-1)
 	liveThreadCount.Dec()
+	t.build.trace.EndSpan(t.span, "left the node")
 	if t.wake != nil {
 		t.signal()
 	}
@@ -179,6 +182,7 @@ func (t *thread) restart(usesRetry bool) {
 
 func (t *thread) end(result *pb.ThreadResult) {
 	g := &t.build.gate
+	t.build.trace.EndSpan(t.span, describeResult(result))
 	t.close()
 	t.host.shard.EndThread(result)
 	if step := g.participant.GetStep(); step != nil && (g.stepper == t || step.Thread == t.getID() && t.stepID != step.Id) {

@@ -1202,7 +1202,7 @@ var File_allstop_v1_build_api_proto protoreflect.FileDescriptor
 const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\n" +
 	"\x1aallstop/v1/build_api.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/snapshot.proto\"\a\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/snapshot.proto\x1a\x16allstop/v1/trace.proto\"\a\n" +
 	"\x05Empty\"$\n" +
 	"\fBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\"\xf3\x04\n" +
@@ -1289,11 +1289,12 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\">\n" +
 	"\n" +
 	"ThreadList\x120\n" +
-	"\athreads\x18\x01 \x03(\v2\x16.allstop.v1.ThreadInfoR\athreads2\x98\x01\n" +
+	"\athreads\x18\x01 \x03(\v2\x16.allstop.v1.ThreadInfoR\athreads2\xda\x01\n" +
 	"\fBuildService\x12H\n" +
 	"\n" +
 	"WatchBuild\x12\x1d.allstop.v1.WatchBuildRequest\x1a\x19.allstop.v1.BuildProgress0\x01\x12>\n" +
-	"\tKillBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus2\xdb\x06\n" +
+	"\tKillBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x12@\n" +
+	"\bGetTrace\x12\x18.allstop.v1.BuildRequest\x1a\x18.allstop.v1.TraceSegment0\x012\xdb\x06\n" +
 	"\fDebugService\x12=\n" +
 	"\x06Attach\x12\x19.allstop.v1.AttachRequest\x1a\x16.allstop.v1.DebugEvent0\x01\x126\n" +
 	"\x06Detach\x12\x19.allstop.v1.DetachRequest\x1a\x11.allstop.v1.Empty\x12W\n" +
@@ -1353,8 +1354,9 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*PendingMessage)(nil),         // 26: allstop.v1.PendingMessage
 	(*Query)(nil),                  // 27: allstop.v1.Query
 	(*ThreadInfo)(nil),             // 28: allstop.v1.ThreadInfo
-	(*QueryResult)(nil),            // 29: allstop.v1.QueryResult
-	(*Program)(nil),                // 30: allstop.v1.Program
+	(*TraceSegment)(nil),           // 29: allstop.v1.TraceSegment
+	(*QueryResult)(nil),            // 30: allstop.v1.QueryResult
+	(*Program)(nil),                // 31: allstop.v1.Program
 }
 var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	18, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
@@ -1373,36 +1375,38 @@ var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	28, // 13: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
 	3,  // 14: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
 	1,  // 15: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
-	6,  // 16: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
-	7,  // 17: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
-	9,  // 18: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
-	5,  // 19: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
-	5,  // 20: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
-	11, // 21: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
-	1,  // 22: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
-	1,  // 23: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
-	12, // 24: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
-	14, // 25: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
-	15, // 26: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
-	1,  // 27: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
-	1,  // 28: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
-	4,  // 29: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
-	2,  // 30: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
-	8,  // 31: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
-	0,  // 32: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
-	10, // 33: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
-	0,  // 34: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
-	21, // 35: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
-	0,  // 36: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
-	21, // 37: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
-	21, // 38: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
-	13, // 39: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
-	29, // 40: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
-	0,  // 41: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
-	16, // 42: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
-	30, // 43: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
-	29, // [29:44] is the sub-list for method output_type
-	14, // [14:29] is the sub-list for method input_type
+	1,  // 16: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
+	6,  // 17: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
+	7,  // 18: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
+	9,  // 19: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
+	5,  // 20: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
+	5,  // 21: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
+	11, // 22: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
+	1,  // 23: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
+	1,  // 24: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
+	12, // 25: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
+	14, // 26: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
+	15, // 27: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
+	1,  // 28: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
+	1,  // 29: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
+	4,  // 30: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
+	2,  // 31: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
+	29, // 32: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
+	8,  // 33: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
+	0,  // 34: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
+	10, // 35: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
+	0,  // 36: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
+	21, // 37: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
+	0,  // 38: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
+	21, // 39: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
+	21, // 40: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
+	13, // 41: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
+	30, // 42: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
+	0,  // 43: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
+	16, // 44: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
+	31, // 45: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
+	30, // [30:46] is the sub-list for method output_type
+	14, // [14:30] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1417,6 +1421,7 @@ func file_allstop_v1_build_api_proto_init() {
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_pool_proto_init()
 	file_allstop_v1_snapshot_proto_init()
+	file_allstop_v1_trace_proto_init()
 	file_allstop_v1_build_api_proto_msgTypes[8].OneofWrappers = []any{
 		(*DebugEvent_Stopped)(nil),
 		(*DebugEvent_Running)(nil),

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	BuildService_WatchBuild_FullMethodName = "/allstop.v1.BuildService/WatchBuild"
 	BuildService_KillBuild_FullMethodName  = "/allstop.v1.BuildService/KillBuild"
+	BuildService_GetTrace_FullMethodName   = "/allstop.v1.BuildService/GetTrace"
 )
 
 // BuildServiceClient is the client API for BuildService service.
@@ -33,6 +34,8 @@ type BuildServiceClient interface {
 	WatchBuild(ctx context.Context, in *WatchBuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuildProgress], error)
 	// Returns once the build has ended and its commands are dead.
 	KillBuild(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*BuildStatus, error)
+	// Streams the trace as it is now.
+	GetTrace(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TraceSegment], error)
 }
 
 type buildServiceClient struct {
@@ -72,6 +75,25 @@ func (c *buildServiceClient) KillBuild(ctx context.Context, in *BuildRequest, op
 	return out, nil
 }
 
+func (c *buildServiceClient) GetTrace(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TraceSegment], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &BuildService_ServiceDesc.Streams[1], BuildService_GetTrace_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BuildRequest, TraceSegment]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type BuildService_GetTraceClient = grpc.ServerStreamingClient[TraceSegment]
+
 // BuildServiceServer is the server API for BuildService service.
 // All implementations must embed UnimplementedBuildServiceServer
 // for forward compatibility.
@@ -80,6 +102,8 @@ type BuildServiceServer interface {
 	WatchBuild(*WatchBuildRequest, grpc.ServerStreamingServer[BuildProgress]) error
 	// Returns once the build has ended and its commands are dead.
 	KillBuild(context.Context, *BuildRequest) (*BuildStatus, error)
+	// Streams the trace as it is now.
+	GetTrace(*BuildRequest, grpc.ServerStreamingServer[TraceSegment]) error
 	mustEmbedUnimplementedBuildServiceServer()
 }
 
@@ -95,6 +119,9 @@ func (UnimplementedBuildServiceServer) WatchBuild(*WatchBuildRequest, grpc.Serve
 }
 func (UnimplementedBuildServiceServer) KillBuild(context.Context, *BuildRequest) (*BuildStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method KillBuild not implemented")
+}
+func (UnimplementedBuildServiceServer) GetTrace(*BuildRequest, grpc.ServerStreamingServer[TraceSegment]) error {
+	return status.Error(codes.Unimplemented, "method GetTrace not implemented")
 }
 func (UnimplementedBuildServiceServer) mustEmbedUnimplementedBuildServiceServer() {}
 func (UnimplementedBuildServiceServer) testEmbeddedByValue()                      {}
@@ -146,6 +173,17 @@ func _BuildService_KillBuild_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BuildService_GetTrace_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BuildRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BuildServiceServer).GetTrace(m, &grpc.GenericServerStream[BuildRequest, TraceSegment]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type BuildService_GetTraceServer = grpc.ServerStreamingServer[TraceSegment]
+
 // BuildService_ServiceDesc is the grpc.ServiceDesc for BuildService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +200,11 @@ var BuildService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "WatchBuild",
 			Handler:       _BuildService_WatchBuild_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "GetTrace",
+			Handler:       _BuildService_GetTrace_Handler,
 			ServerStreams: true,
 		},
 	},

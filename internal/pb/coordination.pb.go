@@ -42,6 +42,7 @@ type NodeFrame struct {
 	//	*NodeFrame_LogpointOutput
 	//	*NodeFrame_Ended
 	//	*NodeFrame_SlotStatus
+	//	*NodeFrame_Spans
 	Kind          isNodeFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -197,6 +198,15 @@ func (x *NodeFrame) GetSlotStatus() *SlotStatus {
 	return nil
 }
 
+func (x *NodeFrame) GetSpans() *SpanBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeFrame_Spans); ok {
+			return x.Spans
+		}
+	}
+	return nil
+}
+
 type isNodeFrame_Kind interface {
 	isNodeFrame_Kind()
 }
@@ -246,6 +256,10 @@ type NodeFrame_SlotStatus struct {
 	SlotStatus *SlotStatus `protobuf:"bytes,16,opt,name=slot_status,json=slotStatus,proto3,oneof"`
 }
 
+type NodeFrame_Spans struct {
+	Spans *SpanBatch `protobuf:"bytes,17,opt,name=spans,proto3,oneof"`
+}
+
 func (*NodeFrame_GateStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_StopRequest) isNodeFrame_Kind() {}
@@ -268,6 +282,8 @@ func (*NodeFrame_Ended) isNodeFrame_Kind() {}
 
 func (*NodeFrame_SlotStatus) isNodeFrame_Kind() {}
 
+func (*NodeFrame_Spans) isNodeFrame_Kind() {}
+
 // ControllerFrame goes from a build's coordinator to a node. Field 3 uses the control link, the others the bulk link.
 type ControllerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -283,6 +299,7 @@ type ControllerFrame struct {
 	//	*ControllerFrame_LogAcknowledgement
 	//	*ControllerFrame_End
 	//	*ControllerFrame_Move
+	//	*ControllerFrame_SavedSpanLimit
 	Kind          isControllerFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -411,6 +428,15 @@ func (x *ControllerFrame) GetMove() *MoveOrder {
 	return nil
 }
 
+func (x *ControllerFrame) GetSavedSpanLimit() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_SavedSpanLimit); ok {
+			return x.SavedSpanLimit
+		}
+	}
+	return 0
+}
+
 type isControllerFrame_Kind interface {
 	isControllerFrame_Kind()
 }
@@ -448,6 +474,11 @@ type ControllerFrame_Move struct {
 	Move *MoveOrder `protobuf:"bytes,16,opt,name=move,proto3,oneof"`
 }
 
+type ControllerFrame_SavedSpanLimit struct {
+	// The node may discard its trace records with a lower sequence.
+	SavedSpanLimit uint64 `protobuf:"varint,17,opt,name=saved_span_limit,json=savedSpanLimit,proto3,oneof"`
+}
+
 func (*ControllerFrame_Directive) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Assignment) isControllerFrame_Kind() {}
@@ -463,6 +494,8 @@ func (*ControllerFrame_LogAcknowledgement) isControllerFrame_Kind() {}
 func (*ControllerFrame_End) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Move) isControllerFrame_Kind() {}
+
+func (*ControllerFrame_SavedSpanLimit) isControllerFrame_Kind() {}
 
 // Assignment gives a node the shard table.
 type Assignment struct {
@@ -1160,7 +1193,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\"\xb3\x05\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xe2\x05\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x129\n" +
@@ -1177,8 +1210,9 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x0flogpoint_output\x18\x0e \x01(\v2\x1a.allstop.v1.LogpointOutputH\x00R\x0elogpointOutput\x12\x16\n" +
 	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
-	"slotStatusB\x06\n" +
-	"\x04kind\"\xf6\x03\n" +
+	"slotStatus\x12-\n" +
+	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchH\x00R\x05spansB\x06\n" +
+	"\x04kind\"\xa2\x04\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1192,7 +1226,8 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x12hit_count_response\x18\r \x01(\v2\x1c.allstop.v1.HitCountResponseH\x00R\x10hitCountResponse\x12Q\n" +
 	"\x13log_acknowledgement\x18\x0e \x01(\v2\x1e.allstop.v1.LogAcknowledgementH\x00R\x12logAcknowledgement\x12\x12\n" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
-	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04moveB\x06\n" +
+	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12*\n" +
+	"\x10saved_span_limit\x18\x11 \x01(\x04H\x00R\x0esavedSpanLimitB\x06\n" +
 	"\x04kind\"\x80\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
@@ -1292,14 +1327,15 @@ var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*NodeResponse)(nil),       // 18: allstop.v1.NodeResponse
 	(*HitCountRequest)(nil),    // 19: allstop.v1.HitCountRequest
 	(*LogpointOutput)(nil),     // 20: allstop.v1.LogpointOutput
-	(*Directive)(nil),          // 21: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 22: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 23: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 24: allstop.v1.Program
-	(*Shard)(nil),              // 25: allstop.v1.Shard
-	(*ThreadInfo)(nil),         // 26: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 27: allstop.v1.LogLine
-	(*Value)(nil),              // 28: allstop.v1.Value
+	(*SpanBatch)(nil),          // 21: allstop.v1.SpanBatch
+	(*Directive)(nil),          // 22: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 23: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 24: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 25: allstop.v1.Program
+	(*Shard)(nil),              // 26: allstop.v1.Shard
+	(*ThreadInfo)(nil),         // 27: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 28: allstop.v1.LogLine
+	(*Value)(nil),              // 29: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	14, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
@@ -1312,29 +1348,30 @@ var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	19, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
 	20, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
 	5,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	21, // 10: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	2,  // 11: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	4,  // 12: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	22, // 13: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	23, // 14: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	7,  // 15: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	6,  // 16: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	24, // 17: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	25, // 18: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	12, // 19: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	13, // 20: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	9,  // 21: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	26, // 22: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	26, // 23: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	11, // 24: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	27, // 25: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	10, // 26: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	28, // 27: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
+	22, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	2,  // 12: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	4,  // 13: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	23, // 14: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	24, // 15: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	7,  // 16: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	6,  // 17: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	25, // 18: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	26, // 19: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	12, // 20: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	13, // 21: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	9,  // 22: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	27, // 23: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	27, // 24: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	11, // 25: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	28, // 26: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	10, // 27: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	29, // 28: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -1345,6 +1382,7 @@ func file_allstop_v1_coordination_proto_init() {
 	file_allstop_v1_epoch_proto_init()
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_pool_proto_init()
+	file_allstop_v1_trace_proto_init()
 	file_allstop_v1_coordination_proto_msgTypes[0].OneofWrappers = []any{
 		(*NodeFrame_GateStatus)(nil),
 		(*NodeFrame_StopRequest)(nil),
@@ -1357,6 +1395,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_LogpointOutput)(nil),
 		(*NodeFrame_Ended)(nil),
 		(*NodeFrame_SlotStatus)(nil),
+		(*NodeFrame_Spans)(nil),
 	}
 	file_allstop_v1_coordination_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerFrame_Directive)(nil),
@@ -1367,6 +1406,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*ControllerFrame_LogAcknowledgement)(nil),
 		(*ControllerFrame_End)(nil),
 		(*ControllerFrame_Move)(nil),
+		(*ControllerFrame_SavedSpanLimit)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -139,6 +139,15 @@ func (m *NodeFrame_SlotStatus) CloneVT() isNodeFrame_Kind {
 	return r
 }
 
+func (m *NodeFrame_Spans) CloneVT() isNodeFrame_Kind {
+	if m == nil {
+		return (*NodeFrame_Spans)(nil)
+	}
+	r := new(NodeFrame_Spans)
+	r.Spans = m.Spans.CloneVT()
+	return r
+}
+
 func (m *ControllerFrame) CloneVT() *ControllerFrame {
 	if m == nil {
 		return (*ControllerFrame)(nil)
@@ -229,6 +238,15 @@ func (m *ControllerFrame_Move) CloneVT() isControllerFrame_Kind {
 	}
 	r := new(ControllerFrame_Move)
 	r.Move = m.Move.CloneVT()
+	return r
+}
+
+func (m *ControllerFrame_SavedSpanLimit) CloneVT() isControllerFrame_Kind {
+	if m == nil {
+		return (*ControllerFrame_SavedSpanLimit)(nil)
+	}
+	r := new(ControllerFrame_SavedSpanLimit)
+	r.SavedSpanLimit = m.SavedSpanLimit
 	return r
 }
 
@@ -793,6 +811,31 @@ func (this *NodeFrame_SlotStatus) EqualVT(thatIface isNodeFrame_Kind) bool {
 	return true
 }
 
+func (this *NodeFrame_Spans) EqualVT(thatIface isNodeFrame_Kind) bool {
+	that, ok := thatIface.(*NodeFrame_Spans)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Spans, that.Spans; p != q {
+		if p == nil {
+			p = &SpanBatch{}
+		}
+		if q == nil {
+			q = &SpanBatch{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ControllerFrame) EqualVT(that *ControllerFrame) bool {
 	if this == that {
 		return true
@@ -1015,6 +1058,23 @@ func (this *ControllerFrame_Move) EqualVT(thatIface isControllerFrame_Kind) bool
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *ControllerFrame_SavedSpanLimit) EqualVT(thatIface isControllerFrame_Kind) bool {
+	that, ok := thatIface.(*ControllerFrame_SavedSpanLimit)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SavedSpanLimit != that.SavedSpanLimit {
+		return false
 	}
 	return true
 }
@@ -1680,6 +1740,27 @@ func (m *NodeFrame_SlotStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *NodeFrame_Spans) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NodeFrame_Spans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Spans != nil {
+		size, err := m.Spans.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ControllerFrame) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1882,6 +1963,20 @@ func (m *ControllerFrame_Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x82
 	}
+	return len(dAtA) - i, nil
+}
+func (m *ControllerFrame_SavedSpanLimit) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControllerFrame_SavedSpanLimit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedSpanLimit))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0x88
 	return len(dAtA) - i, nil
 }
 func (m *Assignment) MarshalVT() (dAtA []byte, err error) {
@@ -2719,6 +2814,18 @@ func (m *NodeFrame_SlotStatus) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *NodeFrame_Spans) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Spans != nil {
+		l = m.Spans.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ControllerFrame) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2829,6 +2936,15 @@ func (m *ControllerFrame_Move) SizeVT() (n int) {
 		l = m.Move.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *ControllerFrame_SavedSpanLimit) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedSpanLimit))
 	return n
 }
 func (m *Assignment) SizeVT() (n int) {
@@ -3593,6 +3709,47 @@ func (m *NodeFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &NodeFrame_SlotStatus{SlotStatus: v}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*NodeFrame_Spans); ok {
+				if err := oneof.Spans.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SpanBatch{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &NodeFrame_Spans{Spans: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3990,6 +4147,26 @@ func (m *ControllerFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &ControllerFrame_Move{Move: v}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedSpanLimit", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &ControllerFrame_SavedSpanLimit{SavedSpanLimit: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

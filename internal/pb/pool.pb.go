@@ -562,7 +562,9 @@ type BuildRecord struct {
 	// Present once the build has ended.
 	End *BuildEnd `protobuf:"bytes,16,opt,name=end,proto3" json:"end,omitempty"`
 	// The pool is at its limit of running builds, so the coordinator has not started.
-	Queued        bool `protobuf:"varint,17,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued bool `protobuf:"varint,17,opt,name=queued,proto3" json:"queued,omitempty"`
+	// Synced artifacts, each an encoded TraceSegment, in order.
+	TraceSegments []*ArtifactRef `protobuf:"bytes,18,rep,name=trace_segments,json=traceSegments,proto3" json:"trace_segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +716,13 @@ func (x *BuildRecord) GetQueued() bool {
 		return x.Queued
 	}
 	return false
+}
+
+func (x *BuildRecord) GetTraceSegments() []*ArtifactRef {
+	if x != nil {
+		return x.TraceSegments
+	}
+	return nil
 }
 
 type BuildOptions struct {
@@ -872,8 +881,11 @@ type BuildUpdate struct {
 	SavedLineCounts map[uint32]uint64 `protobuf:"bytes,8,rep,name=saved_line_counts,json=savedLineCounts,proto3" json:"saved_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	DebugState      []byte            `protobuf:"bytes,9,opt,name=debug_state,json=debugState,proto3,oneof" json:"debug_state,omitempty"`
 	End             *BuildEnd         `protobuf:"bytes,10,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Truncates trace_segments to trace_segment_index, then appends trace_segment.
+	TraceSegment      *ArtifactRef `protobuf:"bytes,11,opt,name=trace_segment,json=traceSegment,proto3" json:"trace_segment,omitempty"`
+	TraceSegmentIndex uint32       `protobuf:"varint,12,opt,name=trace_segment_index,json=traceSegmentIndex,proto3" json:"trace_segment_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BuildUpdate) Reset() {
@@ -974,6 +986,20 @@ func (x *BuildUpdate) GetEnd() *BuildEnd {
 		return x.End
 	}
 	return nil
+}
+
+func (x *BuildUpdate) GetTraceSegment() *ArtifactRef {
+	if x != nil {
+		return x.TraceSegment
+	}
+	return nil
+}
+
+func (x *BuildUpdate) GetTraceSegmentIndex() uint32 {
+	if x != nil {
+		return x.TraceSegmentIndex
+	}
+	return 0
 }
 
 // LogLine is one call of print. Shard and sequence identify it.
@@ -1166,7 +1192,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12&\n" +
 	"\x05owner\x18\x02 \x01(\v2\x10.allstop.v1.PeerR\x05owner\x12*\n" +
-	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\"\xdf\x05\n" +
+	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\"\x9f\x06\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
@@ -1188,7 +1214,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\vdebug_state\x18\x0f \x01(\fR\n" +
 	"debugState\x12&\n" +
 	"\x03end\x18\x10 \x01(\v2\x14.allstop.v1.BuildEndR\x03end\x12\x16\n" +
-	"\x06queued\x18\x11 \x01(\bR\x06queued\x1aB\n" +
+	"\x06queued\x18\x11 \x01(\bR\x06queued\x12>\n" +
+	"\x0etrace_segments\x18\x12 \x03(\v2\x17.allstop.v1.ArtifactRefR\rtraceSegments\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"P\n" +
@@ -1201,7 +1228,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12'\n" +
 	"\x10end_time_unix_ms\x18\x04 \x01(\x03R\rendTimeUnixMs\x12!\n" +
 	"\fthread_count\x18\x05 \x01(\x04R\vthreadCount\x122\n" +
-	"\x15dropped_message_count\x18\x06 \x01(\x04R\x13droppedMessageCount\"\x8d\x04\n" +
+	"\x15dropped_message_count\x18\x06 \x01(\x04R\x13droppedMessageCount\"\xfb\x04\n" +
 	"\vBuildUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1216,7 +1243,9 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\vdebug_state\x18\t \x01(\fH\x00R\n" +
 	"debugState\x88\x01\x01\x12&\n" +
 	"\x03end\x18\n" +
-	" \x01(\v2\x14.allstop.v1.BuildEndR\x03end\x1aB\n" +
+	" \x01(\v2\x14.allstop.v1.BuildEndR\x03end\x12<\n" +
+	"\rtrace_segment\x18\v \x01(\v2\x17.allstop.v1.ArtifactRefR\ftraceSegment\x12.\n" +
+	"\x13trace_segment_index\x18\f \x01(\rR\x11traceSegmentIndex\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0e\n" +
@@ -1303,18 +1332,20 @@ var file_allstop_v1_pool_proto_depIdxs = []int32{
 	19, // 13: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
 	16, // 14: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
 	10, // 15: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	1,  // 16: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	20, // 17: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	6,  // 18: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	19, // 19: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	17, // 20: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	10, // 21: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	12, // 22: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	19, // 16: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	1,  // 17: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	20, // 18: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	6,  // 19: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	19, // 20: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	17, // 21: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	10, // 22: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	19, // 23: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	12, // 24: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }

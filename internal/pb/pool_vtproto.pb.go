@@ -202,6 +202,13 @@ func (m *BuildRecord) CloneVT() *BuildRecord {
 		copy(tmpBytes, rhs)
 		r.DebugState = tmpBytes
 	}
+	if rhs := m.TraceSegments; rhs != nil {
+		tmpContainer := make([]*ArtifactRef, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TraceSegments = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -265,6 +272,8 @@ func (m *BuildUpdate) CloneVT() *BuildUpdate {
 	r.LogSegment = m.LogSegment.CloneVT()
 	r.LogSegmentIndex = m.LogSegmentIndex
 	r.End = m.End.CloneVT()
+	r.TraceSegment = m.TraceSegment.CloneVT()
+	r.TraceSegmentIndex = m.TraceSegmentIndex
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*Shard, len(rhs))
 		for k, v := range rhs {
@@ -637,6 +646,23 @@ func (this *BuildRecord) EqualVT(that *BuildRecord) bool {
 	if this.Queued != that.Queued {
 		return false
 	}
+	if len(this.TraceSegments) != len(that.TraceSegments) {
+		return false
+	}
+	for i, vx := range this.TraceSegments {
+		vy := that.TraceSegments[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ArtifactRef{}
+			}
+			if q == nil {
+				q = &ArtifactRef{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -760,6 +786,12 @@ func (this *BuildUpdate) EqualVT(that *BuildUpdate) bool {
 		return false
 	}
 	if !this.End.EqualVT(that.End) {
+		return false
+	}
+	if !this.TraceSegment.EqualVT(that.TraceSegment) {
+		return false
+	}
+	if this.TraceSegmentIndex != that.TraceSegmentIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1257,6 +1289,20 @@ func (m *BuildRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TraceSegments) > 0 {
+		for iNdEx := len(m.TraceSegments) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TraceSegments[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.Queued {
 		i--
 		if m.Queued {
@@ -1549,6 +1595,21 @@ func (m *BuildUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TraceSegmentIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TraceSegmentIndex))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.TraceSegment != nil {
+		size, err := m.TraceSegment.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.End != nil {
 		size, err := m.End.MarshalToSizedBufferVT(dAtA[:i])
@@ -1978,6 +2039,12 @@ func (m *BuildRecord) SizeVT() (n int) {
 	if m.Queued {
 		n += 3
 	}
+	if len(m.TraceSegments) > 0 {
+		for _, e := range m.TraceSegments {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2075,6 +2142,13 @@ func (m *BuildUpdate) SizeVT() (n int) {
 	if m.End != nil {
 		l = m.End.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TraceSegment != nil {
+		l = m.TraceSegment.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TraceSegmentIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TraceSegmentIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3780,6 +3854,40 @@ func (m *BuildRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Queued = bool(v != 0)
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceSegments", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TraceSegments = append(m.TraceSegments, &ArtifactRef{})
+			if err := m.TraceSegments[len(m.TraceSegments)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4462,6 +4570,61 @@ func (m *BuildUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceSegment", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TraceSegment == nil {
+				m.TraceSegment = &ArtifactRef{}
+			}
+			if err := m.TraceSegment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceSegmentIndex", wireType)
+			}
+			m.TraceSegmentIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TraceSegmentIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -149,12 +149,11 @@ func (s *State) updateBuild(update *pb.BuildUpdate, timeUnixMs int64) (*pb.Build
 	}
 	record.ThreadIdLimit = max(record.ThreadIdLimit, update.ThreadIdLimit)
 	record.EpochLimit = max(record.EpochLimit, update.EpochLimit)
-	if update.LogSegment != nil {
-		index := int(update.LogSegmentIndex)
-		if index > len(record.LogSegments) {
-			return nil, fmt.Errorf("%w: log segment index %d exceeds the segment count %d", ErrConflict, index, len(record.LogSegments))
-		}
-		record.LogSegments = append(record.LogSegments[:index:index], update.LogSegment)
+	if record.LogSegments, err = appendSegment(record.LogSegments, update.LogSegmentIndex, update.LogSegment); err != nil {
+		return nil, err
+	}
+	if record.TraceSegments, err = appendSegment(record.TraceSegments, update.TraceSegmentIndex, update.TraceSegment); err != nil {
+		return nil, err
 	}
 	if len(update.SavedLineCounts) > 0 {
 		counts := map[uint32]uint64{}
@@ -171,6 +170,17 @@ func (s *State) updateBuild(update *pb.BuildUpdate, timeUnixMs int64) (*pb.Build
 		s.storeBuild(record)
 	}
 	return record, nil
+}
+
+// appendSegment returns the segments before index followed by segment, or all segments if that is nil.
+func appendSegment(segments []*pb.ArtifactRef, index uint32, segment *pb.ArtifactRef) ([]*pb.ArtifactRef, error) {
+	if segment == nil {
+		return segments, nil
+	}
+	if int(index) > len(segments) {
+		return nil, fmt.Errorf("%w: segment index %d exceeds the segment count %d", ErrConflict, index, len(segments))
+	}
+	return append(segments[:index:index], segment), nil
 }
 
 // mergeShards returns a table in which each of changed has replaced or extended table.

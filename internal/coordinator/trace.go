@@ -1,0 +1,156 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/artifact"
+	"allstop/internal/pb"
+	"allstop/internal/trace"
+)
+
+const (
+	// traceSaveInterval applies to the records of nodes, which keep them until they are saved.
+	traceSaveInterval = 30 * time.Second
+	// epochSaveDelay keeps the saving of an epoch's span away from the stop and the inspection that
+	// follows it. No node has that span, so a crash within the delay loses it.
+	epochSaveDelay = time.Second
+	// lastTraceTimeout bounds how long the last records can delay the end of a build.
+	lastTraceTimeout = 2 * time.Second
+)
+
+func (c *Coordinator) addSpans(node string, batch *pb.SpanBatch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	batch.Node = node
+	if !c.trace.AddBatch(batch) {
+		c.acknowledgeSpans(node, trace.GetSequenceLimit(batch))
+	}
+	if c.trace.IsSegmentFull() {
+		c.traceSignal.raise()
+	}
+}
+
+func (c *Coordinator) addEpochSpans(event *pb.DebugEvent) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trace.AddDebugEvent(event)
+	c.traceSignal.raise()
+}
+
+func (c *Coordinator) acknowledgeSpans(node string, sequenceLimit uint64) {
+	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_SavedSpanLimit{SavedSpanLimit: sequenceLimit}})
+}
+
+func (c *Coordinator) getTraceContent() ([]*pb.ArtifactRef, *pb.TraceSegment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.trace.GetContent()
+}
+
+func (c *Coordinator) runTraceSaver(ctx context.Context) {
+	ticker := time.NewTicker(traceSaveInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-c.traceSignal:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-time.After(epochSaveDelay):
+		case <-ctx.Done():
+			return
+		}
+		if err := c.saveTraceSegment(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("trace records were not saved and will be retried", "build", c.record.Id, "error", err)
+		}
+	}
+}
+
+func (c *Coordinator) saveTraceSegment(ctx context.Context) error {
+	tail, update, err := c.writeTraceTail(ctx)
+	if update.TraceSegment == nil {
+		return err
+	}
+	// An update that was abandoned halfway could still be applied after its replacement.
+	if _, err := c.updateBuild(c.done, update); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trace.NoteSaved(tail, update.TraceSegment)
+	sequenceLimits := map[string]uint64{}
+	for _, batch := range tail.Batches {
+		sequenceLimits[batch.Node] = trace.GetSequenceLimit(batch)
+	}
+	for node := range c.members {
+		if limit := sequenceLimits[node]; limit > 0 {
+			c.acknowledgeSpans(node, limit)
+		}
+	}
+	return nil
+}
+
+// writeTraceTail stores the unsaved records as an artifact, and returns the update that appends it to
+// the build's record. That update is empty if there are no such records, and after an error.
+func (c *Coordinator) writeTraceTail(ctx context.Context) (*pb.TraceSegment, *pb.BuildUpdate, error) {
+	segments, tail := c.getTraceContent()
+	update := &pb.BuildUpdate{TraceSegmentIndex: uint32(len(segments))}
+	if len(tail.Batches) == 0 {
+		return tail, update, nil
+	}
+	content, err := tail.MarshalVT()
+	if err == nil {
+		update.TraceSegment, err = c.artifacts.Write(ctx, c.record.Id, content)
+	}
+	return tail, update, err
+}
+
+// startLastTraceWrite returns a function that waits for the update which completes the trace. The
+// build's end joins that update, so the trace adds no write to Raft.
+func (c *Coordinator) startLastTraceWrite() (waitForUpdate func() *pb.BuildUpdate) {
+	updates := make(chan *pb.BuildUpdate, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(c.done, lastTraceTimeout)
+		defer cancel()
+		_, update, err := c.writeTraceTail(ctx)
+		if err != nil {
+			slog.Warn("the last trace records of a build were not saved", "build", c.record.Id, "error", err)
+		}
+		updates <- update
+	}()
+	return func() *pb.BuildUpdate { return <-updates }
+}
+
+// SendTrace serves BuildService.GetTrace.
+func (c *Coordinator) SendTrace(ctx context.Context, send func(*pb.TraceSegment) error) error {
+	segments, tail := c.getTraceContent()
+	if err := SendSavedTrace(ctx, c.record.Id, segments, c.artifacts, send); err != nil {
+		return err
+	}
+	return send(tail)
+}
+
+// SendSavedTrace serves BuildService.GetTrace for a build that has no coordinator.
+func SendSavedTrace(ctx context.Context, build uint64, segments []*pb.ArtifactRef, artifacts *artifact.Remote, send func(*pb.TraceSegment) error) error {
+	for index, ref := range segments {
+		var segment *pb.TraceSegment
+		content, err := artifacts.Read(ctx, build, ref)
+		if err == nil {
+			segment, err = trace.DecodeSegment(content)
+		}
+		if err != nil {
+			return status.Errorf(codes.DataLoss, "read part %d of the build's trace: %v", index+1, err)
+		}
+		if err := send(segment); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package trace
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"allstop/internal/pb"
+)
+
+// firstProcessID keeps process ids apart from thread ids, since viewers take a thread whose id is that
+// of a process for its main thread.
+const firstProcessID = 2_000_000_000
+
+// chromeEvent is an event of the Chrome JSON trace format. Times are in microseconds.
+type chromeEvent struct {
+	Phase     string            `json:"ph"`
+	Category  string            `json:"cat,omitempty"`
+	Name      string            `json:"name"`
+	ProcessID int               `json:"pid"`
+	ThreadID  int               `json:"tid"`
+	Time      int64             `json:"ts"`
+	Duration  int64             `json:"dur"`
+	Arguments map[string]string `json:"args,omitempty"`
+}
+
+// WriteTimeline writes batches, in the order of their collection, in the Chrome JSON trace format.
+// Each node is a process, as is the coordinator, which is called title. Open spans end at endTime.
+func WriteTimeline(output io.Writer, title string, batches []*pb.SpanBatch, endTime time.Time) error {
+	// The writer keeps its first error, which Flush returns.
+	writer := bufio.NewWriter(output)
+	separator := ""
+	writeEvent := func(event chromeEvent) {
+		encoded, _ := json.Marshal(event)
+		_, _ = writer.WriteString(separator + "\n" + string(encoded))
+		separator = ","
+	}
+	_, _ = writer.WriteString(`{"displayTimeUnit":"ms","traceEvents":[`)
+
+	spans := mergeSpans(batches, endTime.UnixMicro())
+	processIDs := map[string]int{}
+	for _, span := range spans {
+		processIDs[span.node] = 0
+	}
+	for index, node := range slices.Sorted(maps.Keys(processIDs)) {
+		id := firstProcessID + index
+		processIDs[node] = id
+		writeEvent(chromeEvent{Phase: "M", Name: "process_name", ProcessID: id, ThreadID: id, Arguments: map[string]string{"name": cmp.Or(node, title)}})
+	}
+	namedTracks := map[track]bool{}
+	for _, span := range spans {
+		event := span.newEvent(processIDs[span.node], spans[0].StartUnixUs)
+		if name := span.getTrackName(); name != "" && !namedTracks[span.getTrack()] {
+			namedTracks[span.getTrack()] = true
+			writeEvent(chromeEvent{Phase: "M", Name: "thread_name", ProcessID: event.ProcessID, ThreadID: event.ThreadID, Arguments: map[string]string{"name": name}})
+		}
+		writeEvent(event)
+	}
+	_, _ = writer.WriteString("\n]}\n")
+	return writer.Flush()
+}
+
+func (s mergedSpan) newEvent(processID int, originUnixUs int64) chromeEvent {
+	event := chromeEvent{
+		Phase: "X", Category: strings.ToLower(strings.TrimPrefix(s.Kind.String(), "SPAN_KIND_")), Name: s.Name,
+		ProcessID: processID, ThreadID: cmp.Or(int(s.Thread), processID), Time: s.StartUnixUs - originUnixUs, Duration: s.EndUnixUs - s.StartUnixUs,
+	}
+	if s.Kind == pb.SpanKind_SPAN_KIND_TRUNCATION {
+		event.Phase, event.Name = "i", "later spans are missing: the trace has reached a size limit"
+	}
+	if s.Detail != "" {
+		event.Arguments = map[string]string{"detail": s.Detail}
+	}
+	return event
+}
+
+func (s mergedSpan) getTrackName() string {
+	switch s.Kind {
+	case pb.SpanKind_SPAN_KIND_THREAD:
+		return s.Name
+	case pb.SpanKind_SPAN_KIND_EPOCH:
+		return "epochs"
+	}
+	return ""
+}
