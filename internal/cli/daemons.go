@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,9 @@ import (
 	"allstop/internal/limits"
 	"allstop/internal/node"
 )
+
+// defaultCommandUser runs the commands of an agent that runs as root.
+const defaultCommandUser = "nobody"
 
 // daemonFlags are the flags that controllers and nodes share.
 type daemonFlags struct {
@@ -95,6 +99,9 @@ func (app *application) newNodeCommand() *cobra.Command {
 			if config.Slots < 0 {
 				return newUsageError("--slots is %d, expected at least 1", config.Slots)
 			}
+			if config.CommandUser == "" && os.Geteuid() == 0 {
+				config.CommandUser = defaultCommandUser
+			}
 			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
 			config.DataDirectory, config.CredentialsFile, config.Controllers = flags.dataDirectory, flags.credentialsFile, flags.controllers
 			return app.runDaemon(ctx, &flags, config.Controllers, func() error { return node.Run(ctx, config) })
@@ -103,7 +110,7 @@ func (app *application) newNodeCommand() *cobra.Command {
 	flags.register(command, "the controllers, as `HOST:PORT,...`")
 	command.Flags().StringArrayVar(&labels, "label", nil, "`KEY=VALUE` for placement; repeatable; zone names the failure domain")
 	command.Flags().IntVar(&config.Slots, "slots", 0, "number `N` of CPU slots for commands (default the number of CPUs)")
-	command.Flags().StringVar(&config.CommandUser, "command-user", "", "`USER` that runs commands, if the agent runs as root")
+	command.Flags().StringVar(&config.CommandUser, "command-user", "", "`USER` that runs commands if the agent runs as root; root gives them its keys (default "+defaultCommandUser+")")
 	addFreezerFlag(command, &config.Freezer, "auto")
 	return command
 }

@@ -16,7 +16,8 @@ type account syscall.Credential
 
 // lookUpAccount returns nil if commands run as the agent's own user.
 func lookUpAccount(name string) (*account, error) {
-	if name == "" {
+	// Root needs no entry in /etc/passwd, which a container may lack.
+	if name == "" || name == "root" && os.Geteuid() == 0 {
 		return nil, nil
 	}
 	entry, err := user.Lookup(name)
@@ -97,4 +98,13 @@ func (a *account) transferDirectory(directory commandDirectory) error {
 		}
 	}
 	return os.Chmod(string(directory), 0o711)
+}
+
+// checkOwner refuses a file of another user. Where fs.protected_hardlinks is off, a command can link a
+// file that it cannot read into its directory, and the agent would read it in the command's stead.
+func (a *account) checkOwner(info fs.FileInfo) error {
+	if owner := info.Sys().(*syscall.Stat_t).Uid; owner != a.Uid {
+		return fmt.Errorf("the file belongs to uid %d, expected the command's uid %d", owner, a.Uid)
+	}
+	return nil
 }

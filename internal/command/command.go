@@ -237,7 +237,7 @@ func (c *Command) ReadOutput() (stdout, stderr []byte) {
 // OpenOutput opens the regular file at path, relative to the working directory. It never follows a link
 // out of that directory. The error wraps fs.ErrNotExist if there is no such file.
 func (c *Command) OpenOutput(path string) (*os.File, error) {
-	return c.directory.openOutput(path)
+	return c.directory.openOutput(path, c.group.runner.platform.checkOutput)
 }
 
 // Close kills the command, waits for it and removes its directory.

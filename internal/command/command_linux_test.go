@@ -180,6 +180,9 @@ func TestCommandUserCannotReadAgentFiles(t *testing.T) {
 		script := `set -e; id -un >/dev/stdout; cat src/input; touch src/output "$HOME/a" "$TMPDIR/a"; cat "$KEY" || echo denied`
 		require.NoError(t, command.Start(t.Context(), []string{"sh", "-c", script}, []string{"KEY=" + keyPath}))
 		require.Equal(t, "nobody\ninput\ndenied\n", waitForSuccess(t, command))
+		require.NoError(t, os.Link(keyPath, filepath.Join(command.GetDirectory(), "link")))
+		_, err = command.OpenOutput("link")
+		require.ErrorContains(t, err, "belongs to uid 0")
 		requireNoProgress(t, group, startScript(t, group, "while :; do env printf x; done"), 20)
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"allstop/internal/limits"
 )
 
 // staleRemovalTimeout bounds the wait for the supervisors of an earlier agent to kill their commands.
@@ -39,14 +41,15 @@ func (d commandDirectory) listChildren() []string {
 	return []string{d.getWorkPath(), d.getHomePath(), d.getTemporaryPath()}
 }
 
-func (d commandDirectory) openOutput(path string) (*os.File, error) {
+// openOutput opens the regular file at path, if checkOutput accepts it.
+func (d commandDirectory) openOutput(path string, checkOutput func(fs.FileInfo) error) (*os.File, error) {
 	// A command may have replaced its working directory with a link.
 	if info, err := os.Lstat(d.getWorkPath()); err != nil || !info.IsDir() {
-		return nil, fmt.Errorf("output %q: the command removed its working directory: %w", path, fs.ErrNotExist)
+		return nil, fmt.Errorf("the command removed its working directory: %w", fs.ErrNotExist)
 	}
 	root, err := os.OpenRoot(d.getWorkPath())
 	if err != nil {
-		return nil, fmt.Errorf("output %q: %w", path, err)
+		return nil, err
 	}
 	defer root.Close()
 	// Without O_NONBLOCK, opening a FIFO waits for a writer.
@@ -55,15 +58,21 @@ func (d commandDirectory) openOutput(path string) (*os.File, error) {
 		err = fs.ErrNotExist
 	}
 	if err != nil {
-		return nil, fmt.Errorf("output %q: %w", path, err)
+		return nil, err
 	}
 	info, err := file.Stat()
-	if err == nil && !info.Mode().IsRegular() {
+	switch {
+	case err != nil:
+	case !info.Mode().IsRegular():
 		err = fmt.Errorf("mode is %s, expected a regular file", info.Mode())
+	case info.Size() > limits.ArtifactSize:
+		err = fmt.Errorf("the file has %d bytes, which exceeds the limit of %d for an artifact", info.Size(), int64(limits.ArtifactSize))
+	default:
+		err = checkOutput(info)
 	}
 	if err != nil {
 		file.Close()
-		return nil, fmt.Errorf("output %q: %w", path, err)
+		return nil, err
 	}
 	return file, nil
 }

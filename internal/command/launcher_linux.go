@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -82,7 +83,24 @@ func (l *launcher) startProcess(request *startRequest, outputs []*os.File) (pid 
 			return err
 		})
 	})
+	if errors.Is(err, unix.E2BIG) {
+		err = fmt.Errorf("%w: %s", err, describeArgumentSizes(request))
+	}
 	return pid, err
+}
+
+// describeArgumentSizes compares the arguments and environment of request with the limits of execve(2).
+func describeArgumentSizes(request *startRequest) string {
+	const pointerSize, maxTotalSize = 8, 6 << 20
+	var longestSize, totalSize int
+	for _, text := range slices.Concat(request.Argv, request.Env) {
+		longestSize, totalSize = max(longestSize, len(text)), totalSize+len(text)+1+pointerSize
+	}
+	var stack unix.Rlimit
+	if limit := 32*os.Getpagesize() - 1; longestSize > limit || unix.Getrlimit(unix.RLIMIT_STACK, &stack) != nil {
+		return fmt.Sprintf("the longest argument or variable has %d bytes, and the kernel's limit is %d", longestSize, limit)
+	}
+	return fmt.Sprintf("the arguments and variables take %d bytes, and the kernel's limit is %d", totalSize, min(stack.Cur/4, maxTotalSize))
 }
 
 // resolveProgram finds request.Argv[0] as execvp would in the command's directory and environment.

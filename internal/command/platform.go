@@ -1,10 +1,14 @@
 package command
 
+import "io/fs"
+
 // platform is the operating system's part of a Runner.
 type platform interface {
 	getFreezer() string
 	// prepareTree does the slow part of a start, which a freeze need not wait for.
 	prepareTree(directory commandDirectory) (processTree, error)
+	// checkOutput refuses a file that a command cannot have written.
+	checkOutput(info fs.FileInfo) error
 	// close requires that every processTree was released.
 	close()
 }

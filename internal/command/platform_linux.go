@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -65,6 +66,13 @@ func (p *linuxPlatform) getFreezer() string {
 		return FreezerCgroup
 	}
 	return FreezerSignal
+}
+
+func (p *linuxPlatform) checkOutput(info fs.FileInfo) error {
+	if p.account == nil {
+		return nil
+	}
+	return p.account.checkOwner(info)
 }
 
 func (p *linuxPlatform) acquireSupervisor() (*supervisor, error) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,10 +44,10 @@ func ParseCredentials(bundle []byte) (*Credentials, error) {
 	return credentials, nil
 }
 
-// LoadCredentials reads the bundle at path. When the file is replaced by a valid bundle for the
-// same role and name, connections made from one second later use it.
+// LoadCredentials reads the bundle at path, which other users must be unable to access. When the file
+// is replaced by a valid bundle for the same role and name, connections made from one second later use it.
 func LoadCredentials(path string) (*Credentials, error) {
-	bundle, err := os.ReadFile(path)
+	bundle, err := readPrivateFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read credentials: %w", err)
 	}
@@ -126,7 +125,7 @@ func (c *Credentials) reloadFile() error {
 		return nil
 	}
 	c.reloadTime = time.Now()
-	content, err := os.ReadFile(c.path)
+	content, err := readPrivateFile(c.path)
 	if err != nil || bytes.Equal(content, c.content) {
 		return err
 	}

@@ -16,6 +16,19 @@ func WriteCredentials(path string, bundle []byte) error {
 	return nil
 }
 
+// readPrivateFile refuses a file that all users can access. Group bits pass, because they also show
+// the mask of an access control list, such as systemd gives a service's credentials.
+func readPrivateFile(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o006 != 0 && runtime.GOOS != "windows" {
+		return nil, fmt.Errorf("%s has mode %04o, which exposes its private key to all users; run chmod 600 %[1]s", path, mode)
+	}
+	return os.ReadFile(path)
+}
+
 // writePrivateFile syncs content to a temporary file of mode 0600, which publish gives the name path.
 func writePrivateFile(path string, content []byte, publish func(temporaryPath, path string) error) error {
 	directory := filepath.Dir(path)

@@ -44,7 +44,6 @@ const formatVersion = 1
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._@+-]{0,63}$`)
 
-// ValidateSubject returns an error unless credentials can be issued for role and name.
 // ValidateSubject returns an error unless an authority can issue a certificate for role and name.
 func ValidateSubject(role Role, name string) error {
 	switch role {

@@ -63,7 +63,7 @@ func reserveAddress(t *testing.T) string {
 }
 
 func TestOperatorSetsUpAndAdministersAPool(t *testing.T) {
-	pool := manualPool{t, t.TempDir()}
+	pool := manualPool{t, harness.CreateSearchableDirectory(t)}
 	harness.Run(t, "credentials", "create-authority", "--authority", pool.getPath("authority")).RequireSuccess(t)
 	requireFailure(t, harness.Run(t, "credentials", "create-authority", "--authority", pool.getPath("authority")), 2, "already holds")
 	address := reserveAddress(t)

@@ -130,3 +130,12 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
 	}
 }
+
+// CreateSearchableDirectory is t.TempDir for the data of a node, whose commands run as another user if
+// the test runs as root.
+func CreateSearchableDirectory(t testing.TB) string {
+	t.Helper()
+	directory := t.TempDir()
+	require.NoError(t, errors.Join(os.Chmod(filepath.Dir(directory), 0o755), os.Chmod(directory, 0o755)))
+	return directory
+}
