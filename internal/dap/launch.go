@@ -10,6 +10,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/debugger"
 	"allstop/internal/localcluster"
+	"allstop/internal/pb"
 )
 
 const defaultNodeCount = 8
@@ -52,6 +53,7 @@ type launchArguments struct {
 	Program     string            `json:"program"`
 	Params      map[string]string `json:"params"`
 	Nodes       int               `json:"nodes"`
+	MaxNodes    uint32            `json:"maxNodes"`
 	StopOnEntry bool              `json:"stopOnEntry"`
 	NoDebug     bool              `json:"noDebug"`
 }
@@ -107,6 +109,7 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 	}
 	submission := client.Submission{
 		File: arguments.resolvePath(arguments.Program), Workspace: arguments.resolvePath(arguments.Workspace), Params: arguments.Params,
+		Options: &pb.BuildOptions{MaxNodes: arguments.MaxNodes},
 	}
 	return a.requestBuild(request, arguments.buildArguments, func(ctx context.Context, configPath string, handle func(debugger.Event)) (*poolConnection, *debugger.Session, error) {
 		pool, err := a.preparePool(ctx, configPath, cmp.Or(arguments.Nodes, defaultNodeCount), submission)
