@@ -18,8 +18,8 @@ import (
 
 // environment is the binary and the cluster that a scenario measures.
 type environment struct {
-	binary, configPath string
-	nodeCount, slots   int
+	binary, configPath             string
+	nodeCount, slots, maxNodeCount int
 	// directory holds the workspace and, if the benchmark made them, the binary and the cluster.
 	directory, clusterDirectory string
 }
@@ -30,6 +30,7 @@ func defineEnvironment(flags *flag.FlagSet) *environment {
 	flags.StringVar(&env.configPath, "config", "", "the client configuration of a running cluster (default: a local cluster)")
 	flags.IntVar(&env.nodeCount, "nodes", 300, "the number of nodes of the local cluster")
 	flags.IntVar(&env.slots, "slots", 2, "the CPU slots of each node of the local cluster")
+	flags.IntVar(&env.maxNodeCount, "max-nodes", 300, "the most nodes that one build spreads over")
 	return env
 }
 
@@ -51,6 +52,11 @@ func (e *environment) open(ctx context.Context) (err error) {
 	}
 	e.clusterDirectory = filepath.Join(e.directory, "cluster")
 	e.configPath = filepath.Join(e.clusterDirectory, "client.json")
+	return e.startCluster(ctx)
+}
+
+// startCluster starts the members of the local cluster that are down.
+func (e *environment) startCluster(ctx context.Context) error {
 	return e.run(ctx, nil, "cluster", "up", "--directory", e.clusterDirectory, "--nodes", strconv.Itoa(e.nodeCount), "--controllers", "3", "--slots", strconv.Itoa(e.slots))
 }
 
@@ -97,12 +103,24 @@ func (e *environment) launch(ctx context.Context, name string, params map[string
 	for key, value := range params {
 		textParams[key] = strconv.Itoa(value)
 	}
-	arguments := dapclient.Object{"program": e.getProgramPath(name), "config": e.configPath, "params": textParams}
+	arguments := dapclient.Object{"program": e.getProgramPath(name), "config": e.configPath, "params": textParams, "maxNodes": e.maxNodeCount}
 	if err := client.Begin(ctx, "launch", arguments, func() error { return e.setBreakpoints(ctx, client, name, markers...) }); err != nil {
 		client.Close()
 		return nil, err
 	}
 	return client, nil
+}
+
+// waitForResult waits for the end of the client's build, and decodes its result.
+func waitForResult(ctx context.Context, client *dapclient.Client, result any) error {
+	build, err := client.WaitForEnd(ctx)
+	if err != nil {
+		return err
+	}
+	if build.State != "succeeded" {
+		return fmt.Errorf("the state of %s is %s: %s", build.Build, build.State, build.Error)
+	}
+	return json.Unmarshal(build.Result, result)
 }
 
 func (e *environment) setBreakpoints(ctx context.Context, client *dapclient.Client, name string, markers ...string) error {

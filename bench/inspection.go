@@ -9,6 +9,17 @@ import (
 	"allstop/test/dapclient"
 )
 
+func getCheckedSnapshot(ctx context.Context, client *dapclient.Client, stopped dapclient.Stopped, threadCount int) (dapclient.Snapshot, error) {
+	snapshot, err := client.GetSnapshot(ctx)
+	if err == nil {
+		err = checkSnapshot(snapshot, stopped, threadCount)
+	}
+	if err != nil {
+		return snapshot, fmt.Errorf("epoch %d: %w", stopped.Epoch, err)
+	}
+	return snapshot, nil
+}
+
 // checkSnapshot returns an error unless snapshot is the coherent picture that stopped announced.
 func checkSnapshot(snapshot dapclient.Snapshot, stopped dapclient.Stopped, threadCount int) error {
 	if snapshot.Epoch != stopped.Epoch || len(snapshot.Threads) != threadCount {

@@ -25,11 +25,13 @@ type scenario func(flags *flag.FlagSet) func(ctx context.Context, env *environme
 
 var scenarios = map[string]scenario{
 	"storms": defineStorms,
+	"pool":   definePool,
+	"silent": defineSilent,
 }
 
 func main() {
-	if len(os.Args) < 2 || scenarios[os.Args[1]] == nil {
-		fmt.Fprintf(os.Stderr, "usage: bench SCENARIO [flags]\nscenarios: %v\n", slices.Sorted(maps.Keys(scenarios)))
+	if len(os.Args) < 2 || scenarios[os.Args[1]] == nil && os.Args[1] != mergeCommand {
+		fmt.Fprintf(os.Stderr, "usage: bench SCENARIO [flags]\n       bench merge FILE...\nscenarios: %v\n", slices.Sorted(maps.Keys(scenarios)))
 		os.Exit(2)
 	}
 	if err := runScenario(os.Args[1], os.Args[2:]); err != nil {
@@ -39,6 +41,9 @@ func main() {
 }
 
 func runScenario(name string, arguments []string) error {
+	if name == mergeCommand {
+		return mergePoolRecords(arguments)
+	}
 	flags := flag.NewFlagSet(name, flag.ExitOnError)
 	env := defineEnvironment(flags)
 	run := scenarios[name](flags)
@@ -52,4 +57,14 @@ func runScenario(name string, arguments []string) error {
 		return err
 	}
 	return run(ctx, env)
+}
+
+// setDefaults changes the default values of flags that shared code has declared.
+func setDefaults(flags *flag.FlagSet, values map[string]string) {
+	for name, value := range values {
+		flags.Lookup(name).DefValue = value
+		if err := flags.Set(name, value); err != nil {
+			panic(err)
+		}
+	}
 }

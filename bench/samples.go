@@ -31,3 +31,27 @@ func (s samples) printRow(label string) {
 		fmt.Printf("%-52s p50 %7.1f  p99 %7.1f  max %7.1f ms  (n=%d)\n", label, s.getQuantileMs(0.5), s.getQuantileMs(0.99), s.getQuantileMs(1), len(s))
 	}
 }
+
+// row is a measure with its label.
+type row struct {
+	Label   string  `json:"label"`
+	Samples samples `json:"samples_ns"`
+}
+
+func printRows(rows []row) {
+	for _, row := range rows {
+		row.Samples.printRow(row.Label)
+	}
+}
+
+// histogram is a build program's list of (milliseconds, count).
+type histogram [][2]int
+
+func (h histogram) listSamples() (expanded samples) {
+	for _, bucket := range h {
+		for range bucket[1] {
+			expanded.add(time.Duration(bucket[0]) * time.Millisecond)
+		}
+	}
+	return expanded
+}

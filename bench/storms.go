@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"time"
@@ -14,13 +13,12 @@ const (
 	typicalProgram  = "typical.star"
 	stormMarker     = "# storm breakpoint"
 	immediateMarker = "# immediate breakpoint"
-	// listingCount is the number of stops at which all stacks are listed in each way.
-	listingCount = 10
+	deliveryLabel   = "7  message delivery (build clock, whole ms)"
 )
 
 // stormOptions are the parameters of typical.star.
 type stormOptions struct {
-	threadCount, rate, stormCount, stormIntervalMs, stormThreadCount, compilerCount, warmupMs, stepCount int
+	threadCount, rate, stormCount, stormIntervalMs, stormThreadCount, compilerCount, warmupMs, stepCount, listingCount int
 }
 
 func defineStormOptions(flags *flag.FlagSet) *stormOptions {
@@ -33,6 +31,7 @@ func defineStormOptions(flags *flag.FlagSet) *stormOptions {
 	flags.IntVar(&options.compilerCount, "compilers", 16, "threads that run CPU-bound commands; two for each core saturate a cluster")
 	flags.IntVar(&options.warmupMs, "warmup-ms", 10000, "build time before anything is measured")
 	flags.IntVar(&options.stepCount, "steps", 100, "steps after the last storm")
+	flags.IntVar(&options.listingCount, "listings", 10, "stops at which all stacks are listed, in each of two ways")
 	return options
 }
 
@@ -41,6 +40,8 @@ type stormRun struct {
 	*stormOptions
 	env    *environment
 	client *dapclient.Client
+	// startTime is when main was allowed to start.
+	startTime time.Time
 
 	hitToStopped, continueToStopped, hitToShown, steps samples
 	sequentialListings, pipelinedListings              samples
@@ -52,14 +53,19 @@ type stormRun struct {
 }
 
 type typicalResult struct {
-	NodeCount      int      `json:"node_count"`
-	StormNodeCount int      `json:"storm_node_count"`
-	SpawnMs        int      `json:"spawn_ms"`
-	Passes         int      `json:"passes"`
-	SentCount      int      `json:"sent_count"`
-	ReceivedCount  int      `json:"received_count"`
-	DurationMs     int      `json:"duration_ms"`
-	DeliveryMs     [][2]int `json:"delivery_ms"`
+	NodeCount      int       `json:"node_count"`
+	StormNodeCount int       `json:"storm_node_count"`
+	SpawnMs        int       `json:"spawn_ms"`
+	Passes         int       `json:"passes"`
+	SentCount      int       `json:"sent_count"`
+	ReceivedCount  int       `json:"received_count"`
+	DurationMs     int       `json:"duration_ms"`
+	DeliveryMs     histogram `json:"delivery_ms"`
+}
+
+// getMessageRate returns the messages a second of build time.
+func (r typicalResult) getMessageRate() float64 {
+	return float64(r.ReceivedCount) * 1000 / float64(r.DurationMs)
 }
 
 // defineStorms is the main scenario: targets 1, 3, 4, 6 and 7 on one typical build.
@@ -75,12 +81,18 @@ func defineStorms(flags *flag.FlagSet) func(context.Context, *environment) error
 	}
 }
 
-func (r *stormRun) drive(ctx context.Context) (err error) {
+func (r *stormRun) launch(ctx context.Context, markers ...string) (err error) {
 	params := map[string]int{
 		"threads": r.threadCount, "rate": r.rate, "storms": r.stormCount, "storm_threads": r.stormThreadCount,
 		"compilers": r.compilerCount, "warmup_ms": r.warmupMs, "steps": r.stepCount, "storm_interval_ms": r.stormIntervalMs,
 	}
-	if r.client, err = r.env.launch(ctx, typicalProgram, params, stormMarker, immediateMarker); err != nil {
+	r.client, err = r.env.launch(ctx, typicalProgram, params, markers...)
+	r.startTime = time.Now()
+	return err
+}
+
+func (r *stormRun) drive(ctx context.Context) error {
+	if err := r.launch(ctx, stormMarker, immediateMarker); err != nil {
 		return err
 	}
 	defer r.client.Close()
@@ -125,12 +137,9 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 		} else if err := r.measureStorm(ctx, stopped); err != nil {
 			return stopped, err
 		}
-		snapshot, err := r.client.GetSnapshot(ctx)
-		if err == nil {
-			err = checkSnapshot(snapshot, stopped, r.threadCount)
-		}
+		snapshot, err := getCheckedSnapshot(ctx, r.client, stopped, r.threadCount)
 		if err != nil {
-			return stopped, fmt.Errorf("epoch %d: %w", stopped.Epoch, err)
+			return stopped, err
 		}
 		previousCount := stormHitCount
 		for _, thread := range snapshot.Threads {
@@ -178,7 +187,7 @@ func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) 
 	if pipelined {
 		listings = &r.pipelinedListings
 	}
-	if len(*listings) < listingCount {
+	if len(*listings) < r.listingCount {
 		return listings.measure(func() error { return listStacks(ctx, r.client, r.threadCount, pipelined) })
 	}
 	err := showStop(ctx, r.client, stopped)
@@ -187,50 +196,53 @@ func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) 
 }
 
 func (r *stormRun) checkResult(ctx context.Context) error {
-	build, err := r.client.WaitForEnd(ctx)
-	if err != nil {
-		return err
-	}
-	if build.State != "succeeded" {
-		return fmt.Errorf("the build's state is %s: %s", build.State, build.Error)
-	}
-	if err := json.Unmarshal(build.Result, &r.result); err != nil {
+	if err := waitForResult(ctx, r.client, &r.result); err != nil {
 		return err
 	}
 	if expected := 2 * r.stormCount * r.stormThreadCount; r.result.Passes != expected || r.result.ReceivedCount != r.result.SentCount {
-		return fmt.Errorf("wrong result, expected %d passes and every message: %s", expected, build.Result)
+		return fmt.Errorf("wrong result, expected %d passes and every message: %+v", expected, r.result)
 	}
 	return nil
 }
 
+func (r *stormRun) listStopRows() []row {
+	return []row{
+		{"   first hit to epoch open (two clocks)", r.hitToOpen},
+		{"   open to stop broadcast", r.broadcasts},
+		{"   open to median report", r.medianReports},
+		{"   open to last report", r.lastReports},
+		{"   open to snapshot published", r.publications},
+		{"   open to stopped event (two clocks)", r.deliveries},
+		{"   last node: threads parked", r.slowestParks},
+		{"   last node: commands frozen", r.slowestFreezes},
+		{"   last node: report sent", r.slowestTotals},
+		{"1  first hit to stopped (two clocks)", r.hitToStopped},
+		{"1  continue to stopped (one clock)", r.continueToStopped},
+	}
+}
+
+func (r *stormRun) listInspectionRows() []row {
+	return []row{
+		{"3  first hit to threads, stack and variables", r.hitToShown},
+		{"4  thread list and all stacks, pipelined", r.pipelinedListings},
+		{"4  thread list and all stacks, sequential", r.sequentialListings},
+		{"6  step to stopped", r.steps},
+	}
+}
+
+func printStopCounts(stormCount, splitCount, epochCount, incompleteCount, notStoppedCount int) {
+	fmt.Printf("1  %d storms, %d split; %d epochs checked, %d incomplete, with %d threads not stopped\n",
+		stormCount, splitCount, epochCount, incompleteCount, notStoppedCount)
+}
+
 func (r *stormRun) printFigures() {
 	result := r.result
-	var deliveryTimes samples
-	for _, bucket := range result.DeliveryMs {
-		for range bucket[1] {
-			deliveryTimes.add(time.Duration(bucket[0]) * time.Millisecond)
-		}
-	}
 	fmt.Printf("%d threads on %d nodes, %d compilers; storms of %d threads on %d nodes; the result is right\n",
 		r.threadCount, result.NodeCount, r.compilerCount, r.stormThreadCount, result.StormNodeCount)
-	r.hitToOpen.printRow("   first hit to epoch open (two clocks)")
-	r.broadcasts.printRow("   open to stop broadcast")
-	r.medianReports.printRow("   open to median report")
-	r.lastReports.printRow("   open to last report")
-	r.publications.printRow("   open to snapshot published")
-	r.deliveries.printRow("   open to stopped event (two clocks)")
-	r.slowestParks.printRow("   last node: threads parked")
-	r.slowestFreezes.printRow("   last node: commands frozen")
-	r.slowestTotals.printRow("   last node: report sent")
-	r.hitToStopped.printRow("1  first hit to stopped (two clocks)")
-	r.continueToStopped.printRow("1  continue to stopped (one clock)")
-	fmt.Printf("1  %d storms, %d split; %d epochs checked, %d incomplete, with %d threads not stopped\n",
-		r.stormCount, r.splitCount, r.epochCount, r.incompleteCount, r.notStoppedCount)
-	r.hitToShown.printRow("3  first hit to threads, stack and variables")
-	r.pipelinedListings.printRow("4  thread list and all stacks, pipelined")
-	r.sequentialListings.printRow("4  thread list and all stacks, sequential")
-	r.steps.printRow("6  step to stopped")
-	deliveryTimes.printRow("7  message delivery (build clock, whole ms)")
-	fmt.Printf("7  %d messages, %.0f a second of build time\n", result.ReceivedCount, float64(result.ReceivedCount)*1000/float64(result.DurationMs))
+	printRows(r.listStopRows())
+	printStopCounts(r.stormCount, r.splitCount, r.epochCount, r.incompleteCount, r.notStoppedCount)
+	printRows(r.listInspectionRows())
+	result.DeliveryMs.listSamples().printRow(deliveryLabel)
+	fmt.Printf("7  %d messages, %.0f a second of build time\n", result.ReceivedCount, result.getMessageRate())
 	fmt.Printf("8  all threads running %d ms after the first spawn\n", result.SpawnMs)
 }
