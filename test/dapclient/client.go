@@ -9,13 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/textproto"
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
-
-	"github.com/google/go-dap"
 )
 
 // Object is the arguments of a request.
@@ -88,7 +88,7 @@ func (c *Client) Close() {
 func (c *Client) readMessages(reader *bufio.Reader) {
 	defer close(c.closed)
 	for {
-		content, err := dap.ReadBaseMessage(reader)
+		content, err := readContent(reader)
 		message := &Message{Time: time.Now()}
 		if err != nil || json.Unmarshal(content, message) != nil {
 			return
@@ -104,6 +104,21 @@ func (c *Client) readMessages(reader *bufio.Reader) {
 		}
 		c.mu.Unlock()
 	}
+}
+
+// readContent reads one message. Unlike go-dap's reader it has no size limit, which a snapshot can exceed.
+func readContent(reader *bufio.Reader) ([]byte, error) {
+	header, err := textproto.NewReader(reader).ReadMIMEHeader()
+	if err != nil {
+		return nil, err
+	}
+	size, err := strconv.Atoi(header.Get("Content-Length"))
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, size)
+	_, err = io.ReadFull(reader, content)
+	return content, err
 }
 
 // Pending is a request whose response has not been read.
