@@ -14,6 +14,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 // memberChangeTimeout bounds the time in which a new controller must catch up.
@@ -105,7 +106,7 @@ func (s *administrationService) AddController(ctx context.Context, request *pb.A
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(identity.ValidateSubject(identity.RoleController, request.Name), checkDialAddress(request.Address)); err != nil {
+	if err := errors.Join(identity.ValidateSubject(identity.RoleController, request.Name), transport.CheckDialAddress(request.Address)); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	c.audit.add(user, "add controller", 0, request.Name+" "+request.Address)

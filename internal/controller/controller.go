@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net"
 	"sync"
 	"time"
 
@@ -109,7 +108,7 @@ func serve(ctx context.Context, config Config, credentials *identity.Credentials
 	slog.Info("controller is listening", "controller", c.name, "address", c.config.AdvertiseAddress)
 	group.Go(func() error { return c.raft.Run(ctx) })
 	group.Go(func() error { return server.Serve(ctx) })
-	group.Go(func() error { return metrics.Serve(ctx, config.MetricsAddress, c.checkReady) })
+	group.Go(func() error { return metrics.Serve(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime)) })
 	for _, run := range []func(context.Context){c.registry.Run, c.runReconciliation, c.runMaintenance, c.audit.run, c.runGauges} {
 		group.Go(func() error {
 			run(ctx)
@@ -126,7 +125,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	config.MaxRunningBuilds = cmp.Or(config.MaxRunningBuilds, limits.DefaultRunningBuildCount)
 	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.Controllers[name], server.GetAddress())
-	if err := checkDialAddress(config.AdvertiseAddress); err != nil {
+	if err := transport.CheckDialAddress(config.AdvertiseAddress); err != nil {
 		return nil, fmt.Errorf("%w; set --advertise", err)
 	}
 	addresses := map[string]string{name: config.AdvertiseAddress}
@@ -176,18 +175,6 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	pb.RegisterAdministrationServiceServer(server.GetRegistrar(), &administrationService{controller: c})
 	pb.RegisterControllerServiceServer(server.GetRegistrar(), &controllerService{controller: c})
 	return c, nil
-}
-
-// checkDialAddress refuses an address that no other machine could dial.
-func checkDialAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return err
-	}
-	if host == "" || net.ParseIP(host).IsUnspecified() || port == "" || port == "0" {
-		return fmt.Errorf("address %q names no specific host and port", address)
-	}
-	return nil
 }
 
 // checkReady returns the reason why the controller has no quorum, if it has none.

@@ -59,12 +59,19 @@ func (c *controller) sampleGauges() {
 		nodeGauge.WithLabelValues(membership.FormatHealth(health)).Set(float64(count))
 	}
 
-	countsByQueued := map[bool]float64{}
+	buildCounts := map[string]float64{"queued": 0, "running": 0, "stopped": 0}
 	for _, record := range c.state.ListUnendedBuilds() {
-		if record.Coordinator == c.name {
-			countsByQueued[record.Queued]++
+		switch coordinator := c.coordinators.find(record); {
+		case record.Coordinator != c.name:
+		case record.Queued:
+			buildCounts["queued"]++
+		case coordinator != nil && coordinator.GetDebugServer().GetState().Stopped:
+			buildCounts["stopped"]++
+		default:
+			buildCounts["running"]++
 		}
 	}
-	buildGauge.WithLabelValues("queued").Set(countsByQueued[true])
-	buildGauge.WithLabelValues("running").Set(countsByQueued[false])
+	for state, count := range buildCounts {
+		buildGauge.WithLabelValues(state).Set(count)
+	}
 }

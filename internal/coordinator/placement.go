@@ -137,6 +137,7 @@ func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
 	p.threadIDLimit = max(p.threadIDLimit, update.ThreadIdLimit)
 	for _, record := range plan.changed {
 		if current, active := record.Current, record.Active; current.GetGeneration() != active.GetGeneration() {
+			reassignmentCount.Inc()
 			slog.Info("shard reassigned", "build", p.c.record.Id, "shard", record.Id, "generation", current.Generation,
 				"from", active.Owner.Name, "to", current.Owner.Name)
 		}

@@ -1,7 +1,7 @@
 // Package metrics serves a daemon's Prometheus metrics and its health check over plain HTTP.
 //
 // It is the only listener without authentication, so it is off unless the operator gives an address,
-// and it exposes the default Prometheus registry and nothing else.
+// and it exposes metrics and the health check and nothing else.
 package metrics
 
 import (
@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
@@ -20,7 +21,8 @@ const requestTimeout = 30 * time.Second
 
 // Serve answers /metrics and /healthz on address until ctx ends, and then returns nil. With an empty
 // address it returns nil at once. /healthz answers 503 with the error text if checkHealth fails.
-func Serve(ctx context.Context, address string, checkHealth func() error) error {
+// /metrics has the default Prometheus registry and collectors.
+func Serve(ctx context.Context, address string, checkHealth func() error, collectors ...prometheus.Collector) error {
 	if address == "" {
 		return nil
 	}
@@ -28,12 +30,20 @@ func Serve(ctx context.Context, address string, checkHealth func() error) error 
 	if err != nil {
 		return fmt.Errorf("listen for metrics: %w", err)
 	}
-	return serveListener(ctx, listener, checkHealth)
+	return serveListener(ctx, listener, checkHealth, collectors...)
 }
 
-func serveListener(ctx context.Context, listener net.Listener, checkHealth func() error) error {
+// NewExpiryGauge returns the gauge for the expiry time of a daemon's credentials.
+func NewExpiryGauge(getExpiryTime func() time.Time) prometheus.Collector {
+	options := prometheus.GaugeOpts{Name: "allstop_credentials_expiry_timestamp_seconds", Help: "Unix time at which this member's credentials expire."}
+	return prometheus.NewGaugeFunc(options, func() float64 { return float64(getExpiryTime().Unix()) })
+}
+
+func serveListener(ctx context.Context, listener net.Listener, checkHealth func() error, collectors ...prometheus.Collector) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors...)
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		if err := checkHealth(); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)

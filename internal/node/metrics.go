@@ -27,3 +27,38 @@ var (
 		Name: "allstop_node_shards_recovered_total", Help: "Shards that this node has restored from their event logs.",
 	})
 )
+
+// listGauges returns the gauges that are computed for each scrape.
+func (n *node) listGauges() []prometheus.Collector {
+	newGauge := func(name, help string, read func() int) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	return []prometheus.Collector{
+		newGauge("allstop_node_slots_free", "CPU slots that no command holds.", n.runner.GetFreeSlots),
+		newGauge("allstop_node_messages_pending", "Messages in the mailboxes of this node's threads.", func() int {
+			return n.sumShards(func(host *shardHost) (count int) {
+				for _, t := range host.threads {
+					count += len(t.image.Mailbox)
+				}
+				return count
+			})
+		}),
+		newGauge("allstop_node_event_log_backlog_bytes", "Event log entries that no backup has acknowledged.", func() int {
+			return n.sumShards(func(host *shardHost) int { return host.writer.GetBacklogSize() })
+		}),
+	}
+}
+
+// sumShards adds up measure over the running shards of all builds.
+func (n *node) sumShards(measure func(*shardHost) int) (sum int) {
+	for _, b := range n.listBuilds() {
+		b.runLocked(func() {
+			for _, host := range b.shards {
+				if host.running {
+					sum += measure(host)
+				}
+			}
+		})
+	}
+	return sum
+}

@@ -105,6 +105,9 @@ func Run(ctx context.Context, config Config) error {
 	if config.AdvertiseAddress == "" {
 		config.AdvertiseAddress = n.server.GetAddress()
 	}
+	if err := transport.CheckDialAddress(config.AdvertiseAddress); err != nil {
+		return fmt.Errorf("%w; set --advertise", err)
+	}
 	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
 	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots)}
 	n.agent = membership.NewAgent(membership.AgentConfig{
@@ -137,9 +140,8 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return n.server.Serve(ctx) })
 	group.Go(func() error { n.agent.Run(ctx); return nil })
 	group.Go(func() error { n.artifacts.Run(ctx); return nil })
-	if config.MetricsAddress != "" {
-		group.Go(func() error { return metrics.Serve(ctx, config.MetricsAddress, n.agent.CheckHealth) })
-	}
+	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
+	group.Go(func() error { return metrics.Serve(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
 	err = group.Wait()
 	// Closing the builds first keeps the deaths of their commands out of the event logs.
 	for _, b := range n.listBuilds() {

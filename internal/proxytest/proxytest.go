@@ -17,6 +17,9 @@ type Proxy struct {
 	listener                      net.Listener
 	target                        atomic.Pointer[string]
 	dropsRequests, dropsResponses atomic.Bool
+	clientFilter                  atomic.Pointer[func(client net.Addr) bool]
+	// connections maps the client's side of each connection to the target's.
+	connections sync.Map
 }
 
 // New returns a proxy that refuses connections until it has a target.
@@ -60,6 +63,25 @@ func (p *Proxy) DropTraffic(requests, responses bool) {
 	p.dropsResponses.Store(responses)
 }
 
+// SetClientFilter limits DropTraffic to those later connections whose client isAffected.
+func (p *Proxy) SetClientFilter(isAffected func(client net.Addr) bool) {
+	p.clientFilter.Store(&isAffected)
+}
+
+// ResetConnections ends all connections with a TCP reset in both directions, and returns their number.
+func (p *Proxy) ResetConnections() (count int) {
+	for client, server := range p.connections.Range {
+		for _, connection := range []*net.TCPConn{client.(*net.TCPConn), server.(*net.TCPConn)} {
+			// The connection may have closed already.
+			_ = connection.SetLinger(0)
+			connection.Close()
+		}
+		p.connections.Delete(client)
+		count++
+	}
+	return count
+}
+
 func (p *Proxy) forwardConnection(ctx context.Context, client net.Conn) {
 	defer client.Close()
 	target := *p.target.Load()
@@ -75,9 +97,15 @@ func (p *Proxy) forwardConnection(ctx context.Context, client net.Conn) {
 		client.Close()
 		server.Close()
 	})()
+	p.connections.Store(client, server)
+	defer p.connections.Delete(client)
+	dropsRequests, dropsResponses := &p.dropsRequests, &p.dropsResponses
+	if isAffected := p.clientFilter.Load(); isAffected != nil && !(*isAffected)(client.RemoteAddr()) {
+		dropsRequests, dropsResponses = new(atomic.Bool), new(atomic.Bool)
+	}
 	var group sync.WaitGroup
-	group.Go(func() { copyBytes(server, client, &p.dropsRequests) })
-	copyBytes(client, server, &p.dropsResponses)
+	group.Go(func() { copyBytes(server, client, dropsRequests) })
+	copyBytes(client, server, dropsResponses)
 	group.Wait()
 }
 

@@ -150,6 +150,7 @@ func (r *route) confirmRelay(relay *pb.Peer) []queuedFrame {
 	if m.relay != nil {
 		return nil
 	}
+	relaySwitchCount.Inc()
 	slog.Info("direct path is silent, using a relay", "peer", r.peer.Name, "relay", relay.Name)
 	m.relay, m.probes.nextTick = relay, m.tick+minProbeIntervalTicks
 	return slices.DeleteFunc(r.takeQueueLocked(), func(queued queuedFrame) bool { return queued.frame.hop != hopDirect })

@@ -135,6 +135,7 @@ func (s *Server) serveSocket(socket net.Conn) {
 	}
 	selected, refusal := s.admitClient(c)
 	if refusal != nil {
+		refusedConnectionCount.Inc()
 		slog.Warn("connection refused", "remote_address", socket.RemoteAddr(), "error", refusal)
 	}
 	if err := writeVerdict(c, refusal); err != nil || refusal != nil {
