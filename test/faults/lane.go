@@ -77,6 +77,7 @@ func (l *lane) runBuild(ctx context.Context) error {
 		Nonce:     fmt.Sprintf("%x-%x", time.Now().UnixNano(), l.random.Uint32()),
 		PeerCount: l.options.peerCount, RoundCount: seconds * workload.RoundsPerSecond,
 		TaskCount: l.options.peerCount / 2, StepCount: seconds * 3 / 2, TickerCount: l.options.peerCount / 2,
+		MessagesPerRound: drawElement(l.random, []int{2, 4, 8, 20}),
 	}
 	if l.cluster != nil {
 		params.TickFile = filepath.Join(l.directory, "ticks-"+params.Nonce)

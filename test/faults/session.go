@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/google/go-dap"
@@ -243,7 +244,7 @@ func (s *session) resumeBuild(ctx context.Context, fault *trigger) {
 		if err == nil {
 			s.runAction(ctx, record.ActionResume, 0)
 		}
-		return err != nil && !isUnavailable(err)
+		return err != nil && (strings.Contains(err.Error(), "not stopped") || strings.Contains(err.Error(), "has ended"))
 	}) {
 		_ = s.recordTimeout(ctx, s.build, fmt.Sprintf("epoch %d is resumed", s.snapshot.Epoch))
 	}

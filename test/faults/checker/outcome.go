@@ -91,8 +91,9 @@ func (c *checker) checkTasks(b *build, result workload.Result) {
 			expectedMessages = append(expectedMessages, "task "+step.Label)
 			readerLines := lines["reader-"+step.Label]
 			messages := selectByPrefix(result.Collected, "reader "+step.Label+" ")
-			c.expect(len(readerLines) == 1 && len(messages) == 1, RuleNoRepeatedEffect, entry,
-				"the reader of step %s printed %d lines and sent %d messages, expected one each", step.Label, len(readerLines), len(messages))
+			c.expect(len(readerLines) == workload.ReadsPerReader && len(messages) == 1, RuleNoRepeatedEffect, entry,
+				"the reader of step %s printed %d lines and sent %d messages, expected %d and 1",
+				step.Label, len(readerLines), len(messages), workload.ReadsPerReader)
 			for _, line := range readerLines {
 				prefix := "read " + step.Label + " " + step.SyncedDigest + " "
 				c.expect(line == prefix+step.FlushedDigest || line == prefix+"lost", RuleNeverCorrupt, entry, "got %q, expected %q", line, prefix+step.FlushedDigest)

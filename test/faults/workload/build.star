@@ -3,6 +3,7 @@
 NONCE = get_param("nonce", "")
 PEER_COUNT = get_param("peer_count", 0)
 ROUND_COUNT = get_param("round_count", 0)
+MESSAGES_PER_ROUND = get_param("messages_per_round", 0)
 TASK_COUNT = get_param("task_count", 0)
 STEP_COUNT = get_param("step_count", 0)
 TICKER_COUNT = get_param("ticker_count", 0)
@@ -50,7 +51,7 @@ def receive_numbered(state, history, timeout_ms):
     history.append("%d %d %d %s" % (sender, sequence, receive_count, chain))
 
 def run_round(state, history, others):
-    for offset in range(2):  # breakpoint
+    for offset in range(MESSAGES_PER_ROUND):  # breakpoint
         send_numbered(state, others[(int(state["chain"], 16) + offset) % len(others)], False)
     if state["round"] % ROUNDS_PER_LINE == 0:
         print("round", state["round"], state["receive_count"], state["chain"])
@@ -100,7 +101,10 @@ def hash_artifact(artifact, check):
     return "lost" if content == None else compute_sha256(content)
 
 def run_reader(collector, label, synced, flushed):
-    print("read", label, hash_artifact(synced, True), hash_artifact(flushed, False))
+    # The delays leave time for a fault to hit the only copy, and then the reader's own.
+    for digit in synced.digest[:2].elems():
+        sleep_ms(100 * int(digit, 16))
+        print("read", label, hash_artifact(synced, True), hash_artifact(flushed, False))
     send_message(collector, "reader " + label)
 
 def fail_once(start_ms):
@@ -147,6 +151,13 @@ def run_ticker():
     for index in range(ROUND_COUNT * ROUND_MS // 1000):
         print("ticks", index, run_command(["setsid", "--fork", "--wait", "bash", "-c", TICK_SCRIPT], env = env).stdout)
 
+def run_spinner():
+    state = {"round": 0}
+    for _ in range(ROUND_COUNT):
+        for _ in range(10000):
+            state["round"] += 1
+        sleep_ms(ROUND_MS - 5)
+
 def main():
     state = create_state()
     directory = spawn_thread(run_directory, name = "directory")
@@ -157,6 +168,7 @@ def main():
     tasks = [spawn_thread(run_task, collector, index, name = "task-%d" % index, retries = STEP_COUNT) for index in range(TASK_COUNT)]
     for index in range(TICKER_COUNT):
         spawn_thread(run_ticker, name = "ticker-%d" % index)
+    spawn_thread(run_spinner, name = "spinner")
     own_result = exchange_messages(state, [], peers, "plain")
     outputs = [join_thread(task) for task in tasks]
     send_message(collector, "end")

@@ -19,6 +19,7 @@ var Source string
 const (
 	RoundsPerLine   = 20
 	RoundsPerSecond = 40
+	ReadsPerReader  = 2
 	InitialChain    = "0"
 )
 
@@ -33,6 +34,7 @@ type Params struct {
 	// Nonce makes the build's artifacts differ from those of all other builds.
 	Nonce                              string
 	PeerCount, RoundCount, TickerCount int
+	MessagesPerRound                   int
 	TaskCount, StepCount               int
 	// TickFile, unless empty, is where commands also append their timestamps, so that commands whose
 	// results are discarded are observed too.
@@ -45,7 +47,7 @@ func (p Params) FormatArguments() []string {
 		"--param=nonce=" + p.Nonce, "--param=tick_file=" + p.TickFile,
 		"--param=peer_count=" + strconv.Itoa(p.PeerCount), "--param=round_count=" + strconv.Itoa(p.RoundCount),
 		"--param=task_count=" + strconv.Itoa(p.TaskCount), "--param=step_count=" + strconv.Itoa(p.StepCount),
-		"--param=ticker_count=" + strconv.Itoa(p.TickerCount),
+		"--param=ticker_count=" + strconv.Itoa(p.TickerCount), "--param=messages_per_round=" + strconv.Itoa(p.MessagesPerRound),
 	}
 }
 
