@@ -53,6 +53,11 @@ func (n nodeIndex) isDead(peer *pb.Peer) bool {
 	return node == nil || node.Health == pb.NodeHealth_NODE_HEALTH_DEAD
 }
 
+// isSilent is like isDead, but is also true while peer is only unreachable.
+func (n nodeIndex) isSilent(peer *pb.Peer) bool {
+	return n.find(peer).GetHealth() != pb.NodeHealth_NODE_HEALTH_ALIVE
+}
+
 func filterByLabels(nodes []*pb.NodeStatus, selector map[string]string) []*pb.NodeStatus {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node *pb.NodeStatus) bool { return !shard.MatchLabels(node.Record.Labels, selector) })
 }

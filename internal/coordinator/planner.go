@@ -134,7 +134,8 @@ func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, 
 			continue
 		}
 		isActive := current.Generation == record.Active.Generation
-		if owner.Record.Draining && isActive && !isStopped {
+		// The next owner must seal every backup, so a silent one is replaced first.
+		if owner.Record.Draining && isActive && !isStopped && !slices.ContainsFunc(current.Backups, p.nodes.isSilent) {
 			owner = cmp.Or(p.chooseOwner(record.Selector), owner)
 		}
 		if !isActive && readyGenerations[record.Id] == current.Generation && !slices.ContainsFunc(current.Backups, p.nodes.isDead) {
