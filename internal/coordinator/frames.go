@@ -1,6 +1,10 @@
 package coordinator
 
-import "allstop/internal/pb"
+import (
+	"slices"
+
+	"allstop/internal/pb"
+)
 
 // HandleFrame takes a frame from node. It is called from the reader goroutines of all links at once.
 func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
@@ -66,7 +70,8 @@ func (c *Coordinator) applyEvents(node string, events *pb.BuildEvents) {
 		if events.Sequence <= m.eventSequence || c.verdict != nil {
 			return
 		}
-		if events.FatalError != "" {
+		isStale := func(shardEvents *pb.ShardEvents) bool { return !c.isCurrentLocked(node, shardEvents) }
+		if events.FatalError != "" && !slices.ContainsFunc(events.Shards, isStale) {
 			c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
 		}
 		for _, shardEvents := range events.Shards {
@@ -90,13 +95,18 @@ func (c *Coordinator) applyEvents(node string, events *pb.BuildEvents) {
 	}
 }
 
-// applyShardEventsLocked appends the new log lines in events to lines.
-func (c *Coordinator) applyShardEventsLocked(node string, events *pb.ShardEvents, lines []*pb.LogLine) []*pb.LogLine {
+// isCurrentLocked says whether events come from the present generation of their shard.
+func (c *Coordinator) isCurrentLocked(node string, events *pb.ShardEvents) bool {
 	if int(events.Shard) >= len(c.shards) {
-		return lines
+		return false
 	}
 	current := c.shards[events.Shard].Current
-	if current.GetGeneration() != events.Generation || current.GetOwner().GetName() != node {
+	return current.GetGeneration() == events.Generation && current.GetOwner().GetName() == node
+}
+
+// applyShardEventsLocked appends the new log lines in events to lines.
+func (c *Coordinator) applyShardEventsLocked(node string, events *pb.ShardEvents, lines []*pb.LogLine) []*pb.LogLine {
+	if !c.isCurrentLocked(node, events) {
 		// The shard's next generation starts by sending its whole state.
 		return lines
 	}

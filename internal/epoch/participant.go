@@ -57,6 +57,9 @@ func (p *Participant) GetTerm() uint64 { return p.term }
 // GetGate returns the state that the gate must have.
 func (p *Participant) GetGate() Gate { return p.gate }
 
+// IsStopOrdered reports whether the last directive other than a probe was to stop.
+func (p *Participant) IsStopOrdered() bool { return p.mode == pb.Mode_MODE_STOP }
+
 // GetRunCount returns the number of times that the gate has left the closed state.
 func (p *Participant) GetRunCount() uint64 { return p.runCount }
 

@@ -173,6 +173,10 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 		return
 	}
 	participant := b.gate.participant
+	if frame.Term > participant.GetTerm() {
+		// The new coordinator may be on the same controller, and has yet to ask for the whole state.
+		b.eventSession = nil
+	}
 	if !participant.AdmitTerm(frame.Term) {
 		session.Send(&pb.NodeFrame{Build: b.id, Term: participant.GetTerm()})
 		return

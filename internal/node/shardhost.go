@@ -26,6 +26,7 @@ type shardHost struct {
 	configuration  *pb.LogConfiguration
 	obsoleteLogs   []*pb.LogConfiguration
 	cancelRecovery context.CancelFunc
+	recoveryError  string
 	// ready and active describe the present log. running is set from the first activation on.
 	ready, active, running, closed bool
 	// reported is set if the shard was in the node's last report.
@@ -121,6 +122,7 @@ func (h *shardHost) hasUnreleasedLines() bool {
 }
 
 func (h *shardHost) resendState() {
+	h.reportRecoveryError()
 	h.reportReady()
 	if h.active {
 		h.changeCount++

@@ -87,14 +87,29 @@ func (h *shardHost) recover(ctx context.Context, source *pb.LogConfiguration) {
 		switch {
 		case h.closed || b.ctx.Err() != nil:
 		case err != nil:
-			b.fail(fmt.Errorf("cannot recover the threads of %s, because their event log cannot be proved complete: %w", source.Owner.Name, err))
+			slog.Error("cannot recover a shard", "build", b.id, "shard", h.id, "error", err)
+			h.recoveryError = fmt.Sprintf("on %s: cannot recover the threads of %s, because their event log cannot be proved complete: %v",
+				b.node.record.Peer.Name, source.Owner.Name, err)
+			h.reportRecoveryError()
 		default:
 			slog.Info("recovered a shard", "build", b.id, "shard", h.id, "from", source.Owner.Name, "record_count", len(entries))
 			recoveredShardCount.Inc()
+			// Threads do not replay during a stop, so they could not clear themselves of its crashes.
+			if !b.gate.participant.IsStopOrdered() {
+				restored.CountCrash()
+			}
 			h.shard, h.obsoleteLogs = restored, append(h.obsoleteLogs, source)
 			h.openLog(h.configuration, restored.SwitchLog())
 		}
 	})
+}
+
+// reportRecoveryError names the generation, because a later one may have recovered the log and dropped it.
+func (h *shardHost) reportRecoveryError() {
+	if h.recoveryError != "" {
+		generation := &pb.ShardEvents{Shard: h.id, Generation: h.configuration.Generation}
+		h.build.sendEvents(&pb.BuildEvents{FatalError: h.recoveryError, Shards: []*pb.ShardEvents{generation}})
+	}
 }
 
 func (h *shardHost) getLogID(configuration *pb.LogConfiguration) eventlog.ID {
@@ -155,6 +170,8 @@ func (h *shardHost) activate() {
 	}
 	h.changeCount++
 	h.shard.Activate()
+	// The backlog ended with the previous log, and no commit of this one may follow.
+	h.wakeThrottledThreads()
 }
 
 // close abandons the shard, because another node has it now or the build has ended.

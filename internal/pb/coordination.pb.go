@@ -859,7 +859,7 @@ type BuildEvents struct {
 	// Rises on each node, like Hit.id.
 	Sequence uint64         `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Shards   []*ShardEvents `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
-	// If set, the build fails with this error.
+	// If set, the build fails with this error, unless shards names a generation that has been replaced.
 	FatalError    string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError,proto3" json:"fatal_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

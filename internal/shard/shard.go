@@ -61,7 +61,6 @@ func Restore(id uint32, host Host, snapshot []byte, entries [][]byte) (*Shard, e
 	if err != nil {
 		return nil, err
 	}
-	restored.apply(&pb.Record{Kind: &pb.Record_Recover{Recover: true}})
 	s := &Shard{host: host, state: restored}
 	for peerID, link := range restored.links {
 		peer := s.getPeer(uint32(peerID))
@@ -69,6 +68,12 @@ func Restore(id uint32, host Host, snapshot []byte, entries [][]byte) (*Shard, e
 		peer.acknowledgeable = link.Accepted
 	}
 	return s, nil
+}
+
+// CountCrash counts the failure of the previous owner against every thread. It appends no record,
+// so it is valid only between Restore and SwitchLog.
+func (s *Shard) CountCrash() {
+	s.state.apply(&pb.Record{Kind: &pb.Record_Recover{Recover: true}})
 }
 
 // EncodeSnapshot returns the state after the last record.

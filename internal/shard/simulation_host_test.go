@@ -26,7 +26,8 @@ func newModelLog(snapshot []byte) *modelLog {
 // readPrefix returns the first count records, of which the newest possible snapshot replaces some.
 func (l *modelLog) readPrefix(count int) (snapshot []byte, records [][]byte) {
 	base := count
-	for ; base > 0 && l.snapshots[base] == nil; base-- {
+	for base > 0 && l.snapshots[base] == nil {
+		base--
 	}
 	return l.snapshots[base], l.records[base:count]
 }
@@ -148,6 +149,7 @@ func (w *world) recoverShard(id uint32, hasCrashed bool) {
 	var err error
 	i.shard, err = Restore(id, i, snapshot, records)
 	assertf(err == nil, "restore shard %d: %v", id, err)
+	i.shard.CountCrash()
 	i.switchLog()
 }
 

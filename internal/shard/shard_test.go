@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/pb"
+)
+
+func TestCrashesCountUntilTheThreadProgresses(t *testing.T) {
+	w := newWorld(1, map[string]int{})
+	getCrashCount := func() uint32 { return w.owners[0].shard.state.threads[MainThreadID].CrashCount }
+	w.owners[0].commitRecords(1)
+	for expected := uint32(1); expected <= 3; expected++ {
+		w.recoverShard(0, true)
+		w.owners[0].activateLog()
+		require.Equal(t, expected, getCrashCount())
+	}
+
+	restored, err := Restore(0, w.owners[0], w.owners[0].shard.EncodeSnapshot(), nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, restored.state.threads[MainThreadID].CrashCount, "a recovery during a stop is not counted")
+
+	w.owners[0].shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: pb.Operation_OPERATION_SLEEP_MS})
+	require.Zero(t, getCrashCount())
+}
+
+func TestRestoreRefusesAnotherFormatVersion(t *testing.T) {
+	snapshot, err := (&pb.ShardImage{FormatVersion: imageFormatVersion + 1}).MarshalVT()
+	require.NoError(t, err)
+	_, err = Restore(7, nil, snapshot, nil)
+	require.EqualError(t, err, "shard 7 has format version 2, expected 1")
+}
+
+func TestRestartedThreadMustRepeatItsSends(t *testing.T) {
+	shard := newWorld(1, map[string]int{}).owners[0].shard
+	newSend := func(text string) *pb.Request {
+		send := &pb.SendRequest{To: &pb.ThreadRef{Id: 2, Shard: 1}, Value: &pb.Value{Data: []byte(text)}}
+		return &pb.Request{Kind: &pb.Request_Send{Send: send}}
+	}
+	shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: pb.Operation_OPERATION_SEND_MESSAGE, Request: newSend("first")})
+	shard.RewindThread(MainThreadID, &pb.RewindRecord{NewAttempt: true})
+	thread := shard.state.threads[MainThreadID]
+
+	for name, request := range map[string]*pb.Request{
+		"another value": newSend("second"),
+		"a receive":     {Kind: &pb.Request_Receive{Receive: &pb.ReceiveRequest{}}},
+		"a checkpoint":  {Kind: &pb.Request_SaveCheckpoint{SaveCheckpoint: true}},
+	} {
+		expected, matches := MatchRedo(thread, request)
+		require.NotNil(t, expected, name)
+		require.False(t, matches, name)
+	}
+	expected, _ := MatchRedo(thread, &pb.Request{Kind: &pb.Request_Command{Command: &pb.CommandRequest{}}})
+	require.Nil(t, expected, "a command runs again")
+
+	_, matches := MatchRedo(thread, newSend("first"))
+	require.True(t, matches)
+	shard.RecordRedo(MainThreadID, pb.Operation_OPERATION_SEND_MESSAGE)
+	require.Nil(t, GetNextRedoStep(thread))
+	require.Equal(t, []uint64{0, 1}, shard.NewReport().Sent)
+}
