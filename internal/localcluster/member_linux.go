@@ -102,12 +102,12 @@ func (m *member) buildArguments() []string {
 	for key, value := range m.labels {
 		arguments = append(arguments, "--label", key+"="+value)
 	}
+	if c.Freezer != "" {
+		arguments = append(arguments, "--freezer", c.Freezer)
+	}
 	// A local cluster is one user's own processes, whose commands may use that user's files.
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--command-user", "root")
-	}
-	if c.Freezer != "" {
-		arguments = append(arguments, "--freezer", c.Freezer)
 	}
 	return arguments
 }
