@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"allstop/internal/identity"
 )
@@ -15,12 +16,17 @@ type connection struct {
 	*tls.Conn
 	set  *connectionSet
 	peer identity.Identity // Set once, by connectionSet.setPeer.
+	// expiry closes the connection when the peer's certificate expires. The set's mutex guards it.
+	expiry *time.Timer
 }
 
 // Close omits the TLS closure alert, whose write can block. Framing reveals a truncated stream.
 func (c *connection) Close() error {
 	c.set.mutex.Lock()
 	delete(c.set.connections, c)
+	if c.expiry != nil {
+		c.expiry.Stop()
+	}
 	c.set.mutex.Unlock()
 	return c.NetConn().Close()
 }
@@ -51,12 +57,15 @@ func (s *connectionSet) addConnection(tlsConnection *tls.Conn) *connection {
 	return added
 }
 
-// setPeer records the verified identity of c. It closes c if a concurrent closeRevoked has missed it.
+// setPeer records the verified identity of c, which holds until its certificate expires. It closes c if
+// a concurrent closeRevoked has missed it.
 func (s *connectionSet) setPeer(c *connection, peer identity.Identity) {
 	c.peer = peer
+	expiryTime := c.ConnectionState().PeerCertificates[0].NotAfter
 	s.mutex.Lock()
 	if _, isOpen := s.connections[c]; isOpen {
 		s.connections[c] = peer
+		c.expiry = time.AfterFunc(time.Until(expiryTime), func() { c.Close() })
 	}
 	s.mutex.Unlock()
 	if s.credentials.IsRevoked(peer) {
