@@ -71,7 +71,19 @@ func CallMethod[Service, Request, Response any](ctx context.Context, c *Client, 
 
 // GetBuild returns the status of build.
 func (c *Client) GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error) {
-	return CallMethod(ctx, c, pb.NewPoolServiceClient, pb.PoolServiceClient.GetBuild, &pb.BuildRequest{Build: build})
+	status, err := CallMethod(ctx, c, pb.NewPoolServiceClient, pb.PoolServiceClient.GetBuild, &pb.BuildRequest{Build: build})
+	if err != nil {
+		return nil, err
+	}
+	return c.completeStatus(ctx, status)
+}
+
+// completeStatus fetches the result and error of an ended build if they were too large for its record.
+func (c *Client) completeStatus(ctx context.Context, status *pb.BuildStatus) (*pb.BuildStatus, error) {
+	if status.GetEnd().GetStoredOutcome() == nil {
+		return status, nil
+	}
+	return c.WatchBuild(ctx, &pb.WatchBuildRequest{Build: status.Build}, nil)
 }
 
 // ListBuilds returns the builds of all users, without their results.
@@ -92,7 +104,10 @@ func (c *Client) KillBuild(ctx context.Context, build uint64) (status *pb.BuildS
 		status, err = pb.NewBuildServiceClient(connection).KillBuild(ctx, &pb.BuildRequest{Build: build})
 		return err
 	})
-	return status, err
+	if err != nil {
+		return nil, err
+	}
+	return c.completeStatus(ctx, status)
 }
 
 // WatchBuild passes the progress of a build to handle, which may be nil, and returns the last

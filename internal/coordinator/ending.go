@@ -93,7 +93,12 @@ func (c *Coordinator) finish() {
 	}
 
 	update := waitForTraceUpdate()
-	update.End, verdict.EndTimeUnixMs = verdict, time.Now().UnixMilli()
+	verdict.EndTimeUnixMs = time.Now().UnixMilli()
+	var err error
+	if update.End, err = storeOutcome(logContext, c.artifacts, c.record.Id, verdict); err != nil {
+		slog.Warn("the outcome of a build stays in its record, because no node has stored it", "build", c.record.Id, "error", err)
+		update.End = verdict
+	}
 	if _, err := c.updateBuild(c.done, update); err != nil {
 		return
 	}

@@ -167,5 +167,9 @@ func WatchEndedBuild(ctx context.Context, record *pb.BuildRecord, artifacts *art
 			return err
 		}
 	}
-	return send(&pb.BuildProgress{Status: DescribeBuild(record)})
+	end, err := loadOutcome(ctx, artifacts, record.Id, record.End)
+	if err != nil {
+		return status.Errorf(codes.DataLoss, "read the build's result: %v", err)
+	}
+	return send(&pb.BuildProgress{Status: describeBuild(record, end)})
 }

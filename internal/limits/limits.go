@@ -1,4 +1,5 @@
-// Package limits states every limit that a user can reach. docs/limits.md lists them.
+// Package limits states every limit that a user can reach, with its reason. A test checks that
+// docs/limits.md gives the value of each.
 package limits
 
 // Limits on a build program. Each is several times what the largest known builds need.
@@ -11,10 +12,16 @@ const (
 	ReadSize = 64 << 20
 	// LogLineSize bounds the text of one print.
 	LogLineSize = 64 << 10
+	// ThreadLogSize bounds the text of all prints of one thread, so that a flood of lines fails that thread alone.
+	ThreadLogSize = 64 << 20
 	// BuildLogSize bounds the text of all prints of a build.
 	BuildLogSize = 256 << 20
 	// TraceSize bounds the trace of a build: about 500,000 spans. Later ones are left out.
 	TraceSize = 64 << 20
+	// CommandOutputSize bounds each of a command's stdout and stderr, which are copied into event logs.
+	CommandOutputSize = 4 << 20
+	// ThreadDescriptionSize bounds the name and labels of a thread, which every stop reports.
+	ThreadDescriptionSize = 8 << 10
 	// LiveThreadCount bounds the threads of a build that have not ended.
 	LiveThreadCount = 500_000
 	// MessageWindow is the number of bytes that one thread may have sent to another without their
@@ -40,6 +47,8 @@ const (
 	ReservationCount = 1000
 	// SharedUserCount bounds the users with whom one build is shared.
 	SharedUserCount = 1000
+	// InlineOutcomeSize bounds the result and error in the record of an ended build. Nodes store larger ones.
+	InlineOutcomeSize = 8 << 10
 	// AuditRecordCount is the number of recent audit records that can be listed. The logs have all.
 	AuditRecordCount = 100_000
 )
@@ -64,10 +73,6 @@ const (
 	EvaluationSteps = 5_000_000
 )
 
-// CommandOutputSize bounds each of a command's stdout and stderr, which are copied into event logs.
-// Of a longer stream, the beginning and the last 64 KiB are kept.
-const CommandOutputSize = 4 << 20
-
 // Limits on artifacts and the workspace.
 const (
 	// ArtifactSize bounds one artifact, so that one output cannot fill the disks of several nodes.
@@ -78,7 +83,7 @@ const (
 	WorkspaceFileCount = 400_000
 )
 
-// Limits on debugging, which keep the state that a coordinator saves in Raft small.
+// Limits on debugging, which keep stops fast and the state that a coordinator saves in Raft small.
 const (
 	// DebugSessionCount bounds the debug sessions of one build, vanished ones included.
 	DebugSessionCount = 128
@@ -86,23 +91,10 @@ const (
 	BreakpointSetSize = 64 << 10
 	// QuerySize bounds one request for variables, with its expression.
 	QuerySize = 64 << 10
-)
-
-// Limits on the requests of a Debug Adapter Protocol client.
-const (
-	// DebugRequestSize bounds one request. A full set of breakpoints takes a small fraction of it.
+	// ReportedFrameCount bounds the innermost frames that a debugger is shown.
+	ReportedFrameCount = 2000
+	// DebugRequestSize bounds one Debug Adapter Protocol request. A full set of breakpoints takes a small fraction of it.
 	DebugRequestSize = 4 << 20
 	// BreakpointCount bounds the breakpoints of one client, unverified ones included.
 	BreakpointCount = 2000
-)
-
-// ThreadLogSize bounds the text of all prints of one thread, so that a flood of lines fails that thread alone.
-const ThreadLogSize = 64 << 20
-
-// Limits on what each stop reports about a thread.
-const (
-	// ThreadDescriptionSize bounds the name and labels of a thread.
-	ThreadDescriptionSize = 8 << 10
-	// ReportedFrameCount bounds the innermost frames that a debugger is shown.
-	ReportedFrameCount = 2000
 )

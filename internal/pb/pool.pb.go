@@ -787,8 +787,11 @@ type BuildEnd struct {
 	EndTimeUnixMs       int64                  `protobuf:"varint,4,opt,name=end_time_unix_ms,json=endTimeUnixMs,proto3" json:"end_time_unix_ms,omitempty"`
 	ThreadCount         uint64                 `protobuf:"varint,5,opt,name=thread_count,json=threadCount,proto3" json:"thread_count,omitempty"`
 	DroppedMessageCount uint64                 `protobuf:"varint,6,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A StoredOutcome, if result and error are too large for a BuildRecord. result is then absent and
+	// error is shortened. WatchBuild returns both in full.
+	StoredOutcome *ArtifactRef `protobuf:"bytes,7,opt,name=stored_outcome,json=storedOutcome,proto3" json:"stored_outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildEnd) Reset() {
@@ -863,6 +866,74 @@ func (x *BuildEnd) GetDroppedMessageCount() uint64 {
 	return 0
 }
 
+func (x *BuildEnd) GetStoredOutcome() *ArtifactRef {
+	if x != nil {
+		return x.StoredOutcome
+	}
+	return nil
+}
+
+// StoredOutcome is the content of the artifact BuildEnd.stored_outcome.
+type StoredOutcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Result        *Value                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredOutcome) Reset() {
+	*x = StoredOutcome{}
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredOutcome) ProtoMessage() {}
+
+func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
+func (*StoredOutcome) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoredOutcome) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *StoredOutcome) GetResult() *Value {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *StoredOutcome) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // BuildUpdate is a coordinator's change to its build. It is refused unless term is the build's term
 // and the build has not ended. Absent fields change nothing.
 type BuildUpdate struct {
@@ -890,7 +961,7 @@ type BuildUpdate struct {
 
 func (x *BuildUpdate) Reset() {
 	*x = BuildUpdate{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +973,7 @@ func (x *BuildUpdate) String() string {
 func (*BuildUpdate) ProtoMessage() {}
 
 func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +986,7 @@ func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildUpdate.ProtoReflect.Descriptor instead.
 func (*BuildUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildUpdate) GetBuild() uint64 {
@@ -1019,7 +1090,7 @@ type LogLine struct {
 
 func (x *LogLine) Reset() {
 	*x = LogLine{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1102,7 @@ func (x *LogLine) String() string {
 func (*LogLine) ProtoMessage() {}
 
 func (x *LogLine) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1115,7 @@ func (x *LogLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogLine.ProtoReflect.Descriptor instead.
 func (*LogLine) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogLine) GetShard() uint32 {
@@ -1106,7 +1177,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1189,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1202,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogSegment) GetFormatVersion() uint32 {
@@ -1221,14 +1292,19 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"P\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
-	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\"\xf9\x01\n" +
+	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\"\xb9\x02\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12'\n" +
 	"\x10end_time_unix_ms\x18\x04 \x01(\x03R\rendTimeUnixMs\x12!\n" +
 	"\fthread_count\x18\x05 \x01(\x04R\vthreadCount\x122\n" +
-	"\x15dropped_message_count\x18\x06 \x01(\x04R\x13droppedMessageCount\"\xfb\x04\n" +
+	"\x15dropped_message_count\x18\x06 \x01(\x04R\x13droppedMessageCount\x12>\n" +
+	"\x0estored_outcome\x18\a \x01(\v2\x17.allstop.v1.ArtifactRefR\rstoredOutcome\"w\n" +
+	"\rStoredOutcome\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
+	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xfb\x04\n" +
 	"\vBuildUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1291,7 +1367,7 @@ func file_allstop_v1_pool_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_allstop_v1_pool_proto_goTypes = []any{
 	(NodeHealth)(0),          // 0: allstop.v1.NodeHealth
 	(BuildState)(0),          // 1: allstop.v1.BuildState
@@ -1304,48 +1380,51 @@ var file_allstop_v1_pool_proto_goTypes = []any{
 	(*BuildRecord)(nil),      // 8: allstop.v1.BuildRecord
 	(*BuildOptions)(nil),     // 9: allstop.v1.BuildOptions
 	(*BuildEnd)(nil),         // 10: allstop.v1.BuildEnd
-	(*BuildUpdate)(nil),      // 11: allstop.v1.BuildUpdate
-	(*LogLine)(nil),          // 12: allstop.v1.LogLine
-	(*LogSegment)(nil),       // 13: allstop.v1.LogSegment
-	nil,                      // 14: allstop.v1.NodeRecord.LabelsEntry
-	nil,                      // 15: allstop.v1.Shard.SelectorEntry
-	nil,                      // 16: allstop.v1.BuildRecord.SavedLineCountsEntry
-	nil,                      // 17: allstop.v1.BuildUpdate.SavedLineCountsEntry
-	(*Program)(nil),          // 18: allstop.v1.Program
-	(*ArtifactRef)(nil),      // 19: allstop.v1.ArtifactRef
-	(*Value)(nil),            // 20: allstop.v1.Value
+	(*StoredOutcome)(nil),    // 11: allstop.v1.StoredOutcome
+	(*BuildUpdate)(nil),      // 12: allstop.v1.BuildUpdate
+	(*LogLine)(nil),          // 13: allstop.v1.LogLine
+	(*LogSegment)(nil),       // 14: allstop.v1.LogSegment
+	nil,                      // 15: allstop.v1.NodeRecord.LabelsEntry
+	nil,                      // 16: allstop.v1.Shard.SelectorEntry
+	nil,                      // 17: allstop.v1.BuildRecord.SavedLineCountsEntry
+	nil,                      // 18: allstop.v1.BuildUpdate.SavedLineCountsEntry
+	(*Program)(nil),          // 19: allstop.v1.Program
+	(*ArtifactRef)(nil),      // 20: allstop.v1.ArtifactRef
+	(*Value)(nil),            // 21: allstop.v1.Value
 }
 var file_allstop_v1_pool_proto_depIdxs = []int32{
 	2,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
-	14, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
+	15, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
 	3,  // 2: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
 	0,  // 3: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
 	4,  // 4: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
-	15, // 5: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
+	16, // 5: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
 	7,  // 6: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
 	7,  // 7: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
 	2,  // 8: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
 	2,  // 9: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
-	18, // 10: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
+	19, // 10: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
 	9,  // 11: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
 	6,  // 12: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
-	19, // 13: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	16, // 14: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	20, // 13: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
+	17, // 14: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
 	10, // 15: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	19, // 16: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	20, // 16: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
 	1,  // 17: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	20, // 18: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	6,  // 19: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	19, // 20: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	17, // 21: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	10, // 22: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	19, // 23: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	12, // 24: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 18: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	20, // 19: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	21, // 20: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	6,  // 21: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	20, // 22: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	18, // 23: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	10, // 24: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	20, // 25: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	13, // 26: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }
@@ -1354,14 +1433,14 @@ func file_allstop_v1_pool_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_pool_proto_msgTypes[9].OneofWrappers = []any{}
+	file_allstop_v1_pool_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_proto_rawDesc), len(file_allstop_v1_pool_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

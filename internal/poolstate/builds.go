@@ -207,7 +207,7 @@ func mergeShards(table, changed []*pb.Shard) ([]*pb.Shard, error) {
 func (s *State) endBuild(record *pb.BuildRecord, end *pb.BuildEnd, timeUnixMs int64) {
 	end.EndTimeUnixMs = cmp.Or(end.EndTimeUnixMs, timeUnixMs)
 	record.End, record.Queued = end, false
-	record.Program, record.Shards, record.DebugState = nil, nil, nil
+	record.Program, record.Shards, record.DebugState, record.SavedLineCounts = nil, nil, nil, nil
 	s.storeBuild(record)
 	s.admitBuilds()
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.starlark.net/syntax"
 
+	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
@@ -101,9 +102,8 @@ func (x *Index) findLineSites(file string, line int32) ([]int, error) {
 
 // ParseExpression parses an expression that a debugger has sent.
 func ParseExpression(text string) (syntax.Expr, error) {
-	const sizeLimit = 64 << 10
-	if len(text) > sizeLimit {
-		return nil, fmt.Errorf("the expression has %d bytes, which exceeds the limit of %d", len(text), sizeLimit)
+	if len(text) > limits.QuerySize {
+		return nil, fmt.Errorf("the expression has %d bytes, which exceeds the limit of %d", len(text), limits.QuerySize)
 	}
 	text = strings.TrimSpace(text)
 	expression, err := Options.ParseExpr(ExpressionFile, text, 0)

@@ -1,0 +1,57 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"allstop/internal/artifact"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+)
+
+const outcomeFormatVersion = 1
+
+// storeOutcome returns the form of end that goes into the build's record, which every controller keeps in
+// memory for the retention time. A result and error above limits.InlineOutcomeSize move to a synced
+// artifact; the record keeps the start of the error for listings.
+func storeOutcome(ctx context.Context, artifacts *artifact.Remote, build uint64, end *pb.BuildEnd) (*pb.BuildEnd, error) {
+	outcome := &pb.StoredOutcome{FormatVersion: outcomeFormatVersion, Result: end.Result, Error: end.Error}
+	if outcome.SizeVT() <= limits.InlineOutcomeSize {
+		return end, nil
+	}
+	content, err := outcome.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	stored := end.CloneVT()
+	if stored.StoredOutcome, err = artifacts.Write(ctx, build, content); err != nil {
+		return nil, err
+	}
+	stored.Result = nil
+	if keptSize := limits.InlineOutcomeSize / 2; len(end.Error) > keptSize {
+		stored.Error = fmt.Sprintf("%s\n[%d bytes omitted]", strings.ToValidUTF8(end.Error[:keptSize], ""), len(end.Error)-keptSize)
+	}
+	return stored, nil
+}
+
+// loadOutcome is the inverse of storeOutcome.
+func loadOutcome(ctx context.Context, artifacts *artifact.Remote, build uint64, stored *pb.BuildEnd) (*pb.BuildEnd, error) {
+	if stored.StoredOutcome == nil {
+		return stored, nil
+	}
+	content, err := artifacts.Read(ctx, build, stored.StoredOutcome)
+	if err != nil {
+		return nil, err
+	}
+	outcome := &pb.StoredOutcome{}
+	if err := outcome.UnmarshalVT(content); err != nil {
+		return nil, err
+	}
+	if outcome.FormatVersion != outcomeFormatVersion {
+		return nil, fmt.Errorf("stored outcome has format version %d, expected %d", outcome.FormatVersion, outcomeFormatVersion)
+	}
+	end := stored.CloneVT()
+	end.Result, end.Error, end.StoredOutcome = outcome.Result, outcome.Error, nil
+	return end, nil
+}
