@@ -202,7 +202,7 @@ type credentialsFile struct {
 
 func readCredentialsFile(path string) (credentialsFile, error) {
 	content, err := os.ReadFile(path)
-	if err != nil || !bytes.HasPrefix(bytes.TrimSpace(content), []byte("{")) {
+	if err != nil || !bytes.ContainsRune(content, '{') {
 		return credentialsFile{bundle: content}, err
 	}
 	config, err := client.LoadConfig(path)

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"os"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"allstop/internal/identity"
 )
 
@@ -28,6 +31,10 @@ func LoadConfig(path string) (*Config, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read client configuration: %w", err)
+	}
+	// Windows editors add a byte order mark, and PowerShell's redirection writes UTF-16.
+	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+		return nil, fmt.Errorf("decode client configuration %s: %w", path, err)
 	}
 	config := &Config{}
 	if err := json.Unmarshal(content, config); err != nil {
