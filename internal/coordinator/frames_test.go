@@ -23,3 +23,21 @@ func TestRecoveryErrorOfAReplacedGenerationIsIgnored(t *testing.T) {
 	reportError(4)
 	require.Equal(t, "log dropped", c.verdict.GetError())
 }
+
+// emptyPool has no nodes and drops all frames.
+type emptyPool struct{ Pool }
+
+func (emptyPool) ListNodes() []*pb.NodeStatus           { return nil }
+func (emptyPool) SendFrame(string, *pb.ControllerFrame) {}
+
+func TestEventSequencesMayFallInANewSession(t *testing.T) {
+	c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1}, Pool: emptyPool{}})
+	c.members["node-1"] = &member{eventSequence: 100}
+	frame := &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_Events{Events: &pb.BuildEvents{Sequence: 1, FatalError: "no program"}}}
+	c.HandleFrame("node-1", frame)
+	require.Nil(t, c.verdict)
+
+	c.HandleSessionStart("node-1")
+	c.HandleFrame("node-1", frame)
+	require.NotNil(t, c.verdict)
+}

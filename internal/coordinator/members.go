@@ -23,7 +23,8 @@ func (c *Coordinator) HandleSessionStart(node string) {
 	switch {
 	case c.end != nil:
 	case m != nil:
-		m.heldReport = nil
+		// The sequences of a restarted node are lower if its wall clock was set back.
+		m.eventSequence, m.heldReport = 0, nil
 		c.sendAssignmentLocked(node, c.record.Program, c.shards, removeLogDetails(c.shards))
 	case len(c.shards) > 0:
 		c.dismissNode(node)
