@@ -1,0 +1,289 @@
+/*
+ * One shard's event log across generations: sealing, recovery and backup replacement.
+ * It follows internal/node/shardlog.go, internal/coordinator/planner.go and internal/eventlog.
+ *
+ * The planner may start a generation on any node at any time, which covers every right or wrong
+ * verdict. Any step may be delayed for ever, which covers crashes, pauses and partitions. A
+ * restarted node is another node. Each generation has two backups of its own.
+ *
+ * A shard's state is the set of its records, as a bit mask. Bits are allocated in rising order,
+ * so of two prefixes of one log the longer is the larger number.
+ */
+
+#define BACKUPS 2
+#define BIT(index) (1 << (index))
+#define IS_SUBSET(part, whole) (((part) & ~(whole)) == 0)
+
+typedef Copy {
+	byte content;
+	bool hasSnapshot, isSealed
+}
+
+typedef Generation {
+	byte owner;
+	byte previousActive;	/* Shard.active when this generation was planned */
+	bool wasActivated;
+	bool isOpen;
+	byte snapshot;		/* the state when the writer opened the log */
+	byte stream;		/* the snapshot and all appended records */
+	bool isDropped;
+	Copy copies[BACKUPS]
+}
+
+typedef Host {
+	byte seenGeneration;
+	byte generation;	/* 0 if the node does not have the shard */
+	byte source;		/* the generation being recovered, or 0 */
+	byte sealedCount, longest;
+	byte obsoleteLogs;
+	bool isActive, isRunning, hasOpenedShard
+}
+
+/* Generations count from 1. */
+Generation logs[GENERATIONS + 1];
+Host hosts[NODES];
+
+/* The shard's record in Raft. */
+byte currentGeneration = 1, activeGeneration = 1;
+
+byte usedNodeCount = 1, recordCount;
+/* The records whose effects have left the shard. */
+byte released;
+
+#define host hosts[node]
+#define ownLog logs[host.generation]
+#define activeLog logs[activeGeneration]
+#define IS_READY(g) (logs[g].isOpen && logs[g].copies[0].hasSnapshot && logs[g].copies[1].hasSnapshot)
+#define GET_CONTENT(g) (logs[g].copies[0].content | logs[g].copies[1].content)
+
+inline openLog(state) {
+	ownLog.isOpen = true;
+	ownLog.snapshot = state;
+	ownLog.stream = state;
+	host.isActive = false
+}
+
+inline closeHost() {
+	host.generation = 0;
+	host.source = 0;
+	host.sealedCount = 0;
+	host.longest = 0;
+	host.obsoleteLogs = 0;
+	host.isActive = false;
+	host.isRunning = false
+}
+
+inline dropObsoleteLogs() {
+	for (index : 1 .. GENERATIONS) {
+		logs[index].isDropped = logs[index].isDropped || (host.obsoleteLogs & BIT(index)) != 0
+	}
+	index = 0;
+	host.obsoleteLogs = 0
+}
+
+#ifdef REUSE_STALE_MEMORY
+#define IS_MEMORY_COMPLETE host.isRunning
+#else
+#define IS_MEMORY_COMPLETE (host.isRunning && logs[knownActive].owner == node && knownActive <= host.generation)
+#endif
+
+#ifdef REOPEN_AS_NEW
+#define IS_NEW_SHARD (knownActive == 1 && logs[1].owner == node)
+#else
+#define IS_NEW_SHARD (knownActive == 1 && logs[1].owner == node && !host.hasOpenedShard)
+#endif
+
+/* build.applyShard, for the record (knownCurrent, knownActive). */
+inline applyShard() {
+	host.seenGeneration = knownCurrent;
+	if
+	:: host.generation != 0 && host.generation != knownCurrent ->
+		if
+		:: logs[knownCurrent].owner == node && IS_MEMORY_COMPLETE ->
+			host.obsoleteLogs = host.obsoleteLogs | BIT(host.generation);
+			index = ownLog.stream;
+			host.generation = knownCurrent;
+			openLog(index)
+		:: else -> closeHost()
+		fi
+	:: else
+	fi;
+	if
+	:: host.generation == 0 && logs[knownCurrent].owner == node ->
+		host.generation = knownCurrent;
+		if
+		:: IS_NEW_SHARD -> openLog(0)
+		:: else ->
+#ifdef RECOVER_NEWEST_GENERATION
+			host.source = knownCurrent - 1
+#else
+			host.source = knownActive
+#endif
+		fi;
+		host.hasOpenedShard = true
+	:: else
+	fi;
+	if
+	:: host.generation != 0 && host.source == 0 && !host.isActive && knownActive == knownCurrent ->
+		host.isActive = true;
+		host.isRunning = true;
+		dropObsoleteLogs()
+	:: else
+	fi;
+	index = 0
+}
+
+#ifdef SEAL_ONE_BACKUP
+#define REQUIRED_SEAL_COUNT 1
+#else
+#define REQUIRED_SEAL_COUNT BACKUPS
+#endif
+
+/* Service.Recover. The backups are symmetric, so the model seals them in a fixed order. */
+#define sourceCopy logs[host.source].copies[host.sealedCount]
+inline sealCopy() {
+	sourceCopy.isSealed = true;
+	host.longest = (sourceCopy.content > host.longest -> sourceCopy.content : host.longest);
+	host.sealedCount++
+}
+
+/* shardHost.recover. */
+inline restoreShard() {
+	host.obsoleteLogs = BIT(host.source);
+	openLog(host.longest);
+	host.source = 0;
+	host.sealedCount = 0;
+	host.longest = 0;
+#ifdef DROP_BEFORE_ACTIVATION
+	dropObsoleteLogs()
+#endif
+}
+
+#ifdef RELEASE_BEFORE_ACTIVATION
+#define MAY_RELEASE (host.isRunning && host.source == 0)
+#else
+#define MAY_RELEASE host.isActive
+#endif
+
+#ifdef RELEASE_BEFORE_COMMIT
+#define RELEASABLE ownLog.stream
+#else
+#define RELEASABLE (ownLog.snapshot | GET_CONTENT(host.generation))
+#endif
+
+#ifdef TRUST_STALE_RECOVERY_ERROR
+#define FAILS_BUILD true
+#else
+#define FAILS_BUILD (host.generation == currentGeneration)
+#endif
+
+proctype runNode(byte node) {
+	byte knownCurrent, knownActive, index;
+end:
+	do
+	/* Assignments arrive in order, but a broken session skips some. */
+	:: atomic {
+		node < usedNodeCount ->
+		knownCurrent = (host.seenGeneration == 0 -> 1 : host.seenGeneration);
+		do
+		:: knownCurrent < currentGeneration -> knownCurrent++
+		:: break
+		od;
+		if
+		:: logs[knownCurrent].wasActivated -> knownActive = knownCurrent
+		:: knownCurrent > 1 -> knownActive = logs[knownCurrent].previousActive
+		fi;
+		applyShard();
+		knownCurrent = 0;
+		knownActive = 0
+	}
+	:: d_step {
+		host.isRunning && recordCount < RECORDS ->
+		ownLog.stream = ownLog.stream | BIT(recordCount);
+		recordCount++
+	}
+	:: d_step { MAY_RELEASE && !IS_SUBSET(RELEASABLE, released) -> released = released | RELEASABLE }
+	:: d_step { host.source != 0 && host.sealedCount < REQUIRED_SEAL_COUNT -> sealCopy() }
+#ifdef RESTARTED_BACKUP_ANSWERS
+	:: d_step { host.source != 0 && host.sealedCount == 0 -> host.sealedCount++ }
+#endif
+	:: d_step { host.source != 0 && host.sealedCount == REQUIRED_SEAL_COUNT -> restoreShard() }
+	/* A dropped log gives ErrIncomplete. No backup has failed, so that must not fail the build. */
+	:: host.source != 0 && logs[host.source].isDropped && FAILS_BUILD -> assert(false)
+	od
+}
+
+#define copy logs[generation].copies[slot]
+#ifdef WRITE_AFTER_SEAL
+#define IS_WRITABLE logs[generation].isOpen
+#else
+#define IS_WRITABLE (logs[generation].isOpen && !copy.isSealed)
+#endif
+
+/* backupMachine.handleWrite. A frame may arrive after its writer has closed. */
+proctype runBackup(byte generation; byte slot) {
+	byte missing;
+end:
+	do
+	:: d_step {
+		IS_WRITABLE && !copy.hasSnapshot ->
+		copy.hasSnapshot = true;
+		copy.content = logs[generation].snapshot
+	}
+	:: d_step {
+		IS_WRITABLE && copy.hasSnapshot && copy.content != logs[generation].stream ->
+		missing = logs[generation].stream & ~copy.content;
+		copy.content = copy.content | (missing & -missing);
+		missing = 0
+	}
+	od
+}
+
+#ifdef ACTIVATE_BEFORE_READY
+#define MAY_ACTIVATE logs[currentGeneration].isOpen
+#else
+#define MAY_ACTIVATE IS_READY(currentGeneration)
+#endif
+
+/* plan.repairShards. Raft orders the writes of all terms, so one planner stands for all coordinators. */
+proctype runPlanner() {
+	byte owner;
+end:
+	do
+	:: atomic {
+		currentGeneration < GENERATIONS ->
+		do
+		:: owner < usedNodeCount && owner < NODES - 1 -> owner++
+		:: break
+		od;
+		usedNodeCount = (owner == usedNodeCount -> owner + 1 : usedNodeCount);
+		currentGeneration++;
+		logs[currentGeneration].owner = owner;
+		logs[currentGeneration].previousActive = activeGeneration;
+		owner = 0
+	}
+	:: d_step {
+		activeGeneration != currentGeneration && MAY_ACTIVATE ->
+		activeGeneration = currentGeneration;
+		activeLog.wasActivated = true
+	}
+	od
+}
+
+init {
+	byte index;
+	atomic {
+		logs[1].wasActivated = true;
+		run runPlanner();
+		for (index : 0 .. NODES - 1) {
+			run runNode(index)
+		}
+		for (index : 1 .. GENERATIONS) {
+			run runBackup(index, 0);
+			run runBackup(index, 1)
+		}
+	}
+	/* In every state, the backups of the active generation hold every released record. */
+end:
+	!IS_SUBSET(released, GET_CONTENT(activeGeneration)) -> assert(false)
+}
