@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/google/go-dap"
 
@@ -23,6 +24,9 @@ type environment struct {
 	// directory holds the workspace and, if the benchmark made them, the binary and the cluster.
 	directory, clusterDirectory string
 }
+
+// parameters holds the values for a program's get_param.
+type parameters map[string]any
 
 func defineEnvironment(flags *flag.FlagSet) *environment {
 	env := &environment{}
@@ -60,9 +64,13 @@ func (e *environment) startCluster(ctx context.Context) error {
 	return e.run(ctx, nil, "cluster", "up", "--directory", e.clusterDirectory, "--nodes", strconv.Itoa(e.nodeCount), "--controllers", "3", "--slots", strconv.Itoa(e.slots))
 }
 
+func (e *environment) stopCluster(ctx context.Context) error {
+	return e.run(ctx, nil, "cluster", "down", "--directory", e.clusterDirectory)
+}
+
 func (e *environment) close() {
 	if e.clusterDirectory != "" {
-		if err := e.run(context.Background(), nil, "cluster", "down", "--directory", e.clusterDirectory); err != nil {
+		if err := e.stopCluster(context.Background()); err != nil {
 			fmt.Fprintln(os.Stderr, "bench:", err)
 			return
 		}
@@ -77,6 +85,8 @@ func (e *environment) getProgramPath(name string) string {
 func (e *environment) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, e.binary, arguments...)
 	command.Env = append(os.Environ(), "ALLSTOP_CONFIG="+e.configPath)
+	// An interrupted run kills its build.
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	return command
 }
 
@@ -92,19 +102,39 @@ func (e *environment) run(ctx context.Context, result any, arguments ...string) 
 	return json.Unmarshal(output, result)
 }
 
-// launch starts a program under a new debug adapter, with breakpoints on the lines that contain markers.
-func (e *environment) launch(ctx context.Context, name string, params map[string]int, markers ...string) (*dapclient.Client, error) {
+// runProgram runs a program without a debugger, with further arguments, and decodes its result.
+func (e *environment) runProgram(ctx context.Context, path string, params parameters, result any, arguments ...string) error {
+	arguments = append([]string{"run", path, "--json", "--max-nodes", strconv.Itoa(e.maxNodeCount)}, arguments...)
+	for key, value := range params {
+		arguments = append(arguments, "--param", fmt.Sprintf("%s=%v", key, value))
+	}
+	var build dapclient.Build
+	if err := e.run(ctx, &build, arguments...); err != nil {
+		return err
+	}
+	return decodeResult(build, result)
+}
+
+// launch starts a program under a new debug adapter, with breakpoints on the lines that contain
+// markers. What follows " if " in a marker is the breakpoint's condition.
+func (e *environment) launch(ctx context.Context, name string, params parameters, markers ...string) (*dapclient.Client, error) {
+	textParams := map[string]string{}
+	for key, value := range params {
+		textParams[key] = fmt.Sprint(value)
+	}
+	arguments := dapclient.Object{"program": e.getProgramPath(name), "params": textParams, "maxNodes": e.maxNodeCount}
+	return e.beginSession(ctx, "launch", arguments, name, markers...)
+}
+
+// beginSession sends a launch or attach request to a new debug adapter.
+func (e *environment) beginSession(ctx context.Context, command string, arguments dapclient.Object, name string, markers ...string) (*dapclient.Client, error) {
 	// The adapter outlives ctx, so that it kills its build when its input closes.
 	client, err := dapclient.Start(e.newCommand(context.WithoutCancel(ctx), "dap"))
 	if err != nil {
 		return nil, err
 	}
-	textParams := map[string]string{}
-	for key, value := range params {
-		textParams[key] = strconv.Itoa(value)
-	}
-	arguments := dapclient.Object{"program": e.getProgramPath(name), "config": e.configPath, "params": textParams, "maxNodes": e.maxNodeCount}
-	if err := client.Begin(ctx, "launch", arguments, func() error { return e.setBreakpoints(ctx, client, name, markers...) }); err != nil {
+	arguments["config"] = e.configPath
+	if err := client.Begin(ctx, command, arguments, func() error { return e.setBreakpoints(ctx, client, name, markers...) }); err != nil {
 		client.Close()
 		return nil, err
 	}
@@ -117,6 +147,10 @@ func waitForResult(ctx context.Context, client *dapclient.Client, result any) er
 	if err != nil {
 		return err
 	}
+	return decodeResult(build, result)
+}
+
+func decodeResult(build dapclient.Build, result any) error {
 	if build.State != "succeeded" {
 		return fmt.Errorf("the state of %s is %s: %s", build.Build, build.State, build.Error)
 	}
@@ -126,7 +160,8 @@ func waitForResult(ctx context.Context, client *dapclient.Client, result any) er
 func (e *environment) setBreakpoints(ctx context.Context, client *dapclient.Client, name string, markers ...string) error {
 	var breakpoints []dap.SourceBreakpoint
 	for _, marker := range markers {
-		breakpoints = append(breakpoints, dap.SourceBreakpoint{Line: findLine(name, marker)})
+		_, condition, _ := strings.Cut(marker, " if ")
+		breakpoints = append(breakpoints, dap.SourceBreakpoint{Line: findLine(name, marker), Condition: condition})
 	}
 	return client.SetBreakpoints(ctx, e.getProgramPath(name), breakpoints...)
 }

@@ -8,12 +8,14 @@ package main
 import (
 	"context"
 	"embed"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"os"
 	"os/signal"
 	"slices"
+	"sync"
 	"syscall"
 )
 
@@ -24,9 +26,16 @@ var programs embed.FS
 type scenario func(flags *flag.FlagSet) func(ctx context.Context, env *environment) error
 
 var scenarios = map[string]scenario{
-	"storms": defineStorms,
-	"pool":   definePool,
-	"silent": defineSilent,
+	"storms":    defineStorms,
+	"pool":      definePool,
+	"silent":    defineSilent,
+	"overload":  defineOverload,
+	"messages":  defineMessages,
+	"spawns":    defineSpawns,
+	"makespan":  defineMakespan,
+	"ninja":     defineNinja,
+	"artifacts": defineArtifacts,
+	"memory":    defineMemory,
 }
 
 func main() {
@@ -67,4 +76,19 @@ func setDefaults(flags *flag.FlagSet, values map[string]string) {
 			panic(err)
 		}
 	}
+}
+
+// runConcurrently calls operation for each element, and returns all errors.
+func runConcurrently[T any](elements []T, operation func(T) error) error {
+	errs := make([]error, len(elements))
+	var group sync.WaitGroup
+	for index, element := range elements {
+		group.Go(func() { errs[index] = operation(element) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+func defineRepeats(flags *flag.FlagSet) *int {
+	return flags.Int("repeats", 3, "repetitions of the measurement")
 }

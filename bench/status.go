@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"allstop/internal/localcluster"
 )
@@ -13,10 +14,19 @@ type nodeStatus struct {
 	Slots       int
 }
 
-func (e *environment) listNodes(ctx context.Context) ([]nodeStatus, error) {
+func (e *environment) listLiveNodes(ctx context.Context) ([]nodeStatus, error) {
 	var output struct{ Nodes []nodeStatus }
 	err := e.run(ctx, &output, "nodes", "--json")
-	return output.Nodes, err
+	return slices.DeleteFunc(output.Nodes, func(node nodeStatus) bool { return node.State != "alive" }), err
+}
+
+// countSlots returns the CPU slots of as many live nodes as one build may use.
+func (e *environment) countSlots(ctx context.Context) (slotCount int, err error) {
+	nodes, err := e.listLiveNodes(ctx)
+	for _, node := range nodes[:min(len(nodes), e.maxNodeCount)] {
+		slotCount += node.Slots
+	}
+	return slotCount, err
 }
 
 // getCoordinator returns the name of the controller that coordinates build.

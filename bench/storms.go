@@ -82,7 +82,7 @@ func defineStorms(flags *flag.FlagSet) func(context.Context, *environment) error
 }
 
 func (r *stormRun) launch(ctx context.Context, markers ...string) (err error) {
-	params := map[string]int{
+	params := parameters{
 		"threads": r.threadCount, "rate": r.rate, "storms": r.stormCount, "storm_threads": r.stormThreadCount,
 		"compilers": r.compilerCount, "warmup_ms": r.warmupMs, "steps": r.stepCount, "storm_interval_ms": r.stormIntervalMs,
 	}

@@ -4,6 +4,8 @@ commands, and threads that pass two breakpoint lines together. Every thread chec
 The build clock has three phases: warm-up, a quiet phase in which delivery times are recorded, and the storms.
 """
 
+load("workload.star", "check_compiler_output", "draw_compile_ms", "draw_random", "draw_zipf_ranks", "get_compiler_argv")
+
 THREAD_COUNT = get_param("threads", 4000)
 MESSAGE_RATE = get_param("rate", 20000)
 STORM_COUNT = get_param("storms", 1000)
@@ -16,31 +18,6 @@ STEP_COUNT = get_param("steps", 100)
 
 MESSENGER_COUNT = THREAD_COUNT - 1 - STORM_THREAD_COUNT - COMPILER_COUNT
 RECEIVERS_PER_MESSENGER = 16
-
-# Compile times of a large C++ project in milliseconds: median 1.7 s, 99th percentile 12 s, maximum 59 s.
-COMPILE_MS_QUANTILES = [(0, 100), (100, 580), (500, 1700), (900, 5000), (990, 12000), (1000, 59000)]
-ITERATIONS_PER_MS = 30000
-COMPILER = 'BEGIN { for (i = 0; i < n; i++) sum += i % 8; printf "%.0f\\n", sum > "unit.o"; for (i = 0; i < lines; i++) printf "%63d\\n", i > "padding" }'
-
-def draw_random(seed):
-    return (seed * 6364136223846793005 + 1442695040888963407) % (1 << 64)
-
-def draw_compile_ms(seed):
-    rank = (seed >> 32) % 1000
-    for (low_rank, low), (high_rank, high) in zip(COMPILE_MS_QUANTILES, COMPILE_MS_QUANTILES[1:]):
-        if rank < high_rank:
-            return low + (high - low) * (rank - low_rank) // (high_rank - low_rank)
-    return 0
-
-def draw_zipf_rank(seed, count):
-    """Every octave of ranks is equally likely, so rank r has a probability of about 1/r."""
-    octave_count = len("%o" % count) * 3
-    while True:
-        seed = draw_random(seed)
-        low = 1 << ((seed >> 48) % octave_count)
-        rank = low + (seed >> 16) % low - 1
-        if rank < count:
-            return rank
 
 def sleep_until(time_ms):
     sleep_ms(max(0, time_ms - 3 - get_time_ms()))
@@ -64,10 +41,8 @@ def run_compiler(_start_ms, _early_messages, seed):
     while True:
         seed = draw_random(seed)
         compile_ms = draw_compile_ms(seed)
-        iterations = compile_ms * ITERATIONS_PER_MS
-        result = run_command(["awk", "-v", "n=%d" % iterations, "-v", "lines=%d" % (compile_ms * 3), COMPILER], outputs = ["unit.o", "padding"])
-        if int(read_artifact(sync_artifact(result.outputs["unit.o"])).strip()) != iterations // 8 * 28:
-            fail("wrong compiler output")
+        result = run_command(get_compiler_argv(compile_ms), outputs = ["unit.o", "padding"])
+        check_compiler_output(sync_artifact(result.outputs["unit.o"]), compile_ms)
 
 def run_messenger(start_ms, early_messages, index, receivers, parent):
     """Sends until main says "finish", then receives until it has as many messages as main says were sent to it."""
@@ -153,7 +128,7 @@ def main():
     for index, worker in enumerate(compilers):
         send_message(worker, (run_compiler, (index,)))
     for index, worker in enumerate(messengers):
-        ranks = [draw_zipf_rank(draw_random(index * 1000003 + slot), MESSENGER_COUNT) for slot in range(RECEIVERS_PER_MESSENGER)]
+        ranks = draw_zipf_ranks(index, RECEIVERS_PER_MESSENGER, MESSENGER_COUNT)
         send_message(worker, (run_messenger, (index, [messengers[rank] for rank in ranks], get_current_thread())))
     for _ in workers:
         receive_message()

@@ -44,6 +44,8 @@ type Client struct {
 	closed  chan struct{}
 
 	writeMutex sync.Mutex
+	// readMutex is held while reading is suspended.
+	readMutex sync.Mutex
 
 	mu           sync.Mutex
 	lastSequence int
@@ -93,7 +95,9 @@ func (c *Client) readMessages(reader *bufio.Reader) {
 		if err != nil || json.Unmarshal(content, message) != nil {
 			return
 		}
+		c.readMutex.Lock()
 		c.mu.Lock()
+		c.readMutex.Unlock()
 		if message.Type == "event" {
 			c.events = append(c.events, message)
 			close(c.changed)

@@ -9,3 +9,9 @@ func (c *Client) WriteRaw(text string) error {
 	_, err := io.WriteString(c.input, text)
 	return err
 }
+
+// SuspendReading leaves the adapter's output unread until resume is called, which must precede Close.
+func (c *Client) SuspendReading() (resume func()) {
+	c.readMutex.Lock()
+	return c.readMutex.Unlock
+}
