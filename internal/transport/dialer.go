@@ -88,7 +88,7 @@ func (d *Dialer) dialProtocol(ctx context.Context, target Target, protocol strin
 		}
 		return nil
 	}
-	c := d.connections.addConnection(tls.Client(socket, config))
+	c := d.connections.addConnection(tls.Client(wrapSocket(socket), config))
 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()

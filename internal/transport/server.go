@@ -125,7 +125,7 @@ func (s *Server) Serve(ctx context.Context) error {
 }
 
 func (s *Server) serveSocket(socket net.Conn) {
-	c := s.connections.addConnection(tls.Server(socket, s.tlsConfig))
+	c := s.connections.addConnection(tls.Server(wrapSocket(socket), s.tlsConfig))
 	timeout := time.AfterFunc(handshakeTimeout, func() { c.Close() })
 	defer timeout.Stop()
 	if err := c.Handshake(); err != nil {
