@@ -31,7 +31,11 @@ type transfer struct {
 }
 
 func wrapSocket(socket net.Conn) net.Conn {
-	raw, err := socket.(syscall.Conn).SyscallConn()
+	tcpSocket, isTCP := socket.(*net.TCPConn)
+	if !isTCP {
+		return socket
+	}
+	raw, err := tcpSocket.SyscallConn()
 	if err != nil {
 		// The socket is closed, as its first use will report.
 		return socket
