@@ -7,7 +7,7 @@ A wrong verdict is safe, but it moves shards and marks threads as lost in an ope
 
 ## Choice
 
-Every node sends a heartbeat to every controller each 250 ms, on the control link. It is unreachable
+Every node sends a heartbeat to every controller each 400 ms (250 ms at first; see wakeups.md), on the control link, and the controller answers it. It is unreachable
 after 2 s of silence and dead after 4 s. Each controller keeps its own verdicts, so a new coordinator has
 them at once, and Raft carries no liveness. Gossip and phi accrual were not built: the first is too slow
 at 600 nodes with its usual settings, and the second has no fixed bound.

@@ -29,10 +29,10 @@ const (
 	// DeadTimeout is the silence after which a node is dead.
 	DeadTimeout = 4 * time.Second
 
-	heartbeatInterval = 250 * time.Millisecond
+	heartbeatInterval = 400 * time.Millisecond
 	// The bulk link has heartbeats only to detect its own failure. They can queue behind large frames.
-	bulkHeartbeatInterval = 2 * time.Second
-	bulkSilenceTimeout    = 15 * time.Second
+	bulkHeartbeatInterval = 5 * time.Second
+	bulkSilenceTimeout    = 20 * time.Second
 	// handshakeTimeout bounds the dialling of a link, and the wait for its first frame.
 	handshakeTimeout = 3 * time.Second
 )

@@ -112,11 +112,15 @@ func (r *Registry) SetPool(pool *pb.PoolView) {
 // SetReady tells the nodes whether this controller has a quorum, so that they may follow its view.
 func (r *Registry) SetReady(ready bool) {
 	r.mu.Lock()
-	changed := r.ready != ready
+	defer r.mu.Unlock()
+	if r.ready == ready {
+		return
+	}
 	r.ready = ready
-	r.mu.Unlock()
-	if changed {
-		r.tickSessions(0)
+	for _, entry := range r.nodes {
+		if session := entry.session; session != nil && session.bulk != nil {
+			session.control.Send(r.buildHeartbeatLocked())
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -163,6 +164,8 @@ func (r *Registry) attachBulkLink(name string, id uint64, link *transport.Link) 
 	}
 	session := entry.session
 	session.bulk, session.acceptsBulkLink = link, false
+	// A random phase spreads the bulk heartbeats of nodes that connected together.
+	session.sinceBulkHeartbeat = rand.N(bulkHeartbeatInterval)
 	session.readers.Add(1)
 	signalChange(r.viewChanged) // A subscription may have preceded the link.
 	return session
@@ -175,11 +178,14 @@ func (r *Registry) handleSessionFrame(name string, session *nodeSession, frame *
 			r.config.HandleFrame(name, kind.Build)
 		}
 	case *pb.NodeSessionFrame_Heartbeat:
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		if session.load.Swap(kind.Heartbeat) == nil {
-			r.mu.Lock()
-			defer r.mu.Unlock()
 			r.statuses.Store(nil)
 		}
+		// An answer carries TCP's acknowledgement, and the answers are spread over time as the nodes'
+		// heartbeats are. A burst to all nodes would delay any stop that met it.
+		session.control.Send(r.buildHeartbeatLocked())
 	case *pb.NodeSessionFrame_Subscription:
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -202,17 +208,15 @@ func (r *Registry) buildHeartbeatLocked() *pb.ControllerSessionFrame {
 	return &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Heartbeat{Heartbeat: &pb.ControllerHeartbeat{Ready: r.ready}}}
 }
 
-// tickSessions sends the heartbeats that are due, and closes the sessions whose bulk link is silent.
+// tickSessions sends the bulk heartbeats that are due, and closes the sessions whose bulk link is silent.
 func (r *Registry) tickSessions(elapsed time.Duration) {
-	var links []*transport.Link
 	r.mu.Lock()
-	heartbeat := r.buildHeartbeatLocked()
+	defer r.mu.Unlock()
 	for _, entry := range r.nodes {
 		session := entry.session
 		if session == nil || session.bulk == nil {
 			continue
 		}
-		links = append(links, session.control)
 		if session.sinceBulkHeartbeat += elapsed; session.sinceBulkHeartbeat >= bulkHeartbeatInterval {
 			session.sinceBulkHeartbeat = 0
 			// An empty frame, because a delayed heartbeat would carry stale readiness.
@@ -221,10 +225,5 @@ func (r *Registry) tickSessions(elapsed time.Duration) {
 		if session.bulkSilence.advance(elapsed) >= bulkSilenceTimeout {
 			session.close()
 		}
-	}
-	r.mu.Unlock()
-	// Outside the lock, which SendFrame needs during a stop.
-	for _, link := range links {
-		link.Send(heartbeat)
 	}
 }
