@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/google/go-dap"
@@ -98,19 +99,21 @@ func listStacks(ctx context.Context, client *dapclient.Client, threadCount int, 
 	if len(list.Threads) != threadCount {
 		return fmt.Errorf("threads lists %d threads, expected %d", len(list.Threads), threadCount)
 	}
-	var pending []dapclient.Pending
-	for index, thread := range list.Threads {
-		pending = append(pending, client.Send("stackTrace", dapclient.Object{"threadId": thread.Id}))
-		if pipelined && index < len(list.Threads)-1 {
-			continue
+	var argumentsList []dapclient.Object
+	var requests []dapclient.Pending
+	for _, thread := range list.Threads {
+		if arguments := (dapclient.Object{"threadId": thread.Id}); pipelined {
+			requests = append(requests, client.Send("stackTrace", arguments))
+		} else {
+			argumentsList = append(argumentsList, arguments)
 		}
-		for _, request := range pending {
-			var stack dap.StackTraceResponseBody
-			if err := request.Wait(ctx, &stack); err != nil || len(stack.StackFrames) == 0 {
-				return fmt.Errorf("a stack has %d frames: %w", len(stack.StackFrames), err)
-			}
+	}
+	// Waiting for the last one first leaves the reader undisturbed.
+	for _, request := range slices.Backward(append(requests, client.SendSequentially("stackTrace", argumentsList)...)) {
+		var stack dap.StackTraceResponseBody
+		if err := request.Wait(ctx, &stack); err != nil || len(stack.StackFrames) == 0 {
+			return fmt.Errorf("a stack has %d frames: %w", len(stack.StackFrames), err)
 		}
-		pending = pending[:0]
 	}
 	return nil
 }

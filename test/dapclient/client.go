@@ -49,7 +49,7 @@ type Client struct {
 
 	mu           sync.Mutex
 	lastSequence int
-	responses    map[int]chan *Message
+	responses    map[int]func(*Message)
 	// events holds the events that WaitForEvent has not returned.
 	events  []*Message
 	changed chan struct{}
@@ -71,7 +71,7 @@ func Start(process *exec.Cmd) (*Client, error) {
 	if err := process.Start(); err != nil {
 		return nil, err
 	}
-	c := &Client{process: process, input: input, closed: make(chan struct{}), responses: map[int]chan *Message{}, changed: make(chan struct{})}
+	c := &Client{process: process, input: input, closed: make(chan struct{}), responses: map[int]func(*Message){}, changed: make(chan struct{})}
 	go c.readMessages(bufio.NewReaderSize(output, 1<<16))
 	return c, nil
 }
@@ -102,11 +102,13 @@ func (c *Client) readMessages(reader *bufio.Reader) {
 			c.events = append(c.events, message)
 			close(c.changed)
 			c.changed = make(chan struct{})
-		} else if response := c.responses[message.RequestSeq]; response != nil {
-			delete(c.responses, message.RequestSeq)
-			response <- message
 		}
+		handle := c.responses[message.RequestSeq]
+		delete(c.responses, message.RequestSeq)
 		c.mu.Unlock()
+		if handle != nil {
+			handle(message)
+		}
 	}
 }
 
@@ -134,21 +136,45 @@ type Pending struct {
 // Send writes a request without waiting for its response.
 func (c *Client) Send(command string, arguments any) Pending {
 	pending := Pending{client: c, response: make(chan *Message, 1)}
+	c.send(command, arguments, func(response *Message) { pending.response <- response })
+	return pending
+}
+
+// SendSequentially sends each request once the previous one is answered, from the goroutine that
+// reads the answers, so that it costs what it does in a client with blocking I/O.
+func (c *Client) SendSequentially(command string, argumentsList []Object) []Pending {
+	requests := make([]Pending, len(argumentsList))
+	for index := range requests {
+		requests[index] = Pending{client: c, response: make(chan *Message, 1)}
+	}
+	var sendFrom func(index int)
+	sendFrom = func(index int) {
+		if index < len(requests) {
+			c.send(command, argumentsList[index], func(response *Message) {
+				requests[index].response <- response
+				sendFrom(index + 1)
+			})
+		}
+	}
+	sendFrom(0)
+	return requests
+}
+
+func (c *Client) send(command string, arguments any, handle func(*Message)) {
 	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
 	c.mu.Lock()
 	c.lastSequence++
 	sequence := c.lastSequence
-	c.responses[sequence] = pending.response
+	c.responses[sequence] = handle
 	c.mu.Unlock()
 	content, err := json.Marshal(Object{"seq": sequence, "type": "request", "command": command, "arguments": arguments})
 	if err == nil {
 		_, err = fmt.Fprintf(c.input, "Content-Length: %d\r\n\r\n%s", len(content), content)
 	}
+	c.writeMutex.Unlock()
 	if err != nil {
-		pending.response <- &Message{Command: command, Message: err.Error()}
+		handle(&Message{Command: command, Message: err.Error()})
 	}
-	return pending
 }
 
 // Wait decodes the body of the response into body, unless that is nil. A refusal is an error.
