@@ -6,14 +6,24 @@ const { execFile } = require("node:child_process");
 const TIMEOUT_MS = 15000;
 const OUTPUT_LIMIT_BYTES = 64 << 20;
 
-/** Converts the output of `allstop ps --json` to quick pick items, one for each build that has not ended. */
+/**
+ * Converts the output of `allstop ps --json` to quick pick items, one for each build that has not ended.
+ * @param {string} output
+ */
 function describeBuilds(output) {
-  return JSON.parse(output)
-    .builds.filter(({ state }) => state === "running" || state === "stopped")
+  /** @type {{builds: {build: string, name: string, owner: string, state: string}[]}} */
+  const { builds } = JSON.parse(output);
+  return builds
+    .filter(({ state }) => state === "running" || state === "stopped")
     .map(({ build, name, owner, state }) => ({ label: build, description: `${name} · ${owner} · ${state}` }));
 }
 
-/** Returns the standard output of the binary. A failure has a message that tells the user what to do. */
+/**
+ * Returns the standard output of the binary. A failure has a message that tells the user what to do.
+ * @param {string} executable
+ * @param {string[]} commandArguments
+ * @returns {Promise<string>}
+ */
 function runCommand(executable, commandArguments) {
   const options = { timeout: TIMEOUT_MS, maxBuffer: OUTPUT_LIMIT_BYTES };
   return new Promise((resolve, reject) => {
@@ -29,12 +39,19 @@ function runCommand(executable, commandArguments) {
   });
 }
 
-/** Rejects if the binary does not run. VS Code would end the debug session without a message. */
+/**
+ * Rejects if the binary does not run. VS Code would end the debug session without a message.
+ * @param {string} executable
+ */
 async function checkExecutable(executable) {
   await runCommand(executable, ["version"]);
 }
 
-/** Runs `allstop ps`. An empty configPath selects the configuration that ALLSTOP_CONFIG names. */
+/**
+ * Runs `allstop ps`. An empty configPath selects the configuration that ALLSTOP_CONFIG names.
+ * @param {string} executable
+ * @param {string} configPath
+ */
 async function listBuilds(executable, configPath) {
   return describeBuilds(await runCommand(executable, ["ps", "--json", ...(configPath ? ["--config", configPath] : [])]));
 }

@@ -9,11 +9,18 @@ const DEBUG_TYPE = "allstop";
 const LAUNCH_CONFIGURATION = { type: DEBUG_TYPE, request: "launch", name: "Debug build", program: "${file}" };
 const ATTACH_CONFIGURATION = { type: DEBUG_TYPE, request: "attach", name: "Attach to a running build" };
 
+/**
+ * @param {"executable" | "config"} name
+ * @returns {string}
+ */
 function getSetting(name) {
-  return vscode.workspace.getConfiguration("allstop").get(name);
+  return vscode.workspace.getConfiguration("allstop").get(name, "");
 }
 
-/** Returns the id of the build that the user chooses, or undefined to cancel the attach. */
+/**
+ * Returns the id of the build that the user chooses, or undefined to cancel the attach.
+ * @param {string} configPath
+ */
 async function pickBuild(configPath) {
   const items = await listBuilds(getSetting("executable"), configPath);
   if (items.length === 0) {
@@ -23,6 +30,7 @@ async function pickBuild(configPath) {
   return item?.label;
 }
 
+/** @type {vscode.DebugConfigurationProvider} */
 const configurationProvider = {
   provideDebugConfigurations: () => [LAUNCH_CONFIGURATION, ATTACH_CONFIGURATION],
 
@@ -41,6 +49,7 @@ const configurationProvider = {
     await checkExecutable(getSetting("executable"));
     const directory = folder?.uri.fsPath;
     const configPath = configuration.config || getSetting("config");
+    /** @type {vscode.DebugConfiguration} */
     const resolved = { cwd: directory, ...configuration, config: configPath && path.resolve(directory ?? "", configPath) };
     if (resolved.request !== "attach") {
       return resolved;
@@ -51,14 +60,22 @@ const configurationProvider = {
   },
 };
 
-/** Runs a console command of the adapter and returns its text. */
+/**
+ * Runs a console command of the adapter and prints its result in the debug console.
+ * @param {string} line
+ */
 async function runConsoleCommand(line) {
-  const response = await vscode.debug.activeDebugSession.customRequest("evaluate", { expression: `:${line}`, context: "repl" });
-  return response.result;
+  const session = vscode.debug.activeDebugSession;
+  if (session?.type !== DEBUG_TYPE) {
+    throw new Error("No Allstop debug session is active.");
+  }
+  const response = await session.customRequest("evaluate", { expression: `:${line}`, context: "repl" });
+  vscode.debug.activeDebugConsole.appendLine(response.result);
 }
 
+/** @param {string} name */
 async function showReport(name) {
-  vscode.debug.activeDebugConsole.appendLine(await runConsoleCommand(name));
+  await runConsoleCommand(name);
   await vscode.commands.executeCommand("workbench.debug.action.focusRepl");
 }
 
@@ -68,10 +85,11 @@ async function filterThreads() {
     placeHolder: "hit   name=src/*   node=node-3   label=os=linux   activity=command",
   });
   if (filter !== undefined) {
-    vscode.debug.activeDebugConsole.appendLine(await runConsoleCommand(`filter ${filter}`));
+    await runConsoleCommand(`filter ${filter}`);
   }
 }
 
+/** @param {vscode.ExtensionContext} context */
 function activate(context) {
   const { debug, commands } = vscode;
   const { provideDebugConfigurations } = configurationProvider;
