@@ -25,11 +25,15 @@ type profile struct {
 	needsRepeatedStop bool
 	// cachesThreads is set if the client fetches the thread list only after an event for an unknown thread.
 	cachesThreads bool
+	// keepsThreadNames is set if the client shows the names of the last stop while the build runs.
+	keepsThreadNames bool
+	// hasNarrowLabels is set if the description of a stop shares a row with the thread's name, and hides it.
+	hasNarrowLabels bool
 }
 
 // profiles is indexed by clientID.
 var profiles = map[string]profile{
-	"vscode": {isInteractive: true, pausesOnlyAllThreads: true},
+	"vscode": {isInteractive: true, pausesOnlyAllThreads: true, keepsThreadNames: true, hasNarrowLabels: true},
 	"zed":    {isInteractive: true, pausesOnlyAllThreads: true},
 	"dape":   {isInteractive: true, pausesOnlyAllThreads: true, needsRepeatedStop: true},
 	"neovim": {isInteractive: true, pausesOnlyAllThreads: true, needsRepeatedStop: true, cachesThreads: true},

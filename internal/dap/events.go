@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	godap "github.com/google/go-dap"
 
@@ -12,6 +13,9 @@ import (
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
 )
+
+// nameRefreshDelay keeps the refresh of thread names out of steps, in which VS Code would race it with the next stop.
+const nameRefreshDelay = 500 * time.Millisecond
 
 // presentation is what the client has been told about the current stop.
 type presentation struct {
@@ -25,6 +29,8 @@ type presentation struct {
 	threadFilter  debugger.Filter
 	// listedThreads is the last answer to threads, for a client that caches it.
 	listedThreads []godap.Thread
+	// nameRefresh is the pending timer of scheduleNameRefresh, or nil.
+	nameRefresh *time.Timer
 }
 
 // stoppedBody and continuedBody replace those of go-dap, which omit false.
@@ -98,6 +104,7 @@ func (a *adapter) applyEvent(event debugger.Event) {
 			a.announceRevision()
 		}
 	case debugger.EventRunning:
+		a.scheduleNameRefresh()
 		a.stop, a.needsCorrection = nil, false
 		a.frames.expire()
 		a.variables.expire()
@@ -189,6 +196,27 @@ func (a *adapter) refreshThreads() {
 	a.presentThreads()
 }
 
+// scheduleNameRefresh makes the client fetch the threads of a build that keeps running, if the stop
+// that is ending put marks such as [lost] in their names.
+func (a *adapter) scheduleNameRefresh() {
+	if a.stop == nil {
+		return
+	}
+	a.nameRefresh = nil
+	if !a.editor.keepsThreadNames || a.stop.GetSnapshot().Complete && !a.shouldMarkHits() {
+		return
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(nameRefreshDelay, func() {
+		a.update(func() {
+			if a.nameRefresh == timer && a.stop == nil && !a.hasEnded && !a.isClosing {
+				a.writer.writeEvent("thread", godap.ThreadEventBody{Reason: "started", ThreadId: int(a.focusThread)})
+			}
+		})
+	})
+	a.nameRefresh = timer
+}
+
 func (a *adapter) writeStopped(allThreadsStopped bool) {
 	snapshot, hit := a.stop.GetSnapshot(), a.stop.GetPrimaryHit()
 	timing := snapshot.Timing
@@ -199,6 +227,9 @@ func (a *adapter) writeStopped(allThreadsStopped bool) {
 			timing.GetFirstHitUnixNs(), timing.GetOpenUnixNs(), timing.GetBroadcastNs(), timing.GetMedianReportNs(), timing.GetLastReportNs(),
 			timing.GetPublishNs(), timing.GetSlowestNode(), timing.GetSlowestParkNs(), timing.GetSlowestFreezeNs(), timing.GetSlowestTotalNs(),
 		},
+	}
+	if a.editor.hasNarrowLabels {
+		body.Description = a.stop.DescribeBriefly()
 	}
 	body.Text, _, _ = strings.Cut(hit.GetText(), "\n")
 	for _, breakpoint := range a.session.ListHitBreakpoints(a.stop, hit) {

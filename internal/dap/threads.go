@@ -53,6 +53,11 @@ func (a *adapter) handleThreads(request *request) (any, error) {
 		return a.recordThreads([]godap.Thread{}), nil
 	}
 	if a.stop != nil {
+		// The client applies allThreadsStopped to this list, which undoes a correction that a late
+		// stackTrace request of the previous stop has caused. A repeated stop would fetch the list forever.
+		if a.editor.pausesOnlyAllThreads && !a.editor.needsRepeatedStop {
+			a.needsCorrection = !a.stop.GetSnapshot().Complete
+		}
 		return a.recordThreads(a.describeThreads()), nil
 	}
 	return enqueue(a.inspections, request, func(ctx context.Context) (any, error) {
@@ -102,6 +107,11 @@ func (a *adapter) listVisibleThreads() []*debugger.Thread {
 	})
 }
 
+// shouldMarkHits reports whether the names of the threads that hit end in [hit].
+func (a *adapter) shouldMarkHits() bool {
+	return a.hitCount > 1 && a.editor.isInteractive
+}
+
 func (a *adapter) describeThreads() []godap.Thread {
 	visible := a.listVisibleThreads()
 	threads := make([]godap.Thread, len(visible))
@@ -109,7 +119,7 @@ func (a *adapter) describeThreads() []godap.Thread {
 		name := safetext.EscapeLine(thread.Name)
 		if !thread.IsStopped() {
 			name = "[" + debugger.FormatState(thread.State) + "] " + name
-		} else if thread.Hit && a.hitCount > 1 && a.editor.isInteractive {
+		} else if thread.Hit && a.shouldMarkHits() {
 			name += " [hit]"
 		}
 		threads[index] = godap.Thread{Id: int(thread.ID), Name: name}
@@ -118,7 +128,7 @@ func (a *adapter) describeThreads() []godap.Thread {
 }
 
 // invalidateThreadCache removes ended threads from a client that caches the list, and makes it
-// fetch the list again. No other client gets thread events: they are slow, and move Helix's focus.
+// fetch the list again. Thread events are not streamed: they are slow, and move Helix's focus.
 func (a *adapter) invalidateThreadCache() {
 	if !a.editor.cachesThreads {
 		return
@@ -178,7 +188,8 @@ func (a *adapter) describeFrames(thread *debugger.Thread) []godap.StackFrame {
 	}
 	if thread.IsStopped() && thread.Parent != 0 && a.editor.isInteractive {
 		spawnSite := a.describeFrame(thread.SpawnSite)
-		spawnSite.Name = fmt.Sprintf("spawned in %s by thread %d, to run on %s", spawnSite.Name, thread.Parent, thread.Node)
+		// The node comes first, because editors cut off a name that is wider than their side bar.
+		spawnSite.Name = fmt.Sprintf("on %s, spawned by thread %d", thread.Node, thread.Parent)
 		spawnSite.PresentationHint = "subtle"
 		frames = append(frames, spawnSite)
 	}

@@ -97,6 +97,17 @@ func TestFilterSelectsThreads(t *testing.T) {
 	require.ErrorContains(t, err, "label=KEY=VALUE")
 }
 
+func TestDescriptionsNameLostThreads(t *testing.T) {
+	snapshot := newPartialSnapshot()
+	snapshot.Threads[3].State, snapshot.Nodes[0].State = pb.ThreadState_THREAD_STATE_LOST, pb.ThreadState_THREAD_STATE_LOST
+	stop := NewStop(nil, testProgram, snapshot)
+	require.Equal(t, "Paused on breakpoint; 1 thread lost (node-0)", stop.Describe())
+	require.Equal(t, "Paused: 1 lost", stop.DescribeBriefly())
+
+	snapshot.Nodes[0].State = pb.ThreadState_THREAD_STATE_STOPPED
+	require.Equal(t, "1 thread lost (recovering on node-0)", NewStop(nil, testProgram, snapshot).DescribeUnstoppedThreads())
+}
+
 func TestReportsDescribePartialStop(t *testing.T) {
 	stop := NewStop(nil, testProgram, newPartialSnapshot())
 	for line, expected := range map[string]string{

@@ -1,6 +1,7 @@
 package debugger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,6 +25,24 @@ func (s *Stop) Describe() string {
 		parts = append(parts, s.DescribeUnstoppedThreads())
 	}
 	return strings.Join(parts, "; ")
+}
+
+// DescribeBriefly is Describe for a label of about 25 characters: "Paused: 53 hit, 13 lost".
+func (s *Stop) DescribeBriefly() string {
+	var parts []string
+	if hitCount := s.CountHits(); hitCount > 1 {
+		parts = append(parts, fmt.Sprintf("%d hit", hitCount))
+	}
+	if s.snapshot.StepCancelled {
+		parts = append(parts, "step cancelled")
+	}
+	for _, group := range s.groupUnstoppedThreads() {
+		parts = append(parts, fmt.Sprintf("%d %s", group.threadCount, FormatState(group.state)))
+	}
+	if len(parts) == 0 {
+		return s.describeCause()
+	}
+	return "Paused: " + strings.Join(parts, ", ")
 }
 
 // GetPrimaryHit returns the hit that explains the stop, or nil for a pause: the focused thread's,
@@ -56,24 +75,49 @@ func (s *Stop) describeCause() string {
 	return "Paused"
 }
 
-// DescribeUnstoppedThreads counts the threads that are not stopped, by state and with their nodes:
-// "13 threads unreachable (node-5)". It is empty for a complete stop.
-func (s *Stop) DescribeUnstoppedThreads() string {
-	threadCounts := map[pb.ThreadState]int{}
-	nodes := map[pb.ThreadState]map[string]bool{}
+// unstoppedGroup is the threads in one state other than stopped.
+type unstoppedGroup struct {
+	state       pb.ThreadState
+	threadCount int
+	// nodes holds indexes into Snapshot.Nodes.
+	nodes map[uint32]bool
+}
+
+func (s *Stop) groupUnstoppedThreads() []*unstoppedGroup {
+	groups := map[pb.ThreadState]*unstoppedGroup{}
 	for _, thread := range s.snapshot.Threads {
 		if thread.State == pb.ThreadState_THREAD_STATE_STOPPED {
 			continue
 		}
-		if threadCounts[thread.State]++; nodes[thread.State] == nil {
-			nodes[thread.State] = map[string]bool{}
+		group := groups[thread.State]
+		if group == nil {
+			group = &unstoppedGroup{state: thread.State, nodes: map[uint32]bool{}}
+			groups[thread.State] = group
 		}
-		nodes[thread.State][getElement(s.snapshot.Nodes, thread.Node).GetName()] = true
+		group.threadCount++
+		group.nodes[thread.Node] = true
 	}
+	return slices.SortedFunc(maps.Values(groups), func(a, b *unstoppedGroup) int { return cmp.Compare(a.state, b.state) })
+}
+
+// DescribeUnstoppedThreads counts the threads that are not stopped, by state and with their nodes:
+// "13 threads unreachable (node-5)". It is empty for a complete stop.
+func (s *Stop) DescribeUnstoppedThreads() string {
 	var parts []string
-	for _, state := range slices.Sorted(maps.Keys(threadCounts)) {
-		nodeNames := joinSample(slices.Sorted(maps.Keys(nodes[state])), sampleSize, safetext.EscapeLine)
-		parts = append(parts, fmt.Sprintf("%s %s (%s)", FormatCount(threadCounts[state], "thread"), FormatState(state), nodeNames))
+	for _, group := range s.groupUnstoppedThreads() {
+		var nodeNames []string
+		for index := range group.nodes {
+			node := getElement(s.snapshot.Nodes, index)
+			name := node.GetName()
+			// A lost thread on a node that has confirmed the stop was assigned to it for recovery.
+			if group.state == pb.ThreadState_THREAD_STATE_LOST && node.GetState() == pb.ThreadState_THREAD_STATE_STOPPED {
+				name = "recovering on " + name
+			}
+			nodeNames = append(nodeNames, name)
+		}
+		slices.Sort(nodeNames)
+		nodeList := joinSample(slices.Compact(nodeNames), sampleSize, safetext.EscapeLine)
+		parts = append(parts, fmt.Sprintf("%s %s (%s)", FormatCount(group.threadCount, "thread"), FormatState(group.state), nodeList))
 	}
 	return strings.Join(parts, ", ")
 }

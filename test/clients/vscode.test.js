@@ -61,3 +61,35 @@ test("attach offers the running builds, and a disconnect resumes the chosen one"
   await workbench.waitForSessionEnd();
   await waitUntil(async () => assert.deepEqual(await getStates(), ["running", "running"]));
 });
+
+test("a partial stop pauses only the threads of live nodes, until all recover", async (testContext) => {
+  const fixture = new Fixture(testContext);
+  const program = fixture.copyProgram("test/clients/programs/idle.star");
+  const cluster = await fixture.startCluster(4);
+  const { build } = await cluster.runCommand("run", program, "--param", "workers=4", "--detach");
+  const workbench = await Workbench.open(fixture, program, { "allstop.config": cluster.configPath });
+  const line = findLine(program, "sleep_ms(");
+  await workbench.addBreakpoint(line);
+  await workbench.runCommand("Allstop: Attach to a Running Build");
+  await workbench.getQuickPickItems(build).click();
+  await workbench.waitForFrame("main", line);
+
+  // Killing main's node also moves the selection to another thread.
+  const { threads } = await cluster.runCommand("inspect", build);
+  const deadNode = threads[0].node;
+  process.kill((await cluster.listMembers()).find(({ name }) => name === deadNode).pid, "SIGKILL");
+  const waitForThreads = (expected) => waitUntil(async () => {
+    assert.deepEqual((await workbench.listThreads()).map(({ name, state }) => `${name}: ${state.match(/^\w+/)}`), expected);
+  });
+  await waitForThreads(threads.map(({ name, node }) => (node === deadNode ? `[lost] ${name}: Running` : `${name}: Paused`)));
+  const survivor = threads.findLast(({ node }) => node !== deadNode);
+  await workbench.expandRow("call-stack", survivor.name);
+  await workbench.getRows("call-stack", /^compile_unit/).last().click();
+  await workbench.getRows("variables", JSON.stringify(survivor.name)).waitFor();
+
+  await workbench.runCommand("Remove All Breakpoints");
+  await workbench.page.keyboard.press("F5");
+  await waitForThreads(threads.map(({ name }) => `${name}: Running`));
+  await workbench.addBreakpoint(line);
+  await waitForThreads(threads.map(({ name }) => `${name}: Paused`));
+});

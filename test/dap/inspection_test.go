@@ -113,7 +113,7 @@ def main():
 	e.pauseUntil("the deadlock is reported", func(dapclient.Snapshot) bool { return strings.Contains(e.evaluateInThread(1, ":waits"), "Deadlock") })
 	require.Regexp(t, `Join cycle of 2 threads: \d+ \(left\) -> \d+ \(right\) -> \d+ \(left\)`, e.evaluateInThread(1, ":waits"))
 	require.Contains(t, e.evaluateInThread(1, ":stacks function=join_peer"), "2 threads [join]")
-	require.Equal(t, "spawned in main by thread 1", strings.Split(e.getStack(e.listThreads()[1].Id)[1].Name, ",")[0])
+	require.Regexp(t, `^on node-\d, spawned by thread 1$`, e.getStack(e.listThreads()[1].Id)[1].Name)
 
 	require.Equal(t, "Showing 2 of 3 threads.", e.evaluateInThread(1, ":filter right"))
 	e.waitForStop()

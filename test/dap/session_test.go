@@ -175,6 +175,15 @@ func TestPartialStopSuitsEachEditor(t *testing.T) {
 		e.expectRefusal("next", object{"threadId": remote.ID}, "lost")
 		require.Equal(t, expected, describeStopSequence(e.finish()), "clientID %q", clientID)
 	}
+
+	// A stackTrace request that precedes the thread list must not use up the correction.
+	e := attachEditor(t, cluster, "vscode", build)
+	e.waitForStop()
+	e.getStack(remote.ID)
+	e.listThreads()
+	e.getStack(remote.ID)
+	require.Equal(t, correction+strings.TrimPrefix(correction, "stopped all"), describeStopSequence(e.finish()))
+
 	require.Empty(t, launcher.TakeEvents("stopped"), "a revision is no new stop for an unknown editor")
 
 	// No other node has the labels of the lost thread.
