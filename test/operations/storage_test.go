@@ -1,0 +1,134 @@
+//go:build linux
+
+package operations_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"allstop/test/harness"
+)
+
+func computeDigest(content string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(content))) }
+
+// listFiles returns the files of all nodes that match pattern, which is relative to a data directory.
+func (p *pool) listFiles(pattern string) []string {
+	paths, err := filepath.Glob(p.getPath("n[0-9]", pattern))
+	require.NoError(p.t, err)
+	return paths
+}
+
+func (p *pool) countCopies(content string) int {
+	return len(p.listFiles("artifacts/objects/" + computeDigest(content)))
+}
+
+func (p *pool) downloadArtifact(content string) harness.Result {
+	return p.runAs("operator", "artifact", "get", computeDigest(content), "--output", p.getPath("download"))
+}
+
+func TestCollectionSparesWhatAStoppedBuildCanReach(t *testing.T) {
+	p := startPool(t, poolOptions{nodeCount: 3, controllerFlags: []string{"--retention", "1s"}})
+	stopped := p.submitProgram(`
+def produce(receiver):
+    send_message(receiver, sync_artifact(write_artifact("only in a message")))
+    send_message(receiver, write_artifact("flushed, only in a message"))
+    return sync_artifact(write_artifact("only in a result"))
+
+def main():
+    held = [sync_artifact(write_artifact("in a variable")), sync_artifact(write_artifact("shared with an expired build"))]
+    producer = spawn_thread(produce, get_current_thread())
+    wait_any_thread([producer])
+    print("holding")
+    wait_for_release()
+    return [read_artifact(artifact) for artifact in held + [receive_message(), receive_message(), join_thread(producer)]]
+`)
+	p.waitForLog(stopped, "holding")
+	p.run("pause", stopped)
+
+	expired := p.submitProgram(`
+def main():
+    for content in ["garbage", "shared with an expired build"] + [str(index) * 100000 for index in range(50)]:
+        sync_artifact(write_artifact(content))
+    print("filled")
+    while run_command(["test", "-e", get_param("directory") + "/filled"], check = False).exit_code:
+        sleep_ms(50)
+`)
+	p.waitForLog(expired, "filled")
+	require.GreaterOrEqual(t, p.countCopies("garbage"), 2)
+	require.NoError(t, os.WriteFile(p.getPath("filled"), nil, 0o644))
+	harness.WaitUntil(t, "the garbage is collected", func() bool {
+		return p.countCopies("garbage") == 0 && sumMetric(p.nodes, "allstop_artifact_stored_bytes") < 100_000
+	})
+	requireRefusal(t, p.runAs("operator", "logs", expired), 2, "retention time has passed")
+	require.NotZero(t, p.downloadArtifact("garbage").ExitCode)
+	require.Positive(t, sumMetric(p.nodes, "allstop_artifact_collected_bytes_total"))
+	p.downloadArtifact("only in a message").RequireSuccess(t)
+
+	p.release()
+	p.run("resume", stopped)
+	p.requireResult(stopped, `["in a variable", "shared with an expired build", "only in a message", "flushed, only in a message", "only in a result"]`)
+	harness.WaitUntil(t, "the nodes store nothing", func() bool {
+		return len(p.listFiles("artifacts/*/*"))+len(p.listFiles("logs/*/*"))+len(p.listFiles("commands/*/*")) == 0
+	})
+}
+
+func TestFullDiskFailsOnlyTheWrite(t *testing.T) {
+	p := startPool(t, poolOptions{nodeCount: 2})
+	node := p.addNode()
+	require.NoError(t, os.Mkdir(node.getDataPath(), 0o755))
+	if err := unix.Mount("tmpfs", node.getDataPath(), "tmpfs", 0, "size=8m,mode=755"); err != nil {
+		t.Skipf("mounting a tmpfs needs privilege: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(node.getDataPath(), unix.MNT_DETACH)) })
+	require.NoError(t, os.WriteFile(node.getDataPath("ballast"), make([]byte, 6<<20), 0o600))
+	node.start()
+	p.waitUntilHealthy()
+	const program = `
+def write(): return sync_artifact(write_artifact("x" * (3 << 20))).size
+def main(): return join_thread(spawn_thread(write, labels = {"name": "n2"}))
+`
+	content := strings.Repeat("x", 3<<20)
+	failed := p.waitForBuild(p.submitProgram(program))
+	require.Equal(t, "failed", failed.State)
+	require.Contains(t, failed.Error, "no space left on device")
+	require.Contains(t, failed.Error, "n2")
+	require.Zero(t, p.countCopies(content))
+	require.Empty(t, p.listFiles("artifacts/temporary/*"))
+	require.NotZero(t, p.downloadArtifact(content).ExitCode)
+
+	// With no room for a replica on n2, the other two nodes suffice for a sync.
+	p.requireResult(p.submitProgram(strings.NewReplacer("n2", "n0", `"x"`, `"y"`).Replace(program)), "3145728")
+
+	require.NoError(t, os.Remove(node.getDataPath("ballast")))
+	p.requireResult(p.submitProgram(program), "3145728")
+	p.downloadArtifact(content).RequireSuccess(t)
+}
+
+func TestTimeoutLeavesNoOrphanForTheRetry(t *testing.T) {
+	p := startPool(t, poolOptions{nodeCount: 2})
+	// The first attempt leaves a writer in a session of its own. The second fails if that still runs.
+	build := p.submitProgram(`
+SCRIPT = """
+if [ -s $0/orphan ]; then
+    ! kill -0 $(cat $0/orphan) && echo clean >> out
+else
+    setsid sh -c 'echo $$ > $0/orphan; while :; do echo dirty >> out; sleep 0.01; done' $0 &
+    sleep 600
+fi
+"""
+
+def work():
+    return read_artifact(run_command(["sh", "-c", SCRIPT, get_param("directory")], outputs = ["out"], timeout_ms = 2000).outputs["out"])
+
+def main():
+    return join_thread(spawn_thread(work, retries = 1, labels = {"name": "n0"}))
+`)
+	p.requireResult(build, `"clean\n"`)
+}
