@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 // noBuild is the build id of requests that any controller serves. No build has it, so GetBuild for
@@ -209,6 +210,11 @@ func (r *router) lookUpAddress(ctx context.Context, build uint64) (string, error
 		}
 	}
 	slices.Sort(failures)
+	// gRPC keeps only the text of the error of a dial.
+	isOutage := func(failure string) bool { return !strings.Contains(failure, transport.ErrRefused.Error()) }
+	if !slices.ContainsFunc(failures, isOutage) {
+		return "", status.Errorf(codes.PermissionDenied, "no controller accepts the connection:%s", strings.Join(failures, ""))
+	}
 	return "", status.Errorf(codes.Unavailable, "no controller is available:%s", strings.Join(failures, ""))
 }
 
