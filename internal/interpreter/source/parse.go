@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go.starlark.net/resolve"
 	"go.starlark.net/starlark"
@@ -40,7 +41,23 @@ func Parse(module *pb.Module) (*syntax.File, error) {
 	}
 	// The parser reads the file system when its source is nil.
 	text := string(bytes.TrimPrefix(module.GetSource(), []byte("\uFEFF")))
+	if err := checkEncoding(module.GetPath(), text); err != nil {
+		return nil, err
+	}
 	return Options.Parse(module.GetPath(), text, 0)
+}
+
+// checkEncoding refuses what the scanner would silently misread: it takes NUL for the end of the file,
+// and replaces bytes that are not UTF-8.
+func checkEncoding(filePath, text string) error {
+	lineNumber := 0
+	for line := range strings.Lines(text) {
+		lineNumber++
+		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
+			return fmt.Errorf("%s:%d: the line has a NUL byte or is not valid UTF-8; save the file as UTF-8", filePath, lineNumber)
+		}
+	}
+	return nil
 }
 
 // ListLoads returns the load statements of file.
