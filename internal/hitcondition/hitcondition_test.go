@@ -1,6 +1,7 @@
 package hitcondition
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,18 @@ func TestParseRefusesInvalidConditions(t *testing.T) {
 		_, err := Parse(text)
 		require.ErrorContains(t, err, "is invalid", text)
 	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("% 2", uint64(4))
+	f.Add(" >=18446744073709551615", uint64(0))
+	f.Fuzz(func(t *testing.T, text string, passCount uint64) {
+		condition, err := Parse(text)
+		if err != nil {
+			return
+		}
+		canonical, err := Parse(fmt.Sprint(condition.operator, " ", condition.operand))
+		require.NoError(t, err)
+		require.Equal(t, condition.IsSatisfied(passCount), canonical.IsSatisfied(passCount))
+	})
 }
