@@ -133,6 +133,7 @@ func TestEachRuleDetectsItsDefect(t *testing.T) {
 		RuleThreadList:         func(s *scenario) { s.snapshots[2].Complete = true },
 		RuleSyncedReadable:     func(s *scenario) { s.download.ContentDigest = "other" },
 		RuleNeverCorrupt:       func(s *scenario) { s.outcome.Log[2].Text += "0" },
+		RuleRegenerated:        func(s *scenario) { s.outcome.Log[2].Text = "read 0.0 " + s.result.Outputs[0].Digest + " lost" },
 		RuleRightResult:        func(s *scenario) { s.result.Outputs[0].Digest = "other" },
 		RuleNoRepeatedEffect:   func(s *scenario) { s.outcome.Log = append(s.outcome.Log, s.outcome.Log[1]) },
 		RuleStableHistory:      func(s *scenario) { s.result.Peers[1].History[1] = "1 2 0 other" },

@@ -86,8 +86,11 @@ func (c *checker) checkTasks(b *build, result workload.Result) {
 		expectedDigest := steps[len(steps)-1].SyncedDigest
 		c.expect(output.Digest == expectedDigest, RuleRightResult, entry, "task %d returned %s, expected %s", index, output.Digest, expectedDigest)
 		var expectedLines, expectedMessages []string
-		for _, step := range steps {
+		for number, step := range steps {
 			expectedLines = append(expectedLines, "synced "+step.Label+" "+step.SyncedDigest)
+			if (number+1)%workload.StepsPerCheckpoint == 0 {
+				expectedLines = append(expectedLines, "synced "+step.Label+" "+step.FlushedDigest)
+			}
 			expectedMessages = append(expectedMessages, "task "+step.Label)
 			readerLines := lines["reader-"+step.Label]
 			messages := selectByPrefix(result.Collected, "reader "+step.Label+" ")
@@ -97,9 +100,7 @@ func (c *checker) checkTasks(b *build, result workload.Result) {
 			for _, line := range readerLines {
 				prefix := "read " + step.Label + " " + step.SyncedDigest + " "
 				c.expect(line == prefix+step.FlushedDigest || line == prefix+"lost", RuleNeverCorrupt, entry, "got %q, expected %q", line, prefix+step.FlushedDigest)
-				if strings.HasSuffix(line, "lost") {
-					c.report.Counts["flushed artifacts reported lost"]++
-				}
+				c.expect(line != prefix+"lost", RuleRegenerated, entry, "the flushed output of step %s was reported lost", step.Label)
 			}
 		}
 		actualLines, messages := lines[fmt.Sprintf("task-%d", index)], selectByPrefix(result.Collected, fmt.Sprintf("task %d.", index))

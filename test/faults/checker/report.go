@@ -32,6 +32,7 @@ const (
 	RuleThreadList         Rule = "P3 a snapshot lists each live thread once, with its state"
 	RuleSyncedReadable     Rule = "P4 a synced artifact stays readable with its digest"
 	RuleNeverCorrupt       Rule = "P4 a thread never reads corrupt content"
+	RuleRegenerated        Rule = "P4 a deterministic command's lost output is regenerated"
 	RuleRightResult        Rule = "P5 a build ends with the result of a clean run"
 	RuleNoRepeatedEffect   Rule = "P5 restarts repeat and omit no message, spawn or log line"
 	RuleStableHistory      Rule = "P5 a recovered thread agrees with what it had sent and printed"

@@ -132,6 +132,7 @@ def run_task(collector, index):
         if step % STEPS_PER_CHECKPOINT == STEPS_PER_CHECKPOINT - 1:
             fail_once(start_ms)
             save_checkpoint()
+            print("synced", label, outputs["flushed"].digest)
         else:
             sleep_ms(STEP_MS)
     for reader in readers:

@@ -17,15 +17,16 @@ var Source string
 
 // These values repeat constants of Source.
 const (
-	RoundsPerLine   = 20
-	RoundsPerSecond = 40
-	ReadsPerReader  = 2
-	InitialChain    = "0"
+	RoundsPerLine      = 20
+	RoundsPerSecond    = 40
+	ReadsPerReader     = 2
+	StepsPerCheckpoint = 3
+	InitialChain       = "0"
 )
 
 // UnreachedStepOffset is the distance from a task's present step to one that no earlier attempt has reached.
-// A restart goes back by at most the three steps between checkpoints.
-const UnreachedStepOffset = 4
+// A restart goes back by at most the steps between two checkpoints.
+const UnreachedStepOffset = StepsPerCheckpoint + 1
 
 var outputSizes = []int{100, 4000, 40000, 300, 150000}
 
