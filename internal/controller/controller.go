@@ -20,6 +20,7 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/consensus"
+	"allstop/internal/fanout"
 	"allstop/internal/identity"
 	"allstop/internal/limits"
 	"allstop/internal/membership"
@@ -52,6 +53,11 @@ type Config struct {
 	// MaxRunningBuilds is the number of running builds past which new ones queue; 0 for the default.
 	// The value of the controller that received the latest submission applies.
 	MaxRunningBuilds int
+	// FanOut applies to the builds that this controller coordinates; empty for FanOutFlat. A controller
+	// relays for the others whatever its own value.
+	FanOut string
+	// TreeMinNodeCount is the number of nodes from which a build uses FanOutTree; 0 for the default.
+	TreeMinNodeCount int
 }
 
 type controller struct {
@@ -62,6 +68,8 @@ type controller struct {
 	state     *poolstate.State
 	raft      *consensus.Node
 	registry  *membership.Registry
+	tree      *fanout.Tree
+	relay     *fanout.Relay
 	artifacts *artifact.Remote
 	audit     *auditLog
 	// coordinators is updated only under reconcileMu.
@@ -109,7 +117,7 @@ func serve(ctx context.Context, config Config, credentials *identity.Credentials
 	group.Go(func() error { return c.raft.Run(ctx) })
 	group.Go(func() error { return server.Serve(ctx) })
 	group.Go(func() error { return metrics.Serve(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime)) })
-	for _, run := range []func(context.Context){c.registry.Run, c.runReconciliation, c.runMaintenance, c.audit.run, c.runGauges} {
+	for _, run := range []func(context.Context){c.registry.Run, c.runReconciliation, c.runMaintenance, c.runTree, c.audit.run, c.runGauges} {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -159,12 +167,13 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	c.coordinators = newCoordinatorSet(ctx, name, c.newCoordinator, c.requestMaintenance)
 	c.registry = membership.NewRegistry(server, membership.RegistryConfig{
 		HandleSessionStart: c.coordinators.handleSessionStart,
-		HandleFrame:        c.coordinators.handleFrame,
+		HandleFrame:        c.handleNodeFrame,
 		HandleNodeChange: func() {
 			c.coordinators.handleNodeChange()
 			c.requestMaintenance()
 		},
 	})
+	c.tree, c.relay = c.newTree(), fanout.NewRelay(server, c.registry.SendFrame)
 	c.artifacts = artifact.NewRemote(dialer, c)
 	c.audit = newAuditLog(c.applyCommand)
 

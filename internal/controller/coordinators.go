@@ -49,7 +49,7 @@ func newCoordinatorSet(ctx context.Context, controllerName string, create func(*
 }
 
 func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordinator {
-	return coordinator.New(coordinator.Config{Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration})
+	return coordinator.New(coordinator.Config{Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration, Tree: c.tree})
 }
 
 // stopAll ends all terms, because the controller has no quorum.
@@ -130,6 +130,12 @@ func (s *coordinatorSet) isTermOver(record *pb.BuildRecord) bool {
 func (s *coordinatorSet) handleFrame(node string, frame *pb.NodeFrame) {
 	if term := (*s.terms.Load())[frame.GetBuild()]; term != nil && !term.isOver.Load() {
 		term.coordinator.HandleFrame(node, frame)
+	}
+}
+
+func (s *coordinatorSet) handleRelayedFrame(node string, frame *pb.NodeFrame) {
+	if term := (*s.terms.Load())[frame.GetBuild()]; term != nil && !term.isOver.Load() {
+		term.coordinator.HandleRelayedFrame(node, frame)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/debugserver"
+	"allstop/internal/fanout"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/trace"
@@ -38,6 +39,8 @@ type Config struct {
 	Pool            Pool
 	Artifacts       *artifact.Remote
 	MaxStopDuration time.Duration
+	// Tree may be nil, and then all directives are sent directly.
+	Tree *fanout.Tree
 }
 
 // Coordinator coordinates one build for one term.
@@ -47,6 +50,7 @@ type Coordinator struct {
 	pool      Pool
 	artifacts *artifact.Remote
 	debug     *debugserver.Server
+	router    *fanout.Router
 
 	// done ends when Run returns or a node reveals a higher term.
 	done context.Context
@@ -100,6 +104,7 @@ func New(config Config) *Coordinator {
 		c.threads.placeThread(shard.NewMainInfo(), 0)
 	}
 	c.done, c.stop = context.WithCancel(context.Background())
+	c.router = fanout.NewRouter(c.done, config.Tree, c.record.Id, c.record.Term, c.sendFrame)
 	c.debug = debugserver.New(debugserver.Config{
 		Record: config.Record, Host: debugHost{c}, MaxStopDuration: config.MaxStopDuration, ObserveEvent: c.addEpochSpans,
 	})

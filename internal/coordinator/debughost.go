@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 
+	"allstop/internal/epoch"
 	"allstop/internal/pb"
 )
 
@@ -10,6 +11,10 @@ import (
 type debugHost struct{ c *Coordinator }
 
 func (h debugHost) SendFrame(node string, frame *pb.ControllerFrame) { h.c.sendFrame(node, frame) }
+
+func (h debugHost) SendDirectives(directives []epoch.NodeDirective) {
+	h.c.router.SendDirectives(directives)
+}
 
 func (h debugHost) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
 	return h.c.updateBuild(ctx, update)

@@ -41,6 +41,13 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 	}
 }
 
+// HandleRelayedFrame takes a frame that node has sent through another controller.
+func (c *Coordinator) HandleRelayedFrame(node string, frame *pb.NodeFrame) {
+	if c.router.AdmitAnswer(node, frame) {
+		c.HandleFrame(node, frame)
+	}
+}
+
 // updateMember calls update with the lock held, if node is a member.
 func (c *Coordinator) updateMember(node string, update func(*member)) {
 	c.mu.Lock()

@@ -86,6 +86,12 @@ func (h *harness) startNextTerm() {
 	synctest.Wait()
 }
 
+func (h *harness) SendDirectives(directives []epoch.NodeDirective) {
+	for _, outgoing := range directives {
+		h.SendFrame(outgoing.Node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: outgoing.Directive}})
+	}
+}
+
 func (h *harness) SendFrame(name string, frame *pb.ControllerFrame) {
 	index := slices.IndexFunc(h.statuses, func(status *pb.NodeStatus) bool { return status.Record.Peer.Name == name })
 	h.mutex.Lock()

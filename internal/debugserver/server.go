@@ -25,6 +25,8 @@ import (
 type Host interface {
 	// SendFrame sets the build and term. It never blocks.
 	SendFrame(node string, frame *pb.ControllerFrame)
+	// SendDirectives sends the directives of one transition. It never blocks.
+	SendDirectives(directives []epoch.NodeDirective)
 	// UpdateBuild sets the build and term, and retries until the update is applied or refused.
 	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)
 	// ListThreads returns the threads last known to be alive in the shard.
@@ -250,9 +252,7 @@ func (s *Server) flushLocked() {
 		return
 	}
 	start := time.Now()
-	for _, outgoing := range effects.Directives {
-		s.host.SendFrame(outgoing.Node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: outgoing.Directive}})
-	}
+	s.host.SendDirectives(effects.Directives)
 	phase, previousPhase := s.machine.GetPhase(), s.phase
 	s.phase = phase
 	if phase == epoch.PhaseStopping && previousPhase != phase {

@@ -54,6 +54,9 @@ func NewParticipant(lastHitID uint64) *Participant {
 // GetTerm returns the highest term seen.
 func (p *Participant) GetTerm() uint64 { return p.term }
 
+// GetSequence returns that of the last directive applied in the highest term; 0 if there is none.
+func (p *Participant) GetSequence() uint64 { return p.sequence }
+
 // GetGate returns the state that the gate must have.
 func (p *Participant) GetGate() Gate { return p.gate }
 

@@ -13,7 +13,7 @@ package localcluster
 
 import "allstop/internal/identity"
 
-// Options configures Start. A zero count or an empty Freezer keeps the value of an existing cluster,
+// Options configures Start. A zero count or an empty string keeps the value of an existing cluster,
 // and selects the default for a new one.
 type Options struct {
 	Directory string
@@ -26,6 +26,9 @@ type Options struct {
 	// Slots and Freezer apply to the nodes that start from now on.
 	Slots   int
 	Freezer string
+	// FanOut and TreeMinNodeCount apply to the controllers that start from now on.
+	FanOut           string
+	TreeMinNodeCount int
 	// Temporary makes the members die with this process, even after SIGKILL.
 	Temporary bool
 }

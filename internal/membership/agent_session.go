@@ -37,7 +37,7 @@ type Session struct {
 func (s *Session) Send(frame *pb.NodeFrame) {
 	link := s.bulk.Load()
 	switch frame.Kind.(type) {
-	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report:
+	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report, *pb.NodeFrame_AppliedSequence:
 		link = s.control
 	}
 	link.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}})

@@ -163,6 +163,20 @@ func (r *Registry) HasSession(node string) bool {
 	return r.nodes[node] != nil && r.nodes[node].session != nil
 }
 
+// IsSessionStarted reports whether HandleSessionStart has returned for the node's current session.
+func (r *Registry) IsSessionStarted(node string) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if entry := r.nodes[node]; entry != nil && entry.session != nil {
+		select {
+		case <-entry.session.started:
+			return true
+		default:
+		}
+	}
+	return false
+}
+
 // SendFrame encodes frame and queues it on the link for its kind. It never blocks or calls a handler,
 // and drops the frame if the node has no session.
 func (r *Registry) SendFrame(node string, frame *pb.ControllerFrame) {
@@ -170,7 +184,7 @@ func (r *Registry) SendFrame(node string, frame *pb.ControllerFrame) {
 	r.mu.RLock()
 	if entry := r.nodes[node]; entry != nil && entry.session != nil && entry.session.bulk != nil {
 		link = entry.session.bulk
-		if frame.GetDirective() != nil {
+		if frame.GetDirective() != nil || frame.GetRelayedDirective() != nil {
 			link = entry.session.control
 		}
 	}

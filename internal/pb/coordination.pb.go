@@ -35,6 +35,7 @@ type NodeFrame struct {
 	//	*NodeFrame_StopRequest
 	//	*NodeFrame_StepBlocked
 	//	*NodeFrame_Report
+	//	*NodeFrame_AppliedSequence
 	//	*NodeFrame_Events
 	//	*NodeFrame_LeaseRequest
 	//	*NodeFrame_Response
@@ -43,7 +44,9 @@ type NodeFrame struct {
 	//	*NodeFrame_Ended
 	//	*NodeFrame_SlotStatus
 	//	*NodeFrame_Spans
-	Kind          isNodeFrame_Kind `protobuf_oneof:"kind"`
+	Kind isNodeFrame_Kind `protobuf_oneof:"kind"`
+	// If set, the receiver is a relay, and forwards the frame to the controller with this name.
+	RelayTarget   string `protobuf:"bytes,30,opt,name=relay_target,json=relayTarget,proto3" json:"relay_target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +138,15 @@ func (x *NodeFrame) GetReport() *Report {
 	return nil
 }
 
+func (x *NodeFrame) GetAppliedSequence() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeFrame_AppliedSequence); ok {
+			return x.AppliedSequence
+		}
+	}
+	return 0
+}
+
 func (x *NodeFrame) GetEvents() *BuildEvents {
 	if x != nil {
 		if x, ok := x.Kind.(*NodeFrame_Events); ok {
@@ -207,6 +219,13 @@ func (x *NodeFrame) GetSpans() *SpanBatch {
 	return nil
 }
 
+func (x *NodeFrame) GetRelayTarget() string {
+	if x != nil {
+		return x.RelayTarget
+	}
+	return ""
+}
+
 type isNodeFrame_Kind interface {
 	isNodeFrame_Kind()
 }
@@ -225,6 +244,11 @@ type NodeFrame_StepBlocked struct {
 
 type NodeFrame_Report struct {
 	Report *Report `protobuf:"bytes,6,opt,name=report,proto3,oneof"`
+}
+
+type NodeFrame_AppliedSequence struct {
+	// The sequence of a relayed MODE_RUN directive that the node has applied.
+	AppliedSequence uint64 `protobuf:"varint,7,opt,name=applied_sequence,json=appliedSequence,proto3,oneof"`
 }
 
 type NodeFrame_Events struct {
@@ -268,6 +292,8 @@ func (*NodeFrame_StepBlocked) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Report) isNodeFrame_Kind() {}
 
+func (*NodeFrame_AppliedSequence) isNodeFrame_Kind() {}
+
 func (*NodeFrame_Events) isNodeFrame_Kind() {}
 
 func (*NodeFrame_LeaseRequest) isNodeFrame_Kind() {}
@@ -284,7 +310,7 @@ func (*NodeFrame_SlotStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Spans) isNodeFrame_Kind() {}
 
-// ControllerFrame goes from a build's coordinator to a node. Field 3 uses the control link, the others the bulk link.
+// ControllerFrame goes from a build's coordinator to a node. Fields 3 and 4 use the control link, the others the bulk link.
 type ControllerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -292,6 +318,7 @@ type ControllerFrame struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ControllerFrame_Directive
+	//	*ControllerFrame_RelayedDirective
 	//	*ControllerFrame_Assignment
 	//	*ControllerFrame_Lease
 	//	*ControllerFrame_Request
@@ -360,6 +387,15 @@ func (x *ControllerFrame) GetDirective() *Directive {
 	if x != nil {
 		if x, ok := x.Kind.(*ControllerFrame_Directive); ok {
 			return x.Directive
+		}
+	}
+	return nil
+}
+
+func (x *ControllerFrame) GetRelayedDirective() *RelayedDirective {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_RelayedDirective); ok {
+			return x.RelayedDirective
 		}
 	}
 	return nil
@@ -445,6 +481,10 @@ type ControllerFrame_Directive struct {
 	Directive *Directive `protobuf:"bytes,3,opt,name=directive,proto3,oneof"`
 }
 
+type ControllerFrame_RelayedDirective struct {
+	RelayedDirective *RelayedDirective `protobuf:"bytes,4,opt,name=relayed_directive,json=relayedDirective,proto3,oneof"`
+}
+
 type ControllerFrame_Assignment struct {
 	Assignment *Assignment `protobuf:"bytes,10,opt,name=assignment,proto3,oneof"`
 }
@@ -481,6 +521,8 @@ type ControllerFrame_SavedSpanLimit struct {
 
 func (*ControllerFrame_Directive) isControllerFrame_Kind() {}
 
+func (*ControllerFrame_RelayedDirective) isControllerFrame_Kind() {}
+
 func (*ControllerFrame_Assignment) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Lease) isControllerFrame_Kind() {}
@@ -496,6 +538,69 @@ func (*ControllerFrame_End) isControllerFrame_Kind() {}
 func (*ControllerFrame_Move) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_SavedSpanLimit) isControllerFrame_Kind() {}
+
+// RelayedDirective reaches a node through another controller than the coordinator's.
+type RelayedDirective struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directive *Directive             `protobuf:"bytes,1,opt,name=directive,proto3" json:"directive,omitempty"`
+	// The sequence of the last directive that was sent directly, which the node applies first. Never 0.
+	DirectSequence uint64 `protobuf:"varint,2,opt,name=direct_sequence,json=directSequence,proto3" json:"direct_sequence,omitempty"`
+	// The name of the coordinator's controller.
+	Origin        string `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedDirective) Reset() {
+	*x = RelayedDirective{}
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedDirective) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedDirective) ProtoMessage() {}
+
+func (x *RelayedDirective) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedDirective.ProtoReflect.Descriptor instead.
+func (*RelayedDirective) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RelayedDirective) GetDirective() *Directive {
+	if x != nil {
+		return x.Directive
+	}
+	return nil
+}
+
+func (x *RelayedDirective) GetDirectSequence() uint64 {
+	if x != nil {
+		return x.DirectSequence
+	}
+	return 0
+}
+
+func (x *RelayedDirective) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
 
 // Assignment gives a node the shard table.
 type Assignment struct {
@@ -513,7 +618,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +630,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +643,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Assignment) GetProgram() *Program {
@@ -574,7 +679,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +691,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +704,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaseRequest) GetId() uint64 {
@@ -637,7 +742,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +754,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +767,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -705,7 +810,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +822,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +835,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlotStatus) GetFreeSlots() uint32 {
@@ -758,7 +863,7 @@ type MoveOrder struct {
 
 func (x *MoveOrder) Reset() {
 	*x = MoveOrder{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +875,7 @@ func (x *MoveOrder) String() string {
 func (*MoveOrder) ProtoMessage() {}
 
 func (x *MoveOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +888,7 @@ func (x *MoveOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
 func (*MoveOrder) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveOrder) GetFromShard() uint32 {
@@ -811,7 +916,7 @@ type LogAcknowledgement struct {
 
 func (x *LogAcknowledgement) Reset() {
 	*x = LogAcknowledgement{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +928,7 @@ func (x *LogAcknowledgement) String() string {
 func (*LogAcknowledgement) ProtoMessage() {}
 
 func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +941,7 @@ func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LogAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogAcknowledgement) GetShard() uint32 {
@@ -867,7 +972,7 @@ type BuildEvents struct {
 
 func (x *BuildEvents) Reset() {
 	*x = BuildEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +984,7 @@ func (x *BuildEvents) String() string {
 func (*BuildEvents) ProtoMessage() {}
 
 func (x *BuildEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +997,7 @@ func (x *BuildEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEvents.ProtoReflect.Descriptor instead.
 func (*BuildEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildEvents) GetSequence() uint64 {
@@ -944,7 +1049,7 @@ type ShardEvents struct {
 
 func (x *ShardEvents) Reset() {
 	*x = ShardEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1061,7 @@ func (x *ShardEvents) String() string {
 func (*ShardEvents) ProtoMessage() {}
 
 func (x *ShardEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1074,7 @@ func (x *ShardEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEvents.ProtoReflect.Descriptor instead.
 func (*ShardEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardEvents) GetShard() uint32 {
@@ -1070,7 +1175,7 @@ type PassiveState struct {
 
 func (x *PassiveState) Reset() {
 	*x = PassiveState{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1187,7 @@ func (x *PassiveState) String() string {
 func (*PassiveState) ProtoMessage() {}
 
 func (x *PassiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1200,7 @@ func (x *PassiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassiveState.ProtoReflect.Descriptor instead.
 func (*PassiveState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PassiveState) GetThreadCount() uint32 {
@@ -1132,7 +1237,7 @@ type ThreadResult struct {
 
 func (x *ThreadResult) Reset() {
 	*x = ThreadResult{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1249,7 @@ func (x *ThreadResult) String() string {
 func (*ThreadResult) ProtoMessage() {}
 
 func (x *ThreadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1262,7 @@ func (x *ThreadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadResult.ProtoReflect.Descriptor instead.
 func (*ThreadResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ThreadResult) GetThread() uint32 {
@@ -1193,7 +1298,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xe2\x05\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xb2\x06\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x129\n" +
@@ -1201,7 +1306,8 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"gateStatus\x12<\n" +
 	"\fstop_request\x18\x04 \x01(\v2\x17.allstop.v1.StopRequestH\x00R\vstopRequest\x12<\n" +
 	"\fstep_blocked\x18\x05 \x01(\v2\x17.allstop.v1.StepBlockedH\x00R\vstepBlocked\x12,\n" +
-	"\x06report\x18\x06 \x01(\v2\x12.allstop.v1.ReportH\x00R\x06report\x121\n" +
+	"\x06report\x18\x06 \x01(\v2\x12.allstop.v1.ReportH\x00R\x06report\x12+\n" +
+	"\x10applied_sequence\x18\a \x01(\x04H\x00R\x0fappliedSequence\x121\n" +
 	"\x06events\x18\n" +
 	" \x01(\v2\x17.allstop.v1.BuildEventsH\x00R\x06events\x12?\n" +
 	"\rlease_request\x18\v \x01(\v2\x18.allstop.v1.LeaseRequestH\x00R\fleaseRequest\x126\n" +
@@ -1211,12 +1317,14 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
 	"slotStatus\x12-\n" +
-	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchH\x00R\x05spansB\x06\n" +
-	"\x04kind\"\xa2\x04\n" +
+	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchH\x00R\x05spans\x12!\n" +
+	"\frelay_target\x18\x1e \x01(\tR\vrelayTargetB\x06\n" +
+	"\x04kind\"\xef\x04\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
-	"\tdirective\x18\x03 \x01(\v2\x15.allstop.v1.DirectiveH\x00R\tdirective\x128\n" +
+	"\tdirective\x18\x03 \x01(\v2\x15.allstop.v1.DirectiveH\x00R\tdirective\x12K\n" +
+	"\x11relayed_directive\x18\x04 \x01(\v2\x1c.allstop.v1.RelayedDirectiveH\x00R\x10relayedDirective\x128\n" +
 	"\n" +
 	"assignment\x18\n" +
 	" \x01(\v2\x16.allstop.v1.AssignmentH\x00R\n" +
@@ -1228,7 +1336,11 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
 	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12*\n" +
 	"\x10saved_span_limit\x18\x11 \x01(\x04H\x00R\x0esavedSpanLimitB\x06\n" +
-	"\x04kind\"\x80\x01\n" +
+	"\x04kind\"\x88\x01\n" +
+	"\x10RelayedDirective\x123\n" +
+	"\tdirective\x18\x01 \x01(\v2\x15.allstop.v1.DirectiveR\tdirective\x12'\n" +
+	"\x0fdirect_sequence\x18\x02 \x01(\x04R\x0edirectSequence\x12\x16\n" +
+	"\x06origin\x18\x03 \x01(\tR\x06origin\"\x80\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
@@ -1304,74 +1416,77 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_coordination_proto_rawDescData
 }
 
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*NodeFrame)(nil),          // 0: allstop.v1.NodeFrame
 	(*ControllerFrame)(nil),    // 1: allstop.v1.ControllerFrame
-	(*Assignment)(nil),         // 2: allstop.v1.Assignment
-	(*LeaseRequest)(nil),       // 3: allstop.v1.LeaseRequest
-	(*Lease)(nil),              // 4: allstop.v1.Lease
-	(*SlotStatus)(nil),         // 5: allstop.v1.SlotStatus
-	(*MoveOrder)(nil),          // 6: allstop.v1.MoveOrder
-	(*LogAcknowledgement)(nil), // 7: allstop.v1.LogAcknowledgement
-	(*BuildEvents)(nil),        // 8: allstop.v1.BuildEvents
-	(*ShardEvents)(nil),        // 9: allstop.v1.ShardEvents
-	(*PassiveState)(nil),       // 10: allstop.v1.PassiveState
-	(*ThreadResult)(nil),       // 11: allstop.v1.ThreadResult
-	nil,                        // 12: allstop.v1.LeaseRequest.SelectorEntry
-	nil,                        // 13: allstop.v1.SlotStatus.MovableCountsEntry
-	(*GateStatus)(nil),         // 14: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 15: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 16: allstop.v1.StepBlocked
-	(*Report)(nil),             // 17: allstop.v1.Report
-	(*NodeResponse)(nil),       // 18: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 19: allstop.v1.HitCountRequest
-	(*LogpointOutput)(nil),     // 20: allstop.v1.LogpointOutput
-	(*SpanBatch)(nil),          // 21: allstop.v1.SpanBatch
-	(*Directive)(nil),          // 22: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 23: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 24: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 25: allstop.v1.Program
-	(*Shard)(nil),              // 26: allstop.v1.Shard
-	(*ThreadInfo)(nil),         // 27: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 28: allstop.v1.LogLine
-	(*Value)(nil),              // 29: allstop.v1.Value
+	(*RelayedDirective)(nil),   // 2: allstop.v1.RelayedDirective
+	(*Assignment)(nil),         // 3: allstop.v1.Assignment
+	(*LeaseRequest)(nil),       // 4: allstop.v1.LeaseRequest
+	(*Lease)(nil),              // 5: allstop.v1.Lease
+	(*SlotStatus)(nil),         // 6: allstop.v1.SlotStatus
+	(*MoveOrder)(nil),          // 7: allstop.v1.MoveOrder
+	(*LogAcknowledgement)(nil), // 8: allstop.v1.LogAcknowledgement
+	(*BuildEvents)(nil),        // 9: allstop.v1.BuildEvents
+	(*ShardEvents)(nil),        // 10: allstop.v1.ShardEvents
+	(*PassiveState)(nil),       // 11: allstop.v1.PassiveState
+	(*ThreadResult)(nil),       // 12: allstop.v1.ThreadResult
+	nil,                        // 13: allstop.v1.LeaseRequest.SelectorEntry
+	nil,                        // 14: allstop.v1.SlotStatus.MovableCountsEntry
+	(*GateStatus)(nil),         // 15: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 16: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 17: allstop.v1.StepBlocked
+	(*Report)(nil),             // 18: allstop.v1.Report
+	(*NodeResponse)(nil),       // 19: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 20: allstop.v1.HitCountRequest
+	(*LogpointOutput)(nil),     // 21: allstop.v1.LogpointOutput
+	(*SpanBatch)(nil),          // 22: allstop.v1.SpanBatch
+	(*Directive)(nil),          // 23: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 24: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 25: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 26: allstop.v1.Program
+	(*Shard)(nil),              // 27: allstop.v1.Shard
+	(*ThreadInfo)(nil),         // 28: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 29: allstop.v1.LogLine
+	(*Value)(nil),              // 30: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	14, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	15, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	16, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	17, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
-	8,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
-	3,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	18, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	19, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	20, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	5,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	21, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
-	22, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	2,  // 12: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	4,  // 13: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	23, // 14: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	24, // 15: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	7,  // 16: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	6,  // 17: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	25, // 18: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	26, // 19: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	12, // 20: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	13, // 21: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	9,  // 22: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	27, // 23: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	27, // 24: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	11, // 25: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	28, // 26: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	10, // 27: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	29, // 28: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	16, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	17, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	18, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	9,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
+	4,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
+	19, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	20, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	21, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	6,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	22, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
+	23, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	2,  // 12: allstop.v1.ControllerFrame.relayed_directive:type_name -> allstop.v1.RelayedDirective
+	3,  // 13: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	5,  // 14: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	24, // 15: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	25, // 16: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	8,  // 17: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	7,  // 18: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	23, // 19: allstop.v1.RelayedDirective.directive:type_name -> allstop.v1.Directive
+	26, // 20: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	27, // 21: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	13, // 22: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	14, // 23: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	10, // 24: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	28, // 25: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	28, // 26: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	12, // 27: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	29, // 28: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	11, // 29: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	30, // 30: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -1388,6 +1503,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_StopRequest)(nil),
 		(*NodeFrame_StepBlocked)(nil),
 		(*NodeFrame_Report)(nil),
+		(*NodeFrame_AppliedSequence)(nil),
 		(*NodeFrame_Events)(nil),
 		(*NodeFrame_LeaseRequest)(nil),
 		(*NodeFrame_Response)(nil),
@@ -1399,6 +1515,7 @@ func file_allstop_v1_coordination_proto_init() {
 	}
 	file_allstop_v1_coordination_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerFrame_Directive)(nil),
+		(*ControllerFrame_RelayedDirective)(nil),
 		(*ControllerFrame_Assignment)(nil),
 		(*ControllerFrame_Lease)(nil),
 		(*ControllerFrame_Request)(nil),
@@ -1414,7 +1531,7 @@ func file_allstop_v1_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,166 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/dapclient"
+	"allstop/test/harness"
+)
+
+const (
+	treeNodeCount = 9
+	// relayedStopText and repetitionText are messages in the log of a coordinator's controller.
+	relayedStopText = "build stops through relays"
+	repetitionText  = "repeated relayed directives directly"
+)
+
+// rotatingHitProgram makes the next worker hit in each round, once all have taken part in that round.
+// So it hangs if any node loses a resume or a stop request.
+const rotatingHitProgram = `
+def work(parent):
+    while True:
+        must_hit = receive_message()
+        if must_hit == None:
+            return
+        if must_hit:
+            sleep_ms(30)
+            breakpoint()
+        send_message(parent, None)
+def main():
+    workers = [spawn_thread(work, get_current_thread()) for _ in range(18)]
+    for round in range(get_param("rounds", 0)):
+        for worker in workers:
+            send_message(worker, False)
+        for worker in workers:
+            receive_message()
+        send_message(workers[round % len(workers)], True)
+        receive_message()
+    for worker in workers:
+        send_message(worker, None)
+    return len([join_thread(worker) for worker in workers])
+`
+
+// treeBuild is a build of rotatingHitProgram on a cluster that relays every broadcast.
+type treeBuild struct {
+	session
+	cluster     *harness.Cluster
+	coordinator string
+	relays      []string
+	// stopped is the open stop, and remainingCount the number of stops after it.
+	stopped        dapclient.Stopped
+	remainingCount int
+}
+
+// startTreeBuild returns at a stop that has gone through relays.
+func startTreeBuild(t *testing.T) *treeBuild {
+	t.Helper()
+	const roundCount = 40
+	cluster := harness.StartCluster(t, treeNodeCount, "--controllers", "3", "--fan-out", "tree", "--tree-min-nodes", "2")
+	b := &treeBuild{cluster: cluster, remainingCount: roundCount - 1}
+	b.session = launchProgram(t, cluster, rotatingHitProgram, map[string]string{"rounds": strconv.Itoa(roundCount)})
+	b.stopped = b.requireStop()
+	b.coordinator = harness.Decode[struct {
+		Builds []struct{ Coordinator string }
+	}](t, cluster.Run("ps", "--json").RequireSuccess(t)).Builds[0].Coordinator
+	for _, member := range cluster.ListMembers() {
+		if member.Role == "controller" && member.Name != b.coordinator {
+			b.relays = append(b.relays, member.Name)
+		}
+	}
+	for !b.hasLogged(relayedStopText) {
+		b.advanceToNextStop()
+	}
+	return b
+}
+
+func (b *treeBuild) hasLogged(text string) bool {
+	return strings.Contains(readFile(filepath.Join(b.cluster.Directory, "logs", b.coordinator+".log")), text)
+}
+
+func (b *treeBuild) advanceToNextStop() {
+	b.t.Helper()
+	require.Positive(b.t, b.remainingCount, "the program has no further stop")
+	b.resume(b.stopped.ThreadId)
+	b.requireNextStop()
+}
+
+func (b *treeBuild) requireNextStop() {
+	b.t.Helper()
+	b.stopped = b.requireStop()
+	b.remainingCount--
+	require.Equal(b.t, 1, b.stopped.HitCount)
+	nodes := map[string]bool{}
+	for _, thread := range b.requireCompleteSnapshot(b.cluster).Threads {
+		nodes[thread.Node] = true
+	}
+	require.Len(b.t, nodes, treeNodeCount)
+}
+
+// requireSuccess checks that every remaining hit is shown exactly once.
+func (b *treeBuild) requireSuccess() {
+	b.t.Helper()
+	for b.remainingCount > 0 {
+		b.advanceToNextStop()
+	}
+	b.resume(b.stopped.ThreadId)
+	requireResult(b.t, "18", b.requireEnd())
+}
+
+func TestTreeFanOutShowsEveryHitOnce(t *testing.T) {
+	startTreeBuild(t).requireSuccess()
+}
+
+func TestTreeFanOutSurvivesARelayThatFailsBeforeAResume(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			b := startTreeBuild(t)
+			b.cluster.SendSignal(b.relays[0], signal)
+			for range 20 {
+				b.advanceToNextStop()
+			}
+			if signal == syscall.SIGSTOP {
+				require.True(t, b.hasLogged(repetitionText))
+				// The relay now forwards the stale directives in its socket buffer.
+				b.cluster.SendSignal(b.relays[0], syscall.SIGCONT)
+			} else {
+				b.cluster.Start()
+			}
+			b.requireSuccess()
+		})
+	}
+}
+
+// The relay fails while the hitting worker sleeps, so it has confirmed the resume and loses the stop.
+// If it is on that worker's path, it loses the stop request too.
+func TestTreeFanOutSurvivesARelayThatFailsBeforeAStop(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		for index := range 2 {
+			t.Run(signal.String()+"/relay "+strconv.Itoa(index), func(t *testing.T) {
+				b := startTreeBuild(t)
+				relay, err := os.FindProcess(b.cluster.GetMember(b.relays[index]).PID)
+				require.NoError(t, err)
+				b.resume(b.stopped.ThreadId)
+				time.Sleep(15 * time.Millisecond)
+				require.NoError(t, relay.Signal(signal))
+				b.requireNextStop()
+				b.requireSuccess()
+			})
+		}
+	}
+}
+
+func TestTreeFanOutSurvivesTheCoordinator(t *testing.T) {
+	b := startTreeBuild(t)
+	build := b.requireSnapshot().Build
+	b.cluster.KillMember(b.coordinator)
+	require.True(t, b.cluster.Inspect(build).Complete)
+	b.requireSuccess()
+}
