@@ -14,6 +14,7 @@ const (
 type makespanResult struct {
 	DurationMs float64 `json:"duration_ms"`
 	CPUMs      float64 `json:"cpu_ms"`
+	ElapsedMs  float64 `json:"elapsed_ms"`
 	PathMs     float64 `json:"path_ms"`
 }
 
@@ -55,6 +56,6 @@ func defineMakespan(flags *flag.FlagSet) func(context.Context, *environment) err
 
 func (r makespanResult) describe(coreCount int) string {
 	shareMs := r.CPUMs / float64(coreCount)
-	return fmt.Sprintf("%.2f s = %.2f x max(critical path %.2f s, CPU time / %d cores %.2f s)",
-		r.DurationMs/1000, r.DurationMs/max(r.PathMs, shareMs), r.PathMs/1000, coreCount, shareMs/1000)
+	return fmt.Sprintf("%.2f s = %.2f x max(critical path %.2f s, CPU time / %d cores %.2f s); running jobs had %.0f%% of a core",
+		r.DurationMs/1000, r.DurationMs/max(r.PathMs, shareMs), r.PathMs/1000, coreCount, shareMs/1000, 100*r.CPUMs/r.ElapsedMs)
 }

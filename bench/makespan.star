@@ -19,11 +19,17 @@ def parse_cpu_ms(text):
 def run_job(compile_ms, dependencies):
     results = [join_thread(dependency) for dependency in dependencies]
     inputs = {"%d.o" % index: result.output for index, result in enumerate(results)}
-    argv = ["sh", "-c", '"$@" && times', "sh"] + get_compiler_argv(compile_ms)
+    argv = ["sh", "-c", 'date +%s%N && "$@" && date +%s%N && times', "sh"] + get_compiler_argv(compile_ms)
     command = run_command(argv, inputs = inputs, outputs = ["unit.o", "padding"])  # breakpoint if compile_ms < 0
     check_compiler_output(command.outputs["unit.o"], compile_ms)
-    cpu_ms = parse_cpu_ms(command.stdout)
-    return struct(output = command.outputs["padding"], cpu_ms = cpu_ms, path_ms = cpu_ms + max([0] + [result.path_ms for result in results]))
+    start_ns, end_ns, times = command.stdout.split("\n", 2)
+    cpu_ms = parse_cpu_ms(times)
+    return struct(
+        output = command.outputs["padding"],
+        cpu_ms = cpu_ms,
+        elapsed_ms = (int(end_ns) - int(start_ns)) / 1e6,
+        path_ms = cpu_ms + max([0] + [result.path_ms for result in results]),
+    )
 
 def main():
     start_ms, seed = get_time_ms(), SEED
@@ -35,8 +41,8 @@ def main():
             ranks = draw_zipf_ranks(seed, DEPENDENCY_COUNT, len(previous)) if previous else []
             layer.append(spawn_thread(run_job, max(1, draw_compile_ms(seed) * TIME_PERCENT // 100), [previous[rank] for rank in set(ranks)]))
         jobs += layer
-    cpu_ms, path_ms = 0, 0
+    cpu_ms, elapsed_ms, path_ms = 0, 0, 0
     for job in jobs:
         result = join_thread(job)
-        cpu_ms, path_ms = cpu_ms + result.cpu_ms, max(path_ms, result.path_ms)
-    return {"duration_ms": get_time_ms() - start_ms, "cpu_ms": cpu_ms, "path_ms": path_ms}
+        cpu_ms, elapsed_ms, path_ms = cpu_ms + result.cpu_ms, elapsed_ms + result.elapsed_ms, max(path_ms, result.path_ms)
+    return {"duration_ms": get_time_ms() - start_ms, "cpu_ms": cpu_ms, "elapsed_ms": elapsed_ms, "path_ms": path_ms}

@@ -19,7 +19,7 @@ import (
 
 const (
 	// stallDuration is the delay of a storm that counts as an incident.
-	stallDuration = time.Second
+	stallDuration = 500 * time.Millisecond
 	// injectionDelay lets the traffic resume before a fault.
 	injectionDelay = 30 * time.Millisecond
 )
@@ -170,14 +170,14 @@ func (r *silentRun) endIncident(ctx context.Context, build string, duration time
 	}
 	incident, effect := r.incident, ""
 	switch delays := incident.stateDelays; {
-	case coordinator != r.coordinator:
-		r.failovers.add(duration)
-		effect = "failover to " + coordinator
 	case delays["unreachable"] != 0 || delays["lost"] != 0:
 		r.recoveries.add(duration)
 		r.silentStops = append(r.silentStops, incident.stops...)
 		r.unreachableDelays.add(cmp.Or(delays["unreachable"], delays["lost"]))
 		effect = "recovery"
+	case coordinator != r.coordinator:
+		r.failovers.add(duration)
+		effect = "failover to " + coordinator
 	default:
 		r.lateStopCount++
 		r.healthyStops = append(r.healthyStops, incident.stops...)

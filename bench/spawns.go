@@ -124,7 +124,7 @@ func defineSpawns(flags *flag.FlagSet) func(context.Context, *environment) error
 		var spawnTimes samples
 		for _, b := range builds {
 			var result struct {
-				SpawnMs time.Duration `json:"spawn_ms"`
+				SpawnMs int `json:"spawn_ms"`
 			}
 			if err := b.client.Continue(ctx, b.stopped.ThreadId); err != nil {
 				return err
@@ -132,7 +132,7 @@ func defineSpawns(flags *flag.FlagSet) func(context.Context, *environment) error
 			if err := waitForResult(ctx, b.client, &result); err != nil {
 				return err
 			}
-			spawnTimes.add(result.SpawnMs * time.Millisecond)
+			spawnTimes.add(time.Duration(result.SpawnMs) * time.Millisecond)
 		}
 		spawnTimes.printRow(fmt.Sprintf("8  first spawn to %d threads running", *threadCount))
 		fmt.Printf("8  %d spawns and joins in %.2f s: %.0f a second; every result is right\n", totalCount, seconds, float64(totalCount)/seconds)

@@ -96,7 +96,7 @@ func (c *Client) Begin(ctx context.Context, command string, arguments Object, co
 		response <- err
 	}()
 	if _, err := c.WaitForEvent(started, "initialized"); err != nil {
-		return fmt.Errorf("%w (%v)", err, context.Cause(started))
+		return fmt.Errorf("%w (%w)", err, context.Cause(started))
 	}
 	if configure != nil {
 		if err := configure(); err != nil {

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// The scenarios check their own answers, so a tiny run of each keeps it in step with the product.
+func TestScenariosRunAgainstExistingCluster(t *testing.T) {
+	const typical = "--threads 20 --rate 100 --storm-threads 4 --compilers 0 --warmup-ms 0 --storms 2 --storm-interval-ms 50 --steps 1"
+	cluster := harness.StartCluster(t, 3)
+	for name, arguments := range map[string]string{
+		"pool":      typical + " --builds 2",
+		"silent":    typical,
+		"overload":  "--sessions 2 --threads 10 --duration 200ms",
+		"messages":  "--threads 8 --rounds 70 --repeats 1",
+		"spawns":    "--threads 10 --ended 1 --stops 2",
+		"makespan":  "--jobs 6 --depth 2 --time-percent 0 --repeats 1",
+		"artifacts": "--count 2 --large-size 2000000 --shared-size 1000 --readers 3",
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, runScenario(name, append(strings.Fields(arguments), "--allstop", harness.GetBinary(), "--config", cluster.ConfigPath)))
+		})
+	}
+}
+
+func TestMergeRowsJoinsSamplesByLabel(t *testing.T) {
+	merged := mergeRows(nil, []row{{"stop", samples{1}}, {"step", nil}})
+	merged = mergeRows(merged, []row{{"step", samples{2}}, {"stop", samples{3}}})
+	require.Equal(t, []row{{"stop", samples{1, 3}}, {"step", samples{2}}}, merged)
+}
+
+func TestMergeReportsFailedBuildsAndOtherVersions(t *testing.T) {
+	writeRecords := func(records poolRecords) []string {
+		path := filepath.Join(t.TempDir(), "samples.json")
+		content, err := json.Marshal(records)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		return []string{path}
+	}
+	builds := []buildRecord{{Rows: []row{{"stop", samples{time.Second}}}}, {Error: "wrong result", StormCount: 7}}
+	require.EqualError(t, runScenario(mergeCommand, writeRecords(poolRecords{poolRecordsVersion, builds})), "build 1, after 7 storms: wrong result")
+	require.ErrorContains(t, runScenario(mergeCommand, writeRecords(poolRecords{2, builds})), "has version 2, expected 1")
+}
