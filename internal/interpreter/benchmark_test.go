@@ -128,6 +128,7 @@ func BenchmarkSafePoints(b *testing.B) {
 		"repr":          "repr(data)",
 		"json_encode":   "json.encode(data)",
 		"json_decode":   "json.decode(text)",
+		"upper":         "('é' * (32 << 20)).upper()",
 		"repeat":        "'a' * (255 << 20)",
 	} {
 		b.Run(name, func(b *testing.B) {

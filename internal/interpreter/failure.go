@@ -43,6 +43,7 @@ func (t *Thread) reportFailure(err error) Exit {
 			return isEntry
 		})
 	}
+	defer func() { t.failedFrames = nil }()
 	if t.trap(Trap{Reason: pb.HitReason_HIT_REASON_FAILURE, Text: text}) != nil {
 		return Exit{Aborted: true}
 	}

@@ -40,6 +40,8 @@ type Program struct {
 	modules   map[string]*module
 	functions functionTable
 	mainIndex uint32
+	// operationSlots keeps the long operations of one build from taking all processors.
+	operationSlots guard.OperationSlots
 
 	isStopRequested atomic.Bool
 	// siteBreakpoints has one element for each site: nil, or the breakpoints that arm it.
@@ -71,6 +73,9 @@ func (t functionTable) GetFunctionIndex(function *starlark.Function) (uint32, bo
 }
 
 func (t functionTable) GetFunction(index uint32) starlark.Value { return t.functions[index] }
+
+// SetDefaultMemoryLimit bounds the garbage of a process that runs threads, unless GOMEMLIMIT does.
+func SetDefaultMemoryLimit() { guard.SetDefaultMemoryLimit() }
 
 // Compile parses and resolves mainFile and all that it loads. Paths are relative to the workspace.
 // It fills the fields main_file, modules and functions. Errors begin with file:line:column.
@@ -105,6 +110,7 @@ func Load(ctx context.Context, program *pb.Program, workspace Workspace) (*Progr
 		index:           index,
 		modules:         map[string]*module{},
 		functions:       functionTable{map[*starlark.Function]uint32{}, map[uint32]starlark.Value{}},
+		operationSlots:  guard.NewOperationSlots(),
 		siteBreakpoints: make([]atomic.Pointer[[]*breakpoint], len(index.Sites)),
 	}
 	l := &loader{program: p, ctx: ctx}
@@ -136,7 +142,7 @@ func (p *Program) findMain(mainModule *module) (uint32, error) {
 func (p *Program) GetMainEntry() *pb.Entry { return &pb.Entry{Function: p.mainIndex} }
 
 // SetStopRequested selects whether every thread calls Host.Yield at its next statement, or within
-// about 20 µs inside a long statement. Any goroutine may call it.
+// about 0.2 ms inside a long statement. Any goroutine may call it.
 func (p *Program) SetStopRequested(requested bool) { p.isStopRequested.Store(requested) }
 
 // loader runs top-level code.

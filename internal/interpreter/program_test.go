@@ -69,12 +69,12 @@ def main(): return params + sources`)
 }
 
 func TestResultIsConvertedForClients(t *testing.T) {
-	f := newFixture(t, `def main(): return {"out/./app": get_source("a"), 1: [None, True, 1 << 70, 0.5, float("inf"), b"x", set([2])], "s": struct(f = main, t = get_current_thread()), "e": {}}`)
+	f := newFixture(t, `def main(): return {"out/./app": get_source("a"), 1: [None, True, 1 << 70, 0.5, float("inf"), b"x", b"\xff", "é"[:1], set([2])], "s": struct(f = main, t = get_current_thread()), "e": {}}`)
 	result := f.thread.Run().Value
 	converted, err := ConvertToJSON(result, f.compiled.Functions)
 	require.NoError(t, err)
 	require.JSONEq(t, `{"out/./app": {"digest": "ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb", "size": 1},
-		"1": [null, true, 1180591620717411303424, 0.5, "+inf", "x", [2]], "s": {"f": "<function main>", "t": "Thread(1)"}, "e": {}}`, string(converted))
+		"1": [null, true, 1180591620717411303424, 0.5, "+inf", "x", "b\"\\xff\"", "\"\\xc3\"", [2]], "s": {"f": "<function main>", "t": "Thread(1)"}, "e": {}}`, string(converted))
 	outputs, err := ListOutputs(result)
 	require.NoError(t, err)
 	require.Len(t, outputs, 1)

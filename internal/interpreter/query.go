@@ -19,6 +19,7 @@ import (
 // Query reads values of the thread, for every root but command. It cannot change the build, takes
 // bounded time, and gives the same answer to the same query until the thread runs again.
 func (t *Thread) Query(query *pb.Query) *pb.QueryResult {
+	t.meter.WaitForOperation()
 	root, err := t.findRoot(query)
 	if err != nil {
 		return &pb.QueryResult{Error: formatEvaluationError(err)}

@@ -75,6 +75,10 @@ func TestRunawayThreadFails(t *testing.T) {
 		"('%(a)s' * 100000) % {'a': 'a' * 100000}":                 tooLarge,
 		"(',' * 20000000).split(',')":                              tooLarge,
 		"nest(lambda v: (v or 3) * (v or 3))":                      "bits, which exceeds the limit",
+		"json.decode('9' * 1000000)":                               "more than the limit of 262144 digits",
+		"'a' * 1000000 + 'b' in ['a' * 1000001] * 100000":          "the search may compare",
+		"('é' * 1000000).strip('è' * 1000000 + 'é')":               "the search may compare",
+		"'a'.startswith(('a' * 1000000,) * 100000)":                tooLarge,
 		"int('9' * 1000000)":                                       "digits, which exceeds the limit",
 	} {
 		require.Contains(t, newFixture(t, runawayPrelude+statement).thread.Run().Error, expected, statement)

@@ -23,7 +23,8 @@ type Host interface {
 	// request or the outcome.
 	Call(request *pb.Request) *pb.Outcome
 	// Yield marks a safe point, when a stop is requested and after each time slice. At a statement
-	// it comes after the statement's Trap.
+	// it comes after the statement's Trap. It never comes inside a statement of less than about
+	// 16,000 instructions or 1 MiB of data.
 	Yield()
 	// Trap reports a hit, and returns when the thread may go on.
 	Trap(trap Trap)
@@ -71,7 +72,7 @@ type Thread struct {
 	isAborted    atomic.Bool
 	hasContinued bool
 	sliceStart   time.Time
-	// isYieldDue makes the next statement yield. If the next poll comes first, that one yields.
+	// isYieldDue makes the next statement yield, or the next poll inside a long statement.
 	isYieldDue bool
 
 	// stepKind is a pb.StepKind. stepDepth is the depth of the call stack at which the step began.
@@ -87,12 +88,14 @@ type Thread struct {
 func (p *Program) NewThread(self *pb.ThreadRef, entry *pb.Entry, host Host) *Thread {
 	t := &Thread{program: p, self: value.NewThread(self), entry: entry, host: host}
 	t.meter = guard.NewMeter(threadObserver{t})
+	t.meter.OperationSlots = p.operationSlots
 	return t
 }
 
 // Run executes the thread. If the breakpoint set has stop_on_failure, a failure first traps with
 // the failing frames and their variables.
 func (t *Thread) Run() Exit {
+	defer t.meter.ReleaseMemory()
 	t.sliceStart = time.Now()
 	var result *pb.Value
 	_, err := t.meter.Run(func() (starlark.Value, error) {
@@ -198,9 +201,9 @@ func (t threadObserver) ReachSite(site int) error {
 }
 
 func (t threadObserver) Poll() error {
-	if t.isYieldDue {
+	t.isYieldDue = t.isYieldDue || t.program.isStopRequested.Load() || time.Since(t.sliceStart) >= timeSlice
+	if t.isYieldDue && t.meter.CanSuspend() {
 		return t.yield()
 	}
-	t.isYieldDue = t.program.isStopRequested.Load() || time.Since(t.sliceStart) >= timeSlice
 	return t.checkAborted()
 }

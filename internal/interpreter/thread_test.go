@@ -17,6 +17,7 @@ func TestAbortEndsTheThreadWithoutATrap(t *testing.T) {
 		"all(range(1, 1 << 40))",
 		"max(range(1 << 40))",
 		"sorted(range(1000000), reverse = True)",
+		"('é' * (16 << 20)).upper()",
 		"sleep_ms(1); print(1)",
 	} {
 		f := newFixture(t, "def main():\n    "+body)
@@ -58,6 +59,52 @@ func TestStopRequestInterruptsLongBuiltins(t *testing.T) {
 		f.runToResult()
 		require.Greater(t, yieldCount, 10, expression)
 	}
+}
+
+func TestThreadYieldsAndAnswersQueriesDuringALongOperation(t *testing.T) {
+	for expression, expected := range map[string]string{
+		"len(json.encode(data))":   "800001",
+		"len(json.decode(text))":   "400000",
+		"len(text.upper() + text)": "8000002",
+	} {
+		f := newFixture(t, "text = '[' + '123456789,' * 399999 + '123456789]'\ndef main():\n    data = [0] * 400000\n    return "+expression)
+		// The operation cannot start while the test holds every slot, so these yields come from the wait for it.
+		slots := f.program.operationSlots
+		const expectedYieldCount = 500
+		yieldCount, heldCount := 0, 0
+		f.onYield = func() {
+			if f.listFrames()[0] != "main:4" {
+				return
+			}
+			for ; yieldCount == 0 && heldCount < cap(slots); heldCount++ {
+				slots <- struct{}{}
+			}
+			for yieldCount++; yieldCount == expectedYieldCount && heldCount > 0; heldCount-- {
+				<-slots
+			}
+			require.Equal(t, "0", f.evaluate("[x for x in data[:1]][0] + max(zip(data, [0]))[0]"))
+		}
+		f.program.SetStopRequested(true)
+		require.Equal(t, expected, f.runToResult())
+		require.GreaterOrEqual(t, yieldCount, expectedYieldCount, expression)
+	}
+}
+
+func TestShortStatementIsNeverSuspended(t *testing.T) {
+	f := newFixture(t, `
+def main():
+    received = []
+    for _ in range(100):
+        received.append(receive_message())`)
+	message := newFixture(t, "def main(): return ['a' * 100 + str(index) for index in range(2000)]").thread.Run().Value
+	f.onCall = func(*pb.Request) *pb.Outcome { return &pb.Outcome{Value: message} }
+	f.onYield = func() {
+		if len(f.requests) > 0 {
+			require.Equal(t, fmt.Sprint(len(f.requests)), f.evaluate("len(received)"))
+		}
+	}
+	f.program.SetStopRequested(true)
+	f.runToResult()
 }
 
 func TestPanicFailsOnlyTheThread(t *testing.T) {

@@ -63,6 +63,8 @@ const (
 	NestingDepth = 1000
 	// ObjectSize bounds one string or collection, and thereby the time of an operation that copies it.
 	ObjectSize = 256 << 20
+	// SearchSize bounds the bytes that one search in a list or tuple compares, since it cannot be cancelled.
+	SearchSize = 4 << 30
 	// ThreadMemory bounds the values that one thread can reach.
 	ThreadMemory = 1 << 30
 	// IntegerBits bounds a product of integers, whose multiplication and printing take superlinear time.

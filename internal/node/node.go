@@ -25,6 +25,7 @@ import (
 	"allstop/internal/command"
 	"allstop/internal/eventlog"
 	"allstop/internal/identity"
+	"allstop/internal/interpreter"
 	"allstop/internal/membership"
 	"allstop/internal/metrics"
 	"allstop/internal/pb"
@@ -76,6 +77,7 @@ func Run(ctx context.Context, config Config) error {
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
 	}
+	interpreter.SetDefaultMemoryLimit()
 	credentials, err := identity.LoadCredentials(config.CredentialsFile)
 	if err != nil {
 		return err

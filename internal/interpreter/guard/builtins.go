@@ -16,6 +16,9 @@ import (
 // maximumLength exceeds the length of every container, and is too small to overflow a size.
 const maximumLength = limits.ObjectSize
 
+// digitLimit bounds the text of an integer, whose conversion takes superlinear time.
+const digitLimit = limits.IntegerBits / 4
+
 // argumentCheck prepares for a call of a builtin of the interpreter, and may replace elements of arguments.
 type argumentCheck func(m *Meter, arguments starlark.Tuple, keywords []starlark.Tuple) error
 
@@ -40,6 +43,7 @@ func NewBuiltins() starlark.StringDict {
 		"dict":      checkHashTableConstructor,
 		"enumerate": newIterationCheck(pairSize),
 		"getattr":   func(*Meter, starlark.Tuple, []starlark.Tuple) error { return nil },
+		"hash":      newIterationCheck(1),
 		"int":       checkIntConversion,
 		"list":      newIterationCheck(value.ElementSize),
 		"max":       checkExtremum,
@@ -57,10 +61,12 @@ func NewBuiltins() starlark.StringDict {
 func wrapBuiltin(v starlark.Value, check argumentCheck) starlark.Value {
 	builtin := v.(*starlark.Builtin)
 	return starlark.NewBuiltin(builtin.Name(), func(thread *starlark.Thread, _ *starlark.Builtin, arguments starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
-		if err := check(GetMeter(thread), arguments, keywords); err != nil {
+		m := GetMeter(thread)
+		m.beginOperation()
+		if err := check(m, arguments, keywords); err != nil {
 			return nil, fmt.Errorf("%s: %w", builtin.Name(), err)
 		}
-		result, err := builtin.CallInternal(thread, arguments, keywords)
+		result, err := m.callBuiltin(builtin, arguments, keywords)
 		return wrapMethod(result), err
 	})
 }
@@ -98,7 +104,6 @@ func checkZip(m *Meter, arguments starlark.Tuple, _ []starlark.Tuple) error {
 }
 
 func checkIntConversion(_ *Meter, arguments starlark.Tuple, keywords []starlark.Tuple) error {
-	const digitLimit = limits.IntegerBits / 4
 	for _, argument := range slices.Concat(append(keywords[:len(keywords):len(keywords)], arguments)...) {
 		if text, _ := starlark.AsString(argument); len(text) > digitLimit {
 			return fmt.Errorf("the text has %d digits, which exceeds the limit of %d", len(text), digitLimit)
@@ -110,7 +115,7 @@ func checkIntConversion(_ *Meter, arguments starlark.Tuple, keywords []starlark.
 // checkComparable prepares for comparing v.
 func (m *Meter) checkComparable(v starlark.Value) error {
 	if !value.IsContainer(v) {
-		return nil
+		return m.Charge(value.GetShallowSize(v))
 	}
 	_, _, err := m.measure(v)
 	return err

@@ -12,7 +12,7 @@ func FuzzScanJSONAgreesWithDecoder(f *testing.F) {
 	f.Add(`{"a": [1, {"b\\": "[[\"{"}], "c": []}`)
 	f.Add(`]]"\`)
 	f.Fuzz(func(t *testing.T, text string) {
-		shape, err := scanJSON(text)
+		shape, err := NewMeter(idleObserver{}).scanJSON(text)
 		if err != nil || !json.Valid([]byte(text)) {
 			return
 		}

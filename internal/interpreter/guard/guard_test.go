@@ -25,7 +25,7 @@ func execute(text string, m *Meter) (string, error) {
 	}
 	thread, predeclared := new(starlark.Thread), starlark.StringDict{"json": json.Module}
 	if m != nil {
-		thread, predeclared = &m.Thread, NewBuiltins()
+		thread, predeclared, m.OperationSlots = &m.Thread, NewBuiltins(), NewOperationSlots()
 		predeclared[MeterName] = m
 		Rewrite(file)
 	}
@@ -114,6 +114,17 @@ func TestExpressionsBehaveAsWithoutHooks(t *testing.T) {
 		_, err := execute(text, nil)
 		require.NoError(t, err)
 		requireSameBehavior(t, text)
+	}
+}
+
+func TestLongOperationsBehaveAsWithoutHooks(t *testing.T) {
+	for _, expression := range []string{
+		"text + text[1:]", "3 * text", "text * 1", "text * 0", "text + elements", "text * text", "text.upper()", "hash(text)",
+		"repr(text)", "repr(bytes(text))", "repr([text[1:] + text[:2]])", "text in [text[1:], text[:-1] + 'a', text]",
+		"elements + elements[1:]", "tuple(elements) * 3", "elements + tuple(elements)", "elements < elements + [0]",
+		"json.decode(json.encode(elements))", "json.decode(text, 7)", "json.decode(text)",
+	} {
+		requireSameBehavior(t, "text, elements = 'é€\\\"𝄞a' * 200001, [1, 'b', None] * 50001\ndef main(): return "+expression)
 	}
 }
 

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -31,8 +32,15 @@ func readNumber(path, format string) (number int64, found bool) {
 	return number, err == nil
 }
 
-// getHeapLimit bounds the live heap of the process. It leaves room for garbage: the heap can
-// double between two collections, unless GOMEMLIMIT makes them more frequent.
+// SetDefaultMemoryLimit makes garbage collection keep the process within half of the machine's
+// memory, unless a limit is set already.
+func SetDefaultMemoryLimit() {
+	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		debug.SetMemoryLimit(getMachineMemory() / 2)
+	}
+}
+
+// getHeapLimit bounds the live heap of the process. It leaves room for garbage.
 func getHeapLimit() int64 {
 	return min(getMachineMemory()/3, debug.SetMemoryLimit(-1)/4*3)
 }

@@ -19,7 +19,11 @@ func (m *Meter) Attr(site string) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	return starlark.True, m.observer.ReachSite(index)
+	m.statementStart = m.Thread.Steps
+	if err := m.observer.ReachSite(index); err != nil || m.memory.pendingSize == 0 {
+		return starlark.True, err
+	}
+	return starlark.True, m.auditMemory()
 }
 
 // AttrNames implements starlark.HasAttrs.
@@ -72,6 +76,7 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 // Binary applies the selected hook to left and the operand.
 func (o *operand) Binary(_ syntax.Token, left starlark.Value, _ starlark.Side) (starlark.Value, error) {
 	m, right := o.meter, o.value
+	m.beginOperation()
 	switch o.hook {
 	case "add":
 		return m.combine(syntax.PLUS, left, right)
@@ -144,7 +149,7 @@ func (m *Meter) combine(operator syntax.Token, left, right starlark.Value) (star
 			return nil, err
 		}
 	}
-	return starlark.Binary(operator, left, right)
+	return m.applyOperator(operator, left, right)
 }
 
 func (m *Meter) multiply(left, right starlark.Value) (starlark.Value, error) {
@@ -171,7 +176,7 @@ func (m *Meter) multiply(left, right starlark.Value) (starlark.Value, error) {
 			return nil, err
 		}
 	}
-	return starlark.Binary(syntax.STAR, left, right)
+	return m.applyOperator(syntax.STAR, left, right)
 }
 
 func (m *Meter) applyModulo(left, right starlark.Value) (starlark.Value, error) {
@@ -187,7 +192,7 @@ func (m *Meter) applyModulo(left, right starlark.Value) (starlark.Value, error) 
 			return nil, err
 		}
 	}
-	return starlark.Binary(syntax.PERCENT, left, right)
+	return m.applyOperator(syntax.PERCENT, left, right)
 }
 
 // reserveInterpolation reserves a text that holds each argument once, or any of them repetitions times.
@@ -207,8 +212,11 @@ func (m *Meter) testMembership(operator syntax.Token, element, container starlar
 	if err := m.checkSearch(element, container); err != nil {
 		return nil, err
 	}
-	return starlark.Binary(operator, element, container)
+	return m.applyOperator(operator, element, container)
 }
+
+// smallOperandSize bounds an operand that counts as constant in an operation that scans it repeatedly.
+const smallOperandSize = 512
 
 // checkSearch prepares for a search of element in container.
 func (m *Meter) checkSearch(element, container starlark.Value) error {
@@ -216,8 +224,26 @@ func (m *Meter) checkSearch(element, container starlark.Value) error {
 	case *starlark.Dict, *starlark.Set:
 		return m.checkKey(element)
 	}
+	size := value.GetShallowSize(element)
 	if value.IsContainer(element) {
-		if _, _, err := m.measure(element); err != nil {
+		var err error
+		if size, _, err = m.measure(element); err != nil {
+			return err
+		}
+	}
+	if size > smallOperandSize {
+		// Only a candidate of the same length can take longer to compare than a small one.
+		candidateCount, length := 0, starlark.Len(element)
+		err := value.VisitElements(container, func(candidate starlark.Value) error {
+			if starlark.Len(candidate) == length {
+				candidateCount++
+			}
+			return m.Charge(value.ElementSize)
+		})
+		if err == nil {
+			err = m.chargeProduct(candidateCount, size)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -239,6 +265,5 @@ func (m *Meter) compare(operator syntax.Token, left, right starlark.Value) (star
 			return nil, err
 		}
 	}
-	result, err := starlark.Compare(operator, left, right)
-	return starlark.Bool(result), err
+	return m.applyOperator(operator, left, right)
 }

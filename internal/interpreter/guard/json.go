@@ -24,11 +24,24 @@ func newJSONModule() *starlarkstruct.Module {
 // jsonShape summarizes a JSON text, which need not be valid.
 type jsonShape struct{ depth, elementCount, objectCount int }
 
-func scanJSON(text string) (jsonShape, error) {
+func (m *Meter) scanJSON(text string) (jsonShape, error) {
 	var shape jsonShape
-	depth, isInString := 0, false
+	const chargeInterval = pollSteps * stepSize
+	depth, digitCount, chargedSize, isInString := 0, 0, 0, false
 	for index := 0; index < len(text); index++ {
-		switch character := text[index]; {
+		if index >= chargedSize+chargeInterval {
+			chargedSize = index
+			if err := m.Charge(chargeInterval); err != nil {
+				return shape, err
+			}
+		}
+		character := text[index]
+		if digitCount++; isInString || character < '0' || character > '9' {
+			digitCount = 0
+		}
+		switch {
+		case digitCount > digitLimit:
+			return shape, fmt.Errorf("a number has more than the limit of %d digits", digitLimit)
 		case character == '"':
 			isInString = !isInString
 		case isInString && character == '\\':
@@ -54,7 +67,7 @@ func scanJSON(text string) (jsonShape, error) {
 
 func checkJSONDecoding(m *Meter, arguments starlark.Tuple, _ []starlark.Tuple) error {
 	text, _ := starlark.AsString(getArgument(arguments, 0))
-	shape, err := scanJSON(text)
+	shape, err := m.scanJSON(text)
 	if err != nil {
 		return err
 	}
@@ -72,7 +85,7 @@ func measureIndentation(keywords []starlark.Tuple, depth int) int {
 
 func checkJSONIndentation(m *Meter, arguments starlark.Tuple, keywords []starlark.Tuple) error {
 	text, _ := starlark.AsString(getArgument(arguments, 0))
-	shape, err := scanJSON(text)
+	shape, err := m.scanJSON(text)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 	"unsafe"
@@ -30,6 +31,12 @@ type memoryAudit struct {
 	pollTime      time.Time
 	// allowance is the estimated allocation that remains until the next traversal is due.
 	allowance int
+	// pendingSize is nonzero while an audit waits for the end of a short statement. It is the
+	// largest estimated allocation between two polls in that time.
+	pendingSize int
+	isAuditing  bool
+	// isExceeded is set once the thread has failed for its memory.
+	isExceeded bool
 	// elements are those of the unfinished comprehensions, each of which begins at one of starts.
 	elements []starlark.Value
 	starts   []int
@@ -51,9 +58,8 @@ func (a *memoryAudit) endComprehension() {
 	}
 }
 
-// auditMemory fails if the thread holds too much memory. While the whole heap is within the limit of
-// one thread, which is the usual case, it traverses nothing.
-func (m *Meter) auditMemory(estimatedAllocation int) error {
+// trackAllocation audits the thread when that is due, unless it is inside a short statement.
+func (m *Meter) trackAllocation(estimatedAllocation int) error {
 	audit := &m.memory
 	// Counting a byte for each nanosecond covers the operations that have no hook.
 	now := time.Now()
@@ -64,8 +70,20 @@ func (m *Meter) auditMemory(estimatedAllocation int) error {
 	if audit.uncheckedSize += estimatedAllocation; audit.uncheckedSize < heapCheckInterval {
 		return nil
 	}
+	if audit.pendingSize = max(audit.pendingSize, estimatedAllocation, 1); !m.CanSuspend() {
+		return nil
+	}
+	return m.auditMemory()
+}
+
+// auditMemory fails if the thread holds too much memory. While the whole heap is within the limit of
+// one thread, which is the usual case, it traverses nothing.
+func (m *Meter) auditMemory() error {
+	audit := &m.memory
+	estimatedAllocation := audit.pendingSize
 	audit.allowance -= audit.uncheckedSize
-	audit.uncheckedSize = 0
+	audit.uncheckedSize, audit.pendingSize, audit.isAuditing = 0, 0, true
+	defer func() { audit.isAuditing = false }()
 	isHeapFull := isLiveHeapOverLimit()
 	if !isHeapFull && (audit.allowance > 0 || getHeapSize() < limits.ThreadMemory) {
 		return nil
@@ -80,11 +98,23 @@ func (m *Meter) auditMemory(estimatedAllocation int) error {
 	if !isHeapFull || max(size, estimatedAllocation) < sparedSize {
 		return nil
 	}
-	runtime.GC() // The live size may still include threads that have ended.
-	if isLiveHeapOverLimit() {
+	// The live size may still include threads that have ended.
+	if _, err := m.runLongOperation(func() (starlark.Value, error) { runtime.GC(); return starlark.None, nil }); err != nil {
+		return err
+	}
+	if audit.isExceeded = isLiveHeapOverLimit(); audit.isExceeded {
 		return fmt.Errorf("the thread is allocating memory while its process holds more than the limit of %d bytes", getHeapLimit())
 	}
 	return nil
+}
+
+// ReleaseMemory drops the values of an execution that has ended. If they exceeded a limit, it
+// returns their memory to the operating system, which an idle process would take minutes to do.
+func (m *Meter) ReleaseMemory() {
+	m.retainedFrames, m.memory.elements, m.operand.value = nil, nil, nil
+	if m.memory.isExceeded {
+		go debug.FreeOSMemory()
+	}
 }
 
 func (m *Meter) measureReachable() (int, error) {
@@ -112,6 +142,7 @@ func (m *Meter) measureReachable() (int, error) {
 			totalSize += value.GetShallowSize(v)
 		}
 		if totalSize > limits.ThreadMemory {
+			m.memory.isExceeded = true
 			return fmt.Errorf("the thread holds at least %d bytes of memory, which exceeds the limit of %d", totalSize, limits.ThreadMemory)
 		}
 		if visitCount++; visitCount%pollSteps == 0 {

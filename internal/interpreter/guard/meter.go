@@ -26,6 +26,9 @@ const (
 	// stepSize is the work in bytes that equals one instruction. It also estimates what an
 	// instruction allocates.
 	stepSize = 64
+	// shortStatementSteps bounds the instructions, or their equivalent in work, of a statement that
+	// is never suspended: about 0.2 ms, or 1 MiB.
+	shortStatementSteps = 16384
 
 	meterKey = "allstop.meter"
 )
@@ -46,14 +49,21 @@ type Observer interface {
 // Meter executes Starlark code on one thread and accounts for its work and memory.
 type Meter struct {
 	hidden
-	Thread   starlark.Thread
+	Thread starlark.Thread
+	// OperationSlots is nil if long operations are to run on the thread's goroutine.
+	OperationSlots OperationSlots
+
 	observer Observer
 	operand  operand
 	// err is the error of a poll that could not return it.
 	err error
 
-	chargedSize int    // since the last poll
-	polledSteps uint64 // Thread.Steps at the last poll
+	chargedSize    int    // since the last poll
+	polledSteps    uint64 // Thread.Steps at the last poll
+	statementStart uint64 // Thread.Steps at the last site
+	operationStart uint64 // getWorkSize at the last beginOperation
+	// operationDone is nil, or is closed at the end of the last long operation.
+	operationDone chan struct{}
 	// onInstruction is nil, or is called before every instruction.
 	onInstruction  func() error
 	memory         memoryAudit
@@ -85,14 +95,8 @@ func GetMeter(thread *starlark.Thread) *Meter { return thread.Local(meterKey).(*
 func (m *Meter) GetObserver() Observer { return m.observer }
 
 // Run calls execute, which runs Starlark code on m.Thread, and turns a panic into an error.
-func (m *Meter) Run(execute func() (starlark.Value, error)) (result starlark.Value, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			slog.Error("the interpreter panicked", "cause", cause, "stack", string(debug.Stack()))
-			result, err = nil, fmt.Errorf("internal error in the interpreter: %v", cause)
-		}
-	}()
-	result, err = execute()
+func (m *Meter) Run(execute func() (starlark.Value, error)) (starlark.Value, error) {
+	result, err := callWithRecovery(execute)
 	if m.err == nil {
 		return result, err
 	}
@@ -102,6 +106,21 @@ func (m *Meter) Run(execute func() (starlark.Value, error)) (result starlark.Val
 	}
 	failure.Msg = m.err.Error()
 	return nil, failure
+}
+
+func callWithRecovery(execute func() (starlark.Value, error)) (result starlark.Value, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("the interpreter panicked", "cause", cause, "stack", string(debug.Stack()))
+			result, err = nil, fmt.Errorf("internal error in the interpreter: %v", cause)
+		}
+	}()
+	return execute()
+}
+
+// CanSuspend reports whether the present poll is outside a short statement.
+func (m *Meter) CanSuspend() bool {
+	return m.memory.isAuditing || m.Thread.Steps-m.statementStart >= shortStatementSteps
 }
 
 // GetStepCount returns the instructions executed so far, plus the equivalent of the work charged.
@@ -152,7 +171,7 @@ func (m *Meter) poll() error {
 	if err := m.observer.Poll(); err != nil {
 		return err
 	}
-	return m.auditMemory(estimatedSize)
+	return m.trackAllocation(estimatedSize)
 }
 
 // cancelOnError ends the execution with err, for callers that cannot return an error.

@@ -47,6 +47,7 @@ func (m *Meter) callMethod(receiver starlark.HasAttrs, name string, argument sta
 // CallInternal may replace elements of arguments, which the interpreter copies for every builtin.
 func (b method) CallInternal(thread *starlark.Thread, arguments starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 	m := GetMeter(thread)
+	m.beginOperation()
 	var err error
 	switch receiver := b.Receiver().(type) {
 	case starlark.String:
@@ -59,7 +60,7 @@ func (b method) CallInternal(thread *starlark.Thread, arguments starlark.Tuple, 
 	if err != nil {
 		return nil, err
 	}
-	return b.Builtin.CallInternal(thread, arguments, keywords)
+	return m.callBuiltin(b.Builtin, arguments, keywords)
 }
 
 // getArgument returns None for a missing argument, which the method itself reports.
@@ -131,7 +132,12 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 	first, hasFirst := starlark.AsString(getArgument(arguments, 0))
 	switch name {
 	case "startswith", "endswith", "removeprefix", "removesuffix":
-		return m.Charge(len(first))
+		_, _, err := m.measure(getArgument(arguments, 0))
+		return err
+	case "strip", "lstrip", "rstrip":
+		if len(first) > smallOperandSize {
+			return m.chargeProduct(len(text), len(first))
+		}
 	case "join":
 		if iterable, isIterable := getArgument(arguments, 0).(starlark.Iterable); isIterable {
 			size := 0

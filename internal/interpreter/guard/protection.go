@@ -24,7 +24,7 @@ func (m *Meter) Protect(roots []starlark.Value) {
 	}
 	*m.protection = protection{roots: roots}
 	m.memory = memoryAudit{}
-	m.Thread.Steps, m.polledSteps, m.chargedSize = 0, 0, 0
+	m.Thread.Steps, m.polledSteps, m.statementStart, m.chargedSize = 0, 0, 0, 0
 	m.schedulePoll()
 	if m.err != nil {
 		m.err = nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
@@ -57,12 +58,34 @@ func (f *formatter) writeText(text string) error {
 	return f.meter.Charge(len(text) + ElementSize)
 }
 
+// writeQuoted quotes a long text in chunks, so that the meter can poll between them.
+func (f *formatter) writeQuoted(text string, isBytes bool) error {
+	const chunkSize = 4 << 10
+	for isFirst := true; isFirst || text != ""; isFirst = false {
+		length := min(len(text), chunkSize)
+		for length < min(len(text), chunkSize+utf8.UTFMax) && !utf8.RuneStart(text[length]) {
+			length++
+		}
+		quoted := syntax.Quote(text[:length], isBytes && isFirst)
+		if !isFirst {
+			quoted = quoted[1:]
+		}
+		if text = text[length:]; text != "" {
+			quoted = quoted[:len(quoted)-1]
+		}
+		if err := f.writeText(quoted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (f *formatter) formatValue(v starlark.Value) error {
 	switch v := v.(type) {
 	case starlark.String:
-		return f.writeText(syntax.Quote(string(v[:min(len(v), f.sizeLimit)]), false))
+		return f.writeQuoted(string(v), false)
 	case starlark.Bytes:
-		return f.writeText(syntax.Quote(string(v[:min(len(v), f.sizeLimit)]), true))
+		return f.writeQuoted(string(v), true)
 	case *starlark.List:
 		return f.formatMutable("[", v, "]")
 	case *starlark.Dict:

@@ -4,13 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"unicode/utf8"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
 )
 
 // AppendJSON appends the JSON form of a decoded value, which is acyclic. A value or dict key that
-// JSON lacks becomes a string that holds its repr.
+// JSON lacks, such as text that is not UTF-8, becomes a string that holds its repr.
 func AppendJSON(data []byte, v starlark.Value) []byte {
 	switch v := v.(type) {
 	case starlark.NoneType:
@@ -60,7 +61,7 @@ func closeContainer(data []byte, closing byte) []byte {
 
 func appendString(data []byte, v starlark.Value) []byte {
 	text, isText := GetText(v)
-	if !isText {
+	if !isText || !utf8.ValidString(text) {
 		text = v.String()
 	}
 	quoted, _ := json.Marshal(text) // Marshalling a string cannot fail.

@@ -1,0 +1,86 @@
+package guard
+
+import (
+	"runtime"
+	"slices"
+	"strings"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"allstop/internal/interpreter/value"
+)
+
+// copyChunkSize bounds one memmove. Go cannot preempt that function, so a garbage collection that
+// waits for it stalls every goroutine of the process.
+const copyChunkSize = 256 << 10
+
+// computeLongBinary is computeBinary, but concatenates and repeats long sequences in chunks.
+func computeLongBinary(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
+	if operator == syntax.STAR && is[starlark.Int](left) {
+		left, right = right, left
+	}
+	var parts starlark.Tuple
+	repetitions := 1
+	if count, err := starlark.AsInt32(right); operator == syntax.STAR && err == nil && count > 0 {
+		parts, repetitions = starlark.Tuple{left}, count
+	} else if operator == syntax.PLUS && left.Type() == right.Type() {
+		parts = starlark.Tuple{left, right}
+	} else {
+		return computeBinary(operator, left, right)
+	}
+	switch left.(type) {
+	case starlark.String:
+		return starlark.String(joinTexts(parts, repetitions)), nil
+	case starlark.Tuple:
+		return joinElements(parts, repetitions), nil
+	case *starlark.List:
+		return starlark.NewList(joinElements(parts, repetitions)), nil
+	}
+	return computeBinary(operator, left, right)
+}
+
+func sumLengths(parts starlark.Tuple) (length int) {
+	for _, part := range parts {
+		length += starlark.Len(part)
+	}
+	return length
+}
+
+func joinTexts(parts starlark.Tuple, repetitions int) string {
+	var result strings.Builder
+	size := sumLengths(parts) * repetitions
+	result.Grow(size)
+	appendText := func(text string) {
+		for ; len(text) > 0; runtime.Gosched() {
+			length := min(len(text), copyChunkSize)
+			result.WriteString(text[:length])
+			text = text[length:]
+		}
+	}
+	for _, part := range parts {
+		appendText(string(part.(starlark.String)))
+	}
+	for result.Len() < size {
+		appendText(result.String()[:min(result.Len(), size-result.Len())])
+	}
+	return result.String()
+}
+
+func joinElements(parts starlark.Tuple, repetitions int) starlark.Tuple {
+	length := sumLengths(parts) * repetitions
+	result := make(starlark.Tuple, 0, length)
+	for _, part := range parts {
+		sequence := part.(starlark.Indexable)
+		for index := range sequence.Len() {
+			result = append(result, sequence.Index(index))
+		}
+	}
+	for len(result) < length {
+		for chunk := range slices.Chunk(result[:min(len(result), length-len(result))], copyChunkSize/value.ElementSize) {
+			result = append(result, chunk...)
+			runtime.Gosched()
+		}
+	}
+	return result
+}
