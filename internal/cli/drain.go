@@ -53,7 +53,7 @@ func describeDraining(response *pb.DrainNodeResponse) string {
 		return "drained"
 	}
 	if len(response.Builds) == 0 {
-		return "draining, copying its artifacts to other nodes"
+		return "draining, copying its artifacts, which needs two other nodes in service"
 	}
 	ids := make([]string, len(response.Builds))
 	for index, build := range response.Builds {

@@ -84,7 +84,7 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 	if flags.reportPath != "" {
 		return app.runWithFailureReport(ctx, pool, submission, flags)
 	}
-	status, err := pool.Submit(ctx, build)
+	status, err := app.submitBuild(ctx, pool, build)
 	if err != nil {
 		return err
 	}

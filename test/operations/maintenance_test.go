@@ -3,6 +3,7 @@
 package operations_test
 
 import (
+	"bufio"
 	"os"
 	"slices"
 	"testing"
@@ -126,6 +127,19 @@ func TestBuildsQueuePastTheRunningLimit(t *testing.T) {
 	require.Equal(t, "cancelled", p.waitForBuild(cancelled).State)
 	p.release()
 	p.requireResult(queued, "true")
+}
+
+func TestSubmissionSaysThatItWaitsForNodes(t *testing.T) {
+	p := startPool(t, poolOptions{nodeCount: 1})
+	command := harness.NewCommand(harness.NewContext(t), "run", harness.WriteProgram(t, "def main(): pass"), "--config", p.getPath("operator.credentials"))
+	stderr, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	line, err := bufio.NewReader(stderr).ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, line, "needs 2 nodes in service, and the pool has 1")
+	p.addNode().start()
+	require.NoError(t, command.Wait())
 }
 
 func TestNodeRefusesToAdvertiseAWildcardAddress(t *testing.T) {
