@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -25,6 +27,19 @@ const (
 	regenerationCallTimeout = 3 * time.Second
 )
 
+// regenerationError says that ref is lost, and that its recipe did not produce it again.
+type regenerationError struct {
+	ref     *pb.ArtifactRef
+	lostErr error
+	reason  string
+}
+
+func (e *regenerationError) Error() string {
+	return fmt.Sprintf("%v; thread %d produced it on %s, and %s", e.lostErr, e.ref.Producer.Id, e.ref.Node, e.reason)
+}
+
+func (e *regenerationError) Unwrap() error { return e.lostErr }
+
 // useArtifact calls use, and if the artifact is lost, has it regenerated and calls use again.
 func (b *build) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use func(*pb.ArtifactRef) error) error {
 	for count := 0; ; count++ {
@@ -37,7 +52,7 @@ func (b *build) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use func(*
 		}
 		regenerated, reason := b.requestRegeneration(ctx, ref)
 		if reason != nil {
-			return fmt.Errorf("%w; thread %d produced it on %s, and %s", err, ref.Producer.Id, ref.Node, status.Convert(reason).Message())
+			return &regenerationError{ref: ref, lostErr: err, reason: status.Convert(reason).Message()}
 		}
 		ref = ref.CloneVT()
 		ref.Node = regenerated.Node
@@ -45,6 +60,7 @@ func (b *build) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use func(*
 }
 
 // requestRegeneration asks whichever node has the producer's shard, and follows the shard when it moves.
+// Every second call goes through a third node, in case only the direct link is broken.
 func (b *build) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
 	getOwner := func() (owner *pb.Peer) {
 		b.runLocked(func() { owner = b.getOwner(ref.Producer.Shard) })
@@ -52,9 +68,13 @@ func (b *build) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*
 	}
 	ticker := time.NewTicker(ownerPollInterval)
 	defer ticker.Stop()
-	for {
-		if owner := getOwner(); owner != nil {
-			regenerated, err := b.callRegenerate(ctx, owner, ref)
+	for usesRelay := false; ; usesRelay = !usesRelay {
+		if callee := getOwner(); callee != nil {
+			request := &pb.RegenerateRequest{Build: b.id, Artifact: ref}
+			if relay := b.node.chooseThirdNode(callee); usesRelay && relay != nil {
+				request.ForwardTo, callee = callee.Name, relay
+			}
+			regenerated, err := b.node.callRegenerate(ctx, callee, request)
 			if code := status.Code(err); code == codes.OK || code == codes.DataLoss {
 				return regenerated, err
 			}
@@ -67,20 +87,41 @@ func (b *build) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*
 	}
 }
 
-func (b *build) callRegenerate(ctx context.Context, owner *pb.Peer, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
-	connection, err := b.node.dialer.GetConnection(transport.Target{Address: owner.Address, Role: identity.RoleNode, Name: owner.Name})
+// chooseThirdNode returns a random live node other than this one and target, or nil.
+func (n *node) chooseThirdNode(target *pb.Peer) *pb.Peer {
+	peers := slices.DeleteFunc(n.listRelays(), func(peer *pb.Peer) bool { return peer.Name == target.Name || peer.Name == n.record.Peer.Name })
+	if len(peers) == 0 {
+		return nil
+	}
+	return peers[rand.IntN(len(peers))]
+}
+
+func (n *node) callRegenerate(ctx context.Context, callee *pb.Peer, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
+	connection, err := n.dialer.GetConnection(transport.Target{Address: callee.Address, Role: identity.RoleNode, Name: callee.Name})
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, regenerationCallTimeout)
 	defer cancel()
-	return pb.NewRegenerationServiceClient(connection).Regenerate(ctx, &pb.RegenerateRequest{Build: b.id, Artifact: ref})
+	return pb.NewRegenerationServiceClient(connection).Regenerate(ctx, request)
+}
+
+func (n *node) forwardRegeneration(ctx context.Context, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
+	for _, peer := range n.listRelays() {
+		if peer.Name == request.ForwardTo {
+			return n.callRegenerate(ctx, peer, &pb.RegenerateRequest{Build: request.Build, Artifact: request.Artifact})
+		}
+	}
+	return nil, status.Errorf(codes.Unavailable, "node %q is not alive", request.ForwardTo)
 }
 
 // Regenerate implements pb.RegenerationServiceServer.
 func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
 	if _, err := transport.RequireRole(ctx, identity.RoleNode); err != nil {
 		return nil, err
+	}
+	if request.ForwardTo != "" {
+		return n.forwardRegeneration(ctx, request)
 	}
 	ref, shardID := request.Artifact, request.Artifact.GetProducer().GetShard()
 	var host *shardHost
@@ -96,9 +137,6 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	if host == nil {
 		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
 	}
-	if recipe == nil {
-		return nil, status.Error(codes.DataLoss, "it has no recipe, because it had been synced")
-	}
 	// The regeneration belongs to the build, so it outlives a caller that gives up.
 	regenerated, err, _ := b.regenerations.Do(string(ref.Digest), func() (any, error) { return b.followRecipe(recipe, ref) })
 	if b.ctx.Err() != nil {
@@ -110,14 +148,18 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	return regenerated.(*pb.ArtifactRef), nil
 }
 
-// followRecipe runs a command in the build's group, so that it stops and resumes with the build.
+// followRecipe runs a command in the build's group, so that it stops and resumes with the build. recipe may be nil.
 func (b *build) followRecipe(recipe *pb.Request, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
-	if recipe.GetCommand() == nil {
-		return b.node.artifacts.Put(b.id, bytes.NewReader(recipe.GetWriteArtifact()), false)
+	if content, isWrite := recipe.GetKind().(*pb.Request_WriteArtifact); isWrite {
+		return b.node.artifacts.Put(b.id, bytes.NewReader(content.WriteArtifact), false)
 	}
-	// Another output of the same command may have been regenerated already.
+	// Since the caller searched, the command may have run again: for another of its outputs, or in a
+	// restarted thread, which may even have synced the artifact and so discarded the recipe.
 	if b.node.artifacts.Fetch(b.ctx, b.id, ref) == nil {
 		return &pb.ArtifactRef{Node: b.node.record.Peer.Name}, nil
+	}
+	if recipe == nil {
+		return nil, errors.New("it has no recipe, because it had been synced")
 	}
 	result, err := b.executeCommand(b.ctx, &commandRun{request: recipe.GetCommand(), producer: ref.Producer})
 	if err != nil {
