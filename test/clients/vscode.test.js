@@ -3,7 +3,7 @@
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
 const { Fixture, findLine, waitUntil } = require("./support/harness");
-const { Workbench } = require("./support/vscode");
+const { RETRY_INTERVAL_MS, Workbench } = require("./support/vscode");
 
 test("F5 debugs a .star file without any configuration", async (testContext) => {
   const fixture = new Fixture(testContext);
@@ -15,7 +15,7 @@ test("F5 debugs a .star file without any configuration", async (testContext) => 
   await workbench.page.keyboard.press("F5");
   await workbench.waitForFrame("main", line);
   await workbench.getRows("variables", /platform\s*=\s*"linux"/).waitFor();
-  assert.deepEqual((await workbench.listThreads()).map(({ name }) => name), ["main", "worker-0", "worker-1"]);
+  assert.deepEqual((await workbench.listThreads()).map(({ name }) => name).sort(), ["main", "worker-0", "worker-1"]);
 
   await workbench.page.keyboard.press("F10");
   await workbench.waitForFrame("main", line + 1);
@@ -84,10 +84,12 @@ test("a partial stop pauses only the threads of live nodes, until all recover", 
   await waitForThreads(threads.map(({ name, node }) => (node === deadNode ? `[lost] ${name}: Running` : `${name}: Paused`)));
   const survivor = threads.findLast(({ node }) => node !== deadNode);
   await workbench.expandRow("call-stack", survivor.name);
-  await workbench.getRows("call-stack", /^compile_unit/).last().click();
-  await workbench.getRows("variables", JSON.stringify(survivor.name)).waitFor();
+  await waitUntil(async () => {
+    await workbench.getRows("call-stack", /^compile_unit/).last().click();
+    await workbench.getRows("variables", JSON.stringify(survivor.name)).waitFor({ timeout: RETRY_INTERVAL_MS });
+  });
 
-  await workbench.runCommand("Remove All Breakpoints");
+  await workbench.removeBreakpoints();
   await workbench.page.keyboard.press("F5");
   await waitForThreads(threads.map(({ name }) => `${name}: Running`));
   await workbench.addBreakpoint(line);

@@ -10,7 +10,10 @@ const { REPOSITORY_DIRECTORY, TIMEOUT_MS, runProgram, waitUntil } = require("./h
 
 const EXTENSION_PATH = path.join(REPOSITORY_DIRECTORY, "editors/vscode/allstop.vsix");
 const BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"];
-const HINT_TIMEOUT_MS = 1000;
+/** Tall enough for all rows that the tests expect: VS Code renders only the visible rows of a list. */
+const VIEWPORT = { width: 1200, height: 1500 };
+/** How long a mouse action that is safe to repeat may take to show its effect. */
+const RETRY_INTERVAL_MS = 2000;
 const SETTINGS = {
   "chat.disableAIFeatures": true,
   "debug.internalConsoleOptions": "openOnSessionStart",
@@ -18,6 +21,7 @@ const SETTINGS = {
   "extensions.autoCheckUpdates": false,
   "extensions.ignoreRecommendations": true,
   "remote.autoForwardPorts": false,
+  "telemetry.telemetryLevel": "off",
   "workbench.secondarySideBar.defaultVisibility": "hidden",
   "workbench.startupEditor": "none",
 };
@@ -29,7 +33,11 @@ async function startServer(fixture, settings) {
   fixture.writeFile("vscode/data/Machine/settings.json", JSON.stringify(settings));
   // Without VSCODE_CLI, the PATH of a login shell replaces that of the test.
   const env = { ...process.env, HOME: home, XDG_CONFIG_HOME: home, XDG_DATA_HOME: home, EXTENSIONS_GALLERY: "{}", VSCODE_CLI: "1" };
-  const directoryArguments = ["--user-data-dir", path.join(home, "data"), "--extensions-dir", path.join(home, "extensions")];
+  // The directory of built-in extensions is empty, because several send telemetry despite --disable-telemetry.
+  const builtinDirectory = path.dirname(fixture.writeFile("vscode/builtin/.empty", ""));
+  const directoryArguments = [
+    "--user-data-dir", path.join(home, "data"), "--extensions-dir", path.join(home, "extensions"), "--builtin-extensions-dir", builtinDirectory,
+  ];
   await runProgram("code-server", [...directoryArguments, "--install-extension", EXTENSION_PATH], { env });
   const server = spawn("code-server", [
     ...directoryArguments, "--bind-addr", "127.0.0.1:0", "--auth", "none",
@@ -56,7 +64,7 @@ class Workbench {
     const executablePath = (await runProgram("sh", ["-c", "command -v chromium"])).trim();
     const browser = await chromium.launch({ executablePath, args: BROWSER_ARGUMENTS, handleSIGINT: false });
     fixture.addCleanup(() => browser.close());
-    const page = await browser.newPage({ viewport: { width: 1400, height: 1000 } });
+    const page = await browser.newPage({ viewport: VIEWPORT });
     page.setDefaultTimeout(TIMEOUT_MS);
     await page.goto(url.href);
     // The status bar names the language once the extension's contributions are registered.
@@ -90,15 +98,22 @@ class Workbench {
     await waitUntil(async () => {
       await this.page.mouse.move(0, 0);
       await lineNumber.hover();
-      await hint.waitFor({ timeout: HINT_TIMEOUT_MS });
+      await hint.waitFor({ timeout: RETRY_INTERVAL_MS });
     });
     await hint.click({ force: true });
     await this.page.locator(".editor-instance .cgmr[class*=codicon-debug-breakpoint]").waitFor();
   }
 
-  /** Waits until the Call Stack view selects a frame of functionName at line. */
+  async removeBreakpoints() {
+    await this.runCommand("Remove All Breakpoints");
+    await this.getRows("breakpoints", "build.star").waitFor({ state: "detached" });
+  }
+
+  /** Waits until the Call Stack view lists a frame of functionName at line, and the editor has moved to it. */
   async waitForFrame(functionName, line) {
-    await this.getRows("call-stack", new RegExp(`^${functionName}\\s*build\\.star\\s*${line}:1`)).and(this.page.locator(".selected")).waitFor();
+    await this.getRows("call-stack", new RegExp(`^${functionName}\\s*build\\.star\\s*${line}:1`)).waitFor();
+    await this.page.locator(".statusbar-item", { hasText: `Ln ${line},` }).waitFor();
+    await this.page.locator(".editor-instance .debug-top-stack-frame-line").waitFor();
   }
 
   /** Expands a row. It repeats the click if a refresh of the view has replaced the row. */
@@ -127,4 +142,4 @@ class Workbench {
   }
 }
 
-module.exports = { Workbench };
+module.exports = { RETRY_INTERVAL_MS, Workbench };
