@@ -84,3 +84,63 @@ func joinElements(parts starlark.Tuple, repetitions int) starlark.Tuple {
 	}
 	return result
 }
+
+// longSequence stands for a long string, bytes, list or tuple in a slice expression.
+type longSequence struct {
+	starlark.Sliceable
+	meter *Meter
+}
+
+func (m *Meter) wrapSliceable(v starlark.Value) starlark.Value {
+	if sequence, isSliceable := v.(starlark.Sliceable); isSliceable && value.GetShallowSize(v) >= longOperationSize {
+		return longSequence{sequence, m}
+	}
+	return v
+}
+
+// Slice cancels the execution if a poll fails.
+func (s longSequence) Slice(start, end, step int) starlark.Value {
+	count, elementSize := 0, value.ElementSize
+	if end != start {
+		count = (end-start-max(min(step, 1), -1))/step + 1
+	}
+	if _, isText := value.GetText(s.Sliceable); isText {
+		elementSize = 1
+	}
+	// The interpreter copies nothing for a contiguous part of an immutable sequence.
+	if step == 1 && !is[*starlark.List](s.Sliceable) || count*elementSize < longOperationSize {
+		return s.Sliceable.Slice(start, end, step)
+	}
+	var result starlark.Value
+	err := s.meter.Charge(count * elementSize)
+	if err == nil {
+		result, err = s.meter.runLongOperation(func() (starlark.Value, error) { return copySlice(s.Sliceable, start, count, step), nil })
+	}
+	if s.meter.cancelOnError(err); err != nil {
+		return starlark.None
+	}
+	return result
+}
+
+// copySlice returns count elements of sequence. Unlike the interpreter, it never grows its result.
+func copySlice(sequence starlark.Sliceable, start, count, step int) starlark.Value {
+	if text, isText := value.GetText(sequence); isText {
+		var result strings.Builder
+		result.Grow(count)
+		for index := range count {
+			result.WriteByte(text[start+index*step])
+		}
+		if is[starlark.Bytes](sequence) {
+			return starlark.Bytes(result.String())
+		}
+		return starlark.String(result.String())
+	}
+	elements := make(starlark.Tuple, count)
+	for index := range elements {
+		elements[index] = sequence.Index(start + index*step)
+	}
+	if is[*starlark.List](sequence) {
+		return starlark.NewList(elements)
+	}
+	return elements
+}

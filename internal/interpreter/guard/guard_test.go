@@ -122,6 +122,7 @@ func TestLongOperationsBehaveAsWithoutHooks(t *testing.T) {
 		"text + text[1:]", "3 * text", "text * 1", "text * 0", "text + elements", "text * text", "text.upper()", "hash(text)",
 		"repr(text)", "repr(bytes(text))", "repr([text[1:] + text[:2]])", "text in [text[1:], text[:-1] + 'a', text]",
 		"elements + elements[1:]", "tuple(elements) * 3", "elements + tuple(elements)", "elements < elements + [0]",
+		"text[::-1]", "bytes(text)[-2:3:-1]", "text[5:2]", "text[::0]", "elements[1:]", "(elements * 3)[2:-1:3]", "tuple(elements * 2)[-2::-2]",
 		"json.decode(json.encode(elements))", "json.decode(text, 7)", "json.decode(text)",
 	} {
 		requireSameBehavior(t, "text, elements = 'é€\\\"𝄞a' * 200001, [1, 'b', None] * 50001\ndef main(): return "+expression)

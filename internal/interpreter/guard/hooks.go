@@ -56,6 +56,8 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 		return wrapMethod(v), nil
 	case "target":
 		return v, m.checkInsertion(v, 1)
+	case "sliced":
+		return m.wrapSliceable(v), nil
 	case "allocated":
 		return v, m.Charge(value.GetShallowSize(v))
 	case "expand":

@@ -175,7 +175,8 @@ func (r rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 	case *syntax.IndexExpr:
 		e.X, e.Y = r.rewriteExpression(e.X), r.rewriteKey(e.Y, e.Lbrack)
 	case *syntax.SliceExpr:
-		e.X, e.Lo, e.Hi, e.Step = r.rewriteExpression(e.X), r.rewriteExpression(e.Lo), r.rewriteExpression(e.Hi), r.rewriteExpression(e.Step)
+		e.X = r.newHook("sliced", r.rewriteExpression(e.X), e.Lbrack)
+		e.Lo, e.Hi, e.Step = r.rewriteExpression(e.Lo), r.rewriteExpression(e.Hi), r.rewriteExpression(e.Step)
 		return r.newHook("allocated", e, e.Lbrack)
 	case *syntax.DotExpr:
 		e.X = r.rewriteExpression(e.X)
