@@ -21,13 +21,13 @@ type cgroup string
 // parent to remove, so each supervisor cleans up alone after the agent's death.
 type cgroupFactory struct {
 	parent string
-	// namePrefix derives from Config.Directory, so that the next agent finds the cgroups of this one.
+	// namePrefix derives from Config.AgentName and Config.Directory, so that the next agent finds the cgroups of this one.
 	namePrefix string
 }
 
 // newCgroupFactory fails unless the agent can start processes in child cgroups. It destroys the cgroups
-// that an earlier agent left for directory.
-func newCgroupFactory(directory string) (*cgroupFactory, error) {
+// that an earlier agent left for config.
+func newCgroupFactory(config Config) (*cgroupFactory, error) {
 	mountInfo, err := os.ReadFile("/proc/self/mountinfo")
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func newCgroupFactory(directory string) (*cgroupFactory, error) {
 	if err != nil {
 		return nil, err
 	}
-	digest := sha256.Sum256([]byte(directory))
+	digest := sha256.Sum256([]byte(config.AgentName + "\x00" + config.Directory))
 	factory := &cgroupFactory{parent: parent, namePrefix: fmt.Sprintf("allstop-%x-", digest[:8])}
 	if err := factory.checkSupport(); err != nil {
 		return nil, err

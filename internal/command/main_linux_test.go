@@ -66,7 +66,7 @@ func newTestRunner(t testing.TB, config Config) *Runner {
 		config.Directory = filepath.Join(t.TempDir(), "commands")
 	}
 	if config.Freezer == FreezerCgroup {
-		if _, err := newCgroupFactory(t.TempDir()); err != nil {
+		if _, err := newCgroupFactory(Config{Directory: t.TempDir()}); err != nil {
 			t.Skipf("the cgroup freezer needs a delegated cgroup: %v", err)
 		}
 	}

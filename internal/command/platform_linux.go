@@ -48,11 +48,11 @@ func newPlatform(config Config) (platform, error) {
 	switch config.Freezer {
 	case FreezerSignal:
 	case FreezerCgroup:
-		if p.cgroups, err = newCgroupFactory(config.Directory); err != nil {
+		if p.cgroups, err = newCgroupFactory(config); err != nil {
 			return nil, fmt.Errorf("freezer %q is unavailable, use %q: %w", FreezerCgroup, FreezerSignal, err)
 		}
 	case FreezerAuto, "":
-		if p.cgroups, err = newCgroupFactory(config.Directory); err != nil {
+		if p.cgroups, err = newCgroupFactory(config); err != nil {
 			slog.Info("commands are frozen by signals, because cgroups are unavailable", "reason", err)
 		}
 	default:

@@ -38,6 +38,8 @@ var ErrKilled = errors.New("command was killed")
 type Config struct {
 	// Directory holds the commands' directories. The Runner owns its whole content.
 	Directory string
+	// AgentName tells apart agents that share a cgroup and have the same Directory in different mount namespaces.
+	AgentName string
 	// Freezer is FreezerAuto (also if empty), FreezerCgroup or FreezerSignal.
 	Freezer string
 	// Slots is the number of CPU slots, at least 1.

@@ -130,7 +130,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.runner, err = command.NewRunner(command.Config{
-		Directory: filepath.Join(config.DataDirectory, "commands"), Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser,
+		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name,
+		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser,
 	})
 	if err != nil {
 		return err
