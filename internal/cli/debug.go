@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -77,7 +78,7 @@ func (app *application) launchDebugger(ctx context.Context, file string, flags *
 	}
 	defer closePool()
 	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
-		return debugger.Launch(ctx, pool, submission, handle)
+		return debugger.Launch(ctx, pool, submission, handle, app.printNotice)
 	})
 }
 
@@ -92,7 +93,7 @@ func (app *application) runDebugger(ctx context.Context, pool *client.Client, op
 	}
 	status, err := terminal.Run(ctx, options)
 	switch {
-	case ctx.Err() != nil:
+	case ctx.Err() != nil || errors.Is(err, context.Canceled):
 		return errInterrupted
 	case err != nil || status == nil:
 		return err
@@ -100,3 +101,5 @@ func (app *application) runDebugger(ctx context.Context, pool *client.Client, op
 		return &exitError{code: client.GetExitCode(status)}
 	}
 }
+
+func (app *application) printNotice(text string) { _ = writeText(app.Stderr, text) }

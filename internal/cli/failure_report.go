@@ -42,7 +42,7 @@ func (app *application) runWithFailureReport(ctx context.Context, pool *client.C
 			case <-recordCtx.Done():
 			}
 		}
-	})
+	}, app.printNotice)
 	if err != nil {
 		return err
 	}

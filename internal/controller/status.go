@@ -33,7 +33,7 @@ func (c *controller) describeBuild(record *pb.BuildRecord) *pb.BuildStatus {
 	}
 	buildStatus := c.addCoordinatorAddress(coordinator.DescribeBuild(record))
 	if record.Queued {
-		buildStatus.WaitingReason = "queued, because the pool is at its limit of running builds"
+		buildStatus.Queued, buildStatus.WaitingReason = true, "queued, because the pool is at its limit of running builds"
 	}
 	return buildStatus
 }

@@ -116,7 +116,7 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 		if err != nil {
 			return nil, nil, err
 		}
-		session, err := debugger.Launch(ctx, pool, submission, handle)
+		session, err := debugger.Launch(ctx, pool, submission, handle, func(text string) { a.update(func() { a.writeConsole(text) }) })
 		if err == nil {
 			a.mutex.Lock()
 			a.breakpoints.stopOnEntry, a.breakpoints.isDisabled = arguments.StopOnEntry, arguments.NoDebug

@@ -12,6 +12,8 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/pb"
 )
@@ -36,9 +38,22 @@ func Refresh(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
 	return fetchStop(ctx, caller, build, pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: build})
 }
 
-// Resume ends whichever epoch is open.
+// Resume ends the open epoch. It names that epoch, so a repetition after a failover cannot end a later one.
 func Resume(ctx context.Context, caller Caller, build uint64) error {
-	_, err := callMethod(ctx, caller, build, pb.DebugServiceClient.Resume, &pb.ResumeRequest{Build: build})
+	getSnapshot := func() (*pb.Snapshot, error) {
+		return callMethod(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
+	}
+	snapshot, err := getSnapshot()
+	if err != nil {
+		return err
+	}
+	_, err = callMethod(ctx, caller, build, pb.DebugServiceClient.Resume, &pb.ResumeRequest{Build: build, Epoch: snapshot.Epoch})
+	if status.Code(err) == codes.FailedPrecondition {
+		// The build may run or have ended because of an earlier repetition.
+		if _, stopErr := getSnapshot(); status.Code(stopErr) == codes.FailedPrecondition {
+			return nil
+		}
+	}
 	return err
 }
 

@@ -45,8 +45,8 @@ type Session struct {
 
 // Launch submits a build whose main starts only at Start. The session's goroutines call handle
 // with one event at a time, possibly before Launch returns; no method of Session calls it or waits for it.
-// ctx bounds the call, not the session.
-func Launch(ctx context.Context, pool Pool, submission client.Submission, handle func(Event)) (*Session, error) {
+// ctx bounds the call, not the session. Launch blocks while the build is queued, and first passes announceWait a line that says so.
+func Launch(ctx context.Context, pool Pool, submission client.Submission, handle func(Event), announceWait func(text string)) (*Session, error) {
 	session := &Session{pool: pool, id: rand.Text()}
 	build, err := client.Prepare(ctx, submission)
 	if err != nil {
@@ -56,6 +56,9 @@ func Launch(ctx context.Context, pool Pool, submission client.Submission, handle
 	session.program, session.workspace = build.Program, build.Workspace
 	if session.status, err = pool.Submit(ctx, build); err != nil {
 		return nil, err
+	}
+	if session.status.Queued {
+		announceWait(fmt.Sprintf("Build %s is %s. It starts when another ends.", client.FormatBuildID(session.GetBuild()), session.status.WaitingReason))
 	}
 	if err := session.openStream(ctx, handle); err != nil {
 		session.killAbandonedBuild(ctx)

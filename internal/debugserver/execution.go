@@ -45,22 +45,34 @@ func (s *Server) Pause(ctx context.Context, user string, request *pb.SessionRequ
 	return nil, errBuildEnded
 }
 
-// Resume ends the open epoch for the whole build, or for one thread that steps.
+// Resume ends the open epoch for the whole build, or for one thread that steps. Without a session, a
+// request that names its epoch may be repeated: it succeeds, with no effect, once that epoch has been resumed.
 func (s *Server) Resume(ctx context.Context, user string, request *pb.ResumeRequest) error {
 	if kind := request.StepKind; request.StepThread != 0 && (kind < pb.StepKind_STEP_KIND_OVER || kind > pb.StepKind_STEP_KIND_OUT) {
 		return status.Errorf(codes.InvalidArgument, "step kind %d is invalid: expected over, in or out", kind)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	revision, err := s.waitForRevisionLocked(ctx, request.Epoch)
+	endedEpoch := request.Epoch
+	if request.Session == "" && request.StepThread == 0 && endedEpoch != 0 {
+		if err := s.waitForStopLocked(ctx); err != nil {
+			return err
+		}
+		if s.machine.IsRenumbered(endedEpoch) {
+			endedEpoch = 0
+		} else if s.machine.HasResumed(endedEpoch) {
+			return nil
+		}
+	}
+	revision, err := s.waitForRevisionLocked(ctx, endedEpoch)
 	if err != nil {
 		return err
 	}
 	action := "resumed the build"
 	if request.StepThread != 0 {
-		action, err = "stepped a thread", s.machine.Step(request.Epoch, request.StepThread, request.StepKind, time.Now())
+		action, err = "stepped a thread", s.machine.Step(endedEpoch, request.StepThread, request.StepKind, time.Now())
 	} else {
-		err = s.machine.Resume(request.Epoch, time.Now())
+		err = s.machine.Resume(endedEpoch, time.Now())
 	}
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())

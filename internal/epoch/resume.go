@@ -26,6 +26,21 @@ func (c *Coordinator) Resume(epoch uint64, now time.Time) error {
 	return nil
 }
 
+// HasResumed reports whether the whole build is known to have run after epoch.
+func (c *Coordinator) HasResumed(epoch uint64) bool { return epoch <= c.resumedEpoch }
+
+// IsRenumbered reports whether the published stop is an earlier term's epoch under a new number,
+// because this coordinator could not prove that nothing ran. A stop with new hits is another stop.
+func (c *Coordinator) IsRenumbered(epoch uint64) bool {
+	if c.phase != PhaseStopped || !c.stop.inherited || epoch <= c.config.State.ResumedEpoch || epoch > c.config.EpochLimit {
+		return false
+	}
+	if record := c.stop.record; record != nil {
+		return record.Epoch == epoch
+	}
+	return c.config.State.HeldBy != "" && len(c.stop.view.Snapshot.Hits) == 0
+}
+
 // Step ends the published epoch, as Resume does, for one thread. Only its node gets a directive;
 // the next epoch reuses the reports of all others.
 func (c *Coordinator) Step(epoch uint64, thread uint32, kind pb.StepKind, now time.Time) error {

@@ -125,7 +125,9 @@ type BuildStatus struct {
 	StoppedBy      string `protobuf:"bytes,15,opt,name=stopped_by,json=stoppedBy,proto3" json:"stopped_by,omitempty"`
 	StopTimeUnixMs int64  `protobuf:"varint,16,opt,name=stop_time_unix_ms,json=stopTimeUnixMs,proto3" json:"stop_time_unix_ms,omitempty"`
 	// The users with a debug session.
-	Debuggers     []string `protobuf:"bytes,17,rep,name=debuggers,proto3" json:"debuggers,omitempty"`
+	Debuggers []string `protobuf:"bytes,17,rep,name=debuggers,proto3" json:"debuggers,omitempty"`
+	// Set while the build waits for others to end.
+	Queued        bool `protobuf:"varint,18,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *BuildStatus) GetDebuggers() []string {
 		return x.Debuggers
 	}
 	return nil
+}
+
+func (x *BuildStatus) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
 }
 
 type WatchBuildRequest struct {
@@ -1205,7 +1214,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/snapshot.proto\x1a\x16allstop/v1/trace.proto\"\a\n" +
 	"\x05Empty\"$\n" +
 	"\fBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\x04R\x05build\"\xf3\x04\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\"\x8b\x05\n" +
 	"\vBuildStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1226,7 +1235,8 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\n" +
 	"stopped_by\x18\x0f \x01(\tR\tstoppedBy\x12)\n" +
 	"\x11stop_time_unix_ms\x18\x10 \x01(\x03R\x0estopTimeUnixMs\x12\x1c\n" +
-	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\"\x85\x02\n" +
+	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\x12\x16\n" +
+	"\x06queued\x18\x12 \x01(\bR\x06queued\"\x85\x02\n" +
 	"\x11WatchBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\bR\x04logs\x12\x16\n" +

@@ -73,6 +73,7 @@ func (m *BuildStatus) CloneVT() *BuildStatus {
 	r.Epoch = m.Epoch
 	r.StoppedBy = m.StoppedBy
 	r.StopTimeUnixMs = m.StopTimeUnixMs
+	r.Queued = m.Queued
 	if rhs := m.Debuggers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -537,6 +538,9 @@ func (this *BuildStatus) EqualVT(that *BuildStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Queued != that.Queued {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1195,6 +1199,18 @@ func (m *BuildStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Queued {
+		i--
+		if m.Queued {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Debuggers) > 0 {
 		for iNdEx := len(m.Debuggers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2255,6 +2271,9 @@ func (m *BuildStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Queued {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3186,6 +3205,26 @@ func (m *BuildStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Debuggers = append(m.Debuggers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Queued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Queued = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,12 +96,24 @@ func Run(ctx context.Context, options Options) (*pb.BuildStatus, error) {
 }
 
 func (s *shell) openSession(ctx context.Context) error {
-	session, err := s.options.Open(ctx, func(event debugger.Event) {
+	// Ctrl-C gives up on a build that is queued.
+	openContext, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		select {
+		case <-s.options.Interrupts:
+			cancel()
+		case <-openContext.Done():
+		}
+	})
+	session, err := s.options.Open(openContext, func(event debugger.Event) {
 		select {
 		case s.events <- event:
 		case <-s.closed:
 		}
 	})
+	cancel()
+	watcher.Wait()
 	if err != nil {
 		return err
 	}
