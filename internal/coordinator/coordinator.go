@@ -68,9 +68,10 @@ type Coordinator struct {
 	// shards is replaced, never modified.
 	shards  []*pb.Shard
 	members map[string]*member
-	// leaseRequests and readyGenerations are the inputs of the next placement round.
+	// leaseRequests, readyGenerations and recoveryErrors are the inputs of the next placement round.
 	leaseRequests    []leaseRequest
 	readyGenerations map[uint32]uint32
+	recoveryErrors   map[uint32]recoveryError
 	waitingReason    string
 	// nodes is the pool as of the last placement round.
 	nodes nodeIndex
@@ -94,6 +95,7 @@ func New(config Config) *Coordinator {
 		placementSignal: newSignal(), logSignal: newSignal(), traceSignal: newSignal(), verdictReady: make(chan struct{}),
 		members:          map[string]*member{},
 		readyGenerations: map[uint32]uint32{},
+		recoveryErrors:   map[uint32]recoveryError{},
 		threads:          newThreadTable(),
 		log:              newBuildLog(config.Record),
 		trace:            trace.NewCollector(config.Record.TraceSegments),

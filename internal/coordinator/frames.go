@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"slices"
-
 	"allstop/internal/pb"
 )
 
@@ -77,8 +75,7 @@ func (c *Coordinator) applyEvents(node string, events *pb.BuildEvents) {
 		if events.Sequence <= m.eventSequence || c.verdict != nil {
 			return
 		}
-		isStale := func(shardEvents *pb.ShardEvents) bool { return !c.isCurrentLocked(node, shardEvents) }
-		if events.FatalError != "" && !slices.ContainsFunc(events.Shards, isStale) {
+		if events.FatalError != "" {
 			c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
 		}
 		for _, shardEvents := range events.Shards {
@@ -115,6 +112,11 @@ func (c *Coordinator) isCurrentLocked(node string, events *pb.ShardEvents) bool 
 func (c *Coordinator) applyShardEventsLocked(node string, events *pb.ShardEvents, lines []*pb.LogLine) []*pb.LogLine {
 	if !c.isCurrentLocked(node, events) {
 		// The shard's next generation starts by sending its whole state.
+		return lines
+	}
+	if events.RecoveryError != "" {
+		c.recoveryErrors[events.Shard] = recoveryError{generation: events.Generation, text: events.RecoveryError}
+		c.placementSignal.raise()
 		return lines
 	}
 	if events.Ready {

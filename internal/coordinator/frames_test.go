@@ -14,14 +14,28 @@ func TestRecoveryErrorOfAReplacedGenerationIsIgnored(t *testing.T) {
 	c.members["node-1"] = &member{}
 	c.shards = []*pb.Shard{{Current: &pb.LogConfiguration{Generation: 4, Owner: &pb.Peer{Name: "node-1"}}}}
 	reportError := func(generation uint32) {
-		events := &pb.BuildEvents{Sequence: uint64(generation), FatalError: "log dropped", Shards: []*pb.ShardEvents{{Generation: generation}}}
+		events := &pb.BuildEvents{Sequence: uint64(generation), Shards: []*pb.ShardEvents{{Generation: generation, RecoveryError: "log dropped"}}}
 		c.HandleFrame("node-1", &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_Events{Events: events}})
 	}
 
 	reportError(2)
-	require.Nil(t, c.verdict)
+	require.Empty(t, c.recoveryErrors)
 	reportError(4)
-	require.Equal(t, "log dropped", c.verdict.GetError())
+	require.Equal(t, recoveryError{generation: 4, text: "log dropped"}, c.recoveryErrors[0])
+}
+
+func TestRestartedThreadKeepsABuildWithAnUncollectedFailureAlive(t *testing.T) {
+	c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1}})
+	blocked := &pb.PassiveState{ThreadCount: 1}
+	c.threads.applyEvents(&pb.ShardEvents{Results: []*pb.ThreadResult{{Thread: 2, Error: "failed"}}, Passive: blocked})
+	c.checkTerminationLocked(true)
+	c.threads.applyEvents(&pb.ShardEvents{Woken: true})
+	c.checkTerminationLocked(false)
+	require.Nil(t, c.verdict)
+
+	c.threads.applyEvents(&pb.ShardEvents{Passive: blocked})
+	c.checkTerminationLocked(false)
+	require.Equal(t, "failed", c.verdict.GetError())
 }
 
 // emptyPool has no nodes and drops all frames.

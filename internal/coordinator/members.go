@@ -57,11 +57,16 @@ func (c *Coordinator) dismissOtherNodes() {
 func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	c.mu.Lock()
 	var changed []*pb.Shard
-	owners := map[string]bool{}
+	owners, formerOwners := map[string]bool{}, map[string]bool{}
 	for index, record := range shards {
 		if index >= len(c.shards) || c.shards[index] != record {
 			changed = append(changed, record)
 			c.threads.updateShard(record)
+		}
+		if index < len(c.shards) {
+			if previous := c.shards[index].Active.GetOwner(); previous != nil && !previous.EqualVT(record.Active.Owner) {
+				formerOwners[previous.Name] = true
+			}
 		}
 		if owner := record.Current.GetOwner(); owner != nil {
 			owners[owner.Name] = true
@@ -69,6 +74,12 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	}
 	c.shards = shards
 	changedSummaries, summaries := removeLogDetails(changed), removeLogDetails(shards)
+	for name := range formerOwners {
+		if c.members[name] == nil && !owners[name] {
+			// The node has left the build, but keeps the state of its shards until they are active elsewhere.
+			c.sendAssignmentLocked(name, nil, changed, changedSummaries)
+		}
+	}
 	for name := range c.members {
 		c.sendAssignmentLocked(name, nil, changed, changedSummaries)
 		if !owners[name] {
@@ -90,6 +101,7 @@ func removeLogDetails(shards []*pb.Shard) []*pb.Shard {
 	summaries := make([]*pb.Shard, len(shards))
 	for index, record := range shards {
 		summaries[index] = &pb.Shard{Id: record.Id, Current: &pb.LogConfiguration{Owner: record.Current.GetOwner()}}
+		summaries[index].Active = &pb.LogConfiguration{Generation: record.Active.GetGeneration()}
 	}
 	return summaries
 }

@@ -67,6 +67,7 @@ func (p *placer) runRound(ctx context.Context) error {
 	c.mu.Lock()
 	plan := p.planner.newPlan(c.shards, nodes)
 	requests, readyGenerations, liveCount := c.leaseRequests, maps.Clone(c.readyGenerations), len(c.threads.locations)
+	plan.recoveryErrors = maps.Clone(c.recoveryErrors)
 	c.leaseRequests, c.nodes = nil, plan.nodes
 	c.checkTerminationLocked(isStopped)
 	c.balanceLocked()

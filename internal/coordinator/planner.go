@@ -32,8 +32,16 @@ type plan struct {
 	changed []*pb.Shard
 	// shardCounts holds the number of shards on each node that has any.
 	shardCounts map[string]int
+	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
+	recoveryErrors map[uint32]recoveryError
 	// waitingReason says why some shard cannot run, and fatalError why it never will.
 	waitingReason, fatalError string
+}
+
+// recoveryError says why the owner of generation could not read the active log.
+type recoveryError struct {
+	generation uint32
+	text       string
 }
 
 func newPlanner(maxNodeCount int) *planner {
@@ -89,6 +97,7 @@ func (p *plan) reassign(record *pb.Shard, owner *pb.NodeStatus) bool {
 		return true
 	}
 	current := &pb.LogConfiguration{Generation: record.Current.GetGeneration() + 1, Owner: owner.Record.Peer, Backups: backups}
+	current.FollowsCrash = record.Active != nil && p.nodes.isDead(record.Active.Owner)
 	// The first generation starts from nothing, so it is active at once.
 	p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: cmp.Or(record.Active, current)})
 	if present == nil {
@@ -122,14 +131,15 @@ func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
 func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, now time.Time) {
 	for _, record := range p.shards {
 		current, changedCount := record.Current, len(p.changed)
-		owner := p.nodes.find(current.GetOwner())
-		if p.nodes.isDead(current.GetOwner()) {
-			if p.isRecoverable(record, now) {
-				p.reassign(record, p.chooseOwner(record.Selector))
-			}
+		if p.handleUnreadableLog(record, readyGenerations[record.Id], now) {
 			continue
 		}
 		delete(p.unrecoverableTimes, record.Id)
+		if p.nodes.isDead(current.GetOwner()) {
+			p.reassign(record, p.chooseOwner(record.Selector))
+			continue
+		}
+		owner := p.nodes.find(current.Owner)
 		if owner.Health != pb.NodeHealth_NODE_HEALTH_ALIVE {
 			continue
 		}
@@ -147,26 +157,48 @@ func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, 
 	}
 }
 
-// isRecoverable says whether every backup of the shard's active log can be asked. Any one of them
-// may hold the only copy of a released effect.
-func (p *plan) isRecoverable(record *pb.Shard, now time.Time) bool {
-	active := record.Active
-	index := slices.IndexFunc(active.GetBackups(), p.nodes.isDead)
-	if index < 0 {
+// handleUnreadableLog returns true if the shard needs its active log, and cannot get it because a
+// backup has failed: any one of them may hold the only copy of a released effect. The active
+// generation's owner needs no log, since it keeps the state, so the shard goes back to it.
+func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now time.Time) bool {
+	current, active := record.Current, record.Active
+	if active == nil {
+		return false
+	}
+	deadIndex, failure := slices.IndexFunc(active.Backups, p.nodes.isDead), p.recoveryErrors[record.Id]
+	isOwnerDead, hasMoved := p.nodes.isDead(current.Owner), !current.Owner.EqualVT(active.Owner)
+	hasFailed := failure.generation == current.Generation && !isOwnerDead
+	needsLog := isOwnerDead || hasMoved && readyGeneration != current.Generation
+	previousOwner := p.nodes.find(active.Owner)
+	switch {
+	case !hasFailed && (deadIndex < 0 || !needsLog):
+		return false
+	case hasMoved && !p.nodes.isSilent(active.Owner):
 		delete(p.unrecoverableTimes, record.Id)
-		return true
-	}
-	if p.unrecoverableTimes[record.Id].IsZero() {
-		p.unrecoverableTimes[record.Id] = now
-	}
-	backup := active.Backups[index]
-	p.waitingReason = fmt.Sprintf("waiting for %s or its backup %s to return", active.Owner.Name, backup.Name)
-	isHopeless := p.nodes.find(active.Owner) == nil && p.nodes.find(backup) == nil
-	if isHopeless || now.Sub(p.unrecoverableTimes[record.Id]) >= unrecoverableTimeout {
-		p.fatalError = fmt.Sprintf("cannot recover the threads of %s: its backup %s has failed too, so their event log cannot be proved complete",
+		p.reassign(record, previousOwner)
+	case hasFailed:
+		p.waitForReturn(record.Id, active.Owner.Name, hasMoved && previousOwner != nil, failure.text, now)
+	case isOwnerDead:
+		backup := active.Backups[deadIndex]
+		reason := fmt.Sprintf("cannot recover the threads of %s: its backup %s has failed too, so their event log cannot be proved complete",
 			active.Owner.Name, backup.Name)
+		p.waitForReturn(record.Id, active.Owner.Name+" or its backup "+backup.Name, previousOwner != nil || p.nodes.find(backup) != nil, reason, now)
+	default:
+		// The new owner may have sealed the log before the backup failed.
+		return false
 	}
-	return false
+	return true
+}
+
+// waitForReturn fails the build with reason once nodeNames cannot return or have not within unrecoverableTimeout.
+func (p *plan) waitForReturn(shardID uint32, nodeNames string, canReturn bool, reason string, now time.Time) {
+	if p.unrecoverableTimes[shardID].IsZero() {
+		p.unrecoverableTimes[shardID] = now
+	}
+	p.waitingReason = "waiting for " + nodeNames + " to return"
+	if !canReturn || now.Sub(p.unrecoverableTimes[shardID]) >= unrecoverableTimeout {
+		p.fatalError = reason
+	}
 }
 
 // placeThreads returns a shard for each of count new threads, or why no registered node can have them.

@@ -129,6 +129,7 @@ func TestShardMovesOnlyOffADeadOwnerAndActivatesOnlyWhenReady(t *testing.T) {
 	require.NotEqual(t, first.Owner.Name, pool.shards[0].Current.Owner.Name)
 	require.Empty(t, pool.repairShards(false).changed)
 	require.Same(t, first, pool.shards[0].Active)
+	require.True(t, pool.shards[0].Current.FollowsCrash)
 
 	pool.reportReady()
 	pool.repairShards(false)
@@ -159,6 +160,53 @@ func TestDrainReplacesASilentBackupFirst(t *testing.T) {
 	pool.repairShards(false)
 	require.NotContains(t, pool.shards[0].Active.Backups, first.Backups[0])
 	require.NotEqual(t, first.Owner.Name, pool.shards[0].Current.Owner.Name)
+}
+
+// startDrain returns a pool whose one shard is on its way to a node that is not one of its backups.
+func startDrain(t *testing.T) (pool *testPool, first *pb.LogConfiguration) {
+	pool = newTestPool(5, 1)
+	pool.placeThreads(nil, 1)
+	first = pool.shards[0].Current
+	pool.findNode(first.Owner).Record.Draining = true
+	for _, backup := range first.Backups {
+		pool.findNode(backup).Load = &pb.NodeLoad{BuildCount: 1}
+	}
+	pool.repairShards(false)
+	require.NotEqual(t, first.Owner.Name, pool.shards[0].Current.Owner.Name)
+	require.False(t, pool.shards[0].Current.FollowsCrash)
+	return pool, first
+}
+
+func TestShardReturnsToItsOwnerIfABackupDiesDuringADrain(t *testing.T) {
+	pool, first := startDrain(t)
+	pool.findNode(first.Backups[0]).Health = healthDead
+	pool.repairShards(false)
+	require.Same(t, first.Owner, pool.shards[0].Current.Owner)
+	for range 3 {
+		pool.reportReady()
+		require.Empty(t, pool.repairShards(false).fatalError)
+	}
+	require.NotEqual(t, first.Owner.Name, pool.shards[0].Active.Owner.Name)
+}
+
+func TestRecoveryErrorIsFatalOnlyWithoutThePreviousOwner(t *testing.T) {
+	for name, test := range map[string]struct {
+		changeOwner                     func(*pb.NodeStatus)
+		expectedError, expectedWaitText string
+	}{
+		"alive":     {changeOwner: func(*pb.NodeStatus) {}},
+		"silent":    {changeOwner: func(node *pb.NodeStatus) { node.Health = healthDead }, expectedWaitText: "to return"},
+		"restarted": {changeOwner: restartNode, expectedError: "log dropped"},
+	} {
+		pool, first := startDrain(t)
+		test.changeOwner(pool.findNode(first.Owner))
+		plan := pool.planner.newPlan(pool.shards, pool.nodes)
+		plan.recoveryErrors = map[uint32]recoveryError{0: {generation: 2, text: "log dropped"}}
+		plan.repairShards(pool.ready, false, pool.now)
+		require.Equal(t, test.expectedError, plan.fatalError, name)
+		require.Contains(t, plan.waitingReason, test.expectedWaitText, name)
+		require.Equal(t, name == "alive", plan.shards[0].Current.Owner == first.Owner, name)
+	}
 }
 
 func TestLossOfOwnerAndBackupFailsTheBuild(t *testing.T) {

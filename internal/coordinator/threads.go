@@ -81,7 +81,7 @@ func (t *threadTable) applyEvents(events *pb.ShardEvents) {
 	for _, id := range events.Collected {
 		t.collected[id] = true
 	}
-	if events.Passive != nil || events.Full {
+	if events.Passive != nil || events.Full || events.Woken {
 		t.setPassive(events.Shard, events.Passive)
 	}
 }

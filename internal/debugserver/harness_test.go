@@ -141,8 +141,7 @@ func (h *harness) answerRequest(index int, request *pb.NodeRequest) {
 	case request.GetQuery() != nil:
 		response.Query = &pb.QueryResult{Variable: &pb.Variable{Value: fmt.Sprint("answer ", node.requestCount)}}
 	default:
-		part := &pb.NodeResponse{Id: request.Id, More: true, Messages: []*pb.PendingMessage{{From: 9, To: uint32(index + 1), Sequence: 1}}}
-		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: part}})
+		response.Messages = []*pb.PendingMessage{{From: 9, To: uint32(index + 1), Sequence: 1}}
 	}
 	h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
 }

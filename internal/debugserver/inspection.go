@@ -9,7 +9,6 @@ import (
 
 	"allstop/internal/limits"
 	"allstop/internal/pb"
-	"allstop/internal/snapshot"
 )
 
 const (
@@ -19,24 +18,7 @@ const (
 	restartTimeout = 5 * time.Second
 )
 
-var (
-	errRevisionEnded   = status.Error(codes.Aborted, "the revision was replaced or the build resumed")
-	errTooManyMessages = status.Errorf(codes.ResourceExhausted, "the pending messages exceed the limit of %d MiB for one listing: list those of one thread", maxReceivingSize>>20)
-)
-
-// ListMessages sends the pending messages of a revision in batches, sorted by receiver, sender and sequence.
-func (s *Server) ListMessages(ctx context.Context, user string, request *pb.ListMessagesRequest, send func(*pb.MessageList) error) error {
-	messages, err := s.fetchMessages(ctx, user, request)
-	if err != nil {
-		return err
-	}
-	for _, batch := range splitBatches(messages) {
-		if err := send(&pb.MessageList{Messages: batch}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+var errRevisionEnded = status.Error(codes.Aborted, "the revision was replaced or the build resumed")
 
 // QueryThread reads values of a stopped thread. A thread whose spawn is in flight has none.
 func (s *Server) QueryThread(ctx context.Context, user string, request *pb.QueryThreadRequest) (*pb.QueryResult, error) {
@@ -57,7 +39,7 @@ func (s *Server) QueryThread(ctx context.Context, user string, request *pb.Query
 			return &pb.QueryResult{Variable: &pb.Variable{}}, nil
 		}
 		if err = s.waitForAnswer(ctx, inspection, revisionEnded); err == nil {
-			return inspection.query, nil
+			return inspection.response.Query, nil
 		}
 		// A revision for the sake of another node does not concern this query.
 		if status.Code(err) != codes.Aborted || !s.isThreadStopped(request.Epoch, request.Query.Thread) {
@@ -137,61 +119,6 @@ func (s *Server) isThreadStopped(epoch uint64, thread uint32) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.machine.CheckEpoch(epoch) == nil && s.machine.GetRevision().FindThread(thread).GetState() == pb.ThreadState_THREAD_STATE_STOPPED
-}
-
-// messageFetch is one listing in progress. inspections is keyed by the index of the node.
-type messageFetch struct {
-	revision      *snapshot.Revision
-	revisionEnded <-chan struct{}
-	inspections   map[uint32]*nodeRequest
-}
-
-func (s *Server) fetchMessages(ctx context.Context, user string, request *pb.ListMessagesRequest) ([]*pb.PendingMessage, error) {
-	release, err := s.acquireInspectionSlot(ctx, user)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	fetch, err := s.startMessageFetch(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	messagesByNode, size := map[uint32][]*pb.PendingMessage{}, 0
-	for node, inspection := range fetch.inspections {
-		if err := s.waitForAnswer(ctx, inspection, fetch.revisionEnded); err != nil {
-			return nil, err
-		}
-		if size += inspection.size; size > maxReceivingSize {
-			return nil, errTooManyMessages
-		}
-		messagesByNode[node] = inspection.messages
-	}
-	messages, err := fetch.revision.SelectMessages(messagesByNode, request.Thread)
-	if err != nil {
-		s.log.Error("the pending messages contradict the snapshot", "epoch", fetch.revision.Snapshot.Epoch, "error", err)
-		return nil, status.Error(codes.Internal, err.Error())
-	}
-	return messages, nil
-}
-
-func (s *Server) startMessageFetch(ctx context.Context, request *pb.ListMessagesRequest) (*messageFetch, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	revision, err := s.waitForRevisionLocked(ctx, request.Epoch)
-	if err != nil {
-		return nil, err
-	}
-	if present := revision.Snapshot.Revision; request.Revision != 0 && request.Revision != present {
-		return nil, status.Errorf(codes.Aborted, "revision %d was replaced by revision %d", request.Revision, present)
-	}
-	fetch := &messageFetch{revision, s.requests.revisionEnded, map[uint32]*nodeRequest{}}
-	for _, node := range revision.ListMessageHolders() {
-		filter := &pb.NodeRequest_Messages{Messages: &pb.MessageFilter{Thread: request.Thread}}
-		if fetch.inspections[node], err = s.inspectLocked(node, &pb.NodeRequest{Kind: filter}); err != nil {
-			return nil, err
-		}
-	}
-	return fetch, nil
 }
 
 // acquireInspectionSlot bounds the work of one user, whatever the number of sessions.

@@ -91,12 +91,12 @@ func (s *Server) publishLinesLocked(lines []*pb.LogLine) {
 	}
 }
 
-func splitBatches[Element interface{ SizeVT() int }](elements []Element) (batches [][]Element) {
+func splitBatches(lines []*pb.LogLine) (batches [][]*pb.LogLine) {
 	start, size := 0, 0
-	for index, element := range elements {
-		size += element.SizeVT()
-		if size >= batchSize || index == len(elements)-1 {
-			batches = append(batches, elements[start:index+1:index+1])
+	for index, line := range lines {
+		size += line.SizeVT()
+		if size >= batchSize || index == len(lines)-1 {
+			batches = append(batches, lines[start:index+1:index+1])
 			start, size = index+1, 0
 		}
 	}

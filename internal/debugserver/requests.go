@@ -15,8 +15,6 @@ const (
 	maxCacheSize = 64 << 20
 	// maxCachedRequestCount bounds the requests that are cached or unanswered.
 	maxCachedRequestCount = 100_000
-	// maxReceivingSize bounds the answers that are partly received.
-	maxReceivingSize = 1 << 30
 )
 
 // nodeRequest is a request to a node. Its results are immutable once done is closed.
@@ -28,9 +26,7 @@ type nodeRequest struct {
 	done chan struct{}
 
 	err      error
-	query    *pb.QueryResult
-	messages []*pb.PendingMessage
-	size     int
+	response *pb.NodeResponse
 }
 
 // requestKey identifies an inspection: the encoded request includes the node's run count.
@@ -44,8 +40,8 @@ type requestTable struct {
 	lastID      uint64
 	pending     map[uint64]*nodeRequest
 	inspections map[requestKey]*nodeRequest
-	// cachedSize and receivingSize are the bytes of answered and of unanswered requests.
-	cachedSize, receivingSize int
+	// cachedSize is the size of the answered inspections.
+	cachedSize int
 	// revisionEnded is closed when shown is no longer the published snapshot.
 	shown         *pb.Snapshot
 	revisionEnded chan struct{}
@@ -75,7 +71,6 @@ func (t *requestTable) retainRevision(revision *snapshot.Revision) {
 func (t *requestTable) removePending(request *nodeRequest) {
 	if t.pending[request.request.Id] == request {
 		delete(t.pending, request.request.Id)
-		t.receivingSize -= request.size
 	}
 }
 
@@ -112,13 +107,12 @@ func (s *Server) inspectLocked(nodeIndex uint32, request *pb.NodeRequest) (*node
 	return inspection, nil
 }
 
-// sendRequestLocked sends the request under a new id, so that parts of an earlier answer are ignored.
+// sendRequestLocked sends the request under a new id, so that an earlier answer is ignored.
 func (s *Server) sendRequestLocked(request *nodeRequest) {
 	t := &s.requests
 	t.removePending(request)
 	t.lastID++
 	request.request = &pb.NodeRequest{Id: t.lastID, RunCount: request.request.RunCount, Kind: request.request.Kind}
-	request.messages, request.size = nil, 0
 	t.pending[t.lastID] = request
 	s.host.SendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Request{Request: request.request}})
 }
@@ -141,24 +135,13 @@ func (s *Server) handleResponseLocked(node string, response *pb.NodeResponse) {
 	if request == nil || request.node != node {
 		return
 	}
-	size := response.SizeVT()
-	request.size += size
-	t.receivingSize += size
-	request.query, request.messages = response.Query, append(request.messages, response.Messages...)
-	switch {
-	case response.Error != "":
-		request.err = status.Errorf(codes.FailedPrecondition, "node %s: %s", node, response.Error)
-	case t.receivingSize > maxReceivingSize:
-		request.err = errTooManyMessages
-	case response.More:
-		return
-	}
 	t.removePending(request)
-	if request.err != nil {
-		request.messages = nil
+	if response.Error != "" {
+		request.err = status.Errorf(codes.FailedPrecondition, "node %s: %s", node, response.Error)
 		delete(t.inspections, request.key)
 	} else {
-		t.cachedSize += request.size + len(request.key.encoded)
+		request.response = response
+		t.cachedSize += response.SizeVT() + len(request.key.encoded)
 	}
 	close(request.done)
 }

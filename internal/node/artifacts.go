@@ -37,7 +37,7 @@ func (t *thread) writeArtifact(content []byte) *pb.Outcome {
 		return nil
 	}
 	if err != nil {
-		return newErrorOutcome(err)
+		return t.newErrorOutcome(err)
 	}
 	ref.Producer = t.getProducer()
 	if len(content) > maxInlineSize {
@@ -62,7 +62,7 @@ func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 			return err
 		})
 		if err != nil {
-			return newErrorOutcome(err)
+			return t.newErrorOutcome(err)
 		}
 		return outcome
 	})
@@ -81,13 +81,14 @@ func (t *thread) syncArtifacts(refs []*pb.ArtifactRef) *pb.Outcome {
 			return b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) error { return b.node.artifacts.Sync(ctx, b.id, ref) })
 		})
 		if err != nil {
-			return newErrorOutcome(err)
+			return t.newErrorOutcome(err)
 		}
 		return &pb.Outcome{}
 	})
 }
 
-func newErrorOutcome(err error) *pb.Outcome {
+func (t *thread) newErrorOutcome(err error) *pb.Outcome {
+	t.outputs.noteLoss(err)
 	return &pb.Outcome{Error: err.Error(), Lost: errors.Is(err, artifact.ErrLost)}
 }
 

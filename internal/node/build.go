@@ -54,6 +54,8 @@ type build struct {
 	// table is indexed by shard id.
 	table  []*pb.Shard
 	shards []*shardHost
+	// retainedStates is keyed by shard id.
+	retainedStates map[uint32]retainedState
 	// openedShards holds every shard that this node has ever opened.
 	openedShards   map[uint32]bool
 	earlyBatches   []*pb.EnvelopeBatch
@@ -70,6 +72,9 @@ type build struct {
 	balancer balancer
 	trace    *trace.Recorder
 
+	// sortedMessages caches listMessages until the next report or change of phase.
+	sortedMessages []*pb.PendingMessage
+
 	lastRequestID uint64
 	leases        map[string]*lease
 	hitCounts     map[uint64]*hitCount
@@ -84,6 +89,7 @@ func newBuild(n *node, id uint64) *build {
 		commands:         n.runner.NewGroup(fmt.Sprintf("b-%d", id)),
 		interpreterSlots: make(chan struct{}, cap(n.interpreterSlots)),
 		eventSequence:    firstSequence,
+		retainedStates:   map[uint32]retainedState{},
 		openedShards:     map[uint32]bool{},
 		threads:          map[uint32]*thread{},
 		gate:             newGate(epoch.NewParticipant(firstSequence)),
@@ -152,19 +158,15 @@ func (b *build) tick() {
 func (b *build) close() {
 	b.runLocked(func() {
 		b.closed = true
-		b.closeShards()
+		for len(b.shards) > 0 {
+			b.shards[0].close()
+		}
 		b.tickTimer.Stop()
 		b.gate.timer.Stop()
 		b.clock.stop()
 	})
 	b.cancel()
 	b.commands.Close()
-}
-
-func (b *build) closeShards() {
-	for len(b.shards) > 0 {
-		b.shards[0].close()
-	}
 }
 
 func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFrame) {
@@ -232,7 +234,9 @@ func (b *build) fail(err error) {
 
 func (b *build) applyAssignment(assignment *pb.Assignment) {
 	if assignment.Dismiss {
-		b.closeShards()
+		for len(b.shards) > 0 {
+			b.shards[0].surrender()
+		}
 		return
 	}
 	if assignment.Program != nil {

@@ -41,6 +41,7 @@ func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	return t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
 		result, err := t.build.executeCommand(ctx, run)
 		if err != nil {
+			t.outputs.noteLoss(err)
 			return &pb.Outcome{Error: err.Error()}
 		}
 		return &pb.Outcome{Command: result}

@@ -177,7 +177,7 @@ func (g *gate) admitsEnvelopes() bool {
 func (b *build) setPhase(next phase) {
 	g := &b.gate
 	previous := g.phase
-	g.phase = next
+	g.phase, b.sortedMessages = next, nil
 	if previous == phaseClosed && next != phaseClosed {
 		g.halted = make(chan struct{})
 	} else if previous != phaseClosed && next == phaseClosed {

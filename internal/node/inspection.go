@@ -2,14 +2,17 @@ package node
 
 import (
 	"fmt"
+	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
 	"allstop/internal/pb"
+	"allstop/internal/snapshot"
 )
 
-// maxResponseSize is the size at which a list of messages continues in another frame.
-const maxResponseSize = 1 << 20
+// messagePageSize is the size at which a page of messages ends. The coordinator holds two for each node.
+const messagePageSize = 256 << 10
 
 // answerRequest serves a debugger's request from the stopped state.
 func (b *build) answerRequest(request *pb.NodeRequest) {
@@ -19,12 +22,14 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 		if t := b.threads[kind.RestartThread]; t != nil {
 			t.restartRequested = true
 			t.signal()
+			// This precedes the response on the same link, and therefore any resume that follows the restart.
+			t.host.shard.WithdrawPassive()
 		} else {
 			response.Error = fmt.Sprintf("thread %d has ended or has not started", kind.RestartThread)
 		}
 	case *pb.NodeRequest_Messages:
 		if response.Error = b.checkStopped(request.RunCount); response.Error == "" {
-			b.listMessages(kind.Messages.Thread, response)
+			response.Messages, response.More = selectPage(b.listMessages(), kind.Messages)
 		}
 	case *pb.NodeRequest_Query:
 		t := b.threads[kind.Query.Thread]
@@ -58,22 +63,37 @@ func (b *build) checkStopped(runCount uint64) string {
 	return ""
 }
 
-// listMessages sends all but the last part of the list, which it leaves in response.
-func (b *build) listMessages(thread uint32, response *pb.NodeResponse) {
+// listMessages returns the messages of the shards in the last report, sorted once for all pages.
+func (b *build) listMessages() []*pb.PendingMessage {
+	if b.sortedMessages == nil {
+		for _, host := range b.shards {
+			if host.reported {
+				b.sortedMessages = host.shard.AppendMessages(b.sortedMessages)
+			}
+		}
+		slices.SortFunc(b.sortedMessages, snapshot.CompareMessages)
+	}
+	return b.sortedMessages
+}
+
+// selectPage never parts the two copies of a message that is in one shard's outbox and in another's
+// mailbox, since the next page starts after both.
+func selectPage(messages []*pb.PendingMessage, filter *pb.MessageFilter) (page []*pb.PendingMessage, hasMore bool) {
+	start := sort.Search(len(messages), func(index int) bool {
+		return filter.After == nil || snapshot.CompareMessages(messages[index], filter.After) > 0
+	})
 	size := 0
-	for _, host := range b.shards {
-		if !host.reported {
+	for _, message := range messages[start:] {
+		if filter.Thread != 0 && filter.Thread != message.To && filter.Thread != message.From {
 			continue
 		}
-		for _, message := range host.shard.AppendMessages(nil, thread) {
-			if size >= maxResponseSize {
-				b.sendResponse(&pb.NodeResponse{Id: response.Id, Messages: response.Messages, More: true})
-				response.Messages, size = nil, 0
-			}
-			response.Messages = append(response.Messages, message)
-			size += message.SizeVT()
+		if size >= messagePageSize && snapshot.CompareMessages(message, page[len(page)-1]) != 0 {
+			return page, true
 		}
+		page = append(page, message)
+		size += message.SizeVT()
 	}
+	return page, false
 }
 
 // answerQuery evaluates without the lock, so that a slow expression holds up only its own thread.

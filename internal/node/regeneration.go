@@ -138,7 +138,8 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
 	}
 	// The regeneration belongs to the build, so it outlives a caller that gives up.
-	regenerated, err, _ := b.regenerations.Do(string(ref.Digest), func() (any, error) { return b.followRecipe(recipe, ref) })
+	// The key has the shard, because one shard's recipe may need the same digest from another.
+	regenerated, err, _ := b.regenerations.Do(fmt.Sprintf("%d/%x", shardID, ref.Digest), func() (any, error) { return b.followRecipe(recipe, ref) })
 	if b.ctx.Err() != nil {
 		return nil, status.Error(codes.Unavailable, b.ctx.Err().Error())
 	}

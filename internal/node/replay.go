@@ -59,6 +59,9 @@ func (t *thread) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed 
 			return nil, false
 		}
 	}
+	if t.recovering && r.offset >= t.image.CheckpointOffset {
+		t.outputs.noteRecoveredStep(step)
+	}
 	if r.offset = nextOffset; r.offset == r.end {
 		t.recovering = false
 	}

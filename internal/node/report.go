@@ -12,6 +12,7 @@ func (b *build) sendReport(pending *pendingReport) {
 	if b.session == b.eventSession {
 		report.EventSequence = b.sentEventSequence
 	}
+	b.sortedMessages = nil
 	for _, host := range b.shards {
 		host.reported = host.running
 		if !host.running {

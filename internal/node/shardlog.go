@@ -15,6 +15,13 @@ import (
 // recoveryTimeout bounds the wait for the backups of a log that is to be recovered.
 const recoveryTimeout = time.Minute
 
+// retainedState is the state of a shard that this node has lost. It holds every released effect until a
+// later generation is active, so the node can take the shard back even if its log has become unreadable.
+type retainedState struct {
+	generation uint32
+	snapshot   []byte
+}
+
 // applyShard follows one entry of the shard table: it opens, recovers, activates or closes that shard.
 //
 // Every change of owner or backups is a new generation of the event log, in two steps. The owner
@@ -36,9 +43,12 @@ func (b *build) applyShard(record *pb.Shard) {
 		if isOwner && host.running && self.EqualVT(active.Owner) && active.Generation <= host.configuration.Generation {
 			host.openLog(current, host.shard.SwitchLog())
 		} else {
-			host.close()
+			host.surrender()
 			host = nil
 		}
+	}
+	if active.GetGeneration() > b.retainedStates[record.Id].generation {
+		delete(b.retainedStates, record.Id)
 	}
 	if host == nil && isOwner {
 		host = b.openShard(record)
@@ -68,6 +78,13 @@ func (b *build) openShard(record *pb.Shard) *shardHost {
 		host.openLog(record.Current, nil)
 		return host
 	}
+	if retained, found := b.retainedStates[record.Id]; found && b.node.record.Peer.EqualVT(record.Active.Owner) {
+		if restored, err := shard.Restore(record.Id, host, retained.snapshot, nil); err == nil {
+			slog.Info("took a shard back", "build", b.id, "shard", record.Id)
+			host.adoptState(restored, record.Active)
+			return host
+		}
+	}
 	var ctx context.Context
 	ctx, host.cancelRecovery = context.WithTimeout(b.ctx, recoveryTimeout)
 	go host.recover(ctx, record.Active)
@@ -95,20 +112,24 @@ func (h *shardHost) recover(ctx context.Context, source *pb.LogConfiguration) {
 			slog.Info("recovered a shard", "build", b.id, "shard", h.id, "from", source.Owner.Name, "record_count", len(entries))
 			recoveredShardCount.Inc()
 			// Threads do not replay during a stop, so they could not clear themselves of its crashes.
-			if !b.gate.participant.IsStopOrdered() {
+			if h.configuration.FollowsCrash && !b.gate.participant.IsStopOrdered() {
 				restored.CountCrash()
 			}
-			h.shard, h.obsoleteLogs = restored, append(h.obsoleteLogs, source)
-			h.openLog(h.configuration, restored.SwitchLog())
+			h.adoptState(restored, source)
 		}
 	})
 }
 
-// reportRecoveryError names the generation, because a later one may have recovered the log and dropped it.
+// adoptState starts the host's log from restored, which replaces the log of source.
+func (h *shardHost) adoptState(restored *shard.Shard, source *pb.LogConfiguration) {
+	delete(h.build.retainedStates, h.id)
+	h.shard, h.obsoleteLogs = restored, append(h.obsoleteLogs, source)
+	h.openLog(h.configuration, restored.SwitchLog())
+}
+
 func (h *shardHost) reportRecoveryError() {
 	if h.recoveryError != "" {
-		generation := &pb.ShardEvents{Shard: h.id, Generation: h.configuration.Generation}
-		h.build.sendEvents(&pb.BuildEvents{FatalError: h.recoveryError, Shards: []*pb.ShardEvents{generation}})
+		h.SendEvents(&pb.ShardEvents{Shard: h.id, RecoveryError: h.recoveryError})
 	}
 }
 
@@ -174,7 +195,15 @@ func (h *shardHost) activate() {
 	h.wakeThrottledThreads()
 }
 
-// close abandons the shard, because another node has it now or the build has ended.
+// surrender closes a shard that another generation has now, and retains its state.
+func (h *shardHost) surrender() {
+	if h.shard != nil {
+		h.build.retainedStates[h.id] = retainedState{generation: h.configuration.Generation, snapshot: h.shard.EncodeSnapshot()}
+	}
+	h.close()
+}
+
+// close abandons the shard and ends its threads.
 func (h *shardHost) close() {
 	b := h.build
 	h.closed = true

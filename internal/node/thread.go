@@ -45,8 +45,9 @@ type thread struct {
 	pinned bool
 	// recovering is set until a recovered thread has replayed its history.
 	recovering bool
-	// replay belongs to the thread's goroutine.
-	replay replay
+	// replay and outputs belong to the thread's goroutine.
+	replay  replay
+	outputs outputState
 
 	// hit is the unconsumed hit that holds the thread.
 	hit *pb.Hit
@@ -148,6 +149,7 @@ func (t *thread) interpret() interpreter.Exit {
 	b := t.build
 	isFirstRun := t.interpreter == nil && len(t.image.History) == 0 && !t.image.Trapped
 	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
+	t.outputs.lost = nil
 	t.beginReplay()
 	t.beginEntryStep(isFirstRun)
 	b.unlock()
@@ -160,8 +162,15 @@ func (t *thread) interpret() interpreter.Exit {
 	if expected := shard.GetNextRedoStep(t.image); expected != nil {
 		return interpreter.Exit{Error: t.describeDivergence(expected, "ended")}
 	}
-	if artifacts := exit.Value.GetArtifacts(); t.getID() == shard.MainThreadID && len(artifacts) > 0 {
+	artifacts := exit.Value.GetArtifacts()
+	if !t.verifyOutputs(artifacts) {
+		return interpreter.Exit{Aborted: true}
+	}
+	if t.getID() == shard.MainThreadID && len(artifacts) > 0 {
 		if outcome := t.syncArtifacts(artifacts); outcome.GetError() != "" {
+			if t.rewindToLostOutput() {
+				return interpreter.Exit{Aborted: true}
+			}
 			return interpreter.Exit{Error: "sync the build's result: " + outcome.Error}
 		}
 	}
@@ -171,10 +180,6 @@ func (t *thread) interpret() interpreter.Exit {
 func (t *thread) restart(usesRetry bool) {
 	t.restartRequested, t.move = false, nil
 	t.host.shard.RewindThread(t.getID(), &pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: usesRetry})
-	if !usesRetry {
-		// The coordinator may have been told that this thread is blocked for good.
-		t.host.resendState()
-	}
 	if !t.hasSlot {
 		t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
 	}

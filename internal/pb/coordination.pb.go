@@ -1043,8 +1043,12 @@ type ShardEvents struct {
 	Passive   *PassiveState `protobuf:"bytes,11,opt,name=passive,proto3" json:"passive,omitempty"`
 	// The number of messages that the shard has dropped so far.
 	DroppedMessageCount uint64 `protobuf:"varint,12,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Withdraws the last passive state, because something other than an envelope has woken a thread.
+	Woken bool `protobuf:"varint,13,opt,name=woken,proto3" json:"woken,omitempty"`
+	// Why the owner of this generation could not read the active log.
+	RecoveryError string `protobuf:"bytes,14,opt,name=recovery_error,json=recoveryError,proto3" json:"recovery_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardEvents) Reset() {
@@ -1159,6 +1163,20 @@ func (x *ShardEvents) GetDroppedMessageCount() uint64 {
 		return x.DroppedMessageCount
 	}
 	return 0
+}
+
+func (x *ShardEvents) GetWoken() bool {
+	if x != nil {
+		return x.Woken
+	}
+	return false
+}
+
+func (x *ShardEvents) GetRecoveryError() string {
+	if x != nil {
+		return x.RecoveryError
+	}
+	return ""
 }
 
 // PassiveState describes a moment at which only an envelope could wake a thread of the shard.
@@ -1377,7 +1395,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
-	"fatalError\"\xcc\x03\n" +
+	"fatalError\"\x89\x04\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -1393,7 +1411,9 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x05lines\x18\n" +
 	" \x03(\v2\x13.allstop.v1.LogLineR\x05lines\x122\n" +
 	"\apassive\x18\v \x01(\v2\x18.allstop.v1.PassiveStateR\apassive\x122\n" +
-	"\x15dropped_message_count\x18\f \x01(\x04R\x13droppedMessageCount\"a\n" +
+	"\x15dropped_message_count\x18\f \x01(\x04R\x13droppedMessageCount\x12\x14\n" +
+	"\x05woken\x18\r \x01(\bR\x05woken\x12%\n" +
+	"\x0erecovery_error\x18\x0e \x01(\tR\rrecoveryError\"a\n" +
 	"\fPassiveState\x12!\n" +
 	"\fthread_count\x18\x01 \x01(\rR\vthreadCount\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\x04R\x04sent\x12\x1a\n" +

@@ -458,6 +458,8 @@ func (m *ShardEvents) CloneVT() *ShardEvents {
 	r.Full = m.Full
 	r.Passive = m.Passive.CloneVT()
 	r.DroppedMessageCount = m.DroppedMessageCount
+	r.Woken = m.Woken
+	r.RecoveryError = m.RecoveryError
 	if rhs := m.Spawned; rhs != nil {
 		tmpContainer := make([]*ThreadInfo, len(rhs))
 		for k, v := range rhs {
@@ -1516,6 +1518,12 @@ func (this *ShardEvents) EqualVT(that *ShardEvents) bool {
 		return false
 	}
 	if this.DroppedMessageCount != that.DroppedMessageCount {
+		return false
+	}
+	if this.Woken != that.Woken {
+		return false
+	}
+	if this.RecoveryError != that.RecoveryError {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2605,6 +2613,23 @@ func (m *ShardEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RecoveryError) > 0 {
+		i -= len(m.RecoveryError)
+		copy(dAtA[i:], m.RecoveryError)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecoveryError)))
+		i--
+		dAtA[i] = 0x72
+	}
+	if m.Woken {
+		i--
+		if m.Woken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.DroppedMessageCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedMessageCount))
 		i--
@@ -3408,6 +3433,13 @@ func (m *ShardEvents) SizeVT() (n int) {
 	}
 	if m.DroppedMessageCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedMessageCount))
+	}
+	if m.Woken {
+		n += 2
+	}
+	l = len(m.RecoveryError)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6156,6 +6188,58 @@ func (m *ShardEvents) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Woken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Woken = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecoveryError = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1457,7 +1457,9 @@ func (*NodeRequest_RestartThread) isNodeRequest_Kind() {}
 type MessageFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Messages to or from this thread; 0 for all.
-	Thread        uint32 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Thread uint32 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	// If set, selects only later messages in the order of to, from and sequence. Its other fields are absent.
+	After         *PendingMessage `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1499,14 +1501,21 @@ func (x *MessageFilter) GetThread() uint32 {
 	return 0
 }
 
+func (x *MessageFilter) GetAfter() *PendingMessage {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 type NodeResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error    string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Query    *QueryResult           `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
-	Messages []*PendingMessage      `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
-	// Set if another response with this id follows.
-	More          bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Error string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Query *QueryResult           `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	// One page of the selected messages, in order. more is set if later ones exist.
+	Messages      []*PendingMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	More          bool              `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,9 +1858,10 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x05query\x18\x03 \x01(\v2\x11.allstop.v1.QueryH\x00R\x05query\x127\n" +
 	"\bmessages\x18\x04 \x01(\v2\x19.allstop.v1.MessageFilterH\x00R\bmessages\x12'\n" +
 	"\x0erestart_thread\x18\x05 \x01(\rH\x00R\rrestartThreadB\x06\n" +
-	"\x04kind\"'\n" +
+	"\x04kind\"Y\n" +
 	"\rMessageFilter\x12\x16\n" +
-	"\x06thread\x18\x01 \x01(\rR\x06thread\"\xaf\x01\n" +
+	"\x06thread\x18\x01 \x01(\rR\x06thread\x120\n" +
+	"\x05after\x18\x02 \x01(\v2\x1a.allstop.v1.PendingMessageR\x05after\"\xaf\x01\n" +
 	"\fNodeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12-\n" +
@@ -1962,13 +1972,14 @@ var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	24, // 14: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
 	25, // 15: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
 	17, // 16: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	26, // 17: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	15, // 18: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 17: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	26, // 18: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	15, // 19: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_epoch_proto_init() }

@@ -383,6 +383,7 @@ func (m *MessageFilter) CloneVT() *MessageFilter {
 	}
 	r := new(MessageFilter)
 	r.Thread = m.Thread
+	r.After = m.After.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1082,6 +1083,9 @@ func (this *MessageFilter) EqualVT(that *MessageFilter) bool {
 		return false
 	}
 	if this.Thread != that.Thread {
+		return false
+	}
+	if !this.After.EqualVT(that.After) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2263,6 +2267,16 @@ func (m *MessageFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.After != nil {
+		size, err := m.After.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.Thread != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Thread))
 		i--
@@ -2930,6 +2944,10 @@ func (m *MessageFilter) SizeVT() (n int) {
 	_ = l
 	if m.Thread != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Thread))
+	}
+	if m.After != nil {
+		l = m.After.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5735,6 +5753,42 @@ func (m *MessageFilter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field After", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.After == nil {
+				m.After = &PendingMessage{}
+			}
+			if err := m.After.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

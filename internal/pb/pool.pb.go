@@ -474,10 +474,12 @@ func (x *Shard) GetActive() *LogConfiguration {
 
 // LogConfiguration names the writer and the backups of one generation of a shard's event log.
 type LogConfiguration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Owner         *Peer                  `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Backups       []*Peer                `protobuf:"bytes,3,rep,name=backups,proto3" json:"backups,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Owner      *Peer                  `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Backups    []*Peer                `protobuf:"bytes,3,rep,name=backups,proto3" json:"backups,omitempty"`
+	// Set if the active generation's owner was dead when this one was planned, as opposed to draining.
+	FollowsCrash  bool `protobuf:"varint,4,opt,name=follows_crash,json=followsCrash,proto3" json:"follows_crash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *LogConfiguration) GetBackups() []*Peer {
 		return x.Backups
 	}
 	return nil
+}
+
+func (x *LogConfiguration) GetFollowsCrash() bool {
+	if x != nil {
+		return x.FollowsCrash
+	}
+	return false
 }
 
 // BuildRecord is immutable once the state machine has returned it: an update replaces the record.
@@ -1257,13 +1266,14 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x06active\x18\x04 \x01(\v2\x1c.allstop.v1.LogConfigurationR\x06active\x1a;\n" +
 	"\rSelectorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x01\n" +
 	"\x10LogConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12&\n" +
 	"\x05owner\x18\x02 \x01(\v2\x10.allstop.v1.PeerR\x05owner\x12*\n" +
-	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\"\x9f\x06\n" +
+	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\x12#\n" +
+	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\x9f\x06\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +

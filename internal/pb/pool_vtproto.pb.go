@@ -136,6 +136,7 @@ func (m *LogConfiguration) CloneVT() *LogConfiguration {
 	r := new(LogConfiguration)
 	r.Generation = m.Generation
 	r.Owner = m.Owner.CloneVT()
+	r.FollowsCrash = m.FollowsCrash
 	if rhs := m.Backups; rhs != nil {
 		tmpContainer := make([]*Peer, len(rhs))
 		for k, v := range rhs {
@@ -555,6 +556,9 @@ func (this *LogConfiguration) EqualVT(that *LogConfiguration) bool {
 				return false
 			}
 		}
+	}
+	if this.FollowsCrash != that.FollowsCrash {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1276,6 +1280,16 @@ func (m *LogConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsCrash {
+		i--
+		if m.FollowsCrash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Backups) > 0 {
 		for iNdEx := len(m.Backups) - 1; iNdEx >= 0; iNdEx-- {
@@ -2069,6 +2083,9 @@ func (m *LogConfiguration) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FollowsCrash {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3389,6 +3406,26 @@ func (m *LogConfiguration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsCrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsCrash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -84,4 +85,32 @@ func appendArtifacts(artifacts []*pb.ArtifactRef, step *pb.HistoryStep) []*pb.Ar
 		artifacts = append(artifacts, output.Artifact)
 	}
 	return artifacts
+}
+
+// ListSentArtifacts returns the artifacts that request passes to another thread. request may be nil.
+func ListSentArtifacts(request *pb.Request) []*pb.ArtifactRef {
+	if spawn := request.GetSpawn(); spawn != nil {
+		return spawn.Entry.GetArguments().GetArtifacts()
+	}
+	return request.GetSend().GetValue().GetArtifacts()
+}
+
+// FindPrivateOutput returns the offset of the command since the checkpoint of thread that produced
+// ref. found is false if there is none, or if the thread has passed one of its outputs to another.
+func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef) (offset uint64, found bool) {
+	for offset = thread.CheckpointOffset; offset < uint64(len(thread.History)); {
+		step, nextOffset := ReadStep(thread.History, offset)
+		if outputs := step.Outcome.GetCommand().GetOutputs(); hasOutput(outputs, ref) {
+			laterSteps := slices.AppendSeq(slices.Clone(thread.Redo), iterateSteps(thread.History[nextOffset:]))
+			return offset, !slices.ContainsFunc(laterSteps, func(later *pb.HistoryStep) bool {
+				return slices.ContainsFunc(ListSentArtifacts(later.Request), func(sent *pb.ArtifactRef) bool { return hasOutput(outputs, sent) })
+			})
+		}
+		offset = nextOffset
+	}
+	return 0, false
+}
+
+func hasOutput(outputs []*pb.CommandFile, ref *pb.ArtifactRef) bool {
+	return slices.ContainsFunc(outputs, func(output *pb.CommandFile) bool { return bytes.Equal(output.Artifact.Digest, ref.Digest) })
 }

@@ -103,6 +103,15 @@ func (s *Shard) ReportPassive() {
 	s.sendAfterCommit(&pb.ShardEvents{Passive: passive})
 }
 
+// WithdrawPassive tells the coordinator that a debugger has woken a thread. That only delays the end
+// of the build, so it needs no commit.
+func (s *Shard) WithdrawPassive() {
+	for _, pending := range s.pendingEvents {
+		pending.events.Passive = nil
+	}
+	s.host.SendEvents(&pb.ShardEvents{Shard: s.state.id, Woken: true, DroppedMessageCount: s.state.droppedMessageCount})
+}
+
 func (s *Shard) sendAfterCommit(events *pb.ShardEvents) {
 	s.pendingEvents = append(s.pendingEvents, pendingEvent{index: s.lastIndex, events: events})
 	if s.lastIndex > s.committedIndex {

@@ -21,15 +21,13 @@ func (s *Shard) NewReport() *pb.ShardReport {
 	return report
 }
 
-// AppendMessages appends the messages in mailboxes and outboxes that are to or from thread, or all if it is 0.
-func (s *Shard) AppendMessages(messages []*pb.PendingMessage, thread uint32) []*pb.PendingMessage {
+// AppendMessages appends the messages in mailboxes and outboxes.
+func (s *Shard) AppendMessages(messages []*pb.PendingMessage) []*pb.PendingMessage {
 	add := func(to uint32, message *pb.ThreadMessage, toShard uint32, linkSequence uint64) {
-		if thread == 0 || thread == to || thread == message.From.Id {
-			messages = append(messages, &pb.PendingMessage{
-				From: message.From.Id, To: to, Sequence: message.Sequence, Value: message.Value,
-				InFlight: linkSequence != 0, FromShard: s.state.id, ToShard: toShard, LinkSequence: linkSequence,
-			})
-		}
+		messages = append(messages, &pb.PendingMessage{
+			From: message.From.Id, To: to, Sequence: message.Sequence, Value: message.Value,
+			InFlight: linkSequence != 0, FromShard: s.state.id, ToShard: toShard, LinkSequence: linkSequence,
+		})
 	}
 	for id, image := range s.state.threads {
 		for _, message := range image.Mailbox {

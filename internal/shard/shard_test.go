@@ -61,3 +61,34 @@ func TestRestartedThreadMustRepeatItsSends(t *testing.T) {
 	require.Nil(t, GetNextRedoStep(thread))
 	require.Equal(t, []uint64{0, 1}, shard.NewReport().Sent)
 }
+
+// eventRecorder is a host whose log commits nothing by itself.
+type eventRecorder struct {
+	Host
+	recordCount uint64
+	events      []*pb.ShardEvents
+}
+
+func (r *eventRecorder) AppendRecord(*pb.Record) uint64 {
+	r.recordCount++
+	return r.recordCount
+}
+func (r *eventRecorder) FlushLog()                         {}
+func (r *eventRecorder) StartThread(*pb.ThreadImage)       {}
+func (r *eventRecorder) SendEvents(events *pb.ShardEvents) { r.events = append(r.events, events) }
+
+func TestWithdrawalIsImmediateAndCoversAnUncommittedPassiveState(t *testing.T) {
+	host := &eventRecorder{}
+	shard := New(0, host)
+	shard.Activate()
+	shard.StartMain()
+	shard.ReportPassive()
+	host.events = nil
+
+	shard.WithdrawPassive()
+	require.Len(t, host.events, 1)
+	require.True(t, host.events[0].Woken)
+	shard.Commit(host.recordCount)
+	require.Len(t, host.events[1].Started, 1)
+	require.Nil(t, host.events[1].Passive)
+}

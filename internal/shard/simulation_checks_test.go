@@ -94,7 +94,7 @@ func (w *world) listThreadsAndEnvelopes() (threads map[uint32]*pb.ThreadImage, e
 func (w *world) checkPendingMessages(threads map[uint32]*pb.ThreadImage) {
 	pendingNumbers := map[channelID][]uint32{}
 	for _, owner := range w.owners {
-		for _, message := range owner.shard.AppendMessages(nil, 0) {
+		for _, message := range owner.shard.AppendMessages(nil) {
 			if !message.InFlight || message.LinkSequence > getCounter(w.owners[message.ToShard].report.Accepted, message.FromShard) {
 				channel := channelID{message.From, message.To}
 				pendingNumbers[channel] = append(pendingNumbers[channel], getMessageNumber(message.Value))

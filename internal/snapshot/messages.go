@@ -2,11 +2,15 @@ package snapshot
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"allstop/internal/pb"
 )
+
+// ErrMessageCount means that the nodes' messages are not those that their reports counted.
+var ErrMessageCount = errors.New("the pending messages contradict the snapshot")
 
 // ListMessageHolders returns the indexes in Snapshot.nodes of the nodes that hold pending messages.
 func (r *Revision) ListMessageHolders() []uint32 {
@@ -20,28 +24,60 @@ func (r *Revision) ListMessageHolders() []uint32 {
 	return slices.Compact(nodes)
 }
 
-// SelectMessages returns the pending ones among the messages that each holder gave for the filter
-// thread, sorted by receiver, sender and sequence. It fails if they contradict the pending counts.
-func (r *Revision) SelectMessages(messagesByNode map[uint32][]*pb.PendingMessage, thread uint32) ([]*pb.PendingMessage, error) {
-	var selected []*pb.PendingMessage
-	counts := map[uint32]uint32{}
-	for node, messages := range messagesByNode {
-		for _, message := range messages {
-			if r.isPending(node, message) {
-				selected = append(selected, message)
-				counts[message.To]++
+// CompareMessages orders messages by receiver, sender and sequence.
+func CompareMessages(a, b *pb.PendingMessage) int {
+	return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From), cmp.Compare(a.Sequence, b.Sequence))
+}
+
+// PageReader returns the next of a holder's messages in the order of CompareMessages, and none after the last.
+type PageReader func() ([]*pb.PendingMessage, error)
+
+// messageCursor is the unread part of a holder's present page.
+type messageCursor struct {
+	node uint32
+	page []*pb.PendingMessage
+}
+
+// MergeMessages emits, in order, the pending ones among the messages that each holder gives for the filter
+// thread. It holds one page of each holder at a time. At the end it fails if they contradict the pending counts.
+func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread uint32, emit func(*pb.PendingMessage) error) error {
+	// cursors is sorted by first message, the least last.
+	var cursors []messageCursor
+	insertCursor := func(cursor messageCursor) (err error) {
+		if len(cursor.page) == 0 {
+			if cursor.page, err = readers[cursor.node](); len(cursor.page) == 0 || err != nil {
+				return err
 			}
+		}
+		index, _ := slices.BinarySearchFunc(cursors, cursor, func(a, b messageCursor) int { return CompareMessages(b.page[0], a.page[0]) })
+		cursors = slices.Insert(cursors, index, cursor)
+		return nil
+	}
+	for node := range readers {
+		if err := insertCursor(messageCursor{node: node}); err != nil {
+			return err
+		}
+	}
+	counts := map[uint32]uint32{}
+	for len(cursors) > 0 {
+		least := cursors[len(cursors)-1]
+		cursors = cursors[:len(cursors)-1]
+		if message := least.page[0]; r.isPending(least.node, message) {
+			counts[message.To]++
+			if err := emit(message); err != nil {
+				return err
+			}
+		}
+		if err := insertCursor(messageCursor{least.node, least.page[1:]}); err != nil {
+			return err
 		}
 	}
 	for index, id := range r.threadIDs {
 		if expected := r.Snapshot.Threads[index].PendingCount; (thread == 0 || thread == id) && counts[id] != expected {
-			return nil, fmt.Errorf("the nodes list %d messages to thread %d, but reported %d at the stop", counts[id], id, expected)
+			return fmt.Errorf("%w: the nodes list %d messages to thread %d, but reported %d at the stop", ErrMessageCount, counts[id], id, expected)
 		}
 	}
-	slices.SortFunc(selected, func(a, b *pb.PendingMessage) int {
-		return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From), cmp.Compare(a.Sequence, b.Sequence))
-	})
-	return selected, nil
+	return nil
 }
 
 func (r *Revision) isPending(node uint32, message *pb.PendingMessage) bool {

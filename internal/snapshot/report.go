@@ -7,7 +7,7 @@
 //   - Each thread appears once: from its shard's report, else from a spawn in flight, else from the
 //     coordinator's thread table.
 //   - A thread is stopped only if its shard is, and only a stopped thread has a stack.
-//   - A thread's pending count equals the number of messages to it that SelectMessages keeps.
+//   - A thread's pending count equals the number of messages to it that MergeMessages emits.
 package snapshot
 
 import (

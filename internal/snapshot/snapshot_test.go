@@ -98,7 +98,7 @@ func TestShardThatFallsSilentKeepsItsThreadsAndCounters(t *testing.T) {
 	require.Equal(t, []uint32{0}, revision.ListMessageHolders())
 }
 
-func TestSelectMessagesMatchesPendingCounts(t *testing.T) {
+func TestMergeMessagesMatchesPendingCounts(t *testing.T) {
 	revision := Merge(newTestShards(), nil)
 	newInFlight := func(from, to uint32, sequence uint64, toShard uint32, linkSequence uint64) *pb.PendingMessage {
 		return &pb.PendingMessage{From: from, To: to, Sequence: sequence, InFlight: true, ToShard: toShard, LinkSequence: linkSequence}
@@ -106,11 +106,27 @@ func TestSelectMessagesMatchesPendingCounts(t *testing.T) {
 	sent := []*pb.PendingMessage{newInFlight(1, 2, 1, 1, 2), newInFlight(1, 2, 2, 1, 3), newInFlight(1, 90, 1, 1, 4), newInFlight(1, 6, 1, 1, 5), newInFlight(5, 3, 1, 2, 2)}
 	received := &pb.PendingMessage{From: 1, To: 2, Sequence: 1}
 
-	messages, err := revision.SelectMessages(map[uint32][]*pb.PendingMessage{0: sent, 1: {received}}, 0)
+	mergeMessages := func(messagesByNode ...[]*pb.PendingMessage) (merged []*pb.PendingMessage, err error) {
+		readers := map[uint32]PageReader{}
+		for node, messages := range messagesByNode {
+			unread := slices.SortedFunc(slices.Values(messages), CompareMessages)
+			readers[uint32(node)] = func() (page []*pb.PendingMessage, _ error) {
+				page, unread = unread[:min(2, len(unread))], unread[min(2, len(unread)):]
+				return page, nil
+			}
+		}
+		err = revision.MergeMessages(readers, 0, func(message *pb.PendingMessage) error {
+			merged = append(merged, message)
+			return nil
+		})
+		return merged, err
+	}
+
+	messages, err := mergeMessages(sent, []*pb.PendingMessage{received})
 	require.NoError(t, err)
 	require.Equal(t, []*pb.PendingMessage{received, sent[1], sent[4], sent[3]}, messages)
 
-	_, err = revision.SelectMessages(map[uint32][]*pb.PendingMessage{0: sent}, 0)
+	_, err = mergeMessages(sent)
 	require.ErrorContains(t, err, "1 messages to thread 2, but reported 2")
 }
 
