@@ -138,7 +138,7 @@ class Workbench {
   }
 
   async waitForSessionEnd() {
-    await this.page.locator(".debug-toolbar").waitFor({ state: "hidden" });
+    await this.page.locator(".sidebar .monaco-button", { hasText: "Run and Debug" }).waitFor();
   }
 }
 
