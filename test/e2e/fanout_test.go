@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	treeNodeCount = 9
 	// relayedStopText and repetitionText are messages in the log of a coordinator's controller.
 	relayedStopText = "build stops through relays"
 	repetitionText  = "repeated relayed directives directly"
@@ -52,6 +51,7 @@ def main():
 type treeBuild struct {
 	session
 	cluster     *harness.Cluster
+	nodeCount   int
 	coordinator string
 	relays      []string
 	// stopped is the open stop, and remainingCount the number of stops after it.
@@ -60,11 +60,11 @@ type treeBuild struct {
 }
 
 // startTreeBuild returns at a stop that has gone through relays.
-func startTreeBuild(t *testing.T) *treeBuild {
+func startTreeBuild(t *testing.T, controllerCount, nodeCount int) *treeBuild {
 	t.Helper()
 	const roundCount = 40
-	cluster := harness.StartCluster(t, treeNodeCount, "--controllers", "3", "--fan-out", "tree", "--tree-min-nodes", "2")
-	b := &treeBuild{cluster: cluster, remainingCount: roundCount - 1}
+	cluster := harness.StartCluster(t, nodeCount, "--controllers", strconv.Itoa(controllerCount), "--fan-out", "tree", "--tree-min-nodes", "2")
+	b := &treeBuild{cluster: cluster, nodeCount: nodeCount, remainingCount: roundCount - 1}
 	b.session = launchProgram(t, cluster, rotatingHitProgram, map[string]string{"rounds": strconv.Itoa(roundCount)})
 	b.stopped = b.requireStop()
 	b.coordinator = harness.Decode[struct {
@@ -101,7 +101,7 @@ func (b *treeBuild) requireNextStop() {
 	for _, thread := range b.requireCompleteSnapshot(b.cluster).Threads {
 		nodes[thread.Node] = true
 	}
-	require.Len(b.t, nodes, treeNodeCount)
+	require.Len(b.t, nodes, b.nodeCount)
 }
 
 // requireSuccess checks that every remaining hit is shown exactly once.
@@ -115,13 +115,13 @@ func (b *treeBuild) requireSuccess() {
 }
 
 func TestTreeFanOutShowsEveryHitOnce(t *testing.T) {
-	startTreeBuild(t).requireSuccess()
+	startTreeBuild(t, 3, 9).requireSuccess()
 }
 
 func TestTreeFanOutSurvivesARelayThatFailsBeforeAResume(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
-			b := startTreeBuild(t)
+			b := startTreeBuild(t, 3, 9)
 			b.cluster.SendSignal(b.relays[0], signal)
 			for range 20 {
 				b.advanceToNextStop()
@@ -138,18 +138,24 @@ func TestTreeFanOutSurvivesARelayThatFailsBeforeAResume(t *testing.T) {
 	}
 }
 
-// The relay fails while the hitting worker sleeps, so it has confirmed the resume and loses the stop.
-// If it is on that worker's path, it loses the stop request too.
-func TestTreeFanOutSurvivesARelayThatFailsBeforeAStop(t *testing.T) {
+// Each of the four nodes has its own relay. Two relays fail while the hitting worker sleeps, so they
+// have confirmed the resume and lose the stop. One of the two pairs loses the stop request too.
+func TestTreeFanOutSurvivesRelaysThatFailBeforeAStop(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
-		for index := range 2 {
-			t.Run(signal.String()+"/relay "+strconv.Itoa(index), func(t *testing.T) {
-				b := startTreeBuild(t)
-				relay, err := os.FindProcess(b.cluster.GetMember(b.relays[index]).PID)
-				require.NoError(t, err)
+		for pair := range 2 {
+			t.Run(signal.String()+"/pair "+strconv.Itoa(pair), func(t *testing.T) {
+				b := startTreeBuild(t, 5, 4)
+				var relays []*os.Process
+				for _, name := range b.relays[2*pair : 2*pair+2] {
+					relay, err := os.FindProcess(b.cluster.GetMember(name).PID)
+					require.NoError(t, err)
+					relays = append(relays, relay)
+				}
 				b.resume(b.stopped.ThreadId)
 				time.Sleep(15 * time.Millisecond)
-				require.NoError(t, relay.Signal(signal))
+				for _, relay := range relays {
+					require.NoError(t, relay.Signal(signal))
+				}
 				b.requireNextStop()
 				b.requireSuccess()
 			})
@@ -158,7 +164,7 @@ func TestTreeFanOutSurvivesARelayThatFailsBeforeAStop(t *testing.T) {
 }
 
 func TestTreeFanOutSurvivesTheCoordinator(t *testing.T) {
-	b := startTreeBuild(t)
+	b := startTreeBuild(t, 3, 9)
 	build := b.requireSnapshot().Build
 	b.cluster.KillMember(b.coordinator)
 	require.True(t, b.cluster.Inspect(build).Complete)
