@@ -19,15 +19,10 @@ STEP_COUNT = get_param("steps", 100)
 MESSENGER_COUNT = THREAD_COUNT - 1 - STORM_THREAD_COUNT - COMPILER_COUNT
 RECEIVERS_PER_MESSENGER = 16
 
-def sleep_until(time_ms):
-    sleep_ms(max(0, time_ms - 3 - get_time_ms()))
-    while get_time_ms() < time_ms:
-        sleep_ms(1)
-
 def run_storms(start_ms, _early_messages, parent):
     passes = 0
     for index in range(STORM_COUNT):
-        sleep_until(start_ms + WARMUP_MS + QUIET_MS + index * STORM_INTERVAL_MS)
+        sleep_until_ms(start_ms + WARMUP_MS + QUIET_MS + index * STORM_INTERVAL_MS)
         passes += 1  # storm breakpoint
         passes += 1  # immediate breakpoint
     for _ in range(STEP_COUNT):

@@ -45,6 +45,7 @@ var getBuiltins = sync.OnceValue(func() starlark.StringDict {
 		"save_checkpoint": saveCheckpoint,
 		"send_message":    sendMessage,
 		"sleep_ms":        sleepThread,
+		"sleep_until_ms":  sleepThreadUntil,
 		"spawn_thread":    spawnThread,
 		"sync_artifact":   syncArtifact,
 		"wait_any_thread": waitAnyThread,

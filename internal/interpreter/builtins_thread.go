@@ -214,15 +214,28 @@ func continueAs(t *Thread, c call) (starlark.Value, error) {
 }
 
 func sleepThread(t *Thread, c call) (starlark.Value, error) {
-	var duration starlark.Value
-	if err := c.unpack("duration", &duration); err != nil {
-		return nil, err
-	}
-	nanoseconds, err := convertDuration("duration", duration)
+	nanoseconds, err := unpackDuration(c, "duration")
 	if err != nil {
 		return nil, err
 	}
 	return t.perform(&pb.Request{Kind: &pb.Request_SleepNs{SleepNs: nanoseconds}})
+}
+
+func sleepThreadUntil(t *Thread, c call) (starlark.Value, error) {
+	nanoseconds, err := unpackDuration(c, "time")
+	if err != nil {
+		return nil, err
+	}
+	return t.perform(&pb.Request{Kind: &pb.Request_SleepUntilNs{SleepUntilNs: nanoseconds}})
+}
+
+// unpackDuration returns the only argument of c, which is called name, in nanoseconds.
+func unpackDuration(c call, name string) (int64, error) {
+	var milliseconds starlark.Value
+	if err := c.unpack(name, &milliseconds); err != nil {
+		return 0, err
+	}
+	return convertDuration(name, milliseconds)
 }
 
 func getTime(t *Thread, c call) (starlark.Value, error) {

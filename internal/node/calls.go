@@ -9,7 +9,7 @@ import (
 	"allstop/internal/shard"
 )
 
-// performCall carries out a builtin and records it. It returns nil if the thread is interrupted.
+// performCall carries out a builtin and records it. It returns nil if the thread is interrupted or rewound.
 func (t *thread) performCall(request *pb.Request) *pb.Outcome {
 	h, operation := t.host, shard.GetOperation(request)
 	if h.writer.GetBacklogSize() > maxLogBacklog && !t.throttle(func() bool { return h.writer.GetBacklogSize() <= maxLogBacklog }) {
@@ -26,7 +26,7 @@ func (t *thread) performCall(request *pb.Request) *pb.Outcome {
 		return h.shard.RecordCall(t.getID(), &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}})
 	}
 	call := &pb.CallRecord{Operation: operation}
-	if !t.prepareCall(request, call) {
+	if !t.verifyOutputs(shard.ListSentArtifacts(request)) || !t.prepareCall(request, call) || t.rewindToLostOutput() {
 		return nil
 	}
 	if content := call.Outcome.GetContent(); len(content) > maxInlineSize {
@@ -60,7 +60,9 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 		call.Request = request
 		return t.passGate()
 	case *pb.Request_SleepNs:
-		return t.sleep(kind.SleepNs)
+		return t.sleepUntil(b.clock.getDeadlineNs(kind.SleepNs))
+	case *pb.Request_SleepUntilNs:
+		return t.sleepUntil(kind.SleepUntilNs)
 	case *pb.Request_Print:
 		return t.printLine(kind.Print, call)
 	case *pb.Request_GetTime:
@@ -140,11 +142,11 @@ func (t *thread) receiveMessage(timeoutNs int64, call *pb.CallRecord) bool {
 	return passed
 }
 
-func (t *thread) sleep(durationNs int64) bool {
-	if durationNs <= 0 {
+func (t *thread) sleepUntil(deadlineNs int64) bool {
+	if deadlineNs <= t.build.clock.readNs() {
 		return t.passGate()
 	}
-	timeout := t.build.clock.setAlarm(durationNs, t.signal)
+	timeout := t.build.clock.setAlarmAt(deadlineNs, t.signal)
 	defer t.build.clock.cancelAlarm(timeout)
 	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.hasFired, needsBuild: true})
 }

@@ -59,12 +59,21 @@ func (c *clock) advance(readingNs int64) {
 	}
 }
 
-func (c *clock) setAlarm(delayNs int64, fire func()) *alarm {
+// getDeadlineNs returns the reading after delayNs, which does not overflow.
+func (c *clock) getDeadlineNs(delayNs int64) int64 {
 	nowNs := c.readNs()
-	a := &alarm{deadlineNs: nowNs + min(delayNs, math.MaxInt64-nowNs), fire: fire}
+	return nowNs + min(delayNs, math.MaxInt64-nowNs)
+}
+
+func (c *clock) setAlarm(delayNs int64, fire func()) *alarm {
+	return c.setAlarmAt(c.getDeadlineNs(delayNs), fire)
+}
+
+func (c *clock) setAlarmAt(deadlineNs int64, fire func()) *alarm {
+	a := &alarm{deadlineNs: deadlineNs, fire: fire}
 	heap.Push(&c.alarms, a)
 	if a.index == 0 && !c.startTime.IsZero() {
-		c.timer.Reset(time.Duration(delayNs))
+		c.timer.Reset(time.Duration(deadlineNs - c.readNs()))
 	}
 	return a
 }

@@ -638,6 +638,7 @@ type Request struct {
 	//	*Request_GetNode
 	//	*Request_Print
 	//	*Request_RecordNumber
+	//	*Request_SleepUntilNs
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -842,6 +843,15 @@ func (x *Request) GetRecordNumber() uint64 {
 	return 0
 }
 
+func (x *Request) GetSleepUntilNs() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_SleepUntilNs); ok {
+			return x.SleepUntilNs
+		}
+	}
+	return 0
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -928,6 +938,11 @@ type Request_RecordNumber struct {
 	RecordNumber uint64 `protobuf:"varint,18,opt,name=record_number,json=recordNumber,proto3,oneof"`
 }
 
+type Request_SleepUntilNs struct {
+	// A reading of the build clock.
+	SleepUntilNs int64 `protobuf:"varint,19,opt,name=sleep_until_ns,json=sleepUntilNs,proto3,oneof"`
+}
+
 func (*Request_Spawn) isRequest_Kind() {}
 
 func (*Request_Join) isRequest_Kind() {}
@@ -963,6 +978,8 @@ func (*Request_GetNode) isRequest_Kind() {}
 func (*Request_Print) isRequest_Kind() {}
 
 func (*Request_RecordNumber) isRequest_Kind() {}
+
+func (*Request_SleepUntilNs) isRequest_Kind() {}
 
 type SpawnRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2120,7 +2137,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\rR\bfunction\x12/\n" +
-	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\xdd\x06\n" +
+	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\x85\a\n" +
 	"\aRequest\x120\n" +
 	"\x05spawn\x18\x01 \x01(\v2\x18.allstop.v1.SpawnRequestH\x00R\x05spawn\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.allstop.v1.JoinRequestH\x00R\x04join\x127\n" +
@@ -2141,7 +2158,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bget_time\x18\x0f \x01(\bH\x00R\agetTime\x12\x1b\n" +
 	"\bget_node\x18\x10 \x01(\bH\x00R\agetNode\x12\x16\n" +
 	"\x05print\x18\x11 \x01(\fH\x00R\x05print\x12%\n" +
-	"\rrecord_number\x18\x12 \x01(\x04H\x00R\frecordNumberB\x06\n" +
+	"\rrecord_number\x18\x12 \x01(\x04H\x00R\frecordNumber\x12&\n" +
+	"\x0esleep_until_ns\x18\x13 \x01(\x03H\x00R\fsleepUntilNsB\x06\n" +
 	"\x04kind\"\xde\x01\n" +
 	"\fSpawnRequest\x12'\n" +
 	"\x05entry\x18\x01 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12\x12\n" +
@@ -2360,6 +2378,7 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*Request_GetNode)(nil),
 		(*Request_Print)(nil),
 		(*Request_RecordNumber)(nil),
+		(*Request_SleepUntilNs)(nil),
 	}
 	file_allstop_v1_interpreter_proto_msgTypes[21].OneofWrappers = []any{
 		(*Query_Locals)(nil),

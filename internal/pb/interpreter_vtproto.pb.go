@@ -419,6 +419,15 @@ func (m *Request_RecordNumber) CloneVT() isRequest_Kind {
 	return r
 }
 
+func (m *Request_SleepUntilNs) CloneVT() isRequest_Kind {
+	if m == nil {
+		return (*Request_SleepUntilNs)(nil)
+	}
+	r := new(Request_SleepUntilNs)
+	r.SleepUntilNs = m.SleepUntilNs
+	return r
+}
+
 func (m *SpawnRequest) CloneVT() *SpawnRequest {
 	if m == nil {
 		return (*SpawnRequest)(nil)
@@ -1528,6 +1537,23 @@ func (this *Request_RecordNumber) EqualVT(thatIface isRequest_Kind) bool {
 		return false
 	}
 	if this.RecordNumber != that.RecordNumber {
+		return false
+	}
+	return true
+}
+
+func (this *Request_SleepUntilNs) EqualVT(thatIface isRequest_Kind) bool {
+	that, ok := thatIface.(*Request_SleepUntilNs)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SleepUntilNs != that.SleepUntilNs {
 		return false
 	}
 	return true
@@ -3025,6 +3051,20 @@ func (m *Request_RecordNumber) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x90
 	return len(dAtA) - i, nil
 }
+func (m *Request_SleepUntilNs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_SleepUntilNs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SleepUntilNs))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0x98
+	return len(dAtA) - i, nil
+}
 func (m *SpawnRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4498,6 +4538,15 @@ func (m *Request_RecordNumber) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordNumber))
+	return n
+}
+func (m *Request_SleepUntilNs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.SleepUntilNs))
 	return n
 }
 func (m *SpawnRequest) SizeVT() (n int) {
@@ -6886,6 +6935,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Request_RecordNumber{RecordNumber: v}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SleepUntilNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Request_SleepUntilNs{SleepUntilNs: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"hash/fnv"
+	"slices"
 
 	"allstop/internal/pb"
 )
@@ -35,7 +37,7 @@ func GetOperation(request *pb.Request) pb.Operation {
 		return pb.Operation_OPERATION_SAVE_CHECKPOINT
 	case *pb.Request_ContinueAs:
 		return pb.Operation_OPERATION_CONTINUE_AS
-	case *pb.Request_SleepNs:
+	case *pb.Request_SleepNs, *pb.Request_SleepUntilNs:
 		return pb.Operation_OPERATION_SLEEP_MS
 	case *pb.Request_GetTime:
 		return pb.Operation_OPERATION_GET_TIME_MS
@@ -93,11 +95,22 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 	case pb.Operation_OPERATION_RUN_COMMAND, pb.Operation_OPERATION_WRITE_ARTIFACT:
 		if call.Request != nil {
 			for _, artifact := range appendArtifacts(nil, step) {
-				s.recipes[string(artifact.Digest)] = call.Request
+				s.addRecipe(artifact.Digest, call.Request)
 			}
 		}
 	case pb.Operation_OPERATION_SYNC_ARTIFACT:
 		delete(s.recipes, string(call.Request.GetSyncArtifact().Digest))
+	}
+}
+
+// addRecipe keeps the first recipe of digest. A later one, such as a copy, may need that digest as an input.
+func (s *state) addRecipe(digest []byte, request *pb.Request) {
+	isCircular := slices.ContainsFunc(request.GetCommand().GetInputs(), func(input *pb.CommandFile) bool {
+		producer := input.Artifact.Producer
+		return producer != nil && producer.Shard == s.id && bytes.Equal(input.Artifact.Digest, digest)
+	})
+	if s.recipes[string(digest)] == nil && !isCircular {
+		s.recipes[string(digest)] = request
 	}
 }
 

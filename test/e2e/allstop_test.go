@@ -22,9 +22,7 @@ def work(parent):
     send_message(parent, None)
     deadline = receive_message()
     send_message(parent, None)
-    sleep_ms(deadline - get_time_ms() - 100)
-    while get_time_ms() < deadline:
-        sleep_ms(1)
+    sleep_until_ms(deadline)
     return 1  # break
 def main():
     threads = [spawn_thread(work, get_current_thread()) for _ in range(200)]
