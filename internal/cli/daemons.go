@@ -75,6 +75,7 @@ controller that starts with an empty data directory and without --bootstrap catc
 			}
 			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
 			config.DataDirectory, config.CredentialsFile = flags.dataDirectory, flags.credentialsFile
+			setHeapFloor(controllerHeapFloor)
 			return app.runDaemon(ctx, &flags, slices.Collect(maps.Values(config.Controllers)), func() error { return controller.Run(ctx, config) })
 		}),
 	}
@@ -109,6 +110,7 @@ func (app *application) newNodeCommand() *cobra.Command {
 			}
 			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
 			config.DataDirectory, config.CredentialsFile, config.Controllers = flags.dataDirectory, flags.credentialsFile, flags.controllers
+			setHeapFloor(nodeHeapFloor)
 			return app.runDaemon(ctx, &flags, config.Controllers, func() error { return node.Run(ctx, config) })
 		}),
 	}

@@ -17,6 +17,7 @@ func (app *application) newDAPCommand() *cobra.Command {
 		Long:  "Speak the Debug Adapter Protocol on stdin and stdout or, with --listen, on a loopback TCP port.",
 		Args:  cobra.NoArgs,
 		RunE: app.wrapRun(func(ctx context.Context, _ []string) (err error) {
+			setHeapFloor(adapterHeapFloor)
 			options := dap.Options{ConfigPath: app.getConfigPath()}
 			if listenAddress == "" {
 				err = dap.Serve(ctx, app.Stdin, app.Stdout, options)

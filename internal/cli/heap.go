@@ -1,0 +1,20 @@
+package cli
+
+// The heap floors of the processes on the path of a stop. Their live heaps are a few megabytes,
+// and one stop of a large build allocates about as much, so Go's collector would otherwise run
+// during most stops. journal/stop-latency.md has the figures.
+const (
+	controllerHeapFloor = 32 << 20
+	adapterHeapFloor    = 32 << 20
+	nodeHeapFloor       = 4 << 20
+)
+
+// heapBallast is never touched, so it takes no physical memory. The collector counts it as live,
+// and therefore allows that much more garbage between its cycles.
+var heapBallast []byte
+
+func setHeapFloor(size int) {
+	if len(heapBallast) < size {
+		heapBallast = make([]byte, size)
+	}
+}
