@@ -45,7 +45,7 @@ func (app *application) newStopCommand(getStop func(context.Context, debugger.Ca
 // printStop prints the snapshot under --json, and otherwise the named reports.
 func (app *application) printStop(ctx context.Context, stop *debugger.Stop, reports ...string) error {
 	if app.json {
-		snapshot, err := stop.MarshalSnapshot(ctx)
+		snapshot, err := stop.MarshalNewestSnapshot(ctx)
 		if err != nil {
 			return err
 		}

@@ -31,6 +31,7 @@ type fakePool struct {
 	// calls records the requests that change the build.
 	calls      chan string
 	savedLines []*pb.LogLine
+	newest     *pb.Snapshot
 	end        atomic.Pointer[pb.BuildEnd]
 }
 
@@ -75,8 +76,15 @@ func (p *fakePool) GetProgram(context.Context, *pb.BuildRequest) (*pb.Program, e
 	return testProgram, nil
 }
 
-func (p *fakePool) ListMessages(*pb.ListMessagesRequest, grpc.ServerStreamingServer[pb.MessageList]) error {
+func (p *fakePool) ListMessages(request *pb.ListMessagesRequest, _ grpc.ServerStreamingServer[pb.MessageList]) error {
+	if request.Revision < p.newest.GetRevision() {
+		return status.Error(codes.Aborted, "the revision was replaced")
+	}
 	return nil
+}
+
+func (p *fakePool) GetSnapshot(context.Context, *pb.BuildRequest) (*pb.Snapshot, error) {
+	return p.newest, nil
 }
 
 func (p *fakePool) Resume(_ context.Context, request *pb.ResumeRequest) (*pb.Empty, error) {
@@ -210,4 +218,19 @@ func TestHitNamesOnlyOwnBreakpoints(t *testing.T) {
 	stop := NewStop(pool, testProgram, newPartialSnapshot())
 	require.Equal(t, own, session.ListHitBreakpoints(stop, &pb.Hit{Thread: 3, BreakpointIds: []uint32{39, 40}}))
 	require.Empty(t, session.ListHitBreakpoints(stop, &pb.Hit{Thread: 3, BreakpointIds: []uint32{1}}))
+}
+
+func TestSnapshotMovesOnFromAReplacedRevision(t *testing.T) {
+	pool := newFakePool(t)
+	pool.newest = &pb.Snapshot{Epoch: 1, Revision: 2}
+	document, err := NewStop(pool, testProgram, &pb.Snapshot{Epoch: 1, Revision: 1}).MarshalNewestSnapshot(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, string(document), `"revision":2`)
+}
+
+func TestResumeWithoutASessionNamesTheEpoch(t *testing.T) {
+	pool := newFakePool(t)
+	pool.newest = &pb.Snapshot{Epoch: 7}
+	require.NoError(t, Resume(t.Context(), pool, 1))
+	require.Equal(t, "resume 7", <-pool.calls)
 }
