@@ -21,12 +21,26 @@ epoch protocol each promise something for every interleaving. Three methods were
 The first four were suspected from reading the code, and the simulation was built so that it could reach them. Those found by review alone have unit
 tests, and were not reproduced on real processes. Spin found no defect in either protocol. In particular, keeping the epoch across a failover is safe within its bounds.
 
-Still open:
+## Defects that needed a design
 
-- A drain closes the shard on its healthy owner before the next owner has sealed the log. A backup that dies then, or in the 2 s before, fails the build.
-  The owner would have to keep the shard until the next generation is active.
-- After `restart` of a blocked thread and a resume, the coordinator can still hold the shard's earlier passive state for a moment. With an uncollected failure it ends the build.
-- A drain counts as a crash against a thread that is in a long command.
+| Defect | Choice | Rejected |
+|---|---|---|
+| A backup that died during a drain failed the build, because the healthy owner had closed the shard. | The owner retains an encoded state until a later generation is active, and the planner gives the shard back. A recovery error is an input of the planner, and no longer fatal by itself. | Letting the owner run on until the activation: its commands would run twice at once. |
+| After `restart` and a resume, a stale passive state could end the build. | The node withdraws that state before it confirms the restart, on the same link. | Clearing it in the coordinator: a passive state that is still on its way sets it again. |
+| Drains counted as crashes. | The generation says whether its predecessor's owner was dead. | |
+| A repeated resume reported "not stopped", or ended a later epoch. | The client names the epoch. A successor also accepts that number for the same stop under a new one. | Naming it alone: a resume would fail whenever a failover renumbers the stop. |
+| Hundreds of MB of pending messages closed the node's session. | The coordinator pulls sorted pages and merges them into the client's stream. The cursor is a message's key. | An index as the cursor: it shifts when a shard is recovered on that node during the stop. |
+| A lost output of a command that is not deterministic failed a thread that had sent any message since. | The thread goes back to the command when it uses, sends or returns the output. | Going back during replay: that repeats commands whose outputs are never used, and can diverge where nothing had to fail. |
+
+The rejected options were reasoned about, not built. The retained state is in `sealing.pml`, where `RESTORE_STALE_STATE` shows that it must be
+discarded; it raised the larger case from 665,564 to 841,940 states. The stale passive state and the repeated resume have unit tests only.
+
+With 300 messages of 1 MB in one mailbox, `inspect --json` took 14 s on an overloaded 4-core machine, nearly all of it in the client.
+
+The test for lost outputs hung on a defect that nobody had suspected. `cp in out` has the digest of its input, so its recipe replaced the one that
+could produce that digest, and the regeneration waited for itself. A shard now keeps the first recipe of a digest.
+
+## Reordered lines
 
 For the reordered lines, the choice was between ordering a thread's lines across shards in the coordinator, also after a failover, and not moving a thread
 that has printed. The second is one condition, and the threads that move in the benchmarks do not print first. Its cost for other builds was not measured.

@@ -36,6 +36,7 @@ typedef Host {
 	byte source;		/* the generation being recovered, or 0 */
 	byte sealedCount, longest;
 	byte obsoleteLogs;
+	byte retainedGeneration, retainedState;	/* build.retainedStates */
 	bool isActive, isRunning, hasOpenedShard
 }
 
@@ -63,7 +64,14 @@ inline openLog(state) {
 	host.isActive = false
 }
 
+/* shardHost.surrender. */
 inline closeHost() {
+	if
+	:: host.source == 0 ->
+		host.retainedGeneration = host.generation;
+		host.retainedState = ownLog.stream
+	:: else
+	fi;
 	host.generation = 0;
 	host.source = 0;
 	host.sealedCount = 0;
@@ -71,6 +79,11 @@ inline closeHost() {
 	host.obsoleteLogs = 0;
 	host.isActive = false;
 	host.isRunning = false
+}
+
+inline discardRetainedState() {
+	host.retainedGeneration = 0;
+	host.retainedState = 0
 }
 
 inline dropObsoleteLogs() {
@@ -93,6 +106,14 @@ inline dropObsoleteLogs() {
 #define IS_NEW_SHARD (knownActive == 1 && logs[1].owner == node && !host.hasOpenedShard)
 #endif
 
+#ifdef RESTORE_STALE_STATE
+#define IS_RETAINED_STATE_STALE false
+#define MAY_TAKE_BACK (host.retainedGeneration != 0)
+#else
+#define IS_RETAINED_STATE_STALE (knownActive > host.retainedGeneration)
+#define MAY_TAKE_BACK (host.retainedGeneration != 0 && logs[knownActive].owner == node)
+#endif
+
 /* build.applyShard, for the record (knownCurrent, knownActive). */
 inline applyShard() {
 	host.seenGeneration = knownCurrent;
@@ -109,10 +130,18 @@ inline applyShard() {
 	:: else
 	fi;
 	if
+	:: IS_RETAINED_STATE_STALE -> discardRetainedState()
+	:: else
+	fi;
+	if
 	:: host.generation == 0 && logs[knownCurrent].owner == node ->
 		host.generation = knownCurrent;
 		if
 		:: IS_NEW_SHARD -> openLog(0)
+		:: !IS_NEW_SHARD && MAY_TAKE_BACK ->
+			host.obsoleteLogs = BIT(knownActive);
+			openLog(host.retainedState);
+			discardRetainedState()
 		:: else ->
 #ifdef RECOVER_NEWEST_GENERATION
 			host.source = knownCurrent - 1
@@ -151,6 +180,7 @@ inline sealCopy() {
 inline restoreShard() {
 	host.obsoleteLogs = BIT(host.source);
 	openLog(host.longest);
+	discardRetainedState();
 	host.source = 0;
 	host.sealedCount = 0;
 	host.longest = 0;

@@ -17,7 +17,7 @@ def fill(parent):
     for _ in range(3):
         send_message(parent, "x" * 1000000)
 def main():
-    for _ in range(10):
+    for _ in range(7):
         for thread in [spawn_thread(fill, get_current_thread()) for _ in range(10)]:
             join_thread(thread)
     print("filled")
@@ -29,7 +29,7 @@ def main():
 		return strings.Contains(cluster.Run("refresh", build).RequireSuccess(t), "1 sleep")
 	})
 	messages := cluster.Inspect(build).Messages
-	require.Len(t, messages, 300)
+	require.Len(t, messages, 210)
 	for index, message := range messages {
 		require.EqualValues(t, index%3+1, message.Sequence)
 		require.Len(t, message.Value, 1000002)
