@@ -1,0 +1,86 @@
+package isolation
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// quietSocket reads and writes without announcing a system call to the Go scheduler, which is safe
+// because the socket never blocks. The announcement wakes the runtime's monitor thread, which then
+// polls every 20 µs: on a node that is idle between frames, that costs more than the frames do.
+// journal/wakeups.md has the figures.
+type quietSocket struct {
+	net.Conn
+	raw syscall.RawConn
+	// One goroutine at a time reads, and one writes, as tls.Conn ensures.
+	reading, writing transfer
+}
+
+// transfer is the state of one read or write. It exists so that neither allocates a closure.
+type transfer struct {
+	trap    uintptr
+	buffer  []byte
+	size    int
+	errno   syscall.Errno
+	attempt func(descriptor uintptr) (done bool)
+}
+
+func wrapSocket(socket net.Conn) net.Conn {
+	unixSocket, isUnix := socket.(*net.UnixConn)
+	if !isUnix {
+		return socket
+	}
+	raw, err := unixSocket.SyscallConn()
+	if err != nil {
+		// The socket is closed, as its first use will report.
+		return socket
+	}
+	s := &quietSocket{Conn: socket, raw: raw, reading: transfer{trap: unix.SYS_RECVFROM}, writing: transfer{trap: unix.SYS_SENDTO}}
+	s.reading.attempt, s.writing.attempt = s.reading.callKernel, s.writing.callKernel
+	return s
+}
+
+func (t *transfer) callKernel(descriptor uintptr) bool {
+	size, _, errno := unix.RawSyscall6(t.trap, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)), unix.MSG_NOSIGNAL, 0, 0)
+	t.size, t.errno = int(size), errno
+	return errno != unix.EAGAIN
+}
+
+// run makes one successful system call on buffer, which is not empty. wait is the RawConn's Read or Write.
+func (t *transfer) run(wait func(func(uintptr) bool) error, buffer []byte) (int, error) {
+	t.buffer = buffer
+	err := wait(t.attempt)
+	t.buffer = nil
+	if err != nil {
+		return 0, err
+	}
+	if t.errno != 0 {
+		return 0, os.NewSyscallError("socket", t.errno)
+	}
+	return t.size, nil
+}
+
+func (s *quietSocket) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	size, err := s.reading.run(s.raw.Read, buffer)
+	if size == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return size, err
+}
+
+func (s *quietSocket) Write(buffer []byte) (total int, err error) {
+	for total < len(buffer) && err == nil {
+		var size int
+		size, err = s.writing.run(s.raw.Write, buffer[total:])
+		total += size
+	}
+	return total, err
+}
