@@ -8,11 +8,9 @@ import (
 
 	"allstop/internal/cli"
 	"allstop/internal/command"
-	"allstop/internal/isolation"
 )
 
 func main() {
 	command.RunHelperIfRequested()
-	isolation.RunChildIfRequested()
 	os.Exit(cli.Execute(context.Background(), os.Args[1:], cli.Streams{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
 }

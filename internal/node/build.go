@@ -12,7 +12,7 @@ import (
 
 	"allstop/internal/command"
 	"allstop/internal/epoch"
-	"allstop/internal/isolation"
+	"allstop/internal/interpreter"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -48,7 +48,7 @@ type build struct {
 	fatalError        string
 
 	source      *pb.Program
-	program     *isolation.Program
+	program     *interpreter.Program
 	breakpoints *pb.BreakpointSet
 
 	// table is indexed by shard id.
@@ -276,7 +276,7 @@ func (b *build) resendState() {
 
 func (b *build) loadProgram() {
 	index := workspace.NewIndex(func() ([]byte, error) { return b.node.artifacts.Read(b.ctx, b.id, b.source.Workspace) })
-	program, err := isolation.Load(b.ctx, b.source, index)
+	program, err := interpreter.Load(b.ctx, b.source, index)
 	b.runLocked(func() {
 		if err != nil {
 			if b.ctx.Err() == nil {

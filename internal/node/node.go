@@ -96,7 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	n := &node{
 		ctx:              ctx,
 		dialer:           transport.NewDialer(credentials),
-		interpreterSlots: make(chan struct{}, 256), // Requests in flight; each interpreter process has its own slots.
+		interpreterSlots: make(chan struct{}, runtime.GOMAXPROCS(0)-1),
 		builds:           map[uint64]*build{},
 	}
 	defer n.dialer.Close()

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"allstop/internal/interpreter"
-	"allstop/internal/isolation"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -21,7 +20,7 @@ type thread struct {
 	// image is the thread's logged state, which only the shard changes.
 	image *pb.ThreadImage
 	// interpreter is nil until the thread has started.
-	interpreter *isolation.Thread
+	interpreter *interpreter.Thread
 
 	status runStatus
 	// wake carries the signal that makes a parked thread active; nil until the goroutine exists.
