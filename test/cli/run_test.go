@@ -4,6 +4,7 @@ package cli_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -102,9 +103,13 @@ def main():
 	require.Equal(t, "cancelled", harness.Decode[dapclient.Build](t, stdout.String()).State)
 	commandPID, parentPID, _ := strings.Cut(strings.TrimSpace(readFile(t, pidPath)), " ")
 	require.NoDirExists(t, "/proc/"+commandPID)
-	// The command's parent exits after the node, and is a zombie until init reaps it.
+	require.NotEmpty(t, parentPID)
+	// The command's parent exits after the node, and is a zombie until init reaps it. The state is that
+	// of the main thread, so the thread count must show that no other thread runs.
 	if parentStatus, err := os.ReadFile("/proc/" + parentPID + "/status"); err == nil {
-		require.Contains(t, string(parentStatus), "State:\tZ")
+		require.Regexp(t, `(?s)\nState:\t[ZX] .*\nThreads:\t[01]\n`, string(parentStatus))
+	} else {
+		require.True(t, os.IsNotExist(err) || errors.Is(err, syscall.ESRCH), err)
 	}
 	entries, err := os.ReadDir(temporaryDirectory)
 	require.NoError(t, err)
