@@ -111,10 +111,10 @@ b-1: stopped by a breakpoint
 
 func TestFailurePageIsThatOfTheRootCause(t *testing.T) {
 	pages := []failurePage{
-		{"retried\n  at f", []byte("retried")},
-		{"root cause\n  at g", []byte("root")},
-		{"join_thread: root cause\n  at main", []byte("joiner")},
+		{failure: "retried\n  at f", content: []byte("retried")},
+		{failure: "root cause\n  at g", content: []byte("root")},
+		{failure: "join_thread: root cause\n  at main", content: []byte("joiner")},
 	}
-	require.Equal(t, "root", string(selectFailurePage(pages, "thread 1 failed: join_thread: root cause")))
-	require.Equal(t, "joiner", string(selectFailurePage(pages, "the event log is incomplete")))
+	require.Equal(t, "root", string(selectFailurePage(pages, "thread 1 failed: join_thread: root cause").content))
+	require.Equal(t, "joiner", string(selectFailurePage(pages, "the event log is incomplete").content))
 }

@@ -24,6 +24,8 @@ type failurePage struct {
 	// failure is the message and the stack of the thread that the page focuses on.
 	failure string
 	content []byte
+	// earlierFailures are the root failures of the previous stops.
+	earlierFailures []htmlreport.Failure
 }
 
 // runWithFailureReport runs a build under a debug session that renders a page at each failure of a
@@ -64,17 +66,29 @@ func (app *application) runWithFailureReport(ctx context.Context, pool *client.C
 		return err
 	}
 	if status.State == pb.BuildState_BUILD_STATE_FAILED {
-		if len(pages) == 0 {
-			fmt.Fprintln(app.Stderr, "No report was written, because no thread stopped at a failure.")
-		} else if err := app.writePage(flags.reportPath, selectFailurePage(pages, status.End.GetError())); err != nil {
+		if err := app.writeFailureReport(flags.reportPath, pages, status.End.GetError()); err != nil {
 			_ = writeText(app.Stderr, err.Error())
 		}
 	}
 	return app.reportResult(ctx, pool, status, flags.outputDirectory)
 }
 
+// writeFailureReport also prints the first earlier failure, which buildError omits if a thread collected it.
+func (app *application) writeFailureReport(path string, pages []failurePage, buildError string) error {
+	if len(pages) == 0 {
+		return writeText(app.Stderr, "No report was written, because no thread stopped at a failure.")
+	}
+	page := selectFailurePage(pages, buildError)
+	if failures := page.earlierFailures; len(failures) > 0 {
+		_ = writeText(app.Stderr, fmt.Sprintf("%s preceded that of the build. The first, in thread %s: %s",
+			debugger.FormatCount(len(failures), "failure"), failures[0].Thread, failures[0].Text))
+	}
+	return app.writePage(path, page.content)
+}
+
 // recordFailures handles stops until ctx ends or the limit is reached, and returns their pages in order.
 func (app *application) recordFailures(ctx context.Context, session *debugger.Session, stops <-chan *debugger.Stop) (pages []failurePage) {
+	var failures []htmlreport.Failure
 	for len(pages) < failurePageLimit {
 		var stop *debugger.Stop
 		select {
@@ -83,9 +97,17 @@ func (app *application) recordFailures(ctx context.Context, session *debugger.Se
 			return pages
 		}
 		if hit := stop.GetPrimaryHit(); hit.GetReason() == pb.HitReason_HIT_REASON_FAILURE {
-			if content, err := htmlreport.Render(ctx, stop); err == nil {
-				pages = append(pages, failurePage{failure: hit.Text, content: content})
-			}
+			// Rendering fails only if ctx has ended or another user has resumed the build.
+			_ = stop.InspectNewestRevision(ctx, func(revised *debugger.Stop) error {
+				content, err := htmlreport.Render(ctx, revised, failures)
+				if err == nil {
+					pages = append(pages, failurePage{failure: revised.GetPrimaryHit().GetText(), content: content, earlierFailures: failures})
+				}
+				return err
+			})
+		}
+		for _, hit := range stop.ListRootFailures() {
+			failures = append(failures, htmlreport.Failure{Thread: stop.FormatThread(hit.Thread), Text: strings.TrimSpace(hit.Text)})
 		}
 		// This session causes the stops at failures and at breakpoint(). Any other belongs to a user.
 		isOwnStop := slices.ContainsFunc(stop.GetSnapshot().Hits, func(hit *pb.Hit) bool {
@@ -104,11 +126,11 @@ func (app *application) recordFailures(ctx context.Context, session *debugger.Se
 
 // selectFailurePage returns the first page whose failure is part of buildError: the root cause,
 // which the failures of its joiners quote. Without such a page it returns the last.
-func selectFailurePage(pages []failurePage, buildError string) []byte {
+func selectFailurePage(pages []failurePage, buildError string) failurePage {
 	for _, page := range pages {
 		if message, _, _ := strings.Cut(page.failure, "\n"); strings.Contains(buildError, message) {
-			return page.content
+			return page
 		}
 	}
-	return pages[len(pages)-1].content
+	return pages[len(pages)-1]
 }

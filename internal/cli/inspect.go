@@ -40,7 +40,7 @@ With --json, print the whole snapshot. Two inspections of one revision are ident
 		}
 		stop, err := debugger.GetStop(ctx, pool, build)
 		if status.Code(err) == codes.FailedPrecondition {
-			return fmt.Errorf("%w\n`allstop pause %s` stops a running build", err, client.FormatBuildID(build))
+			return explainMissingStop(ctx, pool, build, err)
 		}
 		if err != nil {
 			return err
@@ -51,14 +51,16 @@ With --json, print the whole snapshot. Two inspections of one revision are ident
 		if htmlPath == "" {
 			return app.printStop(ctx, stop, "summary", "stacks")
 		}
-		page, err := htmlreport.Render(ctx, stop)
-		if err != nil {
-			return err
-		}
-		if err := app.writePage(htmlPath, page); err != nil {
-			return err
-		}
-		return app.printStop(ctx, stop, "summary")
+		return stop.InspectNewestRevision(ctx, func(stop *debugger.Stop) error {
+			page, err := htmlreport.Render(ctx, stop, nil)
+			if err != nil {
+				return err
+			}
+			if err := app.writePage(htmlPath, page); err != nil {
+				return err
+			}
+			return app.printStop(ctx, stop, "summary")
+		})
 	})
 	command.ValidArgsFunction = func(command *cobra.Command, arguments []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
 		if len(arguments) == 1 {
@@ -69,6 +71,14 @@ With --json, print the whole snapshot. Two inspections of one revision are ident
 	command.Flags().StringVar(&htmlPath, "html", "", "write a self-contained page with charts of the stop to `FILE`")
 	app.addJSONFlag(command)
 	return command
+}
+
+// explainMissingStop adds the commands that help to err, which says that build is not stopped.
+func explainMissingStop(ctx context.Context, pool *client.Client, build uint64, err error) error {
+	if buildStatus, statusErr := pool.GetBuild(ctx, build); statusErr == nil && buildStatus.End != nil {
+		return fmt.Errorf("%w\n`allstop wait %s` prints its outcome; `allstop debug FILE` runs it again and stops where a thread fails", err, client.FormatBuildID(build))
+	}
+	return fmt.Errorf("%w\n`allstop pause %s` stops a running build", err, client.FormatBuildID(build))
 }
 
 func (app *application) writePage(path string, page []byte) error {

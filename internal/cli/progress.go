@@ -148,10 +148,10 @@ func describeCondition(status *pb.BuildStatus) string {
 }
 
 func describeThreads(status *pb.BuildStatus) string {
-	text := fmt.Sprintf("%s on %s, %d ended", debugger.FormatCount(int(status.LiveThreadCount), "thread"),
-		debugger.FormatCount(int(status.NodeCount), "node"), status.EndedThreadCount)
+	text := fmt.Sprintf("%s on %s, %s ended", debugger.FormatCount(int(status.LiveThreadCount), "thread"),
+		debugger.FormatCount(int(status.NodeCount), "node"), debugger.FormatNumber(int(status.EndedThreadCount)))
 	if status.FailedThreadCount > 0 {
-		text += fmt.Sprintf(", %d failed", status.FailedThreadCount)
+		text += ", " + debugger.FormatNumber(int(status.FailedThreadCount)) + " failed"
 	}
 	return text
 }

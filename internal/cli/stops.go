@@ -44,8 +44,13 @@ func (app *application) newStopCommand(getStop func(context.Context, debugger.Ca
 
 // printStop prints the snapshot under --json, and otherwise the named reports.
 func (app *application) printStop(ctx context.Context, stop *debugger.Stop, reports ...string) error {
+	return stop.InspectNewestRevision(ctx, func(stop *debugger.Stop) error { return app.printRevision(ctx, stop, reports) })
+}
+
+// printRevision is printStop for one revision. It prints nothing if that revision was replaced.
+func (app *application) printRevision(ctx context.Context, stop *debugger.Stop, reports []string) error {
 	if app.json {
-		snapshot, err := stop.MarshalNewestSnapshot(ctx)
+		snapshot, err := stop.MarshalSnapshot(ctx)
 		if err != nil {
 			return err
 		}

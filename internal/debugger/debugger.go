@@ -33,6 +33,23 @@ func GetStop(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
 	return fetchStop(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
 }
 
+// IsRevisionReplaced reports whether a request failed because its revision is no longer the newest.
+func IsRevisionReplaced(err error) bool { return status.Code(err) == codes.Aborted }
+
+// InspectNewestRevision calls inspect with this revision, and again with the newest one whenever
+// inspect fails because its revision was replaced.
+func (s *Stop) InspectNewestRevision(ctx context.Context, inspect func(*Stop) error) error {
+	for {
+		err := inspect(s)
+		if !IsRevisionReplaced(err) {
+			return err
+		}
+		if s, err = GetStop(ctx, s.caller, s.snapshot.Build); err != nil {
+			return err
+		}
+	}
+}
+
 // Refresh admits the threads that confirmed late, and returns the resulting revision.
 func Refresh(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
 	return fetchStop(ctx, caller, build, pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: build})

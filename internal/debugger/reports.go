@@ -18,6 +18,8 @@ const (
 	sampleSize = 4
 	// rowLimit bounds the rows of a report section that no filter can narrow.
 	rowLimit = 50
+	// waitRootLimit bounds the ends of wait chains that get a line each; the others are merged by stack.
+	waitRootLimit = 8
 	// stackDepthLimit bounds the frames that a report prints for one stack.
 	stackDepthLimit = 40
 	// valueWidth bounds the characters that a report prints for one message.
@@ -105,7 +107,7 @@ func (s *Stop) writeSummary(text *strings.Builder) {
 		nodes[thread.Node] = true
 	}
 	fmt.Fprintf(text, "%s on %s: %s; %s\n", FormatCount(len(threads), "thread"), FormatCount(len(nodes), "node"),
-		joinSample(statuses, len(statuses), func(status string) string { return formatNumber(threadCounts[status]) + " " + status }),
+		joinSample(statuses, len(statuses), func(status string) string { return FormatNumber(threadCounts[status]) + " " + status }),
 		FormatCount(s.countPendingMessages(), "pending message"))
 	if hit := s.GetPrimaryHit(); hit.GetText() != "" {
 		fmt.Fprintf(text, "Thread %s: %s\n", s.FormatThread(hit.Thread), safetext.EscapeLines(strings.TrimSpace(hit.Text)))
@@ -151,7 +153,7 @@ func (s *Stop) writeStacks(text *strings.Builder, threads []*Thread) {
 		}
 		status := group.FormatStatus()
 		if group.HitCount > 0 {
-			status += ", " + formatNumber(group.HitCount) + " hit"
+			status += ", " + FormatNumber(group.HitCount) + " hit"
 		}
 		fmt.Fprintf(text, "%s [%s]: %s\n", FormatCount(len(group.Threads), "thread"), status, s.formatThreads(group.Threads))
 		for _, frame := range group.Frames[:min(len(group.Frames), stackDepthLimit)] {
@@ -208,7 +210,7 @@ func (s *Stop) writeMessages(ctx context.Context, text *strings.Builder, argumen
 		fmt.Fprintf(text, "%s to %s, %s\n", FormatCount(len(received), "message"), s.FormatThread(receiver.ID), describePosition(receiver))
 		for index, message := range received {
 			if thread == 0 && index == 2*sampleSize {
-				fmt.Fprintf(text, "    ... and %s more; `messages %d` lists all\n", formatNumber(len(received)-index), receiver.ID)
+				fmt.Fprintf(text, "    ... and %s more; `messages %d` lists all\n", FormatNumber(len(received)-index), receiver.ID)
 				break
 			}
 			value := fmt.Sprintf("%.*s", valueWidth, message.Value)
@@ -224,15 +226,27 @@ func (s *Stop) writeMessages(ctx context.Context, text *strings.Builder, argumen
 func (s *Stop) writeWaits(text *strings.Builder) {
 	graph := s.BuildWaitGraph()
 	s.writeDeadlock(text, graph)
-	fmt.Fprintf(text, "%s of %s blocked until another thread acts\n", formatNumber(len(graph.Blocked)), FormatCount(len(s.snapshot.Threads), "thread"))
+	fmt.Fprintf(text, "%s of %s blocked until another thread acts\n", FormatNumber(len(graph.Blocked)), FormatCount(len(s.snapshot.Threads), "thread"))
 	writeRows(text, MergeStacks(graph.Blocked), func(group *StackGroup) {
 		fmt.Fprintf(text, "    %s: %s\n", describePosition(group.Threads[0]), s.formatThreads(group.Threads))
 	})
 	if len(graph.Roots) > 0 {
 		text.WriteString("Chains of waits end at:\n")
 	}
-	writeRows(text, graph.Roots, func(root WaitRoot) {
-		fmt.Fprintf(text, "    %s, %s; awaited by %s\n", s.FormatThread(root.Thread.ID), describePosition(root.Thread), s.formatThreads(root.Waiters))
+	var otherRoots []*Thread
+	for index, root := range graph.Roots {
+		if index >= waitRootLimit {
+			otherRoots = append(otherRoots, root.Thread)
+			continue
+		}
+		position := describePosition(root.Thread)
+		if root.Thread.IsStopped() && root.Thread.Blocked && !s.isBlocked(root.Thread) {
+			position += ", about to wake"
+		}
+		fmt.Fprintf(text, "    %s, %s; awaited by %s\n", s.FormatThread(root.Thread.ID), position, s.formatThreads(root.Waiters))
+	}
+	writeRows(text, MergeStacks(otherRoots), func(group *StackGroup) {
+		fmt.Fprintf(text, "    %s, %s: %s\n", FormatCount(len(group.Threads), "more thread"), describePosition(group.Threads[0]), s.formatThreads(group.Threads))
 	})
 }
 
@@ -264,6 +278,6 @@ func writeRows[Row any](text *strings.Builder, rows []Row, writeRow func(Row)) {
 		writeRow(row)
 	}
 	if len(rows) > rowLimit {
-		fmt.Fprintf(text, "... and %s more\n", formatNumber(len(rows)-rowLimit))
+		fmt.Fprintf(text, "... and %s more\n", FormatNumber(len(rows)-rowLimit))
 	}
 }

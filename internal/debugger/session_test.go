@@ -220,12 +220,17 @@ func TestHitNamesOnlyOwnBreakpoints(t *testing.T) {
 	require.Empty(t, session.ListHitBreakpoints(stop, &pb.Hit{Thread: 3, BreakpointIds: []uint32{1}}))
 }
 
-func TestSnapshotMovesOnFromAReplacedRevision(t *testing.T) {
+func TestInspectionMovesOnFromAReplacedRevision(t *testing.T) {
 	pool := newFakePool(t)
 	pool.newest = &pb.Snapshot{Epoch: 1, Revision: 2}
-	document, err := NewStop(pool, testProgram, &pb.Snapshot{Epoch: 1, Revision: 1}).MarshalNewestSnapshot(t.Context())
+	var revisions []uint32
+	err := NewStop(pool, testProgram, &pb.Snapshot{Epoch: 1, Revision: 1}).InspectNewestRevision(t.Context(), func(stop *Stop) error {
+		revisions = append(revisions, stop.GetSnapshot().Revision)
+		_, err := stop.RunReport(t.Context(), "messages")
+		return err
+	})
 	require.NoError(t, err)
-	require.Contains(t, string(document), `"revision":2`)
+	require.Equal(t, []uint32{1, 2}, revisions)
 }
 
 func TestResumeWithoutASessionNamesTheEpoch(t *testing.T) {

@@ -5,9 +5,6 @@ import (
 	"context"
 	"encoding/json"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"allstop/internal/client"
 )
 
@@ -31,19 +28,6 @@ type threadDocument struct {
 	Attempt      *uint32 `json:"attempt,omitempty"`
 	PendingCount *uint32 `json:"pending_count,omitempty"`
 	Frames       []Frame `json:"frames"`
-}
-
-// MarshalNewestSnapshot is MarshalSnapshot, but moves on to the newest revision if this one is replaced meanwhile.
-func (s *Stop) MarshalNewestSnapshot(ctx context.Context) ([]byte, error) {
-	for {
-		document, err := s.MarshalSnapshot(ctx)
-		if status.Code(err) != codes.Aborted {
-			return document, err
-		}
-		if s, err = GetStop(ctx, s.caller, s.snapshot.Build); err != nil {
-			return nil, err
-		}
-	}
 }
 
 // MarshalSnapshot returns the JSON of `inspect --json` and allstop/snapshot, without a final

@@ -2,6 +2,7 @@ package debugger
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -189,6 +190,33 @@ Join cycle of 2 threads: 2 (src/2.c) -> 3 (src/3.c) -> 2 (src/2.c)
 Chains of waits end at:
     4 (src/4.c), receive in compile_unit at lib/cc.star:2; awaited by 1 (src/1.c)
 `, text)
+}
+
+func TestWaitsReportMergesManyRoots(t *testing.T) {
+	const endedThread = 999
+	threads := []*pb.SnapshotThread{newJoiner(1, 2), newJoiner(2, endedThread)}
+	for id := uint32(3); id < 200; id += 2 {
+		threads = append(threads, newJoiner(id, id+1), newThread(id+1, pb.Activity_ACTIVITY_COMMAND))
+	}
+	text, err := NewStop(nil, testProgram, newSnapshot(threads...)).RunReport(t.Context(), "waits")
+	require.NoError(t, err)
+	require.Contains(t, text, "2 (src/2.c), join in compile_unit at lib/cc.star:2, about to wake; awaited by 1 (src/1.c)\n")
+	require.Equal(t, waitRootLimit, strings.Count(text, "awaited by"))
+	require.Contains(t, text, "    92 more threads, command in compile_unit at lib/cc.star:2: 18 (src/18.c), ")
+}
+
+func TestOnlyAStopThatNobodyAwaitsHasOnlyPropagatedFailures(t *testing.T) {
+	propagated := &pb.Hit{Reason: pb.HitReason_HIT_REASON_FAILURE, Text: "join_thread: thread 2 (unit) on node-1 failed in attempt 2: fail: x"}
+	root := &pb.Hit{Reason: pb.HitReason_HIT_REASON_FAILURE, Text: "join_thread: for parameter thread: got int, want Thread"}
+	require.True(t, NewStop(nil, testProgram, &pb.Snapshot{Hits: []*pb.Hit{propagated}}).HasOnlyPropagatedFailures())
+	for name, snapshot := range map[string]*pb.Snapshot{
+		"no hit":         {},
+		"root failure":   {Hits: []*pb.Hit{propagated, root}},
+		"pause":          {Hits: []*pb.Hit{propagated}, PausedBy: "alice"},
+		"cancelled step": {Hits: []*pb.Hit{propagated}, StepCancelled: true},
+	} {
+		require.False(t, NewStop(nil, testProgram, snapshot).HasOnlyPropagatedFailures(), name)
+	}
 }
 
 func TestBuildScopeIsAnsweredLocally(t *testing.T) {

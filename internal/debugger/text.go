@@ -11,14 +11,15 @@ func FormatCount(count int, noun string) string {
 	if count != 1 {
 		noun += "s"
 	}
-	return formatNumber(count) + " " + noun
+	return FormatNumber(count) + " " + noun
 }
 
-func formatNumber(number int) string {
+// FormatNumber returns a number of at least 0 with thousands separators.
+func FormatNumber(number int) string {
 	if number < 1000 {
 		return strconv.Itoa(number)
 	}
-	return fmt.Sprintf("%s,%03d", formatNumber(number/1000), number%1000)
+	return fmt.Sprintf("%s,%03d", FormatNumber(number/1000), number%1000)
 }
 
 // joinSample formats the first limit elements and counts the rest: "a, b and 7 more".
@@ -29,7 +30,7 @@ func joinSample[Element any](elements []Element, limit int, format func(Element)
 	}
 	sample := strings.Join(texts, ", ")
 	if len(elements) > limit {
-		sample += " and " + formatNumber(len(elements)-limit) + " more"
+		sample += " and " + FormatNumber(len(elements)-limit) + " more"
 	}
 	return sample
 }

@@ -7,6 +7,7 @@ package htmlreport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"embed"
 	"fmt"
@@ -38,9 +39,11 @@ type page struct {
 	Revision               uint32
 	Hazards                []string
 	ThreadCount            int
+	NodeCount              int
 	MessageCount           int
 	Statuses               []statusCount
 	Focus                  *focus
+	EarlierFailures        failureList
 	Icicle                 *icicleCell
 	Nodes                  nodeMap
 	Mailboxes              mailboxList
@@ -49,8 +52,9 @@ type page struct {
 }
 
 // Render returns the page for stop. It fetches variables and messages from the build, which must
-// still be stopped; where that fails, the page shows the error in their place.
-func Render(ctx context.Context, stop *debugger.Stop) ([]byte, error) {
+// still be stopped; where that fails, the page shows the error in their place. It fails if the
+// revision was replaced meanwhile. earlierFailures are those of the build's previous stops, if known.
+func Render(ctx context.Context, stop *debugger.Stop, earlierFailures []Failure) ([]byte, error) {
 	style, err := assets.ReadFile("page.css")
 	if err != nil {
 		return nil, err
@@ -61,22 +65,30 @@ func Render(ctx context.Context, stop *debugger.Stop) ([]byte, error) {
 	}
 	snapshot, threads := stop.GetSnapshot(), stop.ListThreads(debugger.Filter{})
 	groups := debugger.MergeStacks(threads)
+	focus, focusErr := newFocus(ctx, stop)
+	mailboxes, mailboxErr := newMailboxList(ctx, stop)
+	if err := cmp.Or(focusErr, mailboxErr); err != nil {
+		return nil, err
+	}
 	data := page{
 		Style: template.CSS(style), Script: template.JS(script),
 		Build: client.FormatBuildID(snapshot.Build), MainFile: stop.GetProgram().MainFile, Cause: stop.Describe(),
 		Epoch: snapshot.Epoch, Revision: snapshot.Revision,
 		Hazards:     strings.FieldsFunc(stop.DescribeHazards(), func(r rune) bool { return r == '\n' }),
 		ThreadCount: len(threads), Statuses: countStatuses(threads),
-		Focus:     newFocus(ctx, stop),
+		Focus: focus, EarlierFailures: newFailureList(earlierFailures),
 		Icicle:    newIcicle(groups),
 		Nodes:     newNodeMap(snapshot, threads),
-		Mailboxes: newMailboxList(ctx, stop),
+		Mailboxes: mailboxes,
 		WaitGraph: newWaitDiagram(stop, groups),
 		Table:     newThreadTable(groups),
 	}
+	nodes := map[string]bool{}
 	for _, thread := range threads {
 		data.MessageCount += int(thread.PendingCount)
+		nodes[thread.Node] = true
 	}
+	data.NodeCount = len(nodes)
 	var document bytes.Buffer
 	if err := pageTemplate.Execute(&document, data); err != nil {
 		return nil, fmt.Errorf("render the report of build %s: %w", data.Build, err)

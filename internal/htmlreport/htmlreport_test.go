@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/debugger"
 	"allstop/internal/pb"
@@ -47,14 +49,15 @@ func newTestStop(threadCount uint32, text string) *debugger.Stop {
 	return debugger.NewStop(resumedBuild{}, program, snapshot)
 }
 
-func renderPage(t *testing.T, stop *debugger.Stop) string {
-	page, err := Render(t.Context(), stop)
+func renderPage(t *testing.T, stop *debugger.Stop, earlierFailures ...Failure) string {
+	page, err := Render(t.Context(), stop, earlierFailures)
 	require.NoError(t, err)
 	return string(page)
 }
 
 func TestTextFromTheBuildStaysText(t *testing.T) {
-	page := renderPage(t, newTestStop(3, "</script><img src=x>\"'\u202e\x1b"))
+	const text = "</script><img src=x>\"'\u202e\x1b"
+	page := renderPage(t, newTestStop(3, text), Failure{Thread: text, Text: text})
 	require.Equal(t, 1, strings.Count(page, "</script>"))
 	for _, forbidden := range []string{"<img", "\u202e", "\x1b", "ZgotmplZ"} {
 		require.NotContains(t, page, forbidden)
@@ -80,5 +83,34 @@ func TestWaitingThreadsAreLeftOfTheThreadsTheyWaitFor(t *testing.T) {
 	stop := newTestStop(4, "unit")
 	for _, vertex := range newWaitDiagram(stop, debugger.MergeStacks(stop.ListThreads(debugger.Filter{}))).Vertices {
 		require.Equal(t, int(vertex.threads[0].ID)-1, vertex.column)
+	}
+}
+
+func TestEarlierFailuresAreGroupedAndBounded(t *testing.T) {
+	var failures []Failure
+	for index := range 2 * (failureGroupLimit + 3) {
+		failures = append(failures, Failure{Thread: fmt.Sprint(index), Text: fmt.Sprint("cause-", index/2)})
+	}
+	page := renderPage(t, newTestStop(3, "unit"), failures...)
+	require.Contains(t, page, `2 times, first in thread 2</p><pre class="hazard">cause-1</pre>`)
+	require.Equal(t, failureGroupLimit, strings.Count(page, "cause-"))
+	require.Contains(t, page, "And 6 more failures.")
+}
+
+type revisedBuild struct{}
+
+func (revisedBuild) CallBuild(context.Context, uint64, func(context.Context, grpc.ClientConnInterface) error) error {
+	return status.Error(codes.Aborted, "the revision was replaced")
+}
+
+func TestReplacedRevisionGivesNoPage(t *testing.T) {
+	for name, removeRequests := range map[string]func(*pb.Snapshot){
+		"messages": func(snapshot *pb.Snapshot) { snapshot.Hits = nil },
+		"locals":   func(snapshot *pb.Snapshot) { snapshot.Threads[0].PendingCount = 0 },
+	} {
+		stop := newTestStop(1, "unit")
+		removeRequests(stop.GetSnapshot())
+		_, err := Render(t.Context(), debugger.NewStop(revisedBuild{}, stop.GetProgram(), stop.GetSnapshot()), nil)
+		require.True(t, debugger.IsRevisionReplaced(err), name)
 	}
 }

@@ -3,6 +3,7 @@ package htmlreport
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"allstop/internal/client"
@@ -18,6 +19,7 @@ const (
 	mailboxLimit       = 8
 	messageSampleCount = 2
 	messageWidth       = 120
+	failureGroupLimit  = 10
 )
 
 // focus shows the thread that explains the stop.
@@ -38,12 +40,12 @@ type sourceLine struct {
 	IsCurrent bool
 }
 
-// newFocus returns nil unless a stopped thread with a stack has hit.
-func newFocus(ctx context.Context, stop *debugger.Stop) *focus {
+// newFocus returns nil unless a stopped thread with a stack has hit. It fails only if the revision was replaced.
+func newFocus(ctx context.Context, stop *debugger.Stop) (*focus, error) {
 	hit := stop.GetPrimaryHit()
-	thread, err := stop.GetThread(hit.GetThread())
-	if err != nil || len(thread.Frames) == 0 {
-		return nil
+	thread, _ := stop.GetThread(hit.GetThread())
+	if thread == nil || len(thread.Frames) == 0 {
+		return nil, nil
 	}
 	result := &focus{Thread: thread, Text: strings.TrimSpace(hit.Text), Frames: thread.Frames[:min(len(thread.Frames), frameLimit)]}
 	lines, current := client.ListSourceLines(stop.GetProgram(), thread.Frames[0].File), int(thread.Frames[0].Line)
@@ -51,10 +53,45 @@ func newFocus(ctx context.Context, stop *debugger.Stop) *focus {
 		result.Excerpt = append(result.Excerpt, sourceLine{number, lines[number-1], number == current})
 	}
 	locals, err := stop.Inspect(ctx, debugger.Selector{Scope: debugger.ScopeLocals, Thread: thread.ID}, 0, variableLimit)
+	if debugger.IsRevisionReplaced(err) {
+		return nil, err
+	}
 	if result.Locals = locals.GetChildren(); err != nil {
 		result.LocalsError = err.Error()
 	}
-	return result
+	return result, nil
+}
+
+// Failure is the failure of one thread, with its message and stack.
+type Failure struct {
+	Thread, Text string
+}
+
+// failureList holds the first distinct failures, in the order of their occurrence.
+type failureList struct {
+	Groups       []failureGroup
+	OmittedCount int
+}
+
+// failureGroup is the first of Count failures with equal text.
+type failureGroup struct {
+	Failure
+	Count int
+}
+
+func newFailureList(failures []Failure) failureList {
+	var list failureList
+	for _, failure := range failures {
+		switch index := slices.IndexFunc(list.Groups, func(group failureGroup) bool { return group.Text == failure.Text }); {
+		case index >= 0:
+			list.Groups[index].Count++
+		case len(list.Groups) < failureGroupLimit:
+			list.Groups = append(list.Groups, failureGroup{Failure: failure, Count: 1})
+		default:
+			list.OmittedCount++
+		}
+	}
+	return list
 }
 
 // mailboxList holds the fullest mailboxes.
@@ -72,22 +109,30 @@ type mailbox struct {
 	Selection selection
 }
 
-func newMailboxList(ctx context.Context, stop *debugger.Stop) mailboxList {
+// newMailboxList fails only if the revision was replaced.
+func newMailboxList(ctx context.Context, stop *debugger.Stop) (mailboxList, error) {
 	receivers := stop.ListMailboxes()
 	list := mailboxList{OmittedCount: max(len(receivers)-mailboxLimit, 0)}
 	for _, receiver := range receivers[:min(len(receivers), mailboxLimit)] {
+		samples, err := sampleMessages(ctx, stop, receiver.ID)
+		if debugger.IsRevisionReplaced(err) {
+			return list, err
+		}
+		if err != nil {
+			samples = []string{"The messages are not available: " + err.Error()}
+		}
 		list.Mailboxes = append(list.Mailboxes, mailbox{
 			Thread: receiver, Percent: 100 * float64(receiver.PendingCount) / float64(receivers[0].PendingCount),
-			Samples: sampleMessages(ctx, stop, receiver.ID), Selection: selection{Threads: []uint32{receiver.ID}},
+			Samples: samples, Selection: selection{Threads: []uint32{receiver.ID}},
 		})
 	}
-	return list
+	return list, nil
 }
 
-func sampleMessages(ctx context.Context, stop *debugger.Stop, receiver uint32) []string {
+func sampleMessages(ctx context.Context, stop *debugger.Stop, receiver uint32) ([]string, error) {
 	messages, err := stop.ListMessages(ctx, receiver)
 	if err != nil {
-		return []string{"The messages are not available: " + err.Error()}
+		return nil, err
 	}
 	var samples []string
 	for _, message := range messages {
@@ -95,7 +140,7 @@ func sampleMessages(ctx context.Context, stop *debugger.Stop, receiver uint32) [
 			samples = append(samples, fmt.Sprintf("from %s: %s", stop.FormatThread(message.From), truncateText(message.Value, messageWidth)))
 		}
 	}
-	return samples
+	return samples, nil
 }
 
 // truncateText returns at most width characters of text, the last of them an ellipsis if any is missing.

@@ -61,7 +61,7 @@ func (s *shell) addBreakpoint(ctx context.Context, locationText string, requeste
 	requested.Id = s.lastBreakpointID + 1
 	resolved, err := s.session.ResolveBreakpoint(requested)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", location.File, err)
 	}
 	if err := s.replaceBreakpoints(ctx, append(slices.Clip(s.breakpoints), &breakpoint{resolved: resolved, isTemporary: isTemporary})); err != nil {
 		return err
@@ -150,10 +150,10 @@ func (s *shell) findBreakpoint(number string) (index int, err error) {
 
 func (s *shell) setFailureCatch(ctx context.Context, arguments string) error {
 	event, mode := cutWord(arguments)
-	if event != "failure" || mode != "" && mode != "on" && mode != "off" {
-		return errors.New("expected `catch failure on` or `catch failure off`")
+	if event != "failure" || mode != "" && mode != "on" && mode != "root" && mode != "off" {
+		return errors.New("expected `catch failure on`, `catch failure root` or `catch failure off`")
 	}
-	s.stopOnFailure = mode != "off"
+	s.stopOnFailure, s.skipsPropagatedFailures = mode != "off", mode == "root"
 	return s.replaceBreakpoints(ctx, s.breakpoints)
 }
 
@@ -219,7 +219,9 @@ func (s *shell) printBreakpoints(context.Context, string) error {
 	for _, breakpoint := range s.breakpoints {
 		s.printf("%s\n", breakpoint.describe())
 	}
-	if s.stopOnFailure {
+	if s.skipsPropagatedFailures {
+		s.printf("The build stops where a thread fails, except by joining a failed thread.\n")
+	} else if s.stopOnFailure {
 		s.printf("The build stops where any thread fails; `catch failure off` changes that.\n")
 	}
 	return nil

@@ -1,6 +1,7 @@
 package terminal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func listCommands() []command {
 		{name: "delete", aliases: []string{"d"}, arguments: "[N]...", summary: "delete breakpoints, or all of them", run: (*shell).deleteBreakpoints},
 		{name: "disable", aliases: []string{"dis"}, arguments: "[N]...", summary: "disable breakpoints", run: newEnableCommand(false)},
 		{name: "enable", arguments: "[N]...", summary: "enable breakpoints", run: newEnableCommand(true)},
-		{name: "catch", arguments: "failure [on|off]", summary: "stop where any thread fails; on by default", run: (*shell).setFailureCatch},
+		{name: "catch", arguments: "failure [on|root|off]", summary: "stop where any thread fails (the default); root skips joins of failed threads", run: (*shell).setFailureCatch},
 		{name: "run", aliases: []string{"r"}, summary: "start the build; after its end, run it again", run: (*shell).runBuild, awaitsStop: true},
 		{name: "start", summary: "run, and stop before the first statement of main", run: (*shell).runToEntry, awaitsStop: true},
 		{name: "continue", aliases: []string{"c", "cont"}, summary: "resume the build until the next stop; Ctrl-C pauses it", run: (*shell).continueBuild, awaitsStop: true, repeats: true},
@@ -48,12 +49,12 @@ func listCommands() []command {
 		{name: "interrupt", summary: "pause a build that another session has resumed", run: (*shell).pauseBuild, awaitsStop: true},
 		{name: "restart", arguments: "[THREAD]", summary: "restart a thread from its checkpoint, at the next continue", run: (*shell).restartThread, needsStop: true},
 		{name: "refresh", summary: "add the threads that confirmed the stop late", run: (*shell).refreshStop, needsStop: true},
-		{name: "thread", aliases: []string{"t"}, arguments: "[N | apply all|N... COMMAND]", summary: "select thread N, or run COMMAND in several threads", run: (*shell).runThreadCommand, needsStop: true},
+		{name: "thread", aliases: []string{"t"}, arguments: "[N | apply THREADS COMMAND]", summary: "select thread N, or run COMMAND in each of THREADS", run: (*shell).runThreadCommand, needsStop: true},
 		{name: "backtrace", aliases: []string{"bt", "where"}, arguments: "[full]", summary: "show the stack of the selected thread; full adds the locals", run: (*shell).printBacktrace, needsStop: true},
 		{name: "frame", aliases: []string{"f"}, arguments: "[N]", summary: "select frame N; 0 is the innermost", run: (*shell).selectFrame, needsStop: true},
 		{name: "up", arguments: "[COUNT]", summary: "select the caller's frame", run: newFrameMoveCommand(1), needsStop: true, repeats: true},
 		{name: "down", arguments: "[COUNT]", summary: "select the callee's frame", run: newFrameMoveCommand(-1), needsStop: true, repeats: true},
-		{name: "print", aliases: []string{"p"}, arguments: "EXPRESSION", summary: "evaluate in the selected frame; cannot change the build", run: (*shell).printExpression, needsStop: true},
+		{name: "print", aliases: []string{"p", "call"}, arguments: "EXPRESSION", summary: "evaluate in the selected frame; cannot change the build", run: (*shell).printExpression, needsStop: true},
 		{name: "display", arguments: "EXPRESSION", summary: "print EXPRESSION at every stop", run: (*shell).addDisplay},
 		{name: "undisplay", summary: "remove all display expressions", run: (*shell).removeDisplays},
 		{name: "list", aliases: []string{"l"}, arguments: "[LOCATION]", summary: "show the submitted source", run: (*shell).listSource, repeats: true},
@@ -68,6 +69,17 @@ func listCommands() []command {
 		command{name: "quit", aliases: []string{"q", "exit"}, summary: "kill a launched build or detach from an attached one, and quit", run: (*shell).quitShell},
 		command{name: "help", aliases: []string{"h"}, arguments: "[COMMAND]", summary: "describe the commands", run: (*shell).printHelp},
 	)
+}
+
+// gdbAlternatives says what replaces the commands of GDB that this debugger lacks.
+var gdbAlternatives = map[string]string{
+	"watch":   "`break LOCATION if CONDITION` stops at a value, and `display EXPRESSION` prints one at every stop",
+	"until":   "use `tbreak LOCATION` and `continue`",
+	"advance": "use `tbreak LOCATION` and `continue`",
+	"whatis":  "use `print type(EXPRESSION)`",
+	"ptype":   "use `print type(EXPRESSION)` or `print dir(EXPRESSION)`",
+	"clear":   "`delete N` deletes a breakpoint",
+	"set":     "the debugger cannot change the build, and has no settings",
 }
 
 func listNames(commands []command) []string {
@@ -91,7 +103,7 @@ func findCommand(commands []command, word string) (command, error) {
 	}
 	switch len(matches) {
 	case 0:
-		return command{}, fmt.Errorf("undefined command %q; try `help`", word)
+		return command{}, fmt.Errorf("undefined command %q; %s", word, cmp.Or(gdbAlternatives[word], "try `help`"))
 	case 1:
 		return matches[0], nil
 	default:
@@ -180,7 +192,8 @@ func (s *shell) printHelp(_ context.Context, word string) error {
 func FormatHelp() string {
 	return formatCommands(listCommands()) + `
 Any unique prefix abbreviates a command. An empty line repeats continue, next, step, finish, up,
-down and list. Tab completes. A LOCATION is FILE:LINE, LINE or FUNCTION.
+down and list. Tab completes. A LOCATION is FILE:LINE, FUNCTION, or a LINE of the file last shown.
+THREADS is "all", a list of ids, or a FILTER without a WORD.
 ` + debugger.FilterHelp + "\n"
 }
 

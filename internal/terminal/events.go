@@ -55,6 +55,9 @@ func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 	previousThread, previousFunction := s.thread, s.listing.function
 	s.stop, s.thread, s.frameIndex = stop, stop.GetSnapshot().FocusThread, 0
 	hit := stop.GetPrimaryHit()
+	if rootFailures := stop.ListRootFailures(); debugger.IsPropagatedFailure(hit) && len(rootFailures) > 0 {
+		hit, s.thread = rootFailures[0], rootFailures[0].Thread
+	}
 	frame, _ := s.getSelectedFrame()
 	isPlainStep := hit.GetReason() == pb.HitReason_HIT_REASON_STEP && stop.CountHits() <= 1 && stop.GetSnapshot().Complete
 	if !isPlainStep {
@@ -62,6 +65,9 @@ func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 	}
 	if text := hit.GetText(); text != "" {
 		s.printf("%s\n", strings.TrimSpace(text))
+	}
+	if debugger.IsPropagatedFailure(hit) && !s.skipsPropagatedFailures {
+		s.printf("This thread joined a failed thread; `catch failure root` skips such stops.\n")
 	}
 	s.printf("%s", stop.DescribeHazards())
 	if !isPlainStep || s.thread != previousThread || frame.Function != previousFunction {

@@ -45,7 +45,7 @@ func (s *shell) startBuild(ctx context.Context, stopOnEntry bool) error {
 		return err
 	}
 	if s.isStarted {
-		return errors.New("the build has started already; `continue` resumes it")
+		return errors.New("the build has started already; `continue` resumes it, and `kill` followed by `run` starts it again from the present files")
 	}
 	if stopOnEntry {
 		breakpoints := s.selectBreakpoints(s.breakpoints)
@@ -122,16 +122,27 @@ func (s *shell) pauseBuild(ctx context.Context, _ string) error {
 	if err := s.session.Pause(ctx); err != nil {
 		return err
 	}
-	return s.waitForStop(ctx)
+	return s.applyEventsUntilStop(ctx, false)
 }
 
 // waitForStop applies events until the build has stopped or ended. Ctrl-C pauses the build.
 func (s *shell) waitForStop(ctx context.Context) error {
+	return s.applyEventsUntilStop(ctx, s.skipsPropagatedFailures)
+}
+
+func (s *shell) applyEventsUntilStop(ctx context.Context, skipsPropagatedFailures bool) error {
 	for s.stop == nil && s.endStatus == nil && s.connectionErr == nil {
 		select {
 		case event := <-s.events:
-			s.handleEvent(ctx, event)
+			// A stop from which the resume is refused is shown like any other.
+			isSkipped := skipsPropagatedFailures && event.Kind == debugger.EventStopped &&
+				event.Stop.HasOnlyPropagatedFailures() && s.session.Resume(ctx, event.Stop) == nil
+			if !isSkipped {
+				s.handleEvent(ctx, event)
+			}
 		case <-s.options.Interrupts:
+			// The pause may coincide with a stop that would be skipped.
+			skipsPropagatedFailures = false
 			s.printf("\n")
 			if err := s.session.Pause(ctx); err != nil {
 				return err

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 
 	"allstop/internal/debugger"
 	"allstop/internal/pb"
@@ -83,24 +85,46 @@ func (s *shell) parseThread(text string) (*debugger.Thread, error) {
 	return s.stop.GetThread(id)
 }
 
+// cutThreads returns the threads that the first words of arguments select, and the remaining text.
+// A filter term is recognized by its equals sign, so a bare word other than hit starts that text.
+func (s *shell) cutThreads(arguments string) (threads []*debugger.Thread, rest string, err error) {
+	var terms []string
+	for {
+		word, tail := cutWord(arguments)
+		switch {
+		case word == "all":
+			terms = append(terms, "id=*")
+		case word == "hit" || strings.Contains(word, "="):
+			terms = append(terms, word)
+		case word != "" && word[0] >= '0' && word[0] <= '9':
+			thread, err := s.parseThread(word)
+			if err != nil {
+				return nil, "", err
+			}
+			threads = append(threads, thread)
+		case word == "" || len(terms)+len(threads) == 0:
+			return nil, "", errors.New("expected `thread apply THREADS COMMAND`, where THREADS is `all`, ids, or filter terms such as `function=NAME`")
+		default:
+			filter, err := debugger.ParseFilter(strings.Join(terms, " "))
+			if len(threads) == 0 {
+				return s.stop.ListThreads(filter), arguments, err
+			}
+			return slices.DeleteFunc(threads, func(thread *debugger.Thread) bool { return !filter.Matches(thread) }), arguments, err
+		}
+		arguments = tail
+	}
+}
+
 // applyToThreads runs a command in each of the threads that arguments start with, and keeps the selection.
 func (s *shell) applyToThreads(ctx context.Context, arguments string) error {
-	var threads []*debugger.Thread
-	word, rest := cutWord(arguments)
-	if word == "all" {
-		threads = s.stop.ListThreads(debugger.Filter{})
-		word, rest = cutWord(rest)
+	threads, line, err := s.cutThreads(arguments)
+	if err != nil {
+		return err
 	}
-	for ; word != "" && word[0] >= '0' && word[0] <= '9'; word, rest = cutWord(rest) {
-		thread, err := s.parseThread(word)
-		if err != nil {
-			return err
-		}
-		threads = append(threads[:len(threads):len(threads)], thread)
+	if len(threads) == 0 {
+		return errors.New("no thread matches the filter")
 	}
-	if len(threads) == 0 || word == "" {
-		return errors.New("expected `thread apply all COMMAND` or `thread apply N... COMMAND`")
-	}
+	word, rest := cutWord(line)
 	command, err := findCommand(listCommands(), word)
 	if err != nil {
 		return err

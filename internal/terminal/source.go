@@ -35,8 +35,12 @@ func (s *shell) parseLocation(text string) (debugger.Frame, error) {
 		frame, err := s.getSelectedFrame()
 		return debugger.Frame{File: frame.File, Line: frame.Line}, err
 	}
-	program := s.session.GetProgram()
-	return resolveLocation(program, cmp.Or(s.listing.file, program.MainFile), text)
+	return resolveLocation(s.session.GetProgram(), s.getCurrentFile(), text)
+}
+
+// getCurrentFile returns the file last shown, to which a bare line number refers.
+func (s *shell) getCurrentFile() string {
+	return cmp.Or(s.listing.file, s.session.GetProgram().MainFile)
 }
 
 // resolveLocation sets Function in its result only if text names a function.

@@ -71,6 +71,8 @@ type shell struct {
 	stopOnFailure      bool
 	displayExpressions []string
 	valueCount         int
+	// skipsPropagatedFailures makes a command that awaits a stop resume from failures that joins pass on.
+	skipsPropagatedFailures bool
 	// repeatedLine is what an empty line runs.
 	repeatedLine string
 }

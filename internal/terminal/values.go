@@ -4,13 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"allstop/internal/debugger"
+	"allstop/internal/safetext"
 )
 
-// variableLimit bounds the variables that `info` prints for one scope.
-const variableLimit = 500
+const (
+	// variableLimit bounds the variables that `info` prints for one scope.
+	variableLimit = 500
+	// interactiveThreadLimit keeps `threads` without a filter from overwriting the terminal's scrollback.
+	interactiveThreadLimit = 100
+)
 
 func listInfoTopics() []command {
 	return []command{
@@ -22,6 +28,7 @@ func listInfoTopics() []command {
 		{name: "globals", run: newScopeCommand(debugger.ScopeGlobals), needsStop: true},
 		{name: "command", run: newScopeCommand(debugger.ScopeCommand), needsStop: true},
 		{name: "artifacts", run: newScopeCommand(debugger.ScopeArtifacts), needsStop: true},
+		{name: "sources", run: (*shell).printSources},
 	}
 }
 
@@ -42,9 +49,35 @@ func (s *shell) printInfo(ctx context.Context, arguments string) error {
 func newReportCommand(name string) func(*shell, context.Context, string) error {
 	return func(s *shell, ctx context.Context, arguments string) error {
 		text, err := s.stop.RunReport(ctx, name+" "+arguments)
+		if _, isInteractive := s.console.(*editingConsole); isInteractive && name == "threads" && arguments == "" {
+			text = truncateThreadTable(text)
+		}
 		s.printf("%s", text)
 		return err
 	}
+}
+
+// truncateThreadTable keeps the heading and the first interactiveThreadLimit rows of table.
+func truncateThreadTable(table string) string {
+	lines := slices.Collect(strings.Lines(table))
+	omittedCount := len(lines) - 1 - interactiveThreadLimit
+	if omittedCount <= 0 {
+		return table
+	}
+	return strings.Join(lines[:1+interactiveThreadLimit], "") + "... and " + debugger.FormatCount(omittedCount, "more thread") +
+		". `stacks` merges them, `threads FILTER` selects some, and `threads *` lists all.\n"
+}
+
+// printSources lists the files of the program, and marks the one that a bare line number refers to.
+func (s *shell) printSources(context.Context, string) error {
+	for _, module := range s.session.GetProgram().Modules {
+		marker := " "
+		if module.Path == s.getCurrentFile() {
+			marker = "*"
+		}
+		s.printf("%s %s\n", marker, safetext.EscapeLine(module.Path))
+	}
+	return nil
 }
 
 func newScopeCommand(scope debugger.Scope) func(*shell, context.Context, string) error {
@@ -81,6 +114,9 @@ func (s *shell) printExpression(ctx context.Context, expression string) error {
 		return errors.New("expected `print EXPRESSION`")
 	}
 	value, err := s.evaluateExpression(ctx, expression)
+	if err != nil && strings.Contains(err.Error(), "unexpected input character '$'") {
+		return errors.New("there is no value history: `$N` only numbers the results, so repeat the expression")
+	}
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,31 @@ func TestDebuggerScripts(t *testing.T) {
 		requireInOrder(t, result.Stdout, "Paused on failure", `"ten"`, "work at build.star:9 [failed]", "$1 = 20", "failed]")
 	})
 
+	t.Run("propagated failures", func(t *testing.T) {
+		chain := harness.WriteProgram(t, `def descend(depth, cause):
+    return join_thread(spawn_thread(descend, depth - 1, cause)) if depth else fail(cause)
+
+def main():
+    join_thread(spawn_thread(descend, 4, "first"), check = False)
+    descend(2, "second")
+`)
+		result := runScript(t, cluster.NewCommand("debug", chain), "run", "c", "catch failure root", "c", "p cause", "c")
+		requireInOrder(t, result.Stdout, "fail: first", "`catch failure root` skips", "fail: second", `$1 = "second"`, "failed]\n")
+		require.Equal(t, 3, strings.Count(result.Stdout, "Paused on failure"), result.Stdout)
+	})
+
+	t.Run("thread apply with a filter", func(t *testing.T) {
+		result := runScript(t, cluster.NewCommand("debug", program), "break double", "run",
+			"thread apply function=work p value == 0", "thread apply 1 2 hit call 7", "thread apply name=absent bt", "thread apply all")
+		requireInOrder(t, result.RequireSuccess(t), "$1 = True", "$2 = 7", "no thread matches", "expected `thread apply THREADS COMMAND`")
+		require.NotContains(t, result.Stdout, "Thread 1 (main):")
+	})
+
+	t.Run("errors name the alternative", func(t *testing.T) {
+		result := runScript(t, cluster.NewCommand("debug", program), "info source", "break 99", "start", "p $1", "watch total", "run")
+		requireInOrder(t, result.RequireSuccess(t), "* build.star", "build.star: line 99", "no value history", "`break LOCATION if CONDITION`", "`kill` followed by `run`")
+	})
+
 	t.Run("attach and detach", func(t *testing.T) {
 		build := cluster.SubmitProgram(idleProgram)
 		cluster.WaitForLog(build, "ready")
@@ -80,6 +105,7 @@ func TestDebuggerScripts(t *testing.T) {
 		runScript(t, cluster.NewCommand("debug", "--attach", build), "detach stopped").RequireSuccess(t)
 		cluster.Inspect(build)
 		require.Equal(t, 1, runScript(t, cluster.NewCommand("debug", "--attach", build), "kill").ExitCode)
+		requireFailure(t, cluster.Run("inspect", build), 2, "`allstop wait "+build+"` prints its outcome")
 	})
 }
 
@@ -129,6 +155,30 @@ func TestDebuggerInATerminal(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, waitForExitCode(command))
 	require.Equal(t, "tbreak main\nrun\nn\np 40 + second_value\ndetach\nc\n", readFile(t, filepath.Join(cacheDirectory, "allstop", "history")))
+}
+
+func TestTerminalBoundsTheUnfilteredThreadList(t *testing.T) {
+	program := harness.WriteProgram(t, `def serve():
+    receive_message()
+
+def main():
+    for index in range(150):
+        spawn_thread(serve, name = "server-%d" % index)
+    breakpoint()
+`)
+	command := harness.NewCommand(harness.NewContext(t), "debug", program, "--nodes", "3")
+	command.Env = append(command.Env, "XDG_CACHE_HOME="+t.TempDir())
+	keyboard, screen := startInTerminal(t, command)
+	for _, line := range []string{"run", "info threads", "threads *", "quit"} {
+		screen.expectText(t, "(allstop) ")
+		_, err := keyboard.WriteString(line + "\r")
+		require.NoError(t, err)
+	}
+	screen.expectText(t, "Killing build")
+	require.Zero(t, waitForExitCode(command))
+	_, unbounded, isTruncated := strings.Cut(screen.String(), "... and 51 more threads.")
+	require.True(t, isTruncated)
+	require.Equal(t, 150, strings.Count(unbounded, "server-"))
 }
 
 func TestRunRedrawsItsStatusInATerminal(t *testing.T) {

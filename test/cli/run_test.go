@@ -82,7 +82,8 @@ def main():
 	result := cluster.Run("run", program, "--report-on-failure", path, "--json")
 	requireFailure(t, result, 1, "build.star:3")
 	require.Equal(t, "failed", harness.Decode[dapclient.Build](t, result.Stdout).State)
-	requireInOrder(t, readFile(t, path), "Paused on failure", "division by zero", "second-label")
+	requireInOrder(t, readFile(t, path), "Paused on failure", "division by zero", "second-label", "Earlier failures", "fail: collected")
+	requireInOrder(t, result.Stderr, "1 failure preceded that of the build", "fail: collected")
 }
 
 func TestInterruptRemovesTheTemporaryCluster(t *testing.T) {
