@@ -74,11 +74,12 @@ func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, bu
 	}
 	defer temporary.close()
 	own.temporary.Store(temporary)
-	if err := s.remote.readContent(ctx, id, options, temporary); err != nil {
+	source, err := s.remote.readContent(ctx, id, options, temporary)
+	if err != nil {
 		return err
 	}
 	if err := id.checkMatch(temporary.getID()); err != nil {
 		return err
 	}
-	return s.store.commitCopy(temporary, build, pinFetched)
+	return s.store.commitCopy(temporary, source, build, pinFetched)
 }

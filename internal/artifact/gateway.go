@@ -210,7 +210,8 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream chunkStream) erro
 		return status.Errorf(codes.NotFound, "artifact %s is not found, or %s has no permission to read a build that holds it", name, user.Name)
 	}
 	options := readOptions{hint: found.path.target.GetName(), verifyFirst: true}
-	return convertToStatus(g.remote.readContent(ctx, contentID{name, found.size}, options, writerFunc(func(content []byte) error {
+	_, err = g.remote.readContent(ctx, contentID{name, found.size}, options, writerFunc(func(content []byte) error {
 		return stream.Send(&pb.ArtifactChunk{Content: content})
-	})))
+	}))
+	return convertToStatus(err)
 }

@@ -43,25 +43,26 @@ type contentRead struct {
 	writeError   error
 }
 
-// readContent writes id.size bytes to destination. The caller verifies them.
-func (r *Remote) readContent(ctx context.Context, id contentID, options readOptions, destination io.Writer) error {
+// readContent writes id.size bytes to destination. The caller verifies them. source is the node that
+// served or redirected the last request, and so had a copy.
+func (r *Remote) readContent(ctx context.Context, id contentID, options readOptions, destination io.Writer) (source *member, err error) {
 	read := &contentRead{readOptions: options, remote: r, id: id, destination: destination, stallTimeout: initialStallTimeout}
 	for _, path := range r.listLikelyRoutes(id.digest, options.hint) {
 		if read.tryRoute(ctx, path) {
-			return read.writeError
+			return path.target, read.writeError
 		}
 	}
 	for {
 		path, err := r.findHolder(ctx, id, options.hint)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if read.tryRoute(ctx, path) {
-			return read.writeError
+			return path.target, read.writeError
 		}
 		read.stallTimeout = min(2*read.stallTimeout, maxStallTimeout)
 		if err := sleepContext(ctx, retryInterval); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (r *Remote) Read(ctx context.Context, _ uint64, ref *pb.ArtifactRef) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	if err := r.readContent(ctx, id, readOptions{hint: ref.GetNode(), verifyFirst: true}, buffer); err != nil {
+	if _, err := r.readContent(ctx, id, readOptions{hint: ref.GetNode(), verifyFirst: true}, buffer); err != nil {
 		return nil, err
 	}
 	if err := id.checkMatch(computeID(buffer.Bytes())); err != nil {

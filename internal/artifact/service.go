@@ -168,6 +168,29 @@ func (s *Service) Sync(ctx context.Context, build uint64, ref *pb.ArtifactRef) e
 	return s.remote.Sync(ctx, build, ref)
 }
 
+// Retain returns once ref survives the failure of any one failure domain, and lets repair sync it
+// later. That is at once if this node has fetched it from its producer in another, live domain;
+// otherwise Retain is Sync. Unlike Sync, it does not protect against a power loss of both nodes.
+func (s *Service) Retain(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+	id, err := parseRef(ref)
+	if err != nil {
+		return err
+	}
+	if s.hasCopyFromProducer(id, ref.GetNode()) && s.store.pinCopy(id, build, pinSynced) == nil {
+		return nil
+	}
+	return s.Sync(ctx, build, ref)
+}
+
+// hasCopyFromProducer reports whether the local copy of id came from the present incarnation of the
+// node producer, which is responsive, stays in the pool and is in another failure domain.
+func (s *Service) hasCopyFromProducer(id contentID, producer string) bool {
+	stored, view := s.store.findCopy(id), s.remote.getView()
+	self, current := view.membersByName[s.name], view.membersByName[producer]
+	return stored != nil && stored.source != nil && stored.source.GetName() == producer && view.isCurrent(stored.source) &&
+		current.acceptsReplicas() && s.remote.isResponsive(current) && self != nil && !view.shareDomain(self, current)
+}
+
 // offerLocalCopy makes this node the source of replica if it has a copy, and inlines small content.
 func (s *Service) offerLocalCopy(id contentID, replica *pb.ArtifactReplica) {
 	if s.store.findCopy(id) == nil {

@@ -26,6 +26,7 @@ type storedCopy struct {
 	isDurable    bool      // this process has run fsync on the file and its directory
 	modifiedTime time.Time // of the file when it was last verified
 	verifiedTime time.Time
+	source       *member // the node that had a copy when this one was fetched, or nil
 }
 
 // object is what the node knows about one digest.
@@ -246,12 +247,12 @@ func (s *store) writeCopy(content io.Reader, expected *contentID, build uint64, 
 			return contentID{}, err
 		}
 	}
-	return id, s.commitCopy(temporary, build, kind)
+	return id, s.commitCopy(temporary, nil, build, kind)
 }
 
 // commitCopy names a complete temporary file by its digest and pins it. An intact existing copy
-// stays: it may be durable, which the new file is not.
-func (s *store) commitCopy(temporary *temporaryFile, build uint64, kind pinKind) error {
+// stays: it may be durable, which the new file is not. source is as in storedCopy.
+func (s *store) commitCopy(temporary *temporaryFile, source *member, build uint64, kind pinKind) error {
 	id := temporary.getID()
 	if err := s.readCopy(id, io.Discard); err != nil && !errors.Is(err, errAbsent) {
 		return err
@@ -277,6 +278,6 @@ func (s *store) commitCopy(temporary *temporaryFile, build uint64, kind pinKind)
 	if err := temporary.renameFile(s.disk.getObjectPath(id.digest)); err != nil {
 		return err
 	}
-	o.attachCopy(&storedCopy{modifiedTime: info.ModTime(), verifiedTime: time.Now()})
+	o.attachCopy(&storedCopy{modifiedTime: info.ModTime(), verifiedTime: time.Now(), source: source})
 	return nil
 }

@@ -166,3 +166,41 @@ func TestRemoteWritesSyncsAndReads(t *testing.T) {
 		require.GreaterOrEqual(t, len(c.listHolders(flushed, testBuild)), 2)
 	}
 }
+
+func TestRetainLeavesFetchedArtifactToRepair(t *testing.T) {
+	c := startCluster(t, 4)
+	content := generateContent(1, 100_000)
+	ref, reader := c.nodes[0].putContent(content), c.nodes[1]
+	reader.requireContent(ref, content)
+	require.NoError(t, reader.Retain(c.ctx, testBuild, ref))
+	require.Empty(t, c.listHolders(ref, testBuild))
+
+	c.nodes[0].crashNode()
+	reader.startMaintenance()
+	c.waitForReplicas(ref)
+}
+
+func TestRetainSyncsWithoutSecondFailureDomain(t *testing.T) {
+	for name, selectRetainer := range map[string]func(c *testCluster) *testNode{
+		"producer":           func(c *testCluster) *testNode { return c.nodes[0] },
+		"dead producer":      func(c *testCluster) *testNode { c.nodes[0].crashNode(); return c.nodes[1] },
+		"restarted producer": func(c *testCluster) *testNode { c.nodes[0].restartNode(c.t.TempDir()); return c.nodes[1] },
+		"same zone": func(c *testCluster) *testNode {
+			for index, n := range c.nodes {
+				n.updateStatus(func(status *pb.NodeStatus) {
+					status.Record.Labels = map[string]string{"zone": []string{"a", "b"}[index/2]}
+				})
+			}
+			return c.nodes[1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 4)
+			content := generateContent(1, 100_000)
+			ref := c.nodes[0].putContent(content)
+			c.nodes[1].requireContent(ref, content)
+			require.NoError(t, selectRetainer(c).Retain(c.ctx, testBuild, ref))
+			require.GreaterOrEqual(t, len(c.listHolders(ref, testBuild)), 2)
+		})
+	}
+}

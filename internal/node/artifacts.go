@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxInlineSize is the largest content of write_artifact or read_artifact that goes into the
-	// event log. Larger content is synced instead, so that replay can rely on it either way.
+	// event log. Larger content is replicated instead, so that replay can rely on it either way.
 	maxInlineSize = 64 << 10
 	// maxTransferCount bounds the concurrent transfers of one builtin.
 	maxTransferCount = 32
@@ -57,7 +57,7 @@ func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 		outcome := &pb.Outcome{}
 		err := b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) (err error) {
 			if outcome.Content, err = b.node.artifacts.Read(ctx, b.id, ref); err == nil && ref.Size > maxInlineSize {
-				err = b.node.artifacts.Sync(ctx, b.id, ref)
+				err = b.node.artifacts.Retain(ctx, b.id, ref)
 			}
 			return err
 		})
