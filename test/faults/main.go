@@ -30,6 +30,7 @@ type options struct {
 	faultCount, faultsPerCluster, parallelCount         int
 	nodeCount, buildCount, peerCount                    int
 	duration, buildTimeout, maxClockSkew                time.Duration
+	stopsOnFailure                                      bool
 }
 
 func parseOptions(arguments []string) (*options, error) {
@@ -45,6 +46,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&o.buildCount, "builds", 2, "concurrent builds on each cluster; every second one has no debugger")
 	flags.IntVar(&o.peerCount, "peers", 6, "threads of each build that exchange messages, at least 4; as many run commands")
 	flags.DurationVar(&o.buildTimeout, "build-timeout", 5*time.Minute, "time after which a build counts as hung")
+	flags.BoolVar(&o.stopsOnFailure, "stop-on-failure", false, "also stop at the tasks' failures, and restart them there")
 	flags.StringVar(&o.configPath, "config", "", "external mode: client configuration `file` of a cluster whose faults somebody else injects")
 	flags.DurationVar(&o.duration, "duration", time.Minute, "external mode: time during which builds are started")
 	flags.DurationVar(&o.maxClockSkew, "max-clock-skew", 250*time.Millisecond, "external mode: most that a node's clock differs from this machine's")

@@ -17,8 +17,12 @@ import (
 	"allstop/test/faults/workload"
 )
 
-// holdTimeout is long enough to observe a stop after the promised 5 s.
-const holdTimeout = 5500 * time.Millisecond
+const (
+	// holdTimeout is long enough to observe a stop after the promised 5 s.
+	holdTimeout = 5500 * time.Millisecond
+	// failureTimeout exceeds the time between two intended failures of a task.
+	failureTimeout = 3 * time.Second
+)
 
 // session stops, inspects, steps and resumes one build. It records failed requests and carries on.
 type session struct {
@@ -50,9 +54,7 @@ func (s *session) attachAdapter(ctx context.Context) {
 	adapter, err := dapclient.Start(s.client.newCommand(context.WithoutCancel(ctx), "dap"))
 	if err == nil {
 		arguments := dapclient.Object{"build": s.build, "config": s.client.configPath, "workspace": filepath.Dir(s.programPath)}
-		err = adapter.Begin(ctx, "attach", arguments, func() error {
-			return adapter.Call(ctx, "setExceptionBreakpoints", dapclient.Object{"filters": []string{}}, nil)
-		})
+		err = adapter.Begin(ctx, "attach", arguments, func() error { return setExceptionFilters(ctx, adapter) })
 		if err == nil {
 			s.adapter = adapter
 			return
@@ -60,6 +62,10 @@ func (s *session) attachAdapter(ctx context.Context) {
 		adapter.Close()
 	}
 	sleepFor(ctx, pollInterval)
+}
+
+func setExceptionFilters(ctx context.Context, adapter *dapclient.Client, filters ...string) error {
+	return adapter.Call(ctx, "setExceptionBreakpoints", dapclient.Object{"filters": append([]string{}, filters...)}, nil)
 }
 
 // runCycle lets the build run, stops it, inspects it, perhaps steps and restarts threads, and resumes it.
@@ -100,6 +106,9 @@ func (s *session) runCycle(ctx context.Context) {
 	}
 	if s.isDebugged && s.random.IntN(4) == 0 {
 		s.restartThread(ctx)
+	}
+	if s.options.stopsOnFailure {
+		s.restartFailedThreads(ctx)
 	}
 	s.resumeBuild(ctx, fault)
 }
@@ -153,12 +162,17 @@ func (s *session) waitForStopEvent(ctx context.Context, timeout time.Duration) b
 	}
 }
 
-// stopBuild stops the build by a breakpoint storm, by a DAP pause, or else from the command line.
+// stopBuild stops the build at a failure, by a breakpoint storm, by a DAP pause, or else from the command line.
 func (s *session) stopBuild(ctx context.Context, fault *trigger) bool {
 	method := s.random.IntN(3)
 	fault.fireAt(ctx, phaseStopping)
 	isStopped := false
 	switch {
+	case s.adapter != nil && s.options.stopsOnFailure && s.random.IntN(2) == 0:
+		isStopped = s.recordRequest(ctx, record.Request{Action: record.ActionBreakpoint, IsDAP: true}, func(ctx context.Context) error {
+			return setExceptionFilters(ctx, s.adapter, "failure")
+		}) && s.waitForStopEvent(ctx, failureTimeout)
+		waitUntil(ctx, hangTimeout, func() bool { return setExceptionFilters(ctx, s.adapter) == nil })
 	case s.adapter != nil && method == 0:
 		breakpoint := dap.SourceBreakpoint{Line: dapclient.FindLine(workload.Source, "# breakpoint")}
 		isStopped = s.recordRequest(ctx, record.Request{Action: record.ActionBreakpoint, IsDAP: true}, func(ctx context.Context) error {
@@ -228,6 +242,13 @@ func (s *session) stepThread(ctx context.Context, fault *trigger) {
 func (s *session) restartThread(ctx context.Context) {
 	if threads := s.listThreads(func(thread dapclient.Thread) bool { return workload.IsRestartable(thread.Name) }); len(threads) > 0 {
 		s.runAction(ctx, record.ActionRestart, drawElement(s.random, threads).ID)
+	}
+}
+
+// restartFailedThreads restarts the threads that are stopped at their failure.
+func (s *session) restartFailedThreads(ctx context.Context) {
+	for _, thread := range s.listThreads(func(thread dapclient.Thread) bool { return thread.Activity == "failed" }) {
+		s.runAction(ctx, record.ActionRestart, thread.ID)
 	}
 }
 

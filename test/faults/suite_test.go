@@ -37,6 +37,15 @@ func requireCleanRun(t *testing.T, arguments ...string) *checker.Report {
 func TestShortRunKeepsPromises(t *testing.T) {
 	report := requireCleanRun(t, "--seed", "1", "--faults", "10", "--parallel", "1", "--nodes", "5")
 	require.Equal(t, 10, report.Counts["faults"])
+	for _, rule := range []checker.Rule{checker.RuleLateLinesHeld, checker.RuleRevisedInTime, checker.RuleSyncReplicates} {
+		require.Positive(t, report.CheckCounts[rule], "no probe checked %q", rule)
+	}
+}
+
+func TestRestartsAtFailureBreakpointsKeepPromises(t *testing.T) {
+	cluster := harness.StartCluster(t, 4, "--slots", "8")
+	report := requireCleanRun(t, "--config", cluster.ConfigPath, "--duration", "1s", "--max-clock-skew", "0", "--stop-on-failure")
+	require.Positive(t, report.Counts["restarts at a failure breakpoint"])
 }
 
 func TestExternalModeChecksGivenCluster(t *testing.T) {

@@ -38,10 +38,7 @@ func recordTrial(ctx context.Context, options *options, directory string, index 
 		options: options, directory: directory, programPath: filepath.Join(directory, "workspace", "build.star"),
 		client: client{binary: options.binary, configPath: options.configPath},
 	}
-	if err := os.MkdirAll(filepath.Dir(t.programPath), 0o755); err != nil {
-		return err
-	}
-	if err := os.WriteFile(t.programPath, []byte(workload.Source), 0o644); err != nil {
+	if err := writeProgram(t.programPath, workload.Source); err != nil {
 		return err
 	}
 	header := record.Header{Seed: options.seed, IsExternal: options.configPath != "", MaxClockSkew: options.maxClockSkew}
@@ -58,10 +55,20 @@ func recordTrial(ctx context.Context, options *options, directory string, index 
 		t.client = t.cluster.client
 	}
 	t.auditor = &auditor{client: t.client, recorder: t.recorder, directory: directory, isKnown: map[string]bool{}}
-	if err := t.runWorkload(ctx, rand.New(rand.NewPCG(options.seed, uint64(index)+1)), plans); !errors.Is(err, errTimedOut) {
+	if err = t.runWorkload(ctx, rand.New(rand.NewPCG(options.seed, uint64(index)+1)), plans); err == nil && !header.IsExternal {
+		err = t.runProbes(ctx)
+	}
+	if errors.Is(err, errTimedOut) {
+		return nil
+	}
+	return err
+}
+
+func writeProgram(path, source string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	return nil
+	return os.WriteFile(path, []byte(source), 0o644)
 }
 
 func (t *trial) runWorkload(ctx context.Context, random *rand.Rand, plans []plan) error {

@@ -32,6 +32,7 @@ type build struct {
 	params                                   workload.Params
 	requests, events, snapshots, inspections []record.Entry
 	outcome                                  *record.Entry
+	hasTimedOut                              bool
 	// revisions holds the first snapshot of each revision.
 	revisions map[revisionKey]*dapclient.Snapshot
 }
@@ -71,7 +72,16 @@ func CheckRecord(entries []record.Entry) *Report {
 		case entry.Download != nil:
 			download := entry.Download
 			c.expect(download.Error == "" && download.ContentDigest == download.Digest, RuleSyncedReadable, entry, "%+v", *download)
+		case entry.LogProbe != nil:
+			c.expect(entry.LogProbe.LineCountAfter == entry.LogProbe.LineCountBefore, RuleLateLinesHeld, entry, "%+v", *entry.LogProbe)
+		case entry.SilenceProbe != nil:
+			c.expect(isListedAsSilent(*entry.SilenceProbe), RuleRevisedInTime, entry, "%+v", *entry.SilenceProbe)
+		case entry.SyncProbe != nil:
+			c.expect(entry.SyncProbe.CopyCount >= 2, RuleSyncReplicates, entry, "%+v", *entry.SyncProbe)
 		case entry.Timeout != "":
+			if b != nil {
+				b.hasTimedOut = true
+			}
 			rule := RuleNoHang
 			if strings.Contains(entry.Timeout, "synced artifacts") {
 				rule = RuleSyncedReadable
@@ -82,6 +92,7 @@ func CheckRecord(entries []record.Entry) *Report {
 	for _, b := range builds {
 		c.checkStops(b)
 		c.checkCuts(b)
+		c.checkDelivery(b)
 		c.checkReachability(b)
 		c.checkOutcome(b)
 		c.measureBuild(b)

@@ -137,7 +137,23 @@ func TestEachRuleDetectsItsDefect(t *testing.T) {
 		RuleRightResult:        func(s *scenario) { s.result.Outputs[0].Digest = "other" },
 		RuleNoRepeatedEffect:   func(s *scenario) { s.outcome.Log = append(s.outcome.Log, s.outcome.Log[1]) },
 		RuleStableHistory:      func(s *scenario) { s.result.Peers[1].History[1] = "1 2 0 other" },
-		RuleNoHang:             func(s *scenario) { s.extra = []record.Entry{{Timeout: "the build ends"}} },
+		RuleLateLinesHeld:      func(s *scenario) { s.extra = []record.Entry{{LogProbe: &record.LogProbe{LineCountAfter: 1}}} },
+		RuleSyncReplicates:     func(s *scenario) { s.extra = []record.Entry{{SyncProbe: &record.SyncProbe{CopyCount: 1}}} },
+		RuleRevisedInTime:      func(s *scenario) { s.extra = []record.Entry{{SilenceProbe: &dapclient.Thread{State: "stopped"}}} },
+		RuleCutListed: func(s *scenario) {
+			s.extra = []record.Entry{createEntry(5, record.Entry{Request: &record.Request{Error: "the pending messages contradict the snapshot"}})}
+		},
+		RuleDelivered: func(s *scenario) {
+			s.snapshots[1].Messages[0].Location = "in_flight"
+			later := s.snapshots[1]
+			later.Epoch = 2
+			s.extra = []record.Entry{
+				createEntry(12, record.Entry{Request: &record.Request{Action: record.ActionResume, Epoch: 1}}),
+				createEntry(20, record.Entry{Snapshot: &later}),
+				createEntry(21, record.Entry{Timeout: "the build ends"}),
+			}
+		},
+		RuleNoHang: func(s *scenario) { s.extra = []record.Entry{{Timeout: "the build ends"}} },
 	} {
 		t.Run(string(rule), func(t *testing.T) {
 			s := createScenario()

@@ -3,14 +3,21 @@ package checker
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"allstop/test/faults/record"
 	"allstop/test/faults/workload"
 )
 
-// checkCuts checks P2 at each stop, by the counters of the program.
+// checkCuts checks P2 at each stop, by the errors of requests and the counters of the program.
 func (c *checker) checkCuts(b *build) {
+	for _, entry := range b.requests {
+		// The product refuses to show a cut that fails its own checks.
+		if request := entry.Request; request.Error != "" {
+			c.expect(!strings.Contains(request.Error, "contradict"), RuleCutListed, entry, "%+v", *request)
+		}
+	}
 	for _, entry := range b.inspections {
 		snapshot := b.getSnapshot(entry.Inspection)
 		states := map[int]workload.State{}
@@ -26,6 +33,25 @@ func (c *checker) checkCuts(b *build) {
 		for receiver := range states {
 			c.checkReceiver(b, entry, states, receiver)
 		}
+	}
+}
+
+// checkDelivery checks a build that never ended: no message of its last complete stop was already in flight
+// at a complete stop that was resumed more than 5 s earlier.
+func (c *checker) checkDelivery(b *build) {
+	stops := slices.DeleteFunc(slices.Clone(b.snapshots), func(entry record.Entry) bool { return !entry.Snapshot.Complete })
+	if !b.hasTimedOut || len(stops) == 0 {
+		return
+	}
+	last := stops[len(stops)-1]
+	for _, message := range last.Snapshot.Messages {
+		index := slices.IndexFunc(stops, func(entry record.Entry) bool { return slices.Contains(entry.Snapshot.Messages, message) })
+		first := stops[index].Snapshot
+		isOverdue := message.Location == "in_flight" && slices.ContainsFunc(b.requests, func(entry record.Entry) bool {
+			request := entry.Request
+			return request.Action == record.ActionResume && request.Error == "" && request.Epoch >= first.Epoch && last.Start.Sub(entry.End) > listingBound
+		})
+		c.expect(!isOverdue, RuleDelivered, last, "%+v is in flight from epoch %d to epoch %d", message, first.Epoch, last.Snapshot.Epoch)
 	}
 }
 

@@ -35,6 +35,9 @@ func (c *checker) measureBuild(b *build) {
 	for _, entry := range b.requests {
 		if entry.Request.Error == "" {
 			counts["requests: "+entry.Request.Action]++
+			if b.isRestartAtFailure(entry.Request) {
+				counts["restarts at a failure breakpoint"]++
+			}
 		}
 	}
 	var epoch uint64
@@ -59,6 +62,12 @@ func (c *checker) measureBuild(b *build) {
 			c.measureRecovery(b, fault.Fault)
 		}
 	}
+}
+
+func (b *build) isRestartAtFailure(request *record.Request) bool {
+	return request.Action == record.ActionRestart && slices.ContainsFunc(b.snapshots, func(entry record.Entry) bool {
+		return entry.Snapshot.Epoch == request.Epoch && findThread(entry.Snapshot, request.Thread).Activity == "failed"
+	})
 }
 
 // measureRecovery finds commands that ran on a node as it went down, and measures the time until their threads

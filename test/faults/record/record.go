@@ -34,6 +34,10 @@ type Entry struct {
 	Download   *Download           `json:",omitempty"`
 	Outcome    *Outcome            `json:",omitempty"`
 	Fault      *Fault              `json:",omitempty"`
+	LogProbe   *LogProbe           `json:",omitempty"`
+	SyncProbe  *SyncProbe          `json:",omitempty"`
+	// SilenceProbe is a thread of a stopped build whose node has been halted for 5 s.
+	SilenceProbe *dapclient.Thread `json:",omitempty"`
 	// NodeStates maps the names of nodes to their states in allstop nodes.
 	NodeStates map[string]string `json:",omitempty"`
 	// Timeout names something that did not happen although the suite waited for minutes.
@@ -90,6 +94,7 @@ type Inspection struct {
 type LogLine struct {
 	Thread     int    `json:"thread"`
 	ThreadName string `json:"thread_name"`
+	Node       string `json:"node"`
 	Text       string `json:"text"`
 }
 
@@ -131,6 +136,19 @@ type Fault struct {
 	// Failover and Repair are the times until a build had a new coordinator that answered, and until all
 	// synced artifacts had three copies again. They are zero if they were not measured.
 	Failover, Repair time.Duration
+}
+
+// LogProbe holds the length of a build's log during one stop, before and after the return of Node,
+// which was halted while its thread printed.
+type LogProbe struct {
+	Node                            string
+	LineCountBefore, LineCountAfter int
+}
+
+// SyncProbe holds the number of nodes with a copy of an artifact when its sync was seen to have returned.
+type SyncProbe struct {
+	Digest    string
+	CopyCount int
 }
 
 // Writer appends entries to a file. It is safe for concurrent use.

@@ -15,6 +15,11 @@ import (
 //go:embed build.star
 var Source string
 
+// ProbeSource is the program of the probes.
+//
+//go:embed probes.star
+var ProbeSource string
+
 // These values repeat constants of Source.
 const (
 	RoundsPerLine      = 20
