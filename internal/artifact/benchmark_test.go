@@ -63,6 +63,15 @@ func BenchmarkFetch(b *testing.B) {
 	})
 }
 
+func BenchmarkCopyToFile(b *testing.B) {
+	benchmarkSizes(b, func(b *testing.B, content []byte) {
+		c, directory := startCluster(b, 3), b.TempDir()
+		benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error {
+			return c.nodes[1].CopyToFile(c.ctx, testBuild, ref, filepath.Join(directory, digest(ref.GetDigest()).String()))
+		})
+	})
+}
+
 func BenchmarkFetchBy300Readers(b *testing.B) {
 	c := startCluster(b, 301)
 	content := generateContent(1, 6_400_000)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 )
@@ -29,8 +30,9 @@ func (t *fetchTable) findTemporary(id contentID) *temporaryFile {
 }
 
 // fetchCopy transfers id to this node and pins it for build, or waits for another caller's
-// transfer. Unless isVerified is true or there is an error, the caller must look for the copy again.
-func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint string) (isVerified bool, err error) {
+// transfer. If isDelivered is true, destination has received the verified content too. Otherwise it
+// holds garbage, and unless there is an error, the caller must look for the copy again.
+func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint string, destination io.Writer) (isDelivered bool, err error) {
 	own := &fetch{done: make(chan struct{})}
 	for waitCount := 0; ; waitCount++ {
 		found, isShared := s.fetches.active.LoadOrStore(id, own)
@@ -56,19 +58,20 @@ func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hin
 	if s.store.findCopy(id) != nil {
 		return false, nil
 	}
-	err = s.transferCopy(ctx, own, id, build, readOptions{hint: hint, reader: s.name})
+	err = s.transferCopy(ctx, own, id, build, readOptions{hint: hint, reader: s.name}, destination)
+	isDelivered = err == nil
 	if errors.Is(err, ErrCorrupt) {
 		// Sources now verify, so that the one with the corrupt copy discards it.
-		err = s.transferCopy(ctx, own, id, build, readOptions{hint: hint, verifyFirst: true})
+		err = s.transferCopy(ctx, own, id, build, readOptions{hint: hint, verifyFirst: true}, io.Discard)
 	}
 	if err != nil && !errors.Is(err, ErrLost) {
 		err = fmt.Errorf("fetch artifact %s to %s: %w", id.digest, s.name, err)
 	}
-	return err == nil, err
+	return isDelivered, err
 }
 
-func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, build uint64, options readOptions) error {
-	temporary, err := s.store.disk.createTemporary()
+func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, build uint64, options readOptions, destination io.Writer) error {
+	temporary, err := s.store.disk.createTemporary(destination)
 	if err != nil {
 		return err
 	}

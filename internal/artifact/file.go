@@ -2,13 +2,12 @@ package artifact
 
 import (
 	"errors"
-	"io"
 	"os"
 )
 
 // createFile creates path with the content that write produces, and deletes it after an error.
 // An executable file can be run as soon as createFile returns.
-func createFile(path string, executable bool, write func(io.Writer) error) error {
+func createFile(path string, executable bool, write contentWriter) error {
 	mode, closeFile := os.FileMode(0o644), (*os.File).Close
 	if executable {
 		mode, closeFile = 0o755, closeExecutable

@@ -98,14 +98,7 @@ func (s *Service) Fetch(ctx context.Context, build uint64, ref *pb.ArtifactRef) 
 	if err != nil {
 		return err
 	}
-	for {
-		if err := s.verifyLocalCopy(id, build); !errors.Is(err, errAbsent) {
-			return err
-		}
-		if isVerified, err := s.fetchCopy(ctx, id, build, ref.GetNode()); isVerified || err != nil {
-			return err
-		}
-	}
+	return s.useContent(ctx, id, build, ref.GetNode(), func(write contentWriter) error { return write(io.Discard) })
 }
 
 func (s *Service) verifyLocalCopy(id contentID, build uint64) error {
@@ -121,9 +114,9 @@ func (s *Service) Read(ctx context.Context, build uint64, ref *pb.ArtifactRef) (
 	if err != nil {
 		return nil, err
 	}
-	err = s.useCopy(ctx, id, build, ref.GetNode(), func() error {
+	err = s.useContent(ctx, id, build, ref.GetNode(), func(write contentWriter) error {
 		buffer.Reset()
-		return s.store.readCopy(id, buffer)
+		return write(buffer)
 	})
 	if err != nil {
 		return nil, err
@@ -141,22 +134,31 @@ func (s *Service) CopyToFile(ctx context.Context, build uint64, ref *pb.Artifact
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	return s.useCopy(ctx, id, build, ref.GetNode(), func() error {
-		return createFile(path, ref.GetExecutable(), func(file io.Writer) error { return s.store.readCopy(id, file) })
+	return s.useContent(ctx, id, build, ref.GetNode(), func(write contentWriter) error {
+		return createFile(path, ref.GetExecutable(), write)
 	})
 }
 
-// useCopy pins the local copy and calls use, fetching a copy for as long as there is no intact one.
-func (s *Service) useCopy(ctx context.Context, id contentID, build uint64, hint string, use func() error) error {
+// contentWriter writes an artifact's content to destination, which holds garbage after an error.
+type contentWriter = func(destination io.Writer) error
+
+// useContent calls use with the local copy, or else with a fetch, until one of them yields intact
+// content. use returns the error of write. Either way the content is hashed once, and pinned.
+func (s *Service) useContent(ctx context.Context, id contentID, build uint64, hint string, use func(write contentWriter) error) error {
 	for {
-		err := s.store.pinCopy(id, build, pinFetched)
-		if err == nil {
-			err = use()
-		}
-		if !errors.Is(err, errAbsent) {
+		write := func(destination io.Writer) error { return s.store.readCopy(id, destination) }
+		if err := s.store.pinCopy(id, build, pinFetched); errors.Is(err, errAbsent) {
+			write = func(destination io.Writer) error {
+				isDelivered, err := s.fetchCopy(ctx, id, build, hint, destination)
+				if err == nil && !isDelivered {
+					return errAbsent
+				}
+				return err
+			}
+		} else if err != nil {
 			return err
 		}
-		if _, err := s.fetchCopy(ctx, id, build, hint); err != nil {
+		if err := use(write); !errors.Is(err, errAbsent) {
 			return err
 		}
 	}

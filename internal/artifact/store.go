@@ -233,7 +233,7 @@ func (s *store) addPinLocked(id contentID, o *object, build uint64, kind pinKind
 
 // writeCopy stores and pins content. If expected is not nil, other content is refused.
 func (s *store) writeCopy(content io.Reader, expected *contentID, build uint64, kind pinKind) (contentID, error) {
-	temporary, err := s.disk.createTemporary()
+	temporary, err := s.disk.createTemporary(io.Discard)
 	if err != nil {
 		return contentID{}, err
 	}

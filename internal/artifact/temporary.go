@@ -69,13 +69,14 @@ type temporaryFile struct {
 	changed     chan struct{} // nil until a follower waits
 }
 
-func (d *disk) createTemporary() (*temporaryFile, error) {
+// createTemporary returns a file that also writes its content to mirror.
+func (d *disk) createTemporary(mirror io.Writer) (*temporaryFile, error) {
 	file, err := os.CreateTemp(d.temporaryDirectory, "")
 	if err != nil {
 		return nil, err
 	}
 	t := &temporaryFile{disk: d, file: file}
-	t.hashingWriter = newHashingWriter(writerFunc(t.appendContent))
+	t.hashingWriter = newHashingWriter(io.MultiWriter(writerFunc(t.appendContent), mirror))
 	return t, nil
 }
 
