@@ -132,8 +132,10 @@ func (c *contentRead) streamContent(ctx context.Context, path route, isRedirecte
 	if err != nil {
 		return "", err
 	}
-	for {
-		chunk, err := stream.Recv()
+	for chunk := new(pb.ArtifactChunk); ; {
+		// Decoding appends to the buffer of the previous chunk.
+		chunk.Content = chunk.Content[:0]
+		err := stream.RecvMsg(chunk)
 		watchdog.Stop()
 		endOffset := c.offset + int64(len(chunk.GetContent()))
 		switch {

@@ -117,13 +117,12 @@ func (messageCodec) Marshal(value any) (mem.BufferSlice, error) {
 		encoded, err := AppendMessage(nil, message)
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	buffer := pool.Get(size)
+	buffer := codecBuffers.Get(size)
 	if _, err := message.MarshalToSizedBufferVT(*buffer); err != nil {
-		pool.Put(buffer)
+		codecBuffers.Put(buffer)
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
+	return mem.BufferSlice{mem.NewBuffer(buffer, &codecBuffers)}, nil
 }
 
 func (messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
@@ -131,7 +130,7 @@ func (messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !isMessage {
 		return fmt.Errorf("type %T has no vtprotobuf decoder", value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(&codecBuffers)
 	defer buffer.Free()
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }
