@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // closeExecutable closes file and waits until no process has it open for writing. A child that
@@ -27,4 +29,13 @@ func closeExecutable(file *os.File) error {
 		}
 	}
 	return nil
+}
+
+// requestWriteback starts writing the dirty pages of path, if it exists. It does not wait for them,
+// and so leaves any write error for the next fsync to report.
+func requestWriteback(path string) {
+	if file, err := os.Open(path); err == nil {
+		_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+		_ = file.Close()
+	}
 }

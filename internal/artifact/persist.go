@@ -6,14 +6,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/pb"
 )
 
-// persistConcurrency bounds the copies that one Persist request writes, fetches or verifies at once.
-const persistConcurrency = 8
+const (
+	// persistConcurrency bounds the copies that one Persist request writes, fetches or verifies at once.
+	persistConcurrency = 8
+	// writebackInterval lets a fetch write a few MB between two requests for writeback.
+	writebackInterval = 5 * time.Millisecond
+)
 
 // persistReplicas makes this node a durable holder of replicas, and lists those for which it failed.
 func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactReplica) (*pb.PersistResponse, error) {
@@ -71,6 +76,9 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 func (s *Service) obtainCopy(ctx context.Context, id contentID, replica *pb.ArtifactReplica) error {
 	build := replica.GetBuilds()[0]
 	if replica.Content == nil {
+		if id.size > inlineSize {
+			defer s.startWriteback(id)()
+		}
 		return s.Fetch(ctx, build, replica.GetArtifact())
 	}
 	err := s.verifyLocalCopy(id, build)
@@ -78,4 +86,19 @@ func (s *Service) obtainCopy(ctx context.Context, id contentID, replica *pb.Arti
 		_, err = s.store.writeCopy(bytes.NewReader(replica.GetContent()), &id, build, pinFetched)
 	}
 	return err
+}
+
+// startWriteback has the disk write id while it is fetched or verified, which leaves little for
+// the fsync that follows.
+func (s *Service) startWriteback(id contentID) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		requestWriteback(s.store.disk.getObjectPath(id.digest))
+		for sleepContext(ctx, writebackInterval) == nil {
+			if temporary := s.fetches.findTemporary(id); temporary != nil {
+				requestWriteback(temporary.file.Name())
+			}
+		}
+	}()
+	return cancel
 }
