@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // pinKind says why a build pins a copy. A pin only changes to a higher kind.
@@ -24,6 +25,9 @@ const (
 
 // pinRecordSize covers digest, size, kind and the CRC-32 of those three.
 const pinRecordSize = len(digest{}) + 8 + 1 + 4
+
+// pinDescriptorLifetime lets the appends of a burst share one descriptor.
+const pinDescriptorLifetime = 100 * time.Millisecond
 
 type pinRecord struct {
 	id   contentID
@@ -58,14 +62,15 @@ func decodePinRecords(encoded []byte) []pinRecord {
 	return records
 }
 
-// pinLog is the append-only file of one build's pins. It holds no descriptor between calls, since
-// a node retains the pins of thousands of builds.
+// pinLog is the append-only file of one build's pins. It holds a descriptor only for
+// pinDescriptorLifetime, since a node retains the pins of thousands of builds.
 type pinLog struct {
 	disk           *disk
 	path           string
 	isEntryDurable atomic.Bool // the directory entry has been synced
 	mutex          sync.Mutex
-	endOffset      int64 // after the last complete record
+	endOffset      int64    // after the last complete record
+	file           *os.File // nil while closed
 }
 
 func newPinLog(d *disk, build uint64) *pinLog {
@@ -83,15 +88,27 @@ func (l *pinLog) appendRecords(records ...pinRecord) error {
 	encoded := encodePinRecords(records)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
+	if l.file == nil {
+		file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		l.file = file
+		time.AfterFunc(pinDescriptorLifetime, l.closeFile)
 	}
-	_, err = l.disk.writeAt(file, encoded, l.endOffset)
-	if err = errors.Join(err, file.Close()); err == nil {
+	_, err := l.disk.writeAt(l.file, encoded, l.endOffset)
+	if err == nil {
 		l.endOffset += int64(len(encoded))
 	}
 	return err
+}
+
+// closeFile ignores errors, since only syncRecords promises that records are stored.
+func (l *pinLog) closeFile() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	_ = l.file.Close()
+	l.file = nil
 }
 
 // syncRecords makes all appended records durable.
