@@ -87,7 +87,7 @@ func newBuild(n *node, id uint64) *build {
 		node:             n,
 		id:               id,
 		commands:         n.runner.NewGroup(fmt.Sprintf("b-%d", id)),
-		interpreterSlots: make(chan struct{}, cap(n.interpreterSlots)),
+		interpreterSlots: make(chan struct{}, len(n.interpreterSlots.slots)),
 		eventSequence:    firstSequence,
 		retainedStates:   map[uint32]retainedState{},
 		openedShards:     map[uint32]bool{},

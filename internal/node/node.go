@@ -63,7 +63,7 @@ type node struct {
 	runner    *command.Runner
 	// interpreterSlots is a semaphore for running Starlark. It leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
-	interpreterSlots chan struct{}
+	interpreterSlots *slotPool
 
 	mu     sync.RWMutex
 	builds map[uint64]*build
@@ -96,7 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	n := &node{
 		ctx:              ctx,
 		dialer:           transport.NewDialer(credentials),
-		interpreterSlots: make(chan struct{}, runtime.GOMAXPROCS(0)-1),
+		interpreterSlots: newSlotPool(runtime.GOMAXPROCS(0) - 1),
 		builds:           map[uint64]*build{},
 	}
 	defer n.dialer.Close()

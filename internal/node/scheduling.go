@@ -196,35 +196,47 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 // acquireSlot takes an interpreter slot, or gives up when the gate closes. It releases the lock while it waits.
 func (t *thread) acquireSlot() {
 	b := t.build
-	semaphores := [...]chan struct{}{b.interpreterSlots, b.node.interpreterSlots}
-	for index, semaphore := range semaphores {
-		select {
-		case semaphore <- struct{}{}:
-			continue
-		default:
-		}
-		halted, acquired := b.gate.halted, true
-		b.unlock()
-		select {
-		case semaphore <- struct{}{}:
-		case <-halted:
-			acquired = false
-		}
-		b.mu.Lock()
-		if !acquired {
-			for _, held := range semaphores[:index] {
-				<-held
-			}
+	select {
+	case b.interpreterSlots <- struct{}{}:
+	default:
+		if !b.waitUnlocked(b.waitForBuildSlot) {
 			return
 		}
 	}
-	t.hasSlot = true
+	pool := b.node.interpreterSlots
+	grant, acquired := pool.tryAcquireSlot()
+	if !acquired {
+		acquired = b.waitUnlocked(func(halted <-chan struct{}) bool {
+			grant, acquired = pool.waitForSlot(halted)
+			return acquired
+		})
+	}
+	if t.slotGrant, t.hasSlot = grant, acquired; !acquired {
+		<-b.interpreterSlots
+	}
+}
+
+// waitUnlocked calls wait without the lock, with a channel that is closed when the gate closes.
+func (b *build) waitUnlocked(wait func(halted <-chan struct{}) bool) bool {
+	halted := b.gate.halted
+	b.unlock()
+	defer b.mu.Lock()
+	return wait(halted)
+}
+
+func (b *build) waitForBuildSlot(halted <-chan struct{}) bool {
+	select {
+	case b.interpreterSlots <- struct{}{}:
+		return true
+	case <-halted:
+		return false
+	}
 }
 
 func (t *thread) releaseSlot() {
 	if t.hasSlot {
 		t.hasSlot = false
-		<-t.build.node.interpreterSlots
+		t.build.node.interpreterSlots.releaseSlot(t.slotGrant)
 		<-t.build.interpreterSlots
 	}
 }

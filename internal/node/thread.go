@@ -36,6 +36,7 @@ type thread struct {
 	// fresh, deferred and throttled say whether the thread is counted or listed under that name by its gate or shard host.
 	fresh, deferred, throttled bool
 	hasSlot                    bool
+	slotGrant                  slotGrant
 
 	// closed is set once the thread no longer belongs to its shard.
 	closed           bool
