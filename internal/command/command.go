@@ -36,9 +36,9 @@ func (c *Command) GetDirectory() string {
 }
 
 // AcquireSlots waits for cpus slots, or for all if cpus exceeds Config.Slots. Commands of one group are
-// served in order, and not while it is frozen. The command holds the slots until Done closes.
-func (c *Command) AcquireSlots(ctx context.Context, cpus int) error {
-	request, err := c.requestSlots(cpus)
+// served by ascending rank, and not while it is frozen. The command holds the slots until Done closes.
+func (c *Command) AcquireSlots(ctx context.Context, cpus int, rank uint64) error {
+	request, err := c.requestSlots(cpus, rank)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (c *Command) AcquireSlots(ctx context.Context, cpus int) error {
 	}
 }
 
-func (c *Command) requestSlots(cpus int) (*slotRequest, error) {
+func (c *Command) requestSlots(cpus int, rank uint64) (*slotRequest, error) {
 	runner := c.group.runner
 	runner.mutex.Lock()
 	defer runner.mutex.Unlock()
@@ -65,7 +65,7 @@ func (c *Command) requestSlots(cpus int) (*slotRequest, error) {
 	if c.isStarted || c.slots != nil {
 		return nil, errors.New("AcquireSlots was called twice or after Start")
 	}
-	c.slots = runner.slots.requestSlots(&c.group.account, cpus)
+	c.slots = runner.slots.requestSlots(&c.group.account, cpus, rank)
 	return c.slots, nil
 }
 

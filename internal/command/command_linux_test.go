@@ -71,7 +71,7 @@ func TestProgramResolution(t *testing.T) {
 	} {
 		command := newTestCommand(t, group)
 		require.NoError(t, os.WriteFile(filepath.Join(command.GetDirectory(), "tool"), []byte("#!/bin/sh\necho tool"), 0o755))
-		require.NoError(t, command.AcquireSlots(t.Context(), 2))
+		require.NoError(t, command.AcquireSlots(t.Context(), 2, 0))
 		err := command.Start(t.Context(), []string{test.program}, []string{test.env})
 		if test.expectedError == "" {
 			require.NoError(t, err)
@@ -139,13 +139,13 @@ func TestOpenOutput(t *testing.T) {
 func TestAcquireSlotsEndsOnCancelAndKill(t *testing.T) {
 	group := newTestGroup(t)
 	holder := newTestCommand(t, group)
-	require.NoError(t, holder.AcquireSlots(t.Context(), 100))
+	require.NoError(t, holder.AcquireSlots(t.Context(), 100, 0))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	require.ErrorIs(t, newTestCommand(t, group).AcquireSlots(ctx, 1), context.DeadlineExceeded)
+	require.ErrorIs(t, newTestCommand(t, group).AcquireSlots(ctx, 1, 0), context.DeadlineExceeded)
 	killed := newTestCommand(t, group)
 	time.AfterFunc(10*time.Millisecond, killed.Kill)
-	require.ErrorIs(t, killed.AcquireSlots(t.Context(), 1), ErrKilled)
+	require.ErrorIs(t, killed.AcquireSlots(t.Context(), 1, 0), ErrKilled)
 	require.Equal(t, 2, group.runner.GetSlotDemand())
 
 	group.Freeze()

@@ -5,6 +5,7 @@ import "container/list"
 // slotScheduler divides CPU slots between accounts. It does no I/O, and its caller provides the lock.
 //
 // The next grant goes to the account that uses the fewest slots, and among equals to the oldest request.
+// Within an account, requests are served by ascending rank, and then by age.
 // If that request does not fit, no other is granted, so requests for many slots do not starve. The slots
 // of a frozen account count as free; after a thaw, more slots than capacity may be in use for a while.
 type slotScheduler struct {
@@ -23,10 +24,10 @@ type slotAccount struct {
 
 // slotRequest is the claim of one command.
 type slotRequest struct {
-	account  *slotAccount
-	count    int
-	sequence uint64
-	granted  chan struct{}
+	account        *slotAccount
+	count          int
+	rank, sequence uint64
+	granted        chan struct{}
 	// element is the position in account.queue; nil once granted.
 	element *list.Element
 }
@@ -36,15 +37,24 @@ func newSlotScheduler(capacity int) slotScheduler {
 }
 
 // requestSlots queues a request for count slots, clamped to [1, capacity].
-func (s *slotScheduler) requestSlots(account *slotAccount, count int) *slotRequest {
+func (s *slotScheduler) requestSlots(account *slotAccount, count int, rank uint64) *slotRequest {
 	s.lastSequence++
 	request := &slotRequest{
 		account:  account,
 		count:    min(max(count, 1), s.capacity),
+		rank:     rank,
 		sequence: s.lastSequence,
 		granted:  make(chan struct{}),
 	}
-	request.element = account.queue.PushBack(request)
+	previous := account.queue.Back()
+	for previous != nil && previous.Value.(*slotRequest).rank > rank {
+		previous = previous.Prev()
+	}
+	if previous == nil {
+		request.element = account.queue.PushFront(request)
+	} else {
+		request.element = account.queue.InsertAfter(request, previous)
+	}
 	account.queuedCount += request.count
 	s.accounts[account] = struct{}{}
 	s.grantRequests()

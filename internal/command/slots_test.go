@@ -15,10 +15,10 @@ func TestSlotsGoToAccountWithLeastUse(t *testing.T) {
 	var early, late slotAccount
 	var earlyRequests []*slotRequest
 	for range 10 {
-		earlyRequests = append(earlyRequests, scheduler.requestSlots(&early, 1))
+		earlyRequests = append(earlyRequests, scheduler.requestSlots(&early, 1, 0))
 	}
 	for range 10 {
-		scheduler.requestSlots(&late, 1)
+		scheduler.requestSlots(&late, 1, 0)
 	}
 	require.Equal(t, 20, scheduler.getDemand())
 	for _, request := range earlyRequests[:4] {
@@ -32,9 +32,9 @@ func TestSlotsGoToAccountWithLeastUse(t *testing.T) {
 func TestWideRequestDoesNotStarve(t *testing.T) {
 	scheduler := newSlotScheduler(2)
 	var narrow, wide slotAccount
-	first := scheduler.requestSlots(&narrow, 1)
-	wideRequest := scheduler.requestSlots(&wide, 100)
-	second := scheduler.requestSlots(&narrow, 1)
+	first := scheduler.requestSlots(&narrow, 1, 0)
+	wideRequest := scheduler.requestSlots(&wide, 100, 0)
+	second := scheduler.requestSlots(&narrow, 1, 0)
 	require.False(t, isGranted(second))
 	scheduler.releaseSlots(first)
 	require.True(t, isGranted(wideRequest))
@@ -47,9 +47,9 @@ func TestWideRequestDoesNotStarve(t *testing.T) {
 func TestFrozenAccountLendsSlots(t *testing.T) {
 	scheduler := newSlotScheduler(1)
 	var lender, borrower slotAccount
-	lent := scheduler.requestSlots(&lender, 1)
-	queued := scheduler.requestSlots(&lender, 1)
-	borrowed := scheduler.requestSlots(&borrower, 1)
+	lent := scheduler.requestSlots(&lender, 1, 0)
+	queued := scheduler.requestSlots(&lender, 1, 0)
+	borrowed := scheduler.requestSlots(&borrower, 1, 0)
 	scheduler.setFrozen(&lender, true)
 	require.True(t, isGranted(borrowed))
 	require.Equal(t, 1, scheduler.getDemand())
@@ -63,4 +63,18 @@ func TestFrozenAccountLendsSlots(t *testing.T) {
 	require.False(t, isGranted(queued), "a frozen account receives nothing")
 	scheduler.setFrozen(&lender, false)
 	require.True(t, isGranted(queued))
+}
+
+func TestRequestsOfOneAccountAreServedByRank(t *testing.T) {
+	scheduler := newSlotScheduler(1)
+	var account slotAccount
+	holder := scheduler.requestSlots(&account, 1, 9)
+	fourth, second := scheduler.requestSlots(&account, 1, 3), scheduler.requestSlots(&account, 1, 2)
+	first, third := scheduler.requestSlots(&account, 1, 1), scheduler.requestSlots(&account, 1, 2)
+	for _, next := range []*slotRequest{first, second, third, fourth} {
+		require.NotNil(t, next.element, "granted before its predecessor ended")
+		scheduler.releaseSlots(holder)
+		require.Nil(t, next.element, "not granted")
+		holder = next
+	}
 }

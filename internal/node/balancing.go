@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 // balancer is the node's part in moving threads that wait for a CPU slot to idle nodes. A thread is
 // placed at its spawn, when nobody knows how long its commands will take.
 type balancer struct {
-	// waiting lists, oldest first, the threads that could move when they began their command.
+	// waiting lists, by ascending rank, the threads that could move when they began their command.
 	waiting []waitingThread
 	timer   *time.Timer
 	armed   bool
@@ -38,7 +39,9 @@ func isPinning(request *pb.Request) bool {
 
 func (b *build) addWaitingThread(t *thread) {
 	if t.host.shard.CanMove(t.image) && !t.pinned && len(t.image.History) <= maxMovableHistorySize {
-		b.balancer.waiting = append(b.balancer.waiting, waitingThread{thread: t, run: t.command})
+		index, _ := slices.BinarySearchFunc(b.balancer.waiting, t.command.rank,
+			func(waiting waitingThread, rank uint64) int { return cmp.Compare(waiting.run.rank, rank) })
+		b.balancer.waiting = slices.Insert(b.balancer.waiting, index, waitingThread{thread: t, run: t.command})
 	}
 }
 
@@ -58,8 +61,9 @@ func (b *build) sendSlotStatus() {
 	balancer := &b.balancer
 	balancer.armed = false
 	balancer.waiting = slices.DeleteFunc(balancer.waiting, waitingThread.isStale)
-	status := &pb.SlotStatus{FreeSlots: uint32(b.node.runner.GetFreeSlots()), MovableCounts: map[uint32]uint32{}}
-	if status.FreeSlots == 0 {
+	freeCount := b.node.runner.GetFreeSlots()
+	status := &pb.SlotStatus{FreeSlots: uint32(max(freeCount-b.staging.getLength(), 0)), MovableCounts: map[uint32]uint32{}}
+	if freeCount == 0 {
 		for _, waiting := range balancer.waiting {
 			status.MovableCounts[waiting.thread.host.id]++
 		}

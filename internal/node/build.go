@@ -70,6 +70,7 @@ type build struct {
 	relay    relayRoute
 	clock    clock
 	balancer balancer
+	staging  stagingQueue
 	trace    *trace.Recorder
 
 	// sortedMessages caches listMessages until the next report or change of phase.

@@ -18,6 +18,10 @@ type commandRun struct {
 	request *pb.CommandRequest
 	// producer goes into the handles of the outputs.
 	producer *pb.ThreadRef
+	// rank orders the commands of a build that wait for CPU slots. It is 0 for a regeneration, which others wait for.
+	rank uint64
+	// staging is nil for a regeneration.
+	staging *stagingRequest
 	// hasSlots is set, under the build's lock, once the command no longer waits for CPU slots.
 	hasSlots bool
 	// started is set, under the build's lock, once the process exists.
@@ -32,13 +36,18 @@ func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	if !t.passGate() {
 		return nil
 	}
-	run := &commandRun{request: request, producer: t.getProducer()}
+	run := &commandRun{request: request, producer: t.getProducer(), rank: t.issueRank()}
 	t.command = run
+	run.staging = t.build.enterStaging(run.rank)
+	defer t.build.leaveStaging(run.staging)
 	run.span = t.build.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.getID(), "wait for inputs and CPU slots")
 	defer func() { t.build.trace.EndSpan(run.span, "") }()
 	t.build.addWaitingThread(t)
 	defer func() { t.command = nil }()
 	return t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
+		if err := run.staging.awaitAdmission(ctx); err != nil {
+			return &pb.Outcome{Error: err.Error()}
+		}
 		result, err := t.build.executeCommand(ctx, run)
 		if err != nil {
 			t.outputs.noteLoss(err)
@@ -55,7 +64,7 @@ func (b *build) executeCommand(ctx context.Context, run *commandRun) (*pb.Comman
 	if err != nil {
 		return nil, err
 	}
-	defer process.Close()
+	defer closeCommand(process)
 	for _, path := range request.Outputs {
 		if err := os.MkdirAll(filepath.Join(process.GetDirectory(), filepath.Dir(path)), 0o755); err != nil {
 			return nil, fmt.Errorf("output %q: %w", path, err)
@@ -96,11 +105,23 @@ func (b *build) executeCommand(ctx context.Context, run *commandRun) (*pb.Comman
 	return result, nil
 }
 
+// closeCommand does not wait for the removal of the directory of a command that has ended.
+func closeCommand(process *command.Command) {
+	select {
+	case <-process.Done():
+		go process.Close()
+	default:
+		process.Close()
+	}
+}
+
 func (b *build) acquireCPUSlots(ctx context.Context, run *commandRun, process *command.Command) error {
 	queuedCommandCount.Inc()
 	defer queuedCommandCount.Dec()
-	b.runLocked(b.noteSlotChange)
-	if err := process.AcquireSlots(ctx, int(run.request.Cpus)); err != nil {
+	if run.staging != nil {
+		b.runLocked(func() { b.leaveStaging(run.staging) })
+	}
+	if err := process.AcquireSlots(ctx, int(run.request.Cpus), run.rank); err != nil {
 		return err
 	}
 	b.runLocked(func() {

@@ -238,5 +238,8 @@ func (t *thread) releaseSlot() {
 		t.hasSlot = false
 		t.build.node.interpreterSlots.releaseSlot(t.slotGrant)
 		<-t.build.interpreterSlots
+		if t.activity != pb.Activity_ACTIVITY_QUEUED {
+			t.endArrival()
+		}
 	}
 }

@@ -61,11 +61,14 @@ type thread struct {
 	queryMutex sync.Mutex
 	// command is the thread's native command, if it has one.
 	command *commandRun
-	span    *pb.Span
+	// isArriving and hasRunCommand belong to the stagingQueue.
+	isArriving, hasRunCommand bool
+	span                      *pb.Span
 }
 
 func (h *shardHost) addThread(image *pb.ThreadImage, recovering bool) {
 	t := &thread{build: h.build, host: h, image: image, recovering: recovering, activity: pb.Activity_ACTIVITY_QUEUED}
+	t.noteArrival()
 	h.threads[t.getID()], h.build.threads[t.getID()] = t, t
 	h.build.threadCount.Add(1)
 	liveThreadCount.Inc()
@@ -85,6 +88,7 @@ func (t *thread) getEntry() *pb.Entry {
 // close removes the thread from its shard host. Its goroutine ends without any further effect.
 func (t *thread) close() {
 	t.closed = true
+	t.endArrival()
 	t.setBlocked(false)
 	delete(t.host.threads, t.getID())
 	delete(t.build.threads, t.getID())
