@@ -26,8 +26,9 @@ const buildTimeout = "70s"
 
 var (
 	pattern       = flag.String("run", "", "regular `expression` that selects mutants by name")
-	seed          = flag.Uint64("seed", 1, "seed of the suite")
-	faultCount    = flag.Int("faults", 16, "number of faults for each mutant; 16 include every kind")
+	firstSeed     = flag.Uint64("seed", 1, "first seed of the suite")
+	seedCount     = flag.Uint64("seeds", 8, "most runs for each mutant, with consecutive seeds; some defects need a fault in a narrow time window")
+	faultCount    = flag.Int("faults", 16, "number of faults in each run; 16 include every kind")
 	parallelCount = flag.Int("parallel", 8, "most mutants at a time; each needs about one core")
 )
 
@@ -62,7 +63,7 @@ func checkMutants(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("seed %d, output directory %s\n", *seed, outputDirectory)
+	fmt.Println("output directory", outputDirectory)
 	suitePath := filepath.Join(outputDirectory, "faults")
 	if _, err := runGo(ctx, moduleRoot, "build", "-o", suitePath, "./test/faults"); err != nil {
 		return err
@@ -84,7 +85,7 @@ func checkMutants(ctx context.Context) error {
 	return os.RemoveAll(outputDirectory)
 }
 
-// checkMutant builds m in directory, runs the suite on it, and prints the violated rules.
+// checkMutant builds m in directory, and runs the suite on it with consecutive seeds until m's promise is violated.
 func checkMutant(ctx context.Context, m mutant, moduleRoot, suitePath, directory string) error {
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return err
@@ -93,25 +94,41 @@ func checkMutant(ctx context.Context, m mutant, moduleRoot, suitePath, directory
 	if err != nil {
 		return err
 	}
-	binaryPath, outputPath := filepath.Join(directory, "allstop"), filepath.Join(directory, "output.txt")
+	binaryPath := filepath.Join(directory, "allstop")
 	if _, err := runGo(ctx, moduleRoot, "build", "-overlay", overlayPath, "-o", binaryPath, "./cmd/allstop"); err != nil {
 		return err
 	}
-	suite := exec.CommandContext(ctx, suitePath, "--allstop", binaryPath, "--output-directory", filepath.Join(directory, "records"),
-		"--seed", strconv.FormatUint(*seed, 10), "--faults", strconv.Itoa(*faultCount), "--parallel", "1", "--build-timeout", buildTimeout)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		rules, err := runSuite(ctx, suitePath, binaryPath, seed)
+		if breaksPromise(rules, m.promise) {
+			fmt.Printf("caught %s %s with seed %d: %q\n", m.promise, m.name, seed, rules)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Printf("missed %s %s with seed %d: %q\n", m.promise, m.name, seed, rules)
+	}
+	return fmt.Errorf("no violation of %s with %d seeds", m.promise, *seedCount)
+}
+
+// runSuite writes the suite's records and output beside binaryPath, and returns the violated rules.
+func runSuite(ctx context.Context, suitePath, binaryPath string, seed uint64) ([]string, error) {
+	recordDirectory := filepath.Join(filepath.Dir(binaryPath), fmt.Sprintf("seed-%d", seed))
+	outputPath := recordDirectory + ".txt"
+	suite := exec.CommandContext(ctx, suitePath, "--allstop", binaryPath, "--output-directory", recordDirectory,
+		"--seed", strconv.FormatUint(seed, 10), "--faults", strconv.Itoa(*faultCount), "--parallel", "1", "--build-timeout", buildTimeout)
 	// After SIGTERM the suite stops its cluster.
 	suite.Cancel = func() error { return suite.Process.Signal(syscall.SIGTERM) }
 	output, suiteErr := suite.CombinedOutput()
-	if err := os.WriteFile(outputPath, output, 0o644); err != nil {
-		return err
-	}
 	rules := listViolatedRules(string(output))
-	if !breaksPromise(rules, m.promise) {
-		fmt.Printf("MISSED %s %s: %q\n", m.promise, m.name, rules)
-		return errors.Join(fmt.Errorf("no violation of %s in %s", m.promise, outputPath), suiteErr)
+	if err := os.WriteFile(outputPath, output, 0o644); err != nil {
+		return rules, err
 	}
-	fmt.Printf("caught %s %s: %q\n", m.promise, m.name, rules)
-	return nil
+	if suiteErr != nil && len(rules) == 0 {
+		return nil, fmt.Errorf("the suite could not run, see %s: %w", outputPath, suiteErr)
+	}
+	return rules, nil
 }
 
 // listViolatedRules returns the distinct rules that the suite's output reports as violated, sorted.
