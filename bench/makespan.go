@@ -25,6 +25,7 @@ func defineMakespan(flags *flag.FlagSet) func(context.Context, *environment) err
 	depth := flags.Int("depth", 8, "layers of the graph")
 	timePercent := flags.Int("time-percent", 100, "the scale of the jobs' durations; at 100 the median is 1.7 s and the maximum 59 s")
 	coreCount := flags.Int("cores", 0, "the cores that the build has (default: the CPU slots of its nodes)")
+	prints := flags.Bool("print", false, "each job prints a line before its command")
 	repeatCount := defineRepeats(flags)
 	return func(ctx context.Context, env *environment) (err error) {
 		if *coreCount == 0 {
@@ -34,6 +35,9 @@ func defineMakespan(flags *flag.FlagSet) func(context.Context, *environment) err
 		}
 		for index := range *repeatCount {
 			params := parameters{"jobs": *jobCount, "depth": *depth, "time_percent": *timePercent, "seed": index + 1}
+			if *prints {
+				params["prints"] = 1
+			}
 			var plain, debugged makespanResult
 			if err := env.runProgram(ctx, env.getProgramPath(makespanProgram), params, &plain); err != nil {
 				return err

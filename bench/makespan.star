@@ -6,6 +6,7 @@ JOB_COUNT = get_param("jobs", 10000)
 DEPTH = get_param("depth", 8)
 TIME_PERCENT = get_param("time_percent", 100)
 SEED = get_param("seed", 1)
+PRINTS = get_param("prints", 0)
 DEPENDENCY_COUNT = 3
 
 def parse_cpu_ms(text):
@@ -20,6 +21,8 @@ def run_job(compile_ms, dependencies):
     results = [join_thread(dependency) for dependency in dependencies]
     inputs = {"%d.o" % index: result.output for index, result in enumerate(results)}
     argv = ["sh", "-c", 'date +%s%N && "$@" && date +%s%N && times', "sh"] + get_compiler_argv(compile_ms)
+    if PRINTS:
+        print("compiling for", compile_ms, "ms")
     command = run_command(argv, inputs = inputs, outputs = ["unit.o", "padding"])  # breakpoint if compile_ms < 0
     check_compiler_output(command.outputs["unit.o"], compile_ms)
     start_ns, end_ns, times = command.stdout.split("\n", 2)

@@ -15,11 +15,12 @@ type slotState struct {
 	freeCount, reservedCount uint32
 	reservationTime          time.Time
 	movableCounts            map[uint32]uint32
+	awaitsLogSave            bool
 }
 
 func (c *Coordinator) applySlotStatusLocked(m *member, status *pb.SlotStatus) {
-	m.slots = slotState{freeCount: status.FreeSlots, movableCounts: status.MovableCounts}
-	if len(status.MovableCounts) > 0 {
+	m.slots = slotState{freeCount: status.FreeSlots, movableCounts: status.MovableCounts, awaitsLogSave: status.AwaitsLogSave}
+	if len(status.MovableCounts) > 0 || status.AwaitsLogSave {
 		c.hasMovableThreads = true
 	}
 	if status.SizeVT() > 0 {
@@ -28,12 +29,14 @@ func (c *Coordinator) applySlotStatusLocked(m *member, status *pb.SlotStatus) {
 }
 
 // balanceLocked gives every free CPU slot a thread from the longest queue with the same selector.
+// If a slot stays free, it has the log saved, so that threads that have printed can move too.
 func (c *Coordinator) balanceLocked() {
 	if !c.hasMovableThreads {
 		return
 	}
 	now := time.Now()
 	var sources, targets []*pb.Shard
+	awaitsLogSave := false
 	for _, record := range c.shards {
 		m := c.members[record.Current.GetOwner().GetName()]
 		if m == nil {
@@ -42,13 +45,14 @@ func (c *Coordinator) balanceLocked() {
 		if m.slots.reservedCount > 0 && now.Sub(m.slots.reservationTime) >= reservationTimeout {
 			m.slots.reservedCount = 0
 		}
+		awaitsLogSave = awaitsLogSave || m.slots.awaitsLogSave
 		if m.slots.movableCounts[record.Id] > 0 {
 			sources = append(sources, record)
 		} else if m.slots.freeCount > m.slots.reservedCount {
 			targets = append(targets, record)
 		}
 	}
-	c.hasMovableThreads = len(sources) > 0
+	c.hasMovableThreads = len(sources) > 0 || awaitsLogSave
 	for _, target := range targets {
 		free := &c.members[target.Current.Owner.Name].slots
 		if !isUsable(c.nodes.find(target.Current.Owner)) {
@@ -57,6 +61,9 @@ func (c *Coordinator) balanceLocked() {
 		for free.reservedCount < free.freeCount {
 			source := c.findLongestQueueLocked(sources, target.Selector)
 			if source == nil {
+				if awaitsLogSave {
+					c.requestEarlySaveLocked(now)
+				}
 				break
 			}
 			c.members[source.Current.Owner.Name].slots.movableCounts[source.Id]--

@@ -22,16 +22,20 @@ const (
 	maxSegmentSize  = 8 << 20
 	logSaveInterval = 10 * time.Second
 	logRetryDelay   = 200 * time.Millisecond
+	// earlySaveSpacing, times the number of segments, separates the saves that let threads move. The
+	// segments that they add to the build's record thus grow with the square root of its duration.
+	earlySaveSpacing = 10 * time.Millisecond
 )
 
 // buildLog is the build's log: segments that are saved as artifacts, followed by a tail in memory.
 type buildLog struct {
 	segments []*pb.ArtifactRef
 	// lastSegment caches the lines of the last segment for watchers that are nearly up to date.
-	lastSegment []*pb.LogLine
-	tail        []*pb.LogLine
-	tailSize    int
-	totalSize   int64
+	lastSegment   []*pb.LogLine
+	tail          []*pb.LogLine
+	tailSize      int
+	totalSize     int64
+	earlySaveTime time.Time
 	// receivedCounts and savedCounts hold, for each shard, the sequence of its last such line.
 	receivedCounts, savedCounts map[uint32]uint64
 }
@@ -74,6 +78,15 @@ func (c *Coordinator) publishLines(lines []*pb.LogLine) {
 		c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
 	}
 	c.notifyWatchersLocked()
+}
+
+// requestEarlySaveLocked has the tail saved now, unless it is too soon. Placement rounds repeat the request.
+func (c *Coordinator) requestEarlySaveLocked(now time.Time) {
+	log := &c.log
+	if len(log.tail) > 0 && now.Sub(log.earlySaveTime) >= time.Duration(len(log.segments))*earlySaveSpacing {
+		log.earlySaveTime = now
+		c.logSignal.raise()
+	}
 }
 
 func (c *Coordinator) runLogSaver(ctx context.Context) {

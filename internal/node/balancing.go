@@ -38,7 +38,7 @@ func isPinning(request *pb.Request) bool {
 }
 
 func (b *build) addWaitingThread(t *thread) {
-	if t.host.shard.CanMove(t.image) && !t.pinned && len(t.image.History) <= maxMovableHistorySize {
+	if t.host.shard.CanMoveAfterLogSave(t.image) && !t.pinned && len(t.image.History) <= maxMovableHistorySize {
 		index, _ := slices.BinarySearchFunc(b.balancer.waiting, t.command.rank,
 			func(waiting waitingThread, rank uint64) int { return cmp.Compare(waiting.run.rank, rank) })
 		b.balancer.waiting = slices.Insert(b.balancer.waiting, index, waitingThread{thread: t, run: t.command})
@@ -65,7 +65,11 @@ func (b *build) sendSlotStatus() {
 	status := &pb.SlotStatus{FreeSlots: uint32(max(freeCount-b.staging.getLength(), 0)), MovableCounts: map[uint32]uint32{}}
 	if freeCount == 0 {
 		for _, waiting := range balancer.waiting {
-			status.MovableCounts[waiting.thread.host.id]++
+			if t := waiting.thread; t.host.shard.CanMove(t.image) {
+				status.MovableCounts[t.host.id]++
+			} else {
+				status.AwaitsLogSave = true
+			}
 		}
 	}
 	// The coordinator counts down from each status, so only one that offers nothing need not be repeated.
@@ -78,7 +82,7 @@ func (b *build) sendSlotStatus() {
 func (b *build) applyMove(order *pb.MoveOrder) {
 	defer b.noteSlotChange()
 	for _, waiting := range b.balancer.waiting {
-		if t := waiting.thread; t.host.id == order.FromShard && !waiting.isStale() && t.mayRun() {
+		if t := waiting.thread; t.host.id == order.FromShard && !waiting.isStale() && t.mayRun() && t.host.shard.CanMove(t.image) {
 			t.move = order
 			t.signal()
 			return

@@ -206,6 +206,7 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 		if host := b.findRunningShard(kind.LogAcknowledgement.Shard); host != nil {
 			host.shard.DiscardLines(kind.LogAcknowledgement.SavedLineCount)
 			host.wakeThrottledThreads()
+			b.noteSlotChange()
 		}
 	}
 }

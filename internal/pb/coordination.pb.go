@@ -804,6 +804,8 @@ type SlotStatus struct {
 	FreeSlots uint32                 `protobuf:"varint,1,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
 	// For each shard, the number of its threads that wait for a slot and can move.
 	MovableCounts map[uint32]uint32 `protobuf:"bytes,2,rep,name=movable_counts,json=movableCounts,proto3" json:"movable_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Set if further threads could move once their log lines are saved.
+	AwaitsLogSave bool `protobuf:"varint,3,opt,name=awaits_log_save,json=awaitsLogSave,proto3" json:"awaits_log_save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,7 +854,14 @@ func (x *SlotStatus) GetMovableCounts() map[uint32]uint32 {
 	return nil
 }
 
-// MoveOrder moves the movable thread of from_shard that has waited longest, if there still is one.
+func (x *SlotStatus) GetAwaitsLogSave() bool {
+	if x != nil {
+		return x.AwaitsLogSave
+	}
+	return false
+}
+
+// MoveOrder moves the movable thread of from_shard that is next in line for a slot, if there still is one.
 type MoveOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromShard     uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
@@ -1375,12 +1384,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0ffirst_thread_id\x18\x02 \x01(\rR\rfirstThreadId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xbf\x01\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xe7\x01\n" +
 	"\n" +
 	"SlotStatus\x12\x1d\n" +
 	"\n" +
 	"free_slots\x18\x01 \x01(\rR\tfreeSlots\x12P\n" +
-	"\x0emovable_counts\x18\x02 \x03(\v2).allstop.v1.SlotStatus.MovableCountsEntryR\rmovableCounts\x1a@\n" +
+	"\x0emovable_counts\x18\x02 \x03(\v2).allstop.v1.SlotStatus.MovableCountsEntryR\rmovableCounts\x12&\n" +
+	"\x0fawaits_log_save\x18\x03 \x01(\bR\rawaitsLogSave\x1a@\n" +
 	"\x12MovableCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"E\n" +

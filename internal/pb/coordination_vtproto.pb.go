@@ -368,6 +368,7 @@ func (m *SlotStatus) CloneVT() *SlotStatus {
 	}
 	r := new(SlotStatus)
 	r.FreeSlots = m.FreeSlots
+	r.AwaitsLogSave = m.AwaitsLogSave
 	if rhs := m.MovableCounts; rhs != nil {
 		tmpContainer := make(map[uint32]uint32, len(rhs))
 		for k, v := range rhs {
@@ -1316,6 +1317,9 @@ func (this *SlotStatus) EqualVT(that *SlotStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AwaitsLogSave != that.AwaitsLogSave {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2417,6 +2421,16 @@ func (m *SlotStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsLogSave {
+		i--
+		if m.AwaitsLogSave {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.MovableCounts) > 0 {
 		for k := range m.MovableCounts {
 			v := m.MovableCounts[k]
@@ -3311,6 +3325,9 @@ func (m *SlotStatus) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.AwaitsLogSave {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5402,6 +5419,26 @@ func (m *SlotStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MovableCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsLogSave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsLogSave = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

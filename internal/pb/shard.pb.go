@@ -579,9 +579,11 @@ type ThreadImage struct {
 	// Set if the thread has hit a breakpoint since its last step.
 	Trapped bool `protobuf:"varint,13,opt,name=trapped,proto3" json:"trapped,omitempty"`
 	// The number of recoveries since the thread last made progress or waited.
-	CrashCount uint32           `protobuf:"varint,14,opt,name=crash_count,json=crashCount,proto3" json:"crash_count,omitempty"`
-	LogSize    uint64           `protobuf:"varint,15,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
-	Mailbox    []*ThreadMessage `protobuf:"bytes,16,rep,name=mailbox,proto3" json:"mailbox,omitempty"`
+	CrashCount uint32 `protobuf:"varint,14,opt,name=crash_count,json=crashCount,proto3" json:"crash_count,omitempty"`
+	LogSize    uint64 `protobuf:"varint,15,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	// The sequence of the thread's last log line in its shard.
+	LastLineSequence uint64           `protobuf:"varint,20,opt,name=last_line_sequence,json=lastLineSequence,proto3" json:"last_line_sequence,omitempty"`
+	Mailbox          []*ThreadMessage `protobuf:"bytes,16,rep,name=mailbox,proto3" json:"mailbox,omitempty"`
 	// By receiver.
 	Channels map[uint32]*Channel `protobuf:"bytes,17,rep,name=channels,proto3" json:"channels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By sender: the size of the received messages that have not been credited.
@@ -723,6 +725,13 @@ func (x *ThreadImage) GetCrashCount() uint32 {
 func (x *ThreadImage) GetLogSize() uint64 {
 	if x != nil {
 		return x.LogSize
+	}
+	return 0
+}
+
+func (x *ThreadImage) GetLastLineSequence() uint64 {
+	if x != nil {
+		return x.LastLineSequence
 	}
 	return 0
 }
@@ -1707,7 +1716,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\bcredited\x18\x04 \x01(\bR\bcredited\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xf9\x06\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa7\a\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12\x1f\n" +
@@ -1726,7 +1735,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\atrapped\x18\r \x01(\bR\atrapped\x12\x1f\n" +
 	"\vcrash_count\x18\x0e \x01(\rR\n" +
 	"crashCount\x12\x19\n" +
-	"\blog_size\x18\x0f \x01(\x04R\alogSize\x123\n" +
+	"\blog_size\x18\x0f \x01(\x04R\alogSize\x12,\n" +
+	"\x12last_line_sequence\x18\x14 \x01(\x04R\x10lastLineSequence\x123\n" +
 	"\amailbox\x18\x10 \x03(\v2\x19.allstop.v1.ThreadMessageR\amailbox\x12A\n" +
 	"\bchannels\x18\x11 \x03(\v2%.allstop.v1.ThreadImage.ChannelsEntryR\bchannels\x12G\n" +
 	"\n" +

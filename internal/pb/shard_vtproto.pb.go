@@ -197,6 +197,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.Trapped = m.Trapped
 	r.CrashCount = m.CrashCount
 	r.LogSize = m.LogSize
+	r.LastLineSequence = m.LastLineSequence
 	if rhs := m.History; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1048,6 +1049,9 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LastLineSequence != that.LastLineSequence {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2159,6 +2163,13 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastLineSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLineSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Watchers) > 0 {
 		var pksize2 int
@@ -3527,6 +3538,9 @@ func (m *ThreadImage) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.LastLineSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLineSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5546,6 +5560,25 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watchers", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLineSequence", wireType)
+			}
+			m.LastLineSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLineSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -153,6 +153,7 @@ func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
 	s.lines = append(s.lines, line)
 	s.unsavedLogSize += GetLineSize(line.Text)
 	thread.LogSize += uint64(GetLineSize(line.Text))
+	thread.LastLineSequence = line.Sequence
 	s.getEvents().Lines = []*pb.LogLine{line}
 	return hash
 }

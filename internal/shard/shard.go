@@ -137,9 +137,16 @@ func (s *Shard) EndThread(result *pb.ThreadResult) {
 }
 
 // CanMove says whether thread may leave this shard. A thread moves at most once, and not after it
-// has printed or sent: its next line or message could overtake those that leave from this shard.
+// has sent, or while it has unsaved lines: its next message or line could overtake those that leave
+// from this shard.
 func (s *Shard) CanMove(thread *pb.ThreadImage) bool {
-	return thread.Info.Shard == s.state.id && thread.Info.Id != MainThreadID && thread.LogSize == 0 && len(thread.Channels) == 0
+	return s.CanMoveAfterLogSave(thread) && (len(s.state.lines) == 0 || s.state.lines[0].Sequence > thread.LastLineSequence)
+}
+
+// CanMoveAfterLogSave is CanMove, as it will be once the coordinator has saved the shard's log lines.
+// A saved line precedes all later ones, under any coordinator.
+func (s *Shard) CanMoveAfterLogSave(thread *pb.ThreadImage) bool {
+	return thread.Info.Shard == s.state.id && thread.Info.Id != MainThreadID && len(thread.Channels) == 0
 }
 
 // MoveThread hands thread, which must have this shard's address, to another shard.

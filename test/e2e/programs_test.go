@@ -177,7 +177,10 @@ DIRECTORY = get_param("directory")
 def hold():
     run_command(["sh", "-c", "cd %s; until [ $(ls | wc -l) = 12 ]; do sleep 0.02; done" % DIRECTORY])
 def work(index):
+    if index >= 4:
+        print("before", index)
     run_command(["sh", "-c", "sleep 0.05; touch %s/%d" % (DIRECTORY, index)])
+    print("after", index)
     return index + receive_message()
 def main():
     spawn_thread(hold)
@@ -188,6 +191,12 @@ def main():
     return [join_thread(thread) for thread in threads]
 `, "directory="+directory)
 	requireResult(t, "[100,101,102,103,104,105,106,107,108,109,110,111]", build)
+	log := cluster.Run("logs", build.Build).RequireSuccess(t)
+	for index := 4; index < 12; index++ {
+		before, after := fmt.Sprintf("before %d\n", index), fmt.Sprintf("after %d\n", index)
+		require.Equal(t, 1, strings.Count(log, before), log)
+		require.Less(t, strings.Index(log, before), strings.Index(log, after), log)
+	}
 }
 
 func TestEndedBuildLeavesNoProcess(t *testing.T) {
