@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -83,6 +84,34 @@ func joinElements(parts starlark.Tuple, repetitions int) starlark.Tuple {
 		}
 	}
 	return result
+}
+
+// reserveElements prepares for appending count elements to list. It grows a long list itself,
+// because append would copy it in one memmove.
+func (m *Meter) reserveElements(list *starlark.List, count int) error {
+	if err := m.checkInsertion(list, count); err != nil || list.Len()*value.ElementSize < longOperationSize {
+		return err
+	}
+	// The interpreter has no accessor for the capacity. SetIndex fails for a list that is frozen or
+	// being iterated over, which the method itself reports.
+	hasCapacity := reflect.ValueOf(list).Elem().FieldByName("elems").Cap() >= list.Len()+count
+	if isMutable := list.SetIndex(0, list.Index(0)) == nil; hasCapacity || !isMutable {
+		return nil
+	}
+	if err := m.Charge(value.GetShallowSize(list)); err != nil {
+		return err
+	}
+	grown, err := m.runLongOperation(func() (starlark.Value, error) {
+		elements := make([]starlark.Value, list.Len(), list.Len()+max(count, list.Len()/4))
+		for index := range elements {
+			elements[index] = list.Index(index)
+		}
+		return starlark.NewList(elements), nil
+	})
+	if err == nil {
+		*list = *grown.(*starlark.List)
+	}
+	return err
 }
 
 // longSequence stands for a long string, bytes, list or tuple in a slice expression.

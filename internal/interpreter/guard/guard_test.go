@@ -123,6 +123,7 @@ func TestLongOperationsBehaveAsWithoutHooks(t *testing.T) {
 		"repr(text)", "repr(bytes(text))", "repr([text[1:] + text[:2]])", "text in [text[1:], text[:-1] + 'a', text]",
 		"elements + elements[1:]", "tuple(elements) * 3", "elements + tuple(elements)", "elements < elements + [0]",
 		"text[::-1]", "bytes(text)[-2:3:-1]", "text[5:2]", "text[::0]", "elements[1:]", "(elements * 3)[2:-1:3]", "tuple(elements * 2)[-2::-2]",
+		"elements.extend(elements), elements.append(7), elements", "[elements.append(7) for _ in elements]",
 		"json.decode(json.encode(elements))", "json.decode(text, 7)", "json.decode(text)",
 	} {
 		requireSameBehavior(t, "text, elements = 'é€\\\"𝄞a' * 200001, [1, 'b', None] * 50001\ndef main(): return "+expression)

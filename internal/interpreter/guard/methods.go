@@ -75,13 +75,13 @@ func (m *Meter) checkListMethod(list *starlark.List, name string, arguments star
 	first := getArgument(arguments, 0)
 	switch name {
 	case "append":
-		return m.checkInsertion(list, 1)
+		return m.reserveElements(list, 1)
 	case "extend":
 		// A list is copied in one step, which also lets it extend itself.
 		if len(arguments) > 0 && !is[*starlark.List](first) {
 			arguments[0] = m.wrapIterable(first)
 		}
-		return m.checkInsertion(list, starlark.Len(first))
+		return m.reserveElements(list, starlark.Len(first))
 	case "index":
 		return m.checkSearch(first, list)
 	case "remove":
