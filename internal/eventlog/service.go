@@ -113,9 +113,12 @@ func (s *Service) getTime() time.Duration {
 // sendFrame handles a frame for this node synchronously. Only recoveries and drops send such frames,
 // and they hold no lock.
 func (s *Service) sendFrame(to *pb.Peer, frame *pb.EventLogFrame) {
-	if to.Name == s.self.Name {
+	switch {
+	case to.Name == s.self.Name:
 		s.handleFrame(s.self, frame)
-	} else {
+	case frame.GetWrite() != nil:
+		s.mesh.SendPaced(to, transport.ProtocolEventLog, frame)
+	default:
 		s.mesh.Send(to, transport.ProtocolEventLog, frame)
 	}
 }

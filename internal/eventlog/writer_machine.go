@@ -19,7 +19,7 @@ const (
 	maxSecondaryLag = 32 << 10
 	// A hedge follows two smoothed round trips without an acknowledgement, within these bounds.
 	minHedgeDelay    = 2 * time.Millisecond
-	maxHedgeDelay    = 15 * time.Millisecond
+	maxHedgeDelay    = 40 * time.Millisecond
 	initialRoundTrip = 3 * time.Millisecond
 	// compactionFloor keeps small snapshots from being rewritten often.
 	compactionFloor = 1 << 20

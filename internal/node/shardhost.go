@@ -76,7 +76,13 @@ func (h *shardHost) AppendRecord(record *pb.Record) uint64 {
 
 func (h *shardHost) FlushLog() { h.writer.Flush() }
 
-func (h *shardHost) SendBatch(batch *pb.EnvelopeBatch) {
+func (h *shardHost) SendBatch(batch *pb.EnvelopeBatch) { h.routeBatch(batch, h.build.node.mesh.Send) }
+
+func (h *shardHost) SendBatchLazily(batch *pb.EnvelopeBatch) {
+	h.routeBatch(batch, h.build.node.mesh.SendLazily)
+}
+
+func (h *shardHost) routeBatch(batch *pb.EnvelopeBatch, send func(*pb.Peer, transport.Protocol, transport.Message)) {
 	b := h.build
 	batch.Build, batch.ClockNs = b.id, b.clock.readNs()
 	switch owner := b.getOwner(batch.ToShard); {
@@ -84,7 +90,7 @@ func (h *shardHost) SendBatch(batch *pb.EnvelopeBatch) {
 	case owner.Name == b.node.record.Peer.Name:
 		b.localBatches = append(b.localBatches, batch.CloneVT())
 	default:
-		b.node.mesh.Send(owner, transport.ProtocolEnvelopes, batch)
+		send(owner, transport.ProtocolEnvelopes, batch)
 	}
 }
 

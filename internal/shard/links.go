@@ -12,7 +12,7 @@ const (
 	TickInterval = 100 * time.Millisecond
 	// retransmissionTicks is how long a sender waits for an acknowledgement. It covers the lazy
 	// commit and the delayed acknowledgement of the receiver.
-	retransmissionTicks = 6
+	retransmissionTicks = 12
 	// linkWindow bounds the unacknowledged bytes on a link, and so the receiver's inbox.
 	linkWindow = 8 << 20
 	// promptAcknowledgementSize is the accepted size above which a receiver does not delay its acknowledgement.
@@ -136,26 +136,28 @@ func (s *Shard) transmit(id uint32) {
 		for ; count < len(envelopes) && size < maxBatchSize; count++ {
 			size += envelopes[count].SizeVT()
 		}
-		s.sendBatch(id, envelopes[:count])
+		s.host.SendBatch(s.newBatch(id, envelopes[:count]))
 		peer.transmitted += uint64(count)
 		peer.inFlightSize += size
 		s.needsTick = true
 	}
 	if peer.acknowledgementDue && peer.unacknowledgedSize >= promptAcknowledgementSize {
-		s.sendBatch(id, nil)
+		s.host.SendBatch(s.newBatch(id, nil))
 	}
 }
 
-func (s *Shard) sendBatch(id uint32, envelopes []*pb.Envelope) {
+// newBatch returns the next batch for a peer, which the caller must send.
+func (s *Shard) newBatch(id uint32, envelopes []*pb.Envelope) *pb.EnvelopeBatch {
 	peer := &s.peers[id]
-	s.host.SendBatch(&pb.EnvelopeBatch{
+	batch := &pb.EnvelopeBatch{
 		FromShard: s.state.id, ToShard: id,
 		FirstSequence: peer.transmitted + 1, Envelopes: envelopes, Acknowledged: peer.acknowledgeable,
-	})
+	}
 	peer.acknowledgementDue = false
 	if peer.acknowledgeable == s.state.getLink(id).Accepted {
 		peer.unacknowledgedSize = 0
 	}
+	return batch
 }
 
 // Retransmit sends a peer all unacknowledged envelopes again, as is needed when it has moved.
@@ -186,7 +188,7 @@ func (s *Shard) Tick() {
 			}
 		}
 		if peer.acknowledgementDue {
-			s.sendBatch(id, nil)
+			s.host.SendBatchLazily(s.newBatch(id, nil))
 		}
 	}
 }

@@ -17,6 +17,8 @@ type Host interface {
 	FlushLog()
 	// SendBatch sends batch on a best-effort basis. It does not keep batch.
 	SendBatch(batch *pb.EnvelopeBatch)
+	// SendBatchLazily does the same for an acknowledgement that may wait for a few ticks.
+	SendBatchLazily(batch *pb.EnvelopeBatch)
 	// SendEvents sends committed events to the coordinator.
 	SendEvents(events *pb.ShardEvents)
 	// StartThread runs a thread that has arrived.

@@ -193,3 +193,5 @@ func (w *world) replaceCoordinator() {
 		}
 	}
 }
+
+func (i *instance) SendBatchLazily(batch *pb.EnvelopeBatch) { i.SendBatch(batch) }

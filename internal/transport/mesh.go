@@ -34,6 +34,7 @@ type Mesh struct {
 	earlyDialSlots chan struct{}
 	ctx            context.Context
 	cancel         context.CancelFunc
+	startTime      time.Time
 
 	mutex  sync.RWMutex
 	routes map[string]*route // By node name; never removed.
@@ -48,6 +49,7 @@ func NewMesh(server *Server, dialer *Dialer, self *pb.Peer, listRelays func() []
 		listRelays:     listRelays,
 		earlyDialSlots: make(chan struct{}, maxEarlyDialCount),
 		routes:         map[string]*route{},
+		startTime:      time.Now(),
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	server.meshDialer = dialer

@@ -15,6 +15,8 @@ const (
 	maxQueueSize = 32 << 20
 	// maxSuspectBacklogSize bounds the retransmissions that accumulate in the link to a paused node.
 	maxSuspectBacklogSize = 1 << 20
+	// lazyAnswerTimeout is when the echo of an envelope is overdue. Its acknowledgement is sent lazily.
+	lazyAnswerTimeout = 2 * MaxLazyDelay
 )
 
 // route is the path to one node: a direct link, or a relay while the direct path is suspect.
@@ -38,7 +40,8 @@ type route struct {
 	sentSequence     uint64
 	receivedSequence uint64
 	markSequence     uint64 // Zero if no echo is awaited.
-	markTime         time.Time
+	markDeadline     time.Time
+	deferral         deferral
 	monitor          *monitor // Nil unless the direct path is in doubt.
 }
 
@@ -75,7 +78,7 @@ func (r *route) recordDemandLocked(to *pb.Peer) {
 	r.peer = to
 	if r.monitor != nil {
 		r.monitor.demandTick = r.monitor.tick
-	} else if len(r.links) == 0 || r.markSequence != 0 && time.Since(r.markTime) > tickInterval {
+	} else if len(r.links) == 0 || r.markSequence != 0 && time.Now().After(r.markDeadline) {
 		r.startMonitorLocked()
 	}
 }
@@ -88,9 +91,19 @@ func (r *route) sendLocked(frame meshFrame, message Message) {
 	if r.isSuspectLocked() && r.links[0].getBacklogSize() > maxSuspectBacklogSize {
 		return
 	}
+	r.flushDeferredLocked()
 	r.writeLocked(r.links[0], frame, message)
+	if frame.protocol == ProtocolEnvelopes {
+		r.markLocked(lazyAnswerTimeout)
+	} else {
+		r.markLocked(tickInterval)
+	}
+}
+
+// markLocked awaits the echo of the last frame for timeout, unless an earlier one is awaited.
+func (r *route) markLocked(timeout time.Duration) {
 	if r.markSequence == 0 {
-		r.markSequence, r.markTime = r.sentSequence, time.Now()
+		r.markSequence, r.markDeadline = r.sentSequence, time.Now().Add(timeout)
 	}
 }
 
@@ -128,6 +141,7 @@ func (r *route) recordArrival(link *Link, frame *meshFrame) {
 	if r.markSequence != 0 && r.markSequence <= frame.echo && frame.echo <= r.sentSequence {
 		r.confirmDirectPathLocked()
 	}
+	r.recordEchoLocked(frame.echo)
 	if frame.hop == hopDirect && frame.protocol == protocolPing {
 		r.writeLocked(link, meshFrame{protocol: protocolPong}, rawMessage(nil))
 	}
