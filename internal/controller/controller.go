@@ -116,7 +116,9 @@ func serve(ctx context.Context, config Config, credentials *identity.Credentials
 	slog.Info("controller is listening", "controller", c.name, "address", c.config.AdvertiseAddress)
 	group.Go(func() error { return c.raft.Run(ctx) })
 	group.Go(func() error { return server.Serve(ctx) })
-	group.Go(func() error { return metrics.Serve(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime)) })
+	group.Go(func() error {
+		return metrics.Serve(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime))
+	})
 	for _, run := range []func(context.Context){c.registry.Run, c.runReconciliation, c.runMaintenance, c.runTree, c.audit.run, c.runGauges} {
 		group.Go(func() error {
 			run(ctx)

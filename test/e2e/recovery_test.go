@@ -120,7 +120,9 @@ func TestStopSurvivesTheCoordinator(t *testing.T) {
 	build := cluster.SubmitProgram(orderProgram)
 	pauseAndFindMain(t, cluster, build)
 	before, log := cluster.Inspect(build), cluster.Run("logs", build).RequireSuccess(t)
-	listing := harness.Decode[struct{ Builds []struct{ Coordinator string } }](t, cluster.Run("ps", "--json").RequireSuccess(t))
+	listing := harness.Decode[struct {
+		Builds []struct{ Coordinator string }
+	}](t, cluster.Run("ps", "--json").RequireSuccess(t))
 	cluster.KillMember(listing.Builds[0].Coordinator)
 	after := cluster.Inspect(build)
 	require.Equal(t, before.Threads, after.Threads)
