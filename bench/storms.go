@@ -13,6 +13,7 @@ const (
 	typicalProgram  = "typical.star"
 	stormMarker     = "# storm breakpoint"
 	immediateMarker = "# immediate breakpoint"
+	finalMarker     = "# final breakpoint"
 	deliveryLabel   = "7  message delivery (build clock, whole ms)"
 )
 
@@ -92,7 +93,7 @@ func (r *stormRun) launch(ctx context.Context, markers ...string) (err error) {
 }
 
 func (r *stormRun) drive(ctx context.Context) error {
-	if err := r.launch(ctx, stormMarker, immediateMarker); err != nil {
+	if err := r.launch(ctx, stormMarker, immediateMarker, finalMarker); err != nil {
 		return err
 	}
 	defer r.client.Close()
@@ -103,7 +104,7 @@ func (r *stormRun) drive(ctx context.Context) error {
 	if err := r.env.setBreakpoints(ctx, r.client, typicalProgram); err != nil {
 		return err
 	}
-	for range r.stepCount {
+	for index := 0; index < r.stepCount && stopped.ThreadId != mainThreadID; index++ {
 		start := time.Now()
 		if err := r.client.Call(ctx, "next", dapclient.Object{"threadId": stopped.ThreadId}, nil); err != nil {
 			return err
@@ -124,15 +125,23 @@ func (r *stormRun) drive(ctx context.Context) error {
 func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 	stormLine := findLine(typicalProgram, stormMarker)
 	var continueTime time.Time
+	followsStorm := false
 	stormHitCount, immediateHitCount, totalCount := 0, 0, r.stormCount*r.stormThreadCount
 	for {
 		stopped, err := r.client.WaitForStop(ctx)
 		if err != nil {
 			return stopped, err
 		}
+		if stopped.ThreadId == mainThreadID && stopped.HitCount == 1 {
+			// A recovered thread replays without hitting breakpoints. No other hit may be missing.
+			if r.incompleteCount == 0 {
+				return stopped, fmt.Errorf("saw %d and %d hits of the two lines, expected %d of each", stormHitCount, immediateHitCount, totalCount)
+			}
+			return stopped, nil
+		}
 		r.epochCount++
 		// The hits of the last stop on the first line are followed at once by hits on the second.
-		if isImmediate := immediateHitCount < stormHitCount; isImmediate {
+		if followsStorm {
 			r.continueToStopped.add(stopped.Time.Sub(continueTime))
 		} else if err := r.measureStorm(ctx, stopped); err != nil {
 			return stopped, err
@@ -152,9 +161,11 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 				immediateHitCount++
 			}
 		}
-		if stormHitCount != previousCount && previousCount%r.stormThreadCount == 0 && stormHitCount%r.stormThreadCount != 0 {
+		newCount := stormHitCount - previousCount
+		if newCount > 0 && newCount < r.stormThreadCount && !followsStorm {
 			r.splitCount++
 		}
+		followsStorm = newCount > 0
 		if !stopped.Complete {
 			r.incompleteCount++
 		}

@@ -135,7 +135,7 @@ def main():
     passes = 0
     for _ in stormers:
         passes += receive_message()
-    duration_ms = get_time_ms() - start_ms
+    duration_ms = get_time_ms() - start_ms  # final breakpoint
     sent_count, received_count, delivery_ms = 0, 0, {}
     for result in finish_messengers(messengers):
         sent_count += result.sent_count
