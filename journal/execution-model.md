@@ -60,6 +60,17 @@ condition costs about 0.5 µs, because it is compiled once into a function of th
 | A thread blocked three calls deep, without the node's share | 17.9 KB |
 | The frames of 4,000 such threads | 0.6 to 1.1 ms |
 
+A later profile of the loops with and without a false condition was flat: the interpreter's own loop
+had 28% and no function of the hooks more than 3%, so I left them as they are.
+
+## A short statement is atomic
+
+A stop must not fall between `receive_message()` and the `append` of its result. The first rule yielded
+at the second poll within one statement. But decoding a message polls every 32 KB, and the memory audit
+polls too, so a message of about 64 KB could break it; the tests had small messages only. Now a poll yields only
+after the statement has done 16,384 steps, or their equivalent of 1 MiB, and an audit that falls due in a
+short statement waits for the next one. The bound is work and not time, so a loaded host cannot break it.
+
 ## Frames of a failure
 
 The plan was to replay a failed thread up to the failing instruction. That would repeat all of its

@@ -17,9 +17,8 @@ of `go.starlark.net` shows many ways to both, and to unbounded time inside one i
 
 **One interpreter process for each build and node** would contain every crash, including those that
 nobody has thought of. But all threads of that build on the node would die with the offender, the
-failure would have no stack, and every builtin and every stop would cross a process boundary. I have
-**not built or measured it**, so the comparison that the design asks for is open. `Host` passes only
-protocol messages, which keeps it possible.
+failure would have no stack, and every builtin would cross a process boundary. It carried an eighth of
+the messages in three times the memory: see [interpreter-isolation.md](interpreter-isolation.md).
 
 **Checks in the node's process** (built; package `guard`):
 
@@ -54,8 +53,8 @@ bounds. One process and one run for each program, before the heap limit was tied
 | Appending ints | 13 s | 1,113 MB |
 | `v = (v,)` for ever | 34 s | 2,681 MB |
 
-Interval between safe points during a stop, for a million ints, three runs of `BenchmarkSafePoints`.
-The maxima include garbage collection and waiting for a processor.
+Interval between safe points during a stop, for a million ints, three runs of `BenchmarkSafePoints`,
+before the changes of the next section. The maxima include garbage collection and waiting for a processor.
 
 | Operation | Median | Maximum |
 |---|---|---|
@@ -66,6 +65,50 @@ The maxima include garbage collection and waiting for a processor.
 | `json.encode` | | 360 to 389 ms |
 | `json.decode` | | 205 to 388 ms |
 | `"a" * (255 << 20)` | | 154 to 698 ms |
+
+## Operations without a safe point
+
+The last rows above looked like a delay of the thread's own stop only. On real nodes with
+`GOMAXPROCS=2` they were worse: the thread held the only interpreter slot, and a garbage collection that
+waited for a `memmove`, which Go cannot preempt, stalled the whole node. Three changes:
+
+1. **Long operations run on a second goroutine** while the thread waits and polls (`guard/operation.go`).
+   The checks before an operation already charge its size; from 2 MiB it counts as long. One mechanism
+   thus covers JSON, string methods, operators and slices, where I had planned to rewrite each builtin
+   with polls. Concatenation, repetition and slices copy in chunks or loops. A build's long
+   operations share half of Go's processors; a semaphore for the whole node would queue other builds behind them.
+2. **The node reclaims a slot** that has been held for 10 ms while others wait (`node/slots.go`). This needs no list of causes.
+3. **A long list grows in a loop** before `append` would copy it.
+
+`bench/runaway.py` of commit 5c6ccb4, on an idle 32-core machine, with each three-node cluster on two
+cores. Longest `sleep_ms(1)` of another build's thread on the node in 5 s, in ms, as the range of three
+runs; and incomplete stops of the other build and of the runaway's own, over all three.
+
+| Repeated for ever | Before | With 1 | With 1 and 2 | Incomplete before: other, own | With 1 and 2 |
+|---|---|---|---|---|---|
+| `pass` | 10 to 13 | 10 to 12 | 10 to 13 | 0, 0 of 67 | 0, 0 of 69 |
+| `print` | 38 to 51 | 49 to 55 | 39 to 56 | 0, 0 of 43 | 0, 0 of 46 |
+| `upper` of 128 MiB | 3,406 to 4,014 | 10 to 15 | 10 to 12 | 2, 27 of 32 | 0, 0 of 63 |
+| JSON of 4 million ints | 2,333 to 4,195 | 119 to 363 | 216 to 347 | 0, 23 of 33 | 1, 0 of 53 |
+| `text + text`, 254 MiB | 1,061 to 2,010 | 13 to 21 | 18 to 19 | 6, 9 of 27 | 0, 0 of 52 |
+| `[0] * 16000000` | 3,593 to 5,699 | 32 to 60 | 48 to 52 | 12, 15 of 17 | 0, 0 of 46 |
+| `text[::-1]`, 255 MiB | 3,152 to 6,077 | 10 to 13 | 12 to 22 | 3, 20 of 23 | 0, 0 of 65 |
+| `set` of 4 million | 1,374 to 1,967 | 1,621 to 1,937 | 41 to 118 | 0, 16 of 38 | 0, 13 of 40 |
+| 4 million dict stores | 1,391 to 2,114 | 1,435 to 2,303 | 33 to 41 | 0, 11 of 46 | 0, 11 of 46 |
+| Appending empty dicts | 143 to 752 | 96 to 907 | 37 to 42 | 0, 2 of 51 | 0, 4 of 51 |
+| Extending a list to 16 million | 1,402 to 1,619 | 705 to 1,364 | 768 to 1,474 | 5, 6 of 26 | 4, 6 of 23 |
+
+Change 3 alone, in alternating runs of the last program without stops: 724, 792 and 1,380 ms became
+91, 90 and 106 ms. Peak message throughput was 295,000 to 333,000 a second before and 316,000 to 326,000 with
+1 and 2, though other commits lie between the two.
+
+An abandoned operation cannot be cancelled, so those of quadratic cost are refused beforehand: a search
+for a large value among many of its length, `strip` with a long set of characters, `startswith` with a
+huge tuple, and a JSON number with millions of digits. Each could have run for hours.
+
+A node also sets Go's memory limit to half of the machine unless `GOMEMLIMIT` is set, and returns memory to
+the system when a thread has failed for it. I did not measure these two. `test/e2e/runaway_test.go` checks
+each kind of runaway on real processes.
 
 ## Wrong guesses
 
@@ -78,9 +121,13 @@ The maxima include garbage collection and waiting for a processor.
 
 ## What remains
 
-- The last four rows have no safe point inside. They are bounded by the size of one value, but make
-  their own thread late for a stop. The long interval of `set` is probably the growth of its hash table.
-- A search compares with each element, so `x in list` with large `x` and a long list takes their product.
+- The growth of a dict or set of millions of entries has no safe point, so its own build's stop may be
+  incomplete for up to 2 s. Other builds' stops were all complete.
+- Builtins that grow their own buffers (`json.decode`, `join`, a comprehension) still copy in one
+  `memmove`. That is the probable cause of the 350 ms beside JSON, and of its one incomplete stop.
+- An aborted thread's operation runs to its end, and a query of a stopped thread waits for it.
+- Keys that collide on purpose make a set operator quadratic.
+- Garbage still lets a runaway reach 1.5 GB on a machine that has the memory.
 - The memory limits depend on when the heap is read. A thread that briefly holds more than 1 GiB may
   pass in its first run and fail in a replay.
 - The checks are a list of known causes. A new version of the interpreter needs the same reading.
