@@ -11,7 +11,6 @@ import (
 
 	"allstop/internal/debugserver"
 	"allstop/internal/pb"
-	"allstop/internal/snapshot"
 )
 
 // debugService authorizes and audits debug requests, and passes them to the build's debug server.
@@ -77,8 +76,7 @@ func (s *debugService) Attach(request *pb.AttachRequest, stream grpc.ServerStrea
 		return err
 	}
 	s.controller.audit.add(access.user, "attach", request.Build, "")
-	send := func(event *pb.DebugEvent) error { return stream.Send(snapshot.PackEvent(event)) }
-	return access.server.Attach(ctx, access.user.Name, request, authorizeStream(s.controller, access.buildAccess, send))
+	return access.server.Attach(ctx, access.user.Name, request, authorizeStream(s.controller, access.buildAccess, stream.Send))
 }
 
 func (s *debugService) Detach(ctx context.Context, request *pb.DetachRequest) (*pb.Empty, error) {

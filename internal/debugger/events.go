@@ -151,11 +151,10 @@ func (e *eventStream) run(ctx context.Context) {
 // receiveEvents reads one connection's stream. It returns nil only if the build has ended.
 func (e *eventStream) receiveEvents(ctx context.Context, connection grpc.ClientConnInterface) error {
 	request := &pb.AttachRequest{Build: e.session.GetBuild(), Session: e.session.id, Logs: true}
-	packedStream, err := pb.NewDebugServiceClient(connection).Attach(ctx, request)
+	stream, err := pb.NewDebugServiceClient(connection).Attach(ctx, request)
 	if err != nil {
 		return err
 	}
-	stream := unpackingStream{packedStream}
 	event, err := stream.Recv()
 	if err != nil {
 		return err

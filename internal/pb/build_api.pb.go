@@ -596,7 +596,6 @@ type DebugEvent struct {
 	//	*DebugEvent_LogpointOutput
 	//	*DebugEvent_Notice
 	//	*DebugEvent_Ended
-	//	*DebugEvent_PackedStop
 	Kind          isDebugEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -693,15 +692,6 @@ func (x *DebugEvent) GetEnded() *BuildStatus {
 	return nil
 }
 
-func (x *DebugEvent) GetPackedStop() *PackedSnapshot {
-	if x != nil {
-		if x, ok := x.Kind.(*DebugEvent_PackedStop); ok {
-			return x.PackedStop
-		}
-	}
-	return nil
-}
-
 type isDebugEvent_Kind interface {
 	isDebugEvent_Kind()
 }
@@ -734,11 +724,6 @@ type DebugEvent_Ended struct {
 	Ended *BuildStatus `protobuf:"bytes,6,opt,name=ended,proto3,oneof"`
 }
 
-type DebugEvent_PackedStop struct {
-	// The form in which stopped travels.
-	PackedStop *PackedSnapshot `protobuf:"bytes,15,opt,name=packed_stop,json=packedStop,proto3,oneof"`
-}
-
 func (*DebugEvent_Stopped) isDebugEvent_Kind() {}
 
 func (*DebugEvent_Running) isDebugEvent_Kind() {}
@@ -750,8 +735,6 @@ func (*DebugEvent_LogpointOutput) isDebugEvent_Kind() {}
 func (*DebugEvent_Notice) isDebugEvent_Kind() {}
 
 func (*DebugEvent_Ended) isDebugEvent_Kind() {}
-
-func (*DebugEvent_PackedStop) isDebugEvent_Kind() {}
 
 type SetBreakpointsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1275,7 +1258,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12!\n" +
-	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xe1\x02\n" +
+	"\fstay_stopped\x18\x03 \x01(\bR\vstayStopped\"\xa2\x02\n" +
 	"\n" +
 	"DebugEvent\x120\n" +
 	"\astopped\x18\x01 \x01(\v2\x14.allstop.v1.SnapshotH\x00R\astopped\x12\x1a\n" +
@@ -1283,9 +1266,7 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"\x04logs\x18\x03 \x01(\v2\x16.allstop.v1.LogSegmentH\x00R\x04logs\x12E\n" +
 	"\x0flogpoint_output\x18\x04 \x01(\v2\x1a.allstop.v1.LogpointOutputH\x00R\x0elogpointOutput\x12\x18\n" +
 	"\x06notice\x18\x05 \x01(\tH\x00R\x06notice\x12/\n" +
-	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05ended\x12=\n" +
-	"\vpacked_stop\x18\x0f \x01(\v2\x1a.allstop.v1.PackedSnapshotH\x00R\n" +
-	"packedStopB\x06\n" +
+	"\x05ended\x18\x06 \x01(\v2\x17.allstop.v1.BuildStatusH\x00R\x05endedB\x06\n" +
 	"\x04kind\"\xcd\x01\n" +
 	"\x15SetBreakpointsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
@@ -1378,15 +1359,14 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(*Snapshot)(nil),               // 21: allstop.v1.Snapshot
 	(*LogSegment)(nil),             // 22: allstop.v1.LogSegment
 	(*LogpointOutput)(nil),         // 23: allstop.v1.LogpointOutput
-	(*PackedSnapshot)(nil),         // 24: allstop.v1.PackedSnapshot
-	(*Breakpoint)(nil),             // 25: allstop.v1.Breakpoint
-	(StepKind)(0),                  // 26: allstop.v1.StepKind
-	(*PendingMessage)(nil),         // 27: allstop.v1.PendingMessage
-	(*Query)(nil),                  // 28: allstop.v1.Query
-	(*ThreadInfo)(nil),             // 29: allstop.v1.ThreadInfo
-	(*TraceSegment)(nil),           // 30: allstop.v1.TraceSegment
-	(*QueryResult)(nil),            // 31: allstop.v1.QueryResult
-	(*Program)(nil),                // 32: allstop.v1.Program
+	(*Breakpoint)(nil),             // 24: allstop.v1.Breakpoint
+	(StepKind)(0),                  // 25: allstop.v1.StepKind
+	(*PendingMessage)(nil),         // 26: allstop.v1.PendingMessage
+	(*Query)(nil),                  // 27: allstop.v1.Query
+	(*ThreadInfo)(nil),             // 28: allstop.v1.ThreadInfo
+	(*TraceSegment)(nil),           // 29: allstop.v1.TraceSegment
+	(*QueryResult)(nil),            // 30: allstop.v1.QueryResult
+	(*Program)(nil),                // 31: allstop.v1.Program
 }
 var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	18, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
@@ -1398,49 +1378,48 @@ var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	22, // 6: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
 	23, // 7: allstop.v1.DebugEvent.logpoint_output:type_name -> allstop.v1.LogpointOutput
 	2,  // 8: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
-	24, // 9: allstop.v1.DebugEvent.packed_stop:type_name -> allstop.v1.PackedSnapshot
-	25, // 10: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
-	26, // 11: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
-	27, // 12: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
-	28, // 13: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
-	29, // 14: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
-	3,  // 15: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
-	1,  // 16: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
-	1,  // 17: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
-	6,  // 18: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
-	7,  // 19: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
-	9,  // 20: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
-	5,  // 21: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
-	5,  // 22: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
-	11, // 23: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
-	1,  // 24: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
-	1,  // 25: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
-	12, // 26: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
-	14, // 27: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
-	15, // 28: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
-	1,  // 29: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
-	1,  // 30: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
-	4,  // 31: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
-	2,  // 32: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
-	30, // 33: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
-	8,  // 34: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
-	0,  // 35: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
-	10, // 36: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
-	0,  // 37: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
-	21, // 38: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
-	0,  // 39: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
-	21, // 40: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
-	21, // 41: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
-	13, // 42: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
-	31, // 43: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
-	0,  // 44: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
-	16, // 45: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
-	32, // 46: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
-	31, // [31:47] is the sub-list for method output_type
-	15, // [15:31] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	24, // 9: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
+	25, // 10: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
+	26, // 11: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
+	27, // 12: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
+	28, // 13: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
+	3,  // 14: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
+	1,  // 15: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
+	1,  // 16: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
+	6,  // 17: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
+	7,  // 18: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
+	9,  // 19: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
+	5,  // 20: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
+	5,  // 21: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
+	11, // 22: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
+	1,  // 23: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
+	1,  // 24: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
+	12, // 25: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
+	14, // 26: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
+	15, // 27: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
+	1,  // 28: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
+	1,  // 29: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
+	4,  // 30: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
+	2,  // 31: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
+	29, // 32: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
+	8,  // 33: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
+	0,  // 34: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
+	10, // 35: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
+	0,  // 36: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
+	21, // 37: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
+	0,  // 38: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
+	21, // 39: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
+	21, // 40: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
+	13, // 41: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
+	30, // 42: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
+	0,  // 43: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
+	16, // 44: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
+	31, // 45: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
+	30, // [30:46] is the sub-list for method output_type
+	14, // [14:30] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_build_api_proto_init() }
@@ -1460,7 +1439,6 @@ func file_allstop_v1_build_api_proto_init() {
 		(*DebugEvent_LogpointOutput)(nil),
 		(*DebugEvent_Notice)(nil),
 		(*DebugEvent_Ended)(nil),
-		(*DebugEvent_PackedStop)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -269,15 +269,6 @@ func (m *DebugEvent_Ended) CloneVT() isDebugEvent_Kind {
 	return r
 }
 
-func (m *DebugEvent_PackedStop) CloneVT() isDebugEvent_Kind {
-	if m == nil {
-		return (*DebugEvent_PackedStop)(nil)
-	}
-	r := new(DebugEvent_PackedStop)
-	r.PackedStop = m.PackedStop.CloneVT()
-	return r
-}
-
 func (m *SetBreakpointsRequest) CloneVT() *SetBreakpointsRequest {
 	if m == nil {
 		return (*SetBreakpointsRequest)(nil)
@@ -858,31 +849,6 @@ func (this *DebugEvent_Ended) EqualVT(thatIface isDebugEvent_Kind) bool {
 		}
 		if q == nil {
 			q = &BuildStatus{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *DebugEvent_PackedStop) EqualVT(thatIface isDebugEvent_Kind) bool {
-	that, ok := thatIface.(*DebugEvent_PackedStop)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.PackedStop, that.PackedStop; p != q {
-		if p == nil {
-			p = &PackedSnapshot{}
-		}
-		if q == nil {
-			q = &PackedSnapshot{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1786,25 +1752,6 @@ func (m *DebugEvent_Ended) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *DebugEvent_PackedStop) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *DebugEvent_PackedStop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.PackedStop != nil {
-		size, err := m.PackedStop.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7a
-	}
-	return len(dAtA) - i, nil
-}
 func (m *SetBreakpointsRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2511,18 +2458,6 @@ func (m *DebugEvent_Ended) SizeVT() (n int) {
 	_ = l
 	if m.Ended != nil {
 		l = m.Ended.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *DebugEvent_PackedStop) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.PackedStop != nil {
-		l = m.PackedStop.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4231,47 +4166,6 @@ func (m *DebugEvent) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &DebugEvent_Ended{Ended: v}
-			}
-			iNdEx = postIndex
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PackedStop", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*DebugEvent_PackedStop); ok {
-				if err := oneof.PackedStop.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &PackedSnapshot{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &DebugEvent_PackedStop{PackedStop: v}
 			}
 			iNdEx = postIndex
 		default:

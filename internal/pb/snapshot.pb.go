@@ -188,78 +188,6 @@ func (x *Snapshot) GetClockNs() int64 {
 	return 0
 }
 
-// PackedSnapshot is a Snapshot in the form that is quickest to decode, for the event that ends a stop's latency.
-type PackedSnapshot struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without its threads.
-	Header      *Snapshot `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	ThreadCount uint32    `protobuf:"varint,2,opt,name=thread_count,json=threadCount,proto3" json:"thread_count,omitempty"`
-	// For each thread: its numbers, in the order of snapshot.PackEvent, and then its waits_for.
-	Numbers []uint32 `protobuf:"varint,3,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
-	// The names of the threads, concatenated.
-	Names         string `protobuf:"bytes,4,opt,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PackedSnapshot) Reset() {
-	*x = PackedSnapshot{}
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PackedSnapshot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PackedSnapshot) ProtoMessage() {}
-
-func (x *PackedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PackedSnapshot.ProtoReflect.Descriptor instead.
-func (*PackedSnapshot) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *PackedSnapshot) GetHeader() *Snapshot {
-	if x != nil {
-		return x.Header
-	}
-	return nil
-}
-
-func (x *PackedSnapshot) GetThreadCount() uint32 {
-	if x != nil {
-		return x.ThreadCount
-	}
-	return 0
-}
-
-func (x *PackedSnapshot) GetNumbers() []uint32 {
-	if x != nil {
-		return x.Numbers
-	}
-	return nil
-}
-
-func (x *PackedSnapshot) GetNames() string {
-	if x != nil {
-		return x.Names
-	}
-	return ""
-}
-
 type SnapshotThread struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Info  *ThreadInfo            `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
@@ -280,7 +208,7 @@ type SnapshotThread struct {
 
 func (x *SnapshotThread) Reset() {
 	*x = SnapshotThread{}
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[2]
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +220,7 @@ func (x *SnapshotThread) String() string {
 func (*SnapshotThread) ProtoMessage() {}
 
 func (x *SnapshotThread) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[2]
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +233,7 @@ func (x *SnapshotThread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotThread.ProtoReflect.Descriptor instead.
 func (*SnapshotThread) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SnapshotThread) GetInfo() *ThreadInfo {
@@ -389,7 +317,7 @@ type SnapshotNode struct {
 
 func (x *SnapshotNode) Reset() {
 	*x = SnapshotNode{}
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[3]
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +329,7 @@ func (x *SnapshotNode) String() string {
 func (*SnapshotNode) ProtoMessage() {}
 
 func (x *SnapshotNode) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[3]
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +342,7 @@ func (x *SnapshotNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotNode.ProtoReflect.Descriptor instead.
 func (*SnapshotNode) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SnapshotNode) GetName() string {
@@ -448,7 +376,7 @@ type Stack struct {
 
 func (x *Stack) Reset() {
 	*x = Stack{}
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[4]
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +388,7 @@ func (x *Stack) String() string {
 func (*Stack) ProtoMessage() {}
 
 func (x *Stack) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[4]
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +401,7 @@ func (x *Stack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stack.ProtoReflect.Descriptor instead.
 func (*Stack) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stack) GetFrames() []uint32 {
@@ -504,7 +432,7 @@ type StopTiming struct {
 
 func (x *StopTiming) Reset() {
 	*x = StopTiming{}
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[5]
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +444,7 @@ func (x *StopTiming) String() string {
 func (*StopTiming) ProtoMessage() {}
 
 func (x *StopTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_snapshot_proto_msgTypes[5]
+	mi := &file_allstop_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +457,7 @@ func (x *StopTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopTiming.ProtoReflect.Descriptor instead.
 func (*StopTiming) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StopTiming) GetFirstHitUnixNs() int64 {
@@ -624,12 +552,7 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x0fin_flight_count\x18\f \x01(\rR\rinFlightCount\x12%\n" +
 	"\x0ecut_violations\x18\r \x03(\tR\rcutViolations\x12.\n" +
 	"\x06timing\x18\x0e \x01(\v2\x16.allstop.v1.StopTimingR\x06timing\x12\x19\n" +
-	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\"\x91\x01\n" +
-	"\x0ePackedSnapshot\x12,\n" +
-	"\x06header\x18\x01 \x01(\v2\x14.allstop.v1.SnapshotR\x06header\x12!\n" +
-	"\fthread_count\x18\x02 \x01(\rR\vthreadCount\x12\x18\n" +
-	"\anumbers\x18\x03 \x03(\rR\anumbers\x12\x14\n" +
-	"\x05names\x18\x04 \x01(\tR\x05names\"\xcf\x02\n" +
+	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\"\xcf\x02\n" +
 	"\x0eSnapshotThread\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12-\n" +
@@ -679,37 +602,35 @@ func file_allstop_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_snapshot_proto_rawDescData
 }
 
-var file_allstop_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_allstop_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_allstop_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),       // 0: allstop.v1.Snapshot
-	(*PackedSnapshot)(nil), // 1: allstop.v1.PackedSnapshot
-	(*SnapshotThread)(nil), // 2: allstop.v1.SnapshotThread
-	(*SnapshotNode)(nil),   // 3: allstop.v1.SnapshotNode
-	(*Stack)(nil),          // 4: allstop.v1.Stack
-	(*StopTiming)(nil),     // 5: allstop.v1.StopTiming
-	nil,                    // 6: allstop.v1.SnapshotNode.LabelsEntry
-	(*Hit)(nil),            // 7: allstop.v1.Hit
-	(*ThreadInfo)(nil),     // 8: allstop.v1.ThreadInfo
-	(ThreadState)(0),       // 9: allstop.v1.ThreadState
-	(Activity)(0),          // 10: allstop.v1.Activity
+	(*SnapshotThread)(nil), // 1: allstop.v1.SnapshotThread
+	(*SnapshotNode)(nil),   // 2: allstop.v1.SnapshotNode
+	(*Stack)(nil),          // 3: allstop.v1.Stack
+	(*StopTiming)(nil),     // 4: allstop.v1.StopTiming
+	nil,                    // 5: allstop.v1.SnapshotNode.LabelsEntry
+	(*Hit)(nil),            // 6: allstop.v1.Hit
+	(*ThreadInfo)(nil),     // 7: allstop.v1.ThreadInfo
+	(ThreadState)(0),       // 8: allstop.v1.ThreadState
+	(Activity)(0),          // 9: allstop.v1.Activity
 }
 var file_allstop_v1_snapshot_proto_depIdxs = []int32{
-	2,  // 0: allstop.v1.Snapshot.threads:type_name -> allstop.v1.SnapshotThread
-	3,  // 1: allstop.v1.Snapshot.nodes:type_name -> allstop.v1.SnapshotNode
-	4,  // 2: allstop.v1.Snapshot.stacks:type_name -> allstop.v1.Stack
-	7,  // 3: allstop.v1.Snapshot.hits:type_name -> allstop.v1.Hit
-	5,  // 4: allstop.v1.Snapshot.timing:type_name -> allstop.v1.StopTiming
-	0,  // 5: allstop.v1.PackedSnapshot.header:type_name -> allstop.v1.Snapshot
-	8,  // 6: allstop.v1.SnapshotThread.info:type_name -> allstop.v1.ThreadInfo
-	9,  // 7: allstop.v1.SnapshotThread.state:type_name -> allstop.v1.ThreadState
-	10, // 8: allstop.v1.SnapshotThread.activity:type_name -> allstop.v1.Activity
-	6,  // 9: allstop.v1.SnapshotNode.labels:type_name -> allstop.v1.SnapshotNode.LabelsEntry
-	9,  // 10: allstop.v1.SnapshotNode.state:type_name -> allstop.v1.ThreadState
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 0: allstop.v1.Snapshot.threads:type_name -> allstop.v1.SnapshotThread
+	2,  // 1: allstop.v1.Snapshot.nodes:type_name -> allstop.v1.SnapshotNode
+	3,  // 2: allstop.v1.Snapshot.stacks:type_name -> allstop.v1.Stack
+	6,  // 3: allstop.v1.Snapshot.hits:type_name -> allstop.v1.Hit
+	4,  // 4: allstop.v1.Snapshot.timing:type_name -> allstop.v1.StopTiming
+	7,  // 5: allstop.v1.SnapshotThread.info:type_name -> allstop.v1.ThreadInfo
+	8,  // 6: allstop.v1.SnapshotThread.state:type_name -> allstop.v1.ThreadState
+	9,  // 7: allstop.v1.SnapshotThread.activity:type_name -> allstop.v1.Activity
+	5,  // 8: allstop.v1.SnapshotNode.labels:type_name -> allstop.v1.SnapshotNode.LabelsEntry
+	8,  // 9: allstop.v1.SnapshotNode.state:type_name -> allstop.v1.ThreadState
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_snapshot_proto_init() }
@@ -724,7 +645,7 @@ func file_allstop_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_snapshot_proto_rawDesc), len(file_allstop_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
