@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,8 +23,6 @@ type failurePage struct {
 	// failure is the message and the stack of the thread that the page focuses on.
 	failure string
 	content []byte
-	// earlierFailures are the root failures of the previous stops.
-	earlierFailures []htmlreport.Failure
 }
 
 // runWithFailureReport runs a build under a debug session that renders a page at each failure of a
@@ -66,24 +63,19 @@ func (app *application) runWithFailureReport(ctx context.Context, pool *client.C
 		return err
 	}
 	if status.State == pb.BuildState_BUILD_STATE_FAILED {
-		if err := app.writeFailureReport(flags.reportPath, pages, status.End.GetError()); err != nil {
+		if err := app.writeFailureReport(flags.reportPath, pages, status.End); err != nil {
 			_ = writeText(app.Stderr, err.Error())
 		}
 	}
 	return app.reportResult(ctx, pool, status, flags.outputDirectory)
 }
 
-// writeFailureReport also prints the first earlier failure, which buildError omits if a thread collected it.
-func (app *application) writeFailureReport(path string, pages []failurePage, buildError string) error {
+func (app *application) writeFailureReport(path string, pages []failurePage, end *pb.BuildEnd) error {
 	if len(pages) == 0 {
 		return writeText(app.Stderr, "No report was written, because no thread stopped at a failure.")
 	}
-	page := selectFailurePage(pages, buildError)
-	if failures := page.earlierFailures; len(failures) > 0 {
-		_ = writeText(app.Stderr, fmt.Sprintf("%s preceded that of the build. The first, in thread %s: %s",
-			debugger.FormatCount(len(failures), "failure"), failures[0].Thread, failures[0].Text))
-	}
-	return app.writePage(path, page.content)
+	cause := end.GetError()[:max(len(end.GetError())-int(end.GetOtherFailuresSize()), 0)]
+	return app.writePage(path, selectFailurePage(pages, cause).content)
 }
 
 // recordFailures handles stops until ctx ends or the limit is reached, and returns their pages in order.
@@ -101,7 +93,7 @@ func (app *application) recordFailures(ctx context.Context, session *debugger.Se
 			_ = stop.InspectNewestRevision(ctx, func(revised *debugger.Stop) error {
 				content, err := htmlreport.Render(ctx, revised, failures)
 				if err == nil {
-					pages = append(pages, failurePage{failure: revised.GetPrimaryHit().GetText(), content: content, earlierFailures: failures})
+					pages = append(pages, failurePage{failure: revised.GetPrimaryHit().GetText(), content: content})
 				}
 				return err
 			})

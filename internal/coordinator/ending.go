@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// maxListedFailures bounds the thread failures in a build's error.
+	// maxListedFailures bounds the uncollected failures that a build's error gives as its cause.
 	maxListedFailures = 3
 	// failedLogTimeout bounds the wait for nodes to store the last log lines of a build that has
 	// not succeeded, which may be for lack of nodes.
@@ -49,15 +50,34 @@ func describeFailures(failures []*pb.ThreadResult) string {
 	for _, failure := range failures[:min(len(failures), maxListedFailures)] {
 		texts = append(texts, failure.Error)
 	}
-	if omitted := len(failures) - len(texts); omitted > 0 {
-		texts = append(texts, fmt.Sprintf("%d of %d failed threads are not shown", omitted, len(failures)))
-	}
 	return strings.Join(texts, "\n\n")
+}
+
+// describeOtherFailures returns a suffix for buildError with the count and the first of the failures
+// that it does not quote, such as those collected with check=False. One of them is often the root cause.
+func describeOtherFailures(buildError string, failures []*pb.ThreadResult) string {
+	others := slices.DeleteFunc(slices.Clone(failures), func(failure *pb.ThreadResult) bool {
+		// The first line names the thread, and join_thread quotes it unchanged.
+		firstLine, _, _ := strings.Cut(failure.Error, "\n")
+		return strings.Contains(buildError, firstLine)
+	})
+	switch len(others) {
+	case 0:
+		return ""
+	case 1:
+		return "\n\n1 other thread failed:\n" + others[0].Error
+	}
+	return fmt.Sprintf("\n\n%d other threads failed. The first:\n%s", len(others), others[0].Error)
 }
 
 // decideLocked fixes how the build ends, unless that is fixed already.
 func (c *Coordinator) decideLocked(verdict *pb.BuildEnd) {
 	if c.verdict == nil {
+		if verdict.State == pb.BuildState_BUILD_STATE_FAILED {
+			otherFailures := describeOtherFailures(verdict.Error, c.threads.failures)
+			verdict.Error += otherFailures
+			verdict.OtherFailuresSize = uint32(len(otherFailures))
+		}
 		verdict.ThreadCount = uint64(len(c.threads.ended) + len(c.threads.locations))
 		verdict.DroppedMessageCount = c.threads.countDroppedMessages()
 		c.verdict = verdict

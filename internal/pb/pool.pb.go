@@ -799,8 +799,10 @@ type BuildEnd struct {
 	// A StoredOutcome, if result and error are too large for a BuildRecord. result is then absent and
 	// error is shortened. WatchBuild returns both in full.
 	StoredOutcome *ArtifactRef `protobuf:"bytes,7,opt,name=stored_outcome,json=storedOutcome,proto3" json:"stored_outcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The size in bytes of the suffix of the full error that describes other failed threads.
+	OtherFailuresSize uint32 `protobuf:"varint,8,opt,name=other_failures_size,json=otherFailuresSize,proto3" json:"other_failures_size,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BuildEnd) Reset() {
@@ -880,6 +882,13 @@ func (x *BuildEnd) GetStoredOutcome() *ArtifactRef {
 		return x.StoredOutcome
 	}
 	return nil
+}
+
+func (x *BuildEnd) GetOtherFailuresSize() uint32 {
+	if x != nil {
+		return x.OtherFailuresSize
+	}
+	return 0
 }
 
 // StoredOutcome is the content of the artifact BuildEnd.stored_outcome.
@@ -1302,7 +1311,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"P\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
-	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\"\xb9\x02\n" +
+	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\"\xe9\x02\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
@@ -1310,7 +1319,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x10end_time_unix_ms\x18\x04 \x01(\x03R\rendTimeUnixMs\x12!\n" +
 	"\fthread_count\x18\x05 \x01(\x04R\vthreadCount\x122\n" +
 	"\x15dropped_message_count\x18\x06 \x01(\x04R\x13droppedMessageCount\x12>\n" +
-	"\x0estored_outcome\x18\a \x01(\v2\x17.allstop.v1.ArtifactRefR\rstoredOutcome\"w\n" +
+	"\x0estored_outcome\x18\a \x01(\v2\x17.allstop.v1.ArtifactRefR\rstoredOutcome\x12.\n" +
+	"\x13other_failures_size\x18\b \x01(\rR\x11otherFailuresSize\"w\n" +
 	"\rStoredOutcome\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +

@@ -251,6 +251,7 @@ func (m *BuildEnd) CloneVT() *BuildEnd {
 	r.ThreadCount = m.ThreadCount
 	r.DroppedMessageCount = m.DroppedMessageCount
 	r.StoredOutcome = m.StoredOutcome.CloneVT()
+	r.OtherFailuresSize = m.OtherFailuresSize
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -744,6 +745,9 @@ func (this *BuildEnd) EqualVT(that *BuildEnd) bool {
 		return false
 	}
 	if !this.StoredOutcome.EqualVT(that.StoredOutcome) {
+		return false
+	}
+	if this.OtherFailuresSize != that.OtherFailuresSize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1588,6 +1592,11 @@ func (m *BuildEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OtherFailuresSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherFailuresSize))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.StoredOutcome != nil {
 		size, err := m.StoredOutcome.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2225,6 +2234,9 @@ func (m *BuildEnd) SizeVT() (n int) {
 	if m.StoredOutcome != nil {
 		l = m.StoredOutcome.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OtherFailuresSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherFailuresSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4396,6 +4408,25 @@ func (m *BuildEnd) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherFailuresSize", wireType)
+			}
+			m.OtherFailuresSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherFailuresSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,7 +83,7 @@ def main():
 	requireFailure(t, result, 1, "build.star:3")
 	require.Equal(t, "failed", harness.Decode[dapclient.Build](t, result.Stdout).State)
 	requireInOrder(t, readFile(t, path), "Paused on failure", "division by zero", "second-label", "Earlier failures", "fail: collected")
-	requireInOrder(t, result.Stderr, "1 failure preceded that of the build", "fail: collected")
+	requireInOrder(t, result.Stderr, "division by zero", "1 other thread failed:", "fail: collected")
 }
 
 func TestInterruptRemovesTheTemporaryCluster(t *testing.T) {
