@@ -18,6 +18,7 @@ import (
 
 	"allstop/internal/pb"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 // noBuild is the build id of requests that any controller serves. No build has it, so GetBuild for
@@ -92,7 +93,7 @@ func (r *router) route(ctx context.Context, build uint64, call Call) error {
 		if elapsed > r.timeouts.failover {
 			return &callError{fmt.Errorf("the cluster has been unavailable for %s: %w", r.timeouts.failover, err)}
 		}
-		sleepWithContext(ctx, r.timeouts.retryInterval)
+		wakeup.SleepFor(ctx, r.timeouts.retryInterval)
 	}
 }
 
@@ -106,7 +107,7 @@ func (r *router) callWithProbes(ctx context.Context, build uint64, address strin
 	callCtx, cancel := context.WithCancelCause(ctx)
 	var prober sync.WaitGroup
 	prober.Go(func() {
-		for sleepWithContext(callCtx, r.timeouts.probeInterval) {
+		for wakeup.SleepFor(callCtx, r.timeouts.probeInterval) {
 			err := r.probeController(callCtx, build, address)
 			if errors.Is(err, errSilent) {
 				cancel(err)
@@ -135,7 +136,7 @@ func (r *router) probeController(ctx context.Context, build uint64, address stri
 		verdicts <- err
 	}()
 	go func() {
-		for build != noBuild && sleepWithContext(ctx, r.timeouts.overdue) {
+		for build != noBuild && wakeup.SleepFor(ctx, r.timeouts.overdue) {
 			if current, err := r.lookUpAddress(ctx, build); err == nil && current != address {
 				verdicts <- fmt.Errorf("%w, and %s has replaced it", errSilent, current)
 				return
@@ -231,15 +232,5 @@ func deriveAddress(build uint64, result lookupResult) (string, error) {
 		return "", status.Errorf(codes.Unavailable, "build %s has no coordinator", FormatBuildID(build))
 	default:
 		return result.status.CoordinatorAddress, nil
-	}
-}
-
-// sleepWithContext waits for duration, and returns false if ctx ended first.
-func sleepWithContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

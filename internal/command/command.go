@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"allstop/internal/wakeup"
 )
 
 // defaultPath is the PATH of a command unless its env sets another.
@@ -18,7 +20,7 @@ type Command struct {
 	group     *Group
 	directory commandDirectory
 	// freezeRequested tells controlTree that Group.freeze may have been set.
-	freezeRequested chan struct{}
+	freezeRequested wakeup.Signal
 	killed          chan struct{}
 	done            chan struct{}
 	closeOnce       sync.Once

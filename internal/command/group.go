@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"sync"
+
+	"allstop/internal/wakeup"
 )
 
 // Group holds the commands of one build, which freeze together. All methods are safe for concurrent use.
@@ -55,10 +57,7 @@ func (g *Group) Freeze() <-chan struct{} {
 	}
 	for command := range g.running {
 		g.freeze.unconfirmed[command] = struct{}{}
-		select {
-		case command.freezeRequested <- struct{}{}:
-		default:
-		}
+		command.freezeRequested.NotifyReceiver()
 	}
 	if len(g.running) == 0 {
 		close(g.freeze.confirmed)
@@ -104,7 +103,7 @@ func (g *Group) NewCommand() (*Command, error) {
 	command := &Command{
 		group:           g,
 		directory:       directory,
-		freezeRequested: make(chan struct{}, 1),
+		freezeRequested: wakeup.NewSignal(),
 		killed:          make(chan struct{}),
 		done:            make(chan struct{}),
 		exitCode:        -1,

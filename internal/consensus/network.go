@@ -19,6 +19,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 // Each member dials every other. It writes requests on that stream and reads the other's statuses,
@@ -172,10 +173,8 @@ func (n *Node) keepStream(ctx context.Context, peer *peer) {
 		if delay < maximumRedialDelay && 2*delay >= maximumRedialDelay {
 			slog.Warn("no connection to controller", "controller", peer.name, "address", target.Address, "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wakeup.SleepFor(ctx, delay) {
 			return
-		case <-time.After(delay):
 		}
 		delay = min(2*delay, maximumRedialDelay)
 		for range len(peer.requests) {

@@ -7,7 +7,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +16,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"allstop/internal/durablefile"
 )
 
 const (
@@ -64,24 +65,11 @@ func openStorage(directory string) (*storage, error) {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	s := &storage{MemoryStorage: raft.NewMemoryStorage(), database: database}
-	if err := errors.Join(database.View(s.load), syncDirectory(directory)); err != nil {
+	if err := errors.Join(database.View(s.load), durablefile.SyncDirectory(directory)); err != nil {
 		s.close()
 		return nil, fmt.Errorf("load %s: %w", path, err)
 	}
 	return s, nil
-}
-
-// syncDirectory makes the name of a new file durable. Windows has no such operation.
-func syncDirectory(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
 }
 
 func (s *storage) close() {

@@ -10,6 +10,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -26,8 +27,7 @@ type auditLog struct {
 	applyCommand func(context.Context, *pb.PoolCommand) (poolstate.Result, error)
 	// unlogged keeps a slow log output off the path of a stop.
 	unlogged chan *pb.AuditRecord
-	// added has a buffer of one.
-	added chan struct{}
+	added    wakeup.Signal
 	// saving has a buffer of one, and holds a value during save.
 	saving chan struct{}
 
@@ -39,7 +39,7 @@ func newAuditLog(applyCommand func(context.Context, *pb.PoolCommand) (poolstate.
 	return &auditLog{
 		applyCommand: applyCommand,
 		unlogged:     make(chan *pb.AuditRecord, maxUnsavedRecordCount),
-		added:        make(chan struct{}, 1),
+		added:        wakeup.NewSignal(),
 		saving:       make(chan struct{}, 1),
 	}
 }
@@ -58,10 +58,7 @@ func (a *auditLog) add(user identity.Identity, action string, build uint64, deta
 	if len(a.unsaved) < maxUnsavedRecordCount {
 		a.unsaved = append(a.unsaved, record)
 	}
-	select {
-	case a.added <- struct{}{}:
-	default:
-	}
+	a.added.NotifyReceiver()
 }
 
 // run logs and saves records until ctx ends.
@@ -78,10 +75,7 @@ func (a *auditLog) run(ctx context.Context) {
 		if err := a.save(ctx); err != nil {
 			return // Only shutdown fails a save that has no timeout.
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(auditSaveInterval):
-		}
+		wakeup.SleepFor(ctx, auditSaveInterval)
 	}
 }
 

@@ -28,6 +28,7 @@ import (
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 // DefaultRetention is how long an ended build, with its logs and artifacts, is kept by default.
@@ -73,9 +74,8 @@ type controller struct {
 	artifacts *artifact.Remote
 	audit     *auditLog
 	// coordinators is updated only under reconcileMu.
-	coordinators *coordinatorSet
-	// maintenanceNeeded has a buffer of one.
-	maintenanceNeeded chan struct{}
+	coordinators      *coordinatorSet
+	maintenanceNeeded wakeup.Signal
 
 	reconcileMu sync.Mutex
 	// view is the one that the registry has.
@@ -147,7 +147,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		server:            server,
 		dialer:            dialer,
 		state:             poolstate.New(),
-		maintenanceNeeded: make(chan struct{}, 1),
+		maintenanceNeeded: wakeup.NewSignal(),
 		view:              &pb.PoolView{},
 		reconciled:        make(chan struct{}),
 	}

@@ -20,12 +20,7 @@ const (
 	reservationTimeout = 12 * time.Hour
 )
 
-func (c *controller) requestMaintenance() {
-	select {
-	case c.maintenanceNeeded <- struct{}{}:
-	default:
-	}
-}
+func (c *controller) requestMaintenance() { c.maintenanceNeeded.NotifyReceiver() }
 
 // runMaintenance proposes the changes that no client asks for, until ctx ends. Each round derives them
 // from the present state, so one that fails or is refused needs no handling.

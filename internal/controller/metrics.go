@@ -9,6 +9,7 @@ import (
 
 	"allstop/internal/membership"
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 const gaugeInterval = time.Second
@@ -40,10 +41,8 @@ var (
 func (c *controller) runGauges(ctx context.Context) {
 	for {
 		c.sampleGauges()
-		select {
-		case <-ctx.Done():
+		if !wakeup.SleepFor(ctx, gaugeInterval) {
 			return
-		case <-time.After(gaugeInterval):
 		}
 	}
 }

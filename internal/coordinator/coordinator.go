@@ -18,6 +18,7 @@ import (
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/trace"
+	"allstop/internal/wakeup"
 )
 
 // ErrDeposed means that the build has another coordinator, or has ended.
@@ -56,7 +57,7 @@ type Coordinator struct {
 	done context.Context
 	stop context.CancelFunc
 	// Each of these wakes one goroutine of Run.
-	placementSignal, logSignal, traceSignal signal
+	placementSignal, logSignal, traceSignal wakeup.Signal
 	// verdictReady closes when verdict is set.
 	verdictReady chan struct{}
 
@@ -92,7 +93,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	c := &Coordinator{
 		record: config.Record, pool: config.Pool, artifacts: config.Artifacts,
-		placementSignal: newSignal(), logSignal: newSignal(), traceSignal: newSignal(), verdictReady: make(chan struct{}),
+		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), verdictReady: make(chan struct{}),
 		members:          map[string]*member{},
 		readyGenerations: map[uint32]uint32{},
 		recoveryErrors:   map[uint32]recoveryError{},
@@ -145,7 +146,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 func (c *Coordinator) GetDebugServer() *debugserver.Server { return c.debug }
 
 // HandleNodeChange notes that the health, incarnation or registration of some node has changed.
-func (c *Coordinator) HandleNodeChange() { c.placementSignal.raise() }
+func (c *Coordinator) HandleNodeChange() { c.placementSignal.NotifyReceiver() }
 
 func (c *Coordinator) sendFrame(node string, frame *pb.ControllerFrame) {
 	frame.Build, frame.Term = c.record.Id, c.record.Term
@@ -174,16 +175,4 @@ func (c *Coordinator) isEnding() bool {
 func (c *Coordinator) notifyWatchersLocked() {
 	close(c.changed)
 	c.changed = make(chan struct{})
-}
-
-// signal wakes one goroutine. Signals that it has not yet seen merge.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }

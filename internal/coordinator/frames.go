@@ -23,7 +23,7 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 	case *pb.NodeFrame_LeaseRequest:
 		c.updateMember(node, func(*member) {
 			c.leaseRequests = append(c.leaseRequests, leaseRequest{node: node, LeaseRequest: kind.LeaseRequest})
-			c.placementSignal.raise()
+			c.placementSignal.NotifyReceiver()
 		})
 	case *pb.NodeFrame_SlotStatus:
 		c.updateMember(node, func(m *member) { c.applySlotStatusLocked(m, kind.SlotStatus) })
@@ -116,12 +116,12 @@ func (c *Coordinator) applyShardEventsLocked(node string, events *pb.ShardEvents
 	}
 	if events.RecoveryError != "" {
 		c.recoveryErrors[events.Shard] = recoveryError{generation: events.Generation, text: events.RecoveryError}
-		c.placementSignal.raise()
+		c.placementSignal.NotifyReceiver()
 		return lines
 	}
 	if events.Ready {
 		c.readyGenerations[events.Shard] = events.Generation
-		c.placementSignal.raise()
+		c.placementSignal.NotifyReceiver()
 		return lines
 	}
 	c.threads.applyEvents(events)

@@ -12,6 +12,7 @@ import (
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -71,7 +72,7 @@ func (c *Coordinator) publishLines(lines []*pb.LogLine) {
 		log.totalSize += int64(shard.GetLineSize(line.Text))
 	}
 	if log.tailSize >= segmentSize {
-		c.logSignal.raise()
+		c.logSignal.NotifyReceiver()
 	}
 	if log.totalSize > limits.BuildLogSize {
 		reason := fmt.Sprintf("the build's log has %d bytes; the limit is %d", log.totalSize, limits.BuildLogSize)
@@ -85,7 +86,7 @@ func (c *Coordinator) requestEarlySaveLocked(now time.Time) {
 	log := &c.log
 	if len(log.tail) > 0 && now.Sub(log.earlySaveTime) >= time.Duration(len(log.segments))*earlySaveSpacing {
 		log.earlySaveTime = now
-		c.logSignal.raise()
+		c.logSignal.NotifyReceiver()
 	}
 }
 
@@ -111,12 +112,8 @@ func (c *Coordinator) saveAllLines(ctx context.Context) error {
 		if err == nil && savedCount == 0 {
 			return nil
 		}
-		if err != nil {
-			select {
-			case <-time.After(logRetryDelay):
-			case <-ctx.Done():
-				return err
-			}
+		if err != nil && !wakeup.SleepFor(ctx, logRetryDelay) {
+			return err
 		}
 	}
 }
@@ -154,7 +151,7 @@ func (c *Coordinator) saveSegment(ctx context.Context) (int, error) {
 	log.segments, log.lastSegment = append(log.segments, ref), lines[:count]
 	log.tail, log.tailSize = slices.Clone(log.tail[count:]), log.tailSize-size
 	if log.tailSize >= segmentSize {
-		c.logSignal.raise()
+		c.logSignal.NotifyReceiver()
 	}
 	maps.Copy(log.savedCounts, savedCounts)
 	for id := range savedCounts {

@@ -146,7 +146,7 @@ func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
 	if len(plan.changed) > 0 {
 		p.c.publishShards(plan.shards)
 		// A shard that was activated in this round may need another backup.
-		p.c.placementSignal.raise()
+		p.c.placementSignal.NotifyReceiver()
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/pb"
 	"allstop/internal/trace"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -31,7 +32,7 @@ func (c *Coordinator) addSpans(node string, batch *pb.SpanBatch) {
 		c.acknowledgeSpans(node, trace.GetSequenceLimit(batch))
 	}
 	if c.trace.IsSegmentFull() {
-		c.traceSignal.raise()
+		c.traceSignal.NotifyReceiver()
 	}
 }
 
@@ -39,7 +40,7 @@ func (c *Coordinator) addEpochSpans(event *pb.DebugEvent) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.trace.AddDebugEvent(event)
-	c.traceSignal.raise()
+	c.traceSignal.NotifyReceiver()
 }
 
 func (c *Coordinator) acknowledgeSpans(node string, sequenceLimit uint64) {
@@ -62,9 +63,7 @@ func (c *Coordinator) runTraceSaver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		select {
-		case <-time.After(epochSaveDelay):
-		case <-ctx.Done():
+		if !wakeup.SleepFor(ctx, epochSaveDelay) {
 			return
 		}
 		if err := c.saveTraceSegment(ctx); err != nil && ctx.Err() == nil {

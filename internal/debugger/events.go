@@ -13,6 +13,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -140,9 +141,7 @@ func (e *eventStream) run(ctx context.Context) {
 			e.handle(Event{Kind: EventDisconnected, Err: fmt.Errorf("lost the connection to build %s: %w", client.FormatBuildID(session.GetBuild()), err)})
 			return
 		}
-		select {
-		case <-time.After(reconnectDelay):
-		case <-ctx.Done():
+		if !wakeup.SleepFor(ctx, reconnectDelay) {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -23,16 +24,11 @@ type saver struct {
 	holdVersion uint64
 	epochLimit  uint64
 	// wake starts a write. delay is the pending timer that signals it.
-	wake  chan struct{}
+	wake  wakeup.Signal
 	delay *time.Timer
 }
 
-func (s *saver) requestUrgently() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+func (s *saver) requestUrgentSave() { s.wake.NotifyReceiver() }
 
 // loadState returns the saved state, or that of a new build.
 func loadState(record *pb.BuildRecord) (*pb.DebugState, error) {
@@ -59,14 +55,14 @@ func loadState(record *pb.BuildRecord) (*pb.DebugState, error) {
 func (s *Server) markChangedLocked() {
 	s.saver.version++
 	if s.saver.delay == nil {
-		s.saver.delay = time.AfterFunc(saveDelay, s.saver.requestUrgently)
+		s.saver.delay = time.AfterFunc(saveDelay, s.saver.requestUrgentSave)
 	}
 }
 
 // requestSaveLocked has the state saved now, and returns the version to wait for.
 func (s *Server) requestSaveLocked() uint64 {
 	s.saver.version++
-	s.saver.requestUrgently()
+	s.saver.requestUrgentSave()
 	return s.saver.version
 }
 

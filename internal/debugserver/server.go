@@ -19,6 +19,7 @@ import (
 	"allstop/internal/epoch"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
+	"allstop/internal/wakeup"
 )
 
 // Host is the rest of the coordinator. The server calls all methods but UpdateBuild with its mutex held.
@@ -99,7 +100,7 @@ func New(config Config) *Server {
 		closed: make(chan struct{}), changed: make(chan struct{}),
 		sessions: map[string]*session{}, launchSession: record.Options.GetDebugSession(),
 		hitCountAnswers: map[string]*answerHistory{}, inspectionSlots: map[string]chan struct{}{},
-		requests: newRequestTable(), saver: saver{wake: make(chan struct{}, 1), epochLimit: record.EpochLimit},
+		requests: newRequestTable(), saver: saver{wake: wakeup.NewSignal(), epochLimit: record.EpochLimit},
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -273,7 +274,7 @@ func (s *Server) flushLocked() {
 		s.markChangedLocked()
 	}
 	if s.machine.GetRequiredEpochLimit() > s.saver.epochLimit {
-		s.saver.requestUrgently()
+		s.saver.requestUrgentSave()
 	}
 	if deadline := s.machine.GetDeadline(); !deadline.Equal(s.deadline) {
 		s.deadline = deadline

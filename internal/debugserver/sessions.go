@@ -11,6 +11,7 @@ import (
 
 	"allstop/internal/limits"
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -114,7 +115,7 @@ func (s *Server) openStream(ctx context.Context, user string, request *pb.Attach
 		session.stream.events = nil
 		session.stream.end(errStreamReplaced)
 	}
-	session.stream = &eventStream{carriesLogs: request.Logs, ready: make(chan struct{}, 1)}
+	session.stream = &eventStream{carriesLogs: request.Logs, ready: wakeup.NewSignal()}
 	session.stream.push(s.describeStateLocked())
 	return session, session.stream, nil
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -26,26 +27,19 @@ type eventStream struct {
 	// endError ends the call once events is empty; finished does so without an error.
 	endError error
 	finished bool
-	ready    chan struct{}
+	ready    wakeup.Signal
 }
 
 func (e *eventStream) push(event *pb.DebugEvent) {
 	e.events = append(e.events, event)
 	e.size += estimateEventSize(event)
 	e.finished = e.finished || event.GetEnded() != nil
-	e.signal()
+	e.ready.NotifyReceiver()
 }
 
 func (e *eventStream) end(err error) {
 	e.finished, e.endError = true, err
-	e.signal()
-}
-
-func (e *eventStream) signal() {
-	select {
-	case e.ready <- struct{}{}:
-	default:
-	}
+	e.ready.NotifyReceiver()
 }
 
 func estimateEventSize(event *pb.DebugEvent) int {

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -34,7 +36,7 @@ var errDropped = errors.New("has dropped the log")
 type blockStore struct {
 	directory           string
 	spillSize, fullSize int
-	hasWork             chan struct{}
+	hasWork             wakeup.Signal
 
 	mutex         sync.Mutex
 	memorySize    int
@@ -53,7 +55,7 @@ type block struct {
 }
 
 func newBlockStore(directory string) *blockStore {
-	return &blockStore{directory: directory, spillSize: defaultSpillSize, fullSize: defaultFullSize, hasWork: make(chan struct{}, 1)}
+	return &blockStore{directory: directory, spillSize: defaultSpillSize, fullSize: defaultFullSize, hasWork: wakeup.NewSignal()}
 }
 
 func (s *blockStore) isFull() bool {
@@ -74,7 +76,7 @@ func (s *blockStore) appendToBlock(b *block, data []byte) {
 	if len(b.content) == blockSize {
 		b.element = s.fullBlocks.PushBack(b)
 		if s.memorySize > s.spillSize {
-			s.wakeSpiller()
+			s.hasWork.NotifyReceiver()
 		}
 	}
 }
@@ -107,7 +109,7 @@ func (s *blockStore) releaseBlocks(blocks []*block) {
 		s.evictLocked(b)
 		if b.path != "" {
 			s.obsoletePaths = append(s.obsoletePaths, b.path)
-			s.wakeSpiller()
+			s.hasWork.NotifyReceiver()
 		}
 	}
 }
@@ -118,13 +120,6 @@ func (s *blockStore) evictLocked(b *block) {
 	}
 	s.memorySize -= len(b.content)
 	b.content, b.element = nil, nil
-}
-
-func (s *blockStore) wakeSpiller() {
-	select {
-	case s.hasWork <- struct{}{}:
-	default:
-	}
 }
 
 // runSpiller writes and removes files until ctx ends.

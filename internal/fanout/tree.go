@@ -27,6 +27,7 @@ import (
 
 	"allstop/internal/pb"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -88,14 +89,7 @@ func (t *Tree) Run(ctx context.Context) {
 				group.Go(func() { t.maintainLink(peerCtx, peer) })
 			}
 		}
-		waitForNextCheck(ctx)
-	}
-}
-
-func waitForNextCheck(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(peerCheckInterval):
+		wakeup.SleepFor(ctx, peerCheckInterval)
 	}
 }
 
@@ -103,7 +97,7 @@ func (t *Tree) maintainLink(ctx context.Context, peer transport.Target) {
 	for ctx.Err() == nil {
 		err := t.runLink(ctx, peer)
 		slog.Debug("relay link closed", "relay", peer.Name, "error", err)
-		waitForNextCheck(ctx)
+		wakeup.SleepFor(ctx, peerCheckInterval)
 	}
 }
 

@@ -10,9 +10,10 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 	"time"
+
+	"allstop/internal/durablefile"
 )
 
 const (
@@ -39,8 +40,7 @@ func CreateAuthority(directory string) (*Authority, error) {
 		MaxPathLenZero:        true,
 	}, nil)
 	if err == nil {
-		// Unlike a rename, a link never replaces an existing authority.
-		err = writePrivateFile(filepath.Join(directory, authorityFileName), bundle, os.Link)
+		err = writePrivateFile(filepath.Join(directory, authorityFileName), bundle, durablefile.CreateFile)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create authority in %s: %w", directory, err)

@@ -1,16 +1,18 @@
 package identity
 
 import (
-	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"allstop/internal/durablefile"
 )
 
 // WriteCredentials replaces the file at path with bundle atomically, with mode 0600.
 func WriteCredentials(path string, bundle []byte) error {
-	if err := writePrivateFile(path, bundle, os.Rename); err != nil {
+	if err := writePrivateFile(path, bundle, durablefile.ReplaceFile); err != nil {
 		return fmt.Errorf("write credentials %s: %w", path, err)
 	}
 	return nil
@@ -29,34 +31,10 @@ func readPrivateFile(path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-// writePrivateFile syncs content to a temporary file of mode 0600, which publish gives the name path.
-func writePrivateFile(path string, content []byte, publish func(temporaryPath, path string) error) error {
-	directory := filepath.Dir(path)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+// writePrivateFile creates the directory of path, and calls write with mode 0600.
+func writePrivateFile(path string, content []byte, write func(string, []byte, fs.FileMode) error) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directory, ".credentials-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := publish(file.Name(), path); err != nil {
-		return err
-	}
-	return syncDirectory(directory)
-}
-
-func syncDirectory(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil // Windows cannot sync a directory.
-	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return write(path, content, 0o600)
 }

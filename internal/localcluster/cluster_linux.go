@@ -13,6 +13,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/durablefile"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -71,16 +74,7 @@ func (c *cluster) save() error {
 	if err != nil {
 		return err
 	}
-	path := getClusterPath(c.directory)
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(content, '\n'))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return durablefile.ReplaceFile(getClusterPath(c.directory), append(content, '\n'), 0o644)
 }
 
 // configureCluster applies options to the cluster in options.Directory, or to a new one, and saves it.
@@ -143,23 +137,15 @@ func lockDirectory(ctx context.Context, directory string) (*os.File, error) {
 	for {
 		file, err := tryLockDirectory(directory)
 		if errors.Is(err, unix.EWOULDBLOCK) {
-			if err = sleepContext(ctx, pollInterval); err == nil {
+			if wakeup.SleepFor(ctx, pollInterval) {
 				continue
 			}
+			err = context.Cause(ctx)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("lock cluster directory %s: %w", directory, err)
 		}
 		return file, nil
-	}
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }
 

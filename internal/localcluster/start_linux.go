@@ -14,6 +14,7 @@ import (
 
 	"allstop/internal/identity"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 // readinessTimeout bounds a start. It allows for a thousand nodes on a loaded machine.
@@ -108,8 +109,8 @@ func runStartup(ctx context.Context, c *cluster, options Options, credentials *i
 			return fmt.Errorf("the cluster is not ready after %v: %s %s; %s",
 				readinessTimeout, blocker.member.name, blocker.reason, blocker.member.describeLog())
 		}
-		if err := sleepContext(ctx, max(pollInterval, time.Since(startTime)/32)); err != nil {
-			return err
+		if !wakeup.SleepFor(ctx, max(pollInterval, time.Since(startTime)/32)) {
+			return context.Cause(ctx)
 		}
 	}
 }

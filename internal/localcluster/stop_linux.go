@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -88,8 +90,8 @@ func waitForSessions(ctx context.Context, leaders []process, timeout time.Durati
 		if err != nil || pid == 0 {
 			return err
 		}
-		if err := sleepContext(ctx, pollInterval); err != nil {
-			return fmt.Errorf("wait for pid %d to exit: %w", pid, err)
+		if !wakeup.SleepFor(ctx, pollInterval) {
+			return fmt.Errorf("wait for pid %d to exit: %w", pid, context.Cause(ctx))
 		}
 	}
 }

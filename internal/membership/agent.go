@@ -13,6 +13,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 // The delay between attempts to start a session doubles from the first value to the second.
@@ -42,7 +43,7 @@ type Agent struct {
 	config AgentConfig
 	// view is always a full view. It is replaced under mu.
 	view             atomic.Pointer[pb.PoolView]
-	addressesChanged chan struct{}
+	addressesChanged wakeup.Signal
 
 	mu sync.Mutex
 	// sessions is indexed by controller name.
@@ -55,7 +56,7 @@ type Agent struct {
 
 // NewAgent returns an agent with an empty view, and installs its revocation check.
 func NewAgent(config AgentConfig) *Agent {
-	a := &Agent{config: config, addressesChanged: make(chan struct{}, 1), sessions: map[string]*Session{}}
+	a := &Agent{config: config, addressesChanged: wakeup.NewSignal(), sessions: map[string]*Session{}}
 	a.view.Store(&pb.PoolView{})
 	config.Credentials.SetRevocationCheck(func(peer identity.Identity) bool {
 		return IsRevoked(a.view.Load().Revocations, peer)
@@ -134,10 +135,8 @@ func (a *Agent) keepSession(ctx context.Context, address string) {
 		if lasted {
 			delay = minimumRedialDelay
 		}
-		select {
-		case <-ctx.Done():
+		if !wakeup.SleepFor(ctx, delay/2+rand.N(delay/2)) {
 			return
-		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 	}
 }
@@ -208,15 +207,7 @@ func (a *Agent) acceptView(session *Session, view *pb.PoolView) bool {
 	a.view.Store(view)
 	a.hasFullView = true
 	if !slices.Equal(previous.ControllerAddresses, view.ControllerAddresses) {
-		signalChange(a.addressesChanged)
+		a.addressesChanged.NotifyReceiver()
 	}
 	return true
-}
-
-// signalChange wakes the receiver of changed, which has a buffer of one.
-func signalChange(changed chan<- struct{}) {
-	select {
-	case changed <- struct{}{}:
-	default:
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 // verdictInterval is the resolution of health verdicts, and the age limit of the loads in ListNodes.
@@ -40,7 +41,7 @@ type Registry struct {
 	config RegistryConfig
 	// statuses caches the result of ListNodes. It is nil after a change.
 	statuses    atomic.Pointer[[]*pb.NodeStatus]
-	viewChanged chan struct{}
+	viewChanged wakeup.Signal
 
 	mu sync.RWMutex
 	// nodes holds the nodes that are registered or have a session, by name.
@@ -65,7 +66,7 @@ type nodeEntry struct {
 
 // NewRegistry returns a registry that accepts node sessions once server serves.
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
-	r := &Registry{config: config, viewChanged: make(chan struct{}, 1), nodes: map[string]*nodeEntry{}, pool: &pb.PoolView{}}
+	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[string]*nodeEntry{}, pool: &pb.PoolView{}}
 	roles := []identity.Role{identity.RoleNode}
 	server.HandleLinks(transport.LaneControl, roles, r.serveControlLink)
 	server.HandleLinks(transport.LaneBulk, roles, r.serveBulkLink)
@@ -205,7 +206,7 @@ func (r *Registry) getEntryLocked(name string) *nodeEntry {
 func (r *Registry) invalidateLocked() {
 	r.statuses.Store(nil)
 	r.viewIsStale = true
-	signalChange(r.viewChanged)
+	r.viewChanged.NotifyReceiver()
 }
 
 // buildStatusesLocked returns new statuses, without loads, for the registered nodes.

@@ -167,7 +167,7 @@ func (r *Registry) attachBulkLink(name string, id uint64, link *transport.Link) 
 	// A random phase spreads the bulk heartbeats of nodes that connected together.
 	session.sinceBulkHeartbeat = rand.N(bulkHeartbeatInterval)
 	session.readers.Add(1)
-	signalChange(r.viewChanged) // A subscription may have preceded the link.
+	r.viewChanged.NotifyReceiver() // A subscription may have preceded the link.
 	return session
 }
 
@@ -190,7 +190,7 @@ func (r *Registry) handleSessionFrame(name string, session *nodeSession, frame *
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		session.subscription, session.hasFullView = kind.Subscription, false
-		signalChange(r.viewChanged)
+		r.viewChanged.NotifyReceiver()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"allstop/internal/pb"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 // Every delta costs one frame for each node, so the interval between deltas grows with the pool.
@@ -24,10 +25,8 @@ func (r *Registry) publishViews(ctx context.Context) {
 		case <-r.viewChanged:
 		}
 		published = r.publishView(published)
-		select {
-		case <-ctx.Done():
+		if !wakeup.SleepFor(ctx, minimumViewInterval+time.Duration(len(published.Nodes))*viewIntervalPerNode) {
 			return
-		case <-time.After(minimumViewInterval + time.Duration(len(published.Nodes))*viewIntervalPerNode):
 		}
 	}
 }

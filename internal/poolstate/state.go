@@ -15,6 +15,7 @@ import (
 
 	"allstop/internal/limits"
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 const snapshotFormatVersion = 1
@@ -40,7 +41,7 @@ type Result struct {
 
 // State is safe for concurrent use.
 type State struct {
-	changed chan struct{}
+	changed wakeup.Signal
 
 	mu sync.RWMutex
 	// viewIndex is the index of the last command that changed the result of GetView.
@@ -63,7 +64,7 @@ type uploadKey struct {
 
 // New returns the state of a new pool.
 func New() *State {
-	s := &State{changed: make(chan struct{}, 1)}
+	s := &State{changed: wakeup.NewSignal()}
 	s.load(&pb.PoolSnapshot{})
 	return s
 }
@@ -73,13 +74,6 @@ func (s *State) GetChanges() <-chan struct{} {
 	return s.changed
 }
 
-func (s *State) signalChange() {
-	select {
-	case s.changed <- struct{}{}:
-	default:
-	}
-}
-
 // Apply runs an encoded pb.PoolCommand and returns a Result. It fails only for a command that this
 // version of the program does not know.
 func (s *State) Apply(index uint64, data []byte) (any, error) {
@@ -87,7 +81,7 @@ func (s *State) Apply(index uint64, data []byte) (any, error) {
 	if err := command.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("decode pool command: %w", err)
 	}
-	defer s.signalChange()
+	defer s.changed.NotifyReceiver()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var result Result
@@ -202,7 +196,7 @@ func (s *State) Restore(data []byte) error {
 		return fmt.Errorf("pool snapshot has format version %d, but this program reads version %d", snapshot.FormatVersion, snapshotFormatVersion)
 	}
 	s.load(snapshot)
-	s.signalChange()
+	s.changed.NotifyReceiver()
 	return nil
 }
 

@@ -1,0 +1,51 @@
+// Package durablefile writes small files so that a crash leaves either the old or the new content.
+// When a function returns nil, the content and the name survive a power loss.
+package durablefile
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+// ReplaceFile writes content to path, whether or not that exists.
+func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
+	return writeFile(path, content, mode, os.Rename)
+}
+
+// CreateFile writes content to path, and returns an error that wraps fs.ErrExist if that exists.
+func CreateFile(path string, content []byte, mode fs.FileMode) error {
+	return writeFile(path, content, mode, os.Link)
+}
+
+// writeFile syncs content to a temporary file, which publish gives the name path.
+func writeFile(path string, content []byte, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
+	directory := filepath.Dir(path)
+	file, err := os.CreateTemp(directory, ".allstop-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := publish(file.Name(), path); err != nil {
+		return err
+	}
+	return SyncDirectory(directory)
+}
+
+// SyncDirectory makes the names in the directory at path durable. Windows has no such operation.
+func SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
