@@ -28,11 +28,23 @@ The suite used about 10 cores.
 | 3 | 185f181 | 500, in 8 minutes | No violation of the five promises. Two flushed outputs reported lost (below). |
 | 4 | e5c3677 | 283, interrupted to start seed 6 | No violation of the five promises. One flushed output reported lost. |
 | 6 | d3d28d6 | 466, interrupted after 10 minutes | Two pauses exceeded 5 s while the host was overloaded (below). Nothing else. |
+| 3 | 7fff128 | 500, in 9 minutes | **No violation**, with the probes and rules of [Mutants](#mutants). |
+| 7 | 7fff128 | 80, with `--stop-on-failure` | No violation. 102 of 173 restarts were at a failure breakpoint. |
 
-Seed 3 made 4,016 stops (408 partial), 1,277 steps and 781 restarts in 348 builds, and checked 120,468 links at a cut,
+The run of seed 3 on 7fff128 was made once, at a load average of 42 to 99. It made 3,678 stops (460 partial), 1,144 steps and 722
+restarts in 344 builds, and checked 106,446 links at a cut, 5.7 million deliveries and 7,115 downloads. None of 25,878 reads
+reported a lost output. The slowest pause took 0.42 s beside a node fault and 2.75 s beside a controller fault.
+
+| Dimension | Faults in that run |
+|---|---|
+| Kind | `kill-restart` 72, `kill-outage` 72, `empty-disk` 71, `old-disk` 71, `pause-short` 70, `pause-long` 70, `corrupt-artifacts` 37, `truncate-artifacts` 37 |
+| Target | Any node 200, `main`'s node 100, coordinator 100, leader 50, follower 50 |
+| Phase | 100 in each of the five |
+
+Seed 3 on 185f181 made 4,016 stops (408 partial), 1,277 steps and 781 restarts in 348 builds, and checked 120,468 links at a cut,
 5.9 million deliveries and 7,139 downloads.
 
-| Seed 3 | Samples | Median | Maximum | Target |
+| Seed 3 on 185f181 | Samples | Median | Maximum | Target |
 |---|---|---|---|---|
 | Threads run again after `SIGKILL` / `SIGSTOP` | 10 / 9 | 3.93 / 3.93 s | 4.08 / 4.00 s | 6 s |
 | Coordinator failover after `SIGKILL` / `SIGSTOP` | 17 / 18 | 0.94 / 2.17 s | 1.35 / 2.37 s | 5 s |
@@ -59,8 +71,44 @@ the first, calls took 15 to 18 s on all seven independent clusters, also plain `
 was not examined separately. The check is unchanged; a run of record needs a quieter host. The lost output did not recur in this
 run, which does not show that it is fixed.
 
+## Mutants
+
+A clean run proves little unless the suite can fail. `test/faults/mutants` builds the product with one defect at a time, two
+for each promise, through `go build -overlay`. Build tags or switches were rejected, because they would put the defects in the
+product. A mutant counts as caught only by a rule of its own promise. Each ran with seed 1 and 16 faults, at a load average of 35 to 110.
+
+| Promise | Defect | Suite as written (f2d0fb8) | With the additions (8f7f3aa) |
+|---|---|---|---|
+| P1 | Commands are not frozen | Caught | Caught |
+| P1 | Log lines are not held during a stop | **Missed** | Caught by the log probe |
+| P2 | Envelopes are released before their log commit | **Missed**: only a hang, which is P5 | Missed in this run; see below |
+| P2 | Envelopes are accepted while the gate is closed | **Missed** | Caught by the rule on contradictions |
+| P3 | A silent node's threads are shown as stopped | Caught, but by accident; see below | Caught |
+| P3 | No revision when a node falls silent during a stop | **Missed** | Caught by the silence probe |
+| P4 | A sync returns with one copy | **Missed** | Caught by a truncation, and in a separate run by the sync probe |
+| P4 | No verification on read | Caught | Caught |
+| P5 | A restart repeats its sends | Caught: the builds fail | Caught |
+| P5 | A restart repeats its log lines | Caught | Caught |
+
+The suite missed five of ten. The missed mutants were not changed, and neither was any existing check, limit or random draw.
+
+| Miss | Cause | Addition |
+|---|---|---|
+| Log lines | A node must return during a stop with unsent lines, and each peer prints only twice a second. | Log probe |
+| No revision | The rule needs a stop that is held for 5 s beside a silent node, which 16 faults did not produce. | Silence probe |
+| One copy | Repair runs every 500 ms and hides the defect. | Sync probe |
+| Accepted while closed | The product noticed: 25 calls of `inspect` failed with "the pending messages contradict the snapshot". The checker ignored such errors. | Such an error violates P2. |
+| Release before commit | A premature acknowledgement left a gap in a link, and 61 messages stayed in flight until the timeout. The checker saw only a hang. | In a hung build, a message that stays in flight across a resume violates P2. It flags the first run's record. |
+
+"Release before commit" remains a matter of chance. It releases envelopes only when an earlier commit arrives, and a node must die
+before the next flush. It took effect in three of six runs of 16 faults: the first, and seeds 3 and 4 of seeds 2 to 5 on 7fff128,
+where P2 was reported. The command therefore gives a missed mutant up to eight seeds and prints each miss. No probe forces this window.
+
+The first edit for "shown as stopped" was a bad mutant. It crashed a controller with a nil report, and was caught only because the
+successor omitted threads. Its replacement, in `snapshot`, shows the threads as stopped and is caught by the rule meant for that.
+
 ## Not covered
 
 - Power loss, partitions and slow disks need other machines and the external mode, which checks P3 only in part.
-- Damage that keeps a file's modification time, a full disk, and a restart at a failure breakpoint.
+- Damage that keeps a file's modification time, and a full disk.
 - Publishing during a stop is probed only coarsely: the suite tries to download an output four steps ahead of a stopped task.
