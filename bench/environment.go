@@ -38,7 +38,7 @@ func defineEnvironment(flags *flag.FlagSet) *environment {
 	return env
 }
 
-func (e *environment) open(ctx context.Context) (err error) {
+func (e *environment) openEnvironment(ctx context.Context) (err error) {
 	if e.directory, err = os.MkdirTemp("", "allstop-bench-"); err != nil {
 		return err
 	}
@@ -61,11 +61,11 @@ func (e *environment) open(ctx context.Context) (err error) {
 
 // startCluster starts the members of the local cluster that are down.
 func (e *environment) startCluster(ctx context.Context) error {
-	return e.run(ctx, nil, "cluster", "up", "--directory", e.clusterDirectory, "--nodes", strconv.Itoa(e.nodeCount), "--controllers", "3", "--slots", strconv.Itoa(e.slots))
+	return e.runClient(ctx, nil, "cluster", "up", "--directory", e.clusterDirectory, "--nodes", strconv.Itoa(e.nodeCount), "--controllers", "3", "--slots", strconv.Itoa(e.slots))
 }
 
 func (e *environment) stopCluster(ctx context.Context) error {
-	return e.run(ctx, nil, "cluster", "down", "--directory", e.clusterDirectory)
+	return e.runClient(ctx, nil, "cluster", "down", "--directory", e.clusterDirectory)
 }
 
 func (e *environment) close() {
@@ -90,8 +90,8 @@ func (e *environment) newCommand(ctx context.Context, arguments ...string) *exec
 	return command
 }
 
-// run runs the binary, and decodes its output into result unless that is nil.
-func (e *environment) run(ctx context.Context, result any, arguments ...string) error {
+// runClient runs the binary, and decodes its output into result unless that is nil.
+func (e *environment) runClient(ctx context.Context, result any, arguments ...string) error {
 	output, err := e.newCommand(ctx, arguments...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		return fmt.Errorf("allstop %v: %w\n%s", arguments, err, exit.Stderr)
@@ -109,15 +109,15 @@ func (e *environment) runProgram(ctx context.Context, path string, params parame
 		arguments = append(arguments, "--param", fmt.Sprintf("%s=%v", key, value))
 	}
 	var build dapclient.Build
-	if err := e.run(ctx, &build, arguments...); err != nil {
+	if err := e.runClient(ctx, &build, arguments...); err != nil {
 		return err
 	}
 	return decodeResult(build, result)
 }
 
-// launch starts a program under a new debug adapter, with breakpoints on the lines that contain
+// launchProgram starts a program under a new debug adapter, with breakpoints on the lines that contain
 // markers. What follows " if " in a marker is the breakpoint's condition.
-func (e *environment) launch(ctx context.Context, name string, params parameters, markers ...string) (*dapclient.Client, error) {
+func (e *environment) launchProgram(ctx context.Context, name string, params parameters, markers ...string) (*dapclient.Client, error) {
 	textParams := map[string]string{}
 	for key, value := range params {
 		textParams[key] = fmt.Sprint(value)

@@ -62,7 +62,7 @@ func runScenario(name string, arguments []string) error {
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer cancel()
 	defer env.close()
-	if err := env.open(ctx); err != nil {
+	if err := env.openEnvironment(ctx); err != nil {
 		return err
 	}
 	return run(ctx, env)

@@ -42,8 +42,8 @@ func defineMakespan(flags *flag.FlagSet) func(context.Context, *environment) err
 			if err := env.runProgram(ctx, env.getProgramPath(makespanProgram), params, &plain); err != nil {
 				return err
 			}
-			fmt.Printf("9  no debugger:     %s\n", plain.describe(*coreCount))
-			client, err := env.launch(ctx, makespanProgram, params, falseMarker)
+			fmt.Printf("9  no debugger:     %s\n", plain.describeResult(*coreCount))
+			client, err := env.launchProgram(ctx, makespanProgram, params, falseMarker)
 			if err != nil {
 				return err
 			}
@@ -52,13 +52,13 @@ func defineMakespan(flags *flag.FlagSet) func(context.Context, *environment) err
 			if err != nil {
 				return err
 			}
-			fmt.Printf("9  false condition: %s; %+.1f%%\n", debugged.describe(*coreCount), (debugged.DurationMs/plain.DurationMs-1)*100)
+			fmt.Printf("9  false condition: %s; %+.1f%%\n", debugged.describeResult(*coreCount), (debugged.DurationMs/plain.DurationMs-1)*100)
 		}
 		return nil
 	}
 }
 
-func (r makespanResult) describe(coreCount int) string {
+func (r makespanResult) describeResult(coreCount int) string {
 	shareMs := r.CPUMs / float64(coreCount)
 	return fmt.Sprintf("%.2f s = %.2f x max(critical path %.2f s, CPU time / %d cores %.2f s); running jobs had %.0f%% of a core",
 		r.DurationMs/1000, r.DurationMs/max(r.PathMs, shareMs), r.PathMs/1000, coreCount, shareMs/1000, 100*r.CPUMs/r.ElapsedMs)

@@ -98,7 +98,7 @@ func (r *memoryRun) measurePause(ctx context.Context, idle memoryUsage) error {
 	runs := make([]*stormRun, r.buildCount)
 	for index := range runs {
 		runs[index] = &stormRun{stormOptions: r.stormOptions, env: r.env}
-		if err := runs[index].launch(ctx, stormMarker, immediateMarker); err != nil {
+		if err := runs[index].launchBuild(ctx, stormMarker, immediateMarker); err != nil {
 			return err
 		}
 		defer runs[index].client.Close()
@@ -121,7 +121,7 @@ func (r *memoryRun) measurePause(ctx context.Context, idle memoryUsage) error {
 // measureRun lets long-lived threads exchange messages for a little longer than the series takes.
 func (r *memoryRun) measureRun(ctx context.Context, _ memoryUsage) error {
 	roundMs := max(1, r.threadCount/2*streamsPerSender*1000/r.rate)
-	client, err := r.env.launch(ctx, messagesProgram, parameters{
+	client, err := r.env.launchProgram(ctx, messagesProgram, parameters{
 		"threads": r.threadCount, "streams": streamsPerSender, "history": memoryHistoryLength,
 		"round_ms": roundMs, "rounds": int((r.duration+2*time.Second).Milliseconds())/roundMs + 2,
 	})

@@ -13,8 +13,8 @@ import (
 	"allstop/test/dapclient"
 )
 
-// verdictPollInterval is well under the 2 s for which a silent node is listed as unreachable.
-const verdictPollInterval = 250 * time.Millisecond
+// healthPollInterval is well under the 2 s for which a silent node is listed as unreachable.
+const healthPollInterval = 250 * time.Millisecond
 
 // defineOverload measures target 5. An adapter caches a stop, so each session has its own build and
 // lists a new stop each time. The session that never reads attaches to one of these builds.
@@ -50,7 +50,7 @@ func defineOverload(flags *flag.FlagSet) func(context.Context, *environment) err
 				loaded, err = probeSpawns(ctx, env, *duration)
 				return err
 			},
-			func() (err error) { suspects, err = watchVerdicts(ctx, env, &isDone); return err },
+			func() (err error) { suspects, err = watchNodeHealth(ctx, env, &isDone); return err },
 			func() error {
 				return runConcurrently(builds, func(b *blockedBuild) error { return b.listStops(ctx, &isDone) })
 			},
@@ -103,19 +103,19 @@ func (b *blockedBuild) listStops(ctx context.Context, isDone *atomic.Bool) error
 		if !b.stopped.Complete {
 			continue
 		}
-		if err := b.listings.measure(func() error { return listStacks(ctx, b.client, b.threadCount, true) }); err != nil {
+		if err := b.listings.measureOperation(func() error { return listStacks(ctx, b.client, b.threadCount, true) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// watchVerdicts returns the nodes that were alive at first and then, at some time, were not.
-func watchVerdicts(ctx context.Context, env *environment, isDone *atomic.Bool) (map[string]bool, error) {
+// watchNodeHealth returns the nodes that were alive at first and then, at some time, were not.
+func watchNodeHealth(ctx context.Context, env *environment, isDone *atomic.Bool) (map[string]bool, error) {
 	suspects := map[string]bool{}
 	expected, err := env.listLiveNodes(ctx)
 	for err == nil && !isDone.Load() {
-		time.Sleep(verdictPollInterval)
+		time.Sleep(healthPollInterval)
 		var nodes []nodeStatus
 		nodes, err = env.listLiveNodes(ctx)
 		for _, node := range expected {

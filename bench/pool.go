@@ -67,7 +67,7 @@ func definePool(flags *flag.FlagSet) func(context.Context, *environment) error {
 }
 
 func recordBuild(ctx context.Context, run *stormRun) buildRecord {
-	err := run.drive(ctx)
+	err := run.driveBuild(ctx)
 	record := buildRecord{
 		StartTime: run.startTime, EndTime: time.Now(), ThreadCount: run.threadCount, StormCount: len(run.hitToStopped),
 		SplitCount: run.splitCount, EpochCount: run.epochCount, IncompleteCount: run.incompleteCount, NotStoppedCount: run.notStoppedCount,
@@ -146,7 +146,7 @@ func printPoolRates(builds []buildRecord) {
 	threadCount, messageCount, messageRate := 0, 0, 0.0
 	for _, build := range builds {
 		spawnTime := time.Duration(build.Result.SpawnMs) * time.Millisecond
-		spawnTimes.add(spawnTime)
+		spawnTimes.addSample(spawnTime)
 		deliveries = append(deliveries, build.Result.DeliveryMs.listSamples()...)
 		startTimes, runningTimes, endTimes = append(startTimes, build.StartTime), append(runningTimes, build.StartTime.Add(spawnTime)), append(endTimes, build.EndTime)
 		threadCount += build.ThreadCount

@@ -10,13 +10,13 @@ import (
 // samples holds the durations of one measure.
 type samples []time.Duration
 
-func (s *samples) add(duration time.Duration) { *s = append(*s, duration) }
+func (s *samples) addSample(duration time.Duration) { *s = append(*s, duration) }
 
-// measure adds the duration of operation.
-func (s *samples) measure(operation func() error) error {
+// measureOperation adds the duration of operation.
+func (s *samples) measureOperation(operation func() error) error {
 	start := time.Now()
 	err := operation()
-	s.add(time.Since(start))
+	s.addSample(time.Since(start))
 	return err
 }
 
@@ -50,7 +50,7 @@ type histogram [][2]int
 func (h histogram) listSamples() (expanded samples) {
 	for _, bucket := range h {
 		for range bucket[1] {
-			expanded.add(time.Duration(bucket[0]) * time.Millisecond)
+			expanded.addSample(time.Duration(bucket[0]) * time.Millisecond)
 		}
 	}
 	return expanded

@@ -42,17 +42,17 @@ var faults = []fault{
 // else injects is dated to the stop before the first incomplete or late one.
 type incident struct {
 	startTime time.Time
-	// victim is nil unless the benchmark has injected the fault.
-	victim *os.Process
-	cause  string
+	// faultedProcess is nil unless the benchmark has injected the fault.
+	faultedProcess *os.Process
+	cause          string
 	// stateDelays holds the time until a stop first showed each state other than stopped.
 	stateDelays map[string]time.Duration
 	nodes       map[string]bool
 	stops       samples
 }
 
-func newIncident(startTime time.Time, cause string, victim *os.Process) *incident {
-	return &incident{startTime: startTime, cause: cause, victim: victim, stateDelays: map[string]time.Duration{}, nodes: map[string]bool{}}
+func newIncident(startTime time.Time, cause string, faultedProcess *os.Process) *incident {
+	return &incident{startTime: startTime, cause: cause, faultedProcess: faultedProcess, stateDelays: map[string]time.Duration{}, nodes: map[string]bool{}}
 }
 
 // silentRun drives a typical build through storms and faults. Replayed threads do not hit, so it
@@ -77,7 +77,7 @@ func defineSilent(flags *flag.FlagSet) func(context.Context, *environment) error
 	flags.DurationVar(&run.faultInterval, "fault-interval", 10*time.Second, "the time from a repair to the next fault, on the local cluster")
 	return func(ctx context.Context, env *environment) error {
 		run.env = env
-		if err := run.launch(ctx, stormMarker); err != nil {
+		if err := run.launchBuild(ctx, stormMarker); err != nil {
 			return err
 		}
 		defer run.client.Close()
@@ -141,9 +141,9 @@ func (r *silentRun) recordStop(ctx context.Context, stopped dapclient.Stopped, s
 	// A stop that a new coordinator opens has no hit time.
 	if hitTime := stopped.Timing.FirstHitUnixNs; hitTime != 0 {
 		if latency := stopped.Time.Sub(time.Unix(0, hitTime)); r.incident == nil {
-			r.healthyStops.add(latency)
+			r.healthyStops.addSample(latency)
 		} else {
-			r.incident.stops.add(latency)
+			r.incident.stops.addSample(latency)
 		}
 	}
 	if r.incident == nil {
@@ -155,7 +155,7 @@ func (r *silentRun) recordStop(ctx context.Context, stopped dapclient.Stopped, s
 			r.incident.stateDelays[thread.State] = cmp.Or(r.incident.stateDelays[thread.State], time.Since(r.incident.startTime))
 		}
 	}
-	precedesFault := r.incident.victim != nil && stopped.Timing.OpenUnixNs < r.incident.startTime.UnixNano()
+	precedesFault := r.incident.faultedProcess != nil && stopped.Timing.OpenUnixNs < r.incident.startTime.UnixNano()
 	if !stopped.Complete || precedesFault {
 		return nil
 	}
@@ -171,19 +171,19 @@ func (r *silentRun) endIncident(ctx context.Context, build string, duration time
 	incident, effect := r.incident, ""
 	switch delays := incident.stateDelays; {
 	case delays["unreachable"] != 0 || delays["lost"] != 0:
-		r.recoveries.add(duration)
+		r.recoveries.addSample(duration)
 		r.silentStops = append(r.silentStops, incident.stops...)
-		r.unreachableDelays.add(cmp.Or(delays["unreachable"], delays["lost"]))
+		r.unreachableDelays.addSample(cmp.Or(delays["unreachable"], delays["lost"]))
 		effect = "recovery"
 	case coordinator != r.coordinator:
-		r.failovers.add(duration)
+		r.failovers.addSample(duration)
 		effect = "failover to " + coordinator
 	default:
 		r.lateStopCount++
 		r.healthyStops = append(r.healthyStops, incident.stops...)
 		effect = "no verdict"
 	}
-	if incident.victim != nil || duration > stallDuration {
+	if incident.faultedProcess != nil || duration > stallDuration {
 		nodes := slices.Sorted(maps.Keys(incident.nodes))
 		fmt.Printf("   %s %s: %s after %.2f s; %d nodes not stopped: %.60s\n",
 			formatClockTime(incident.startTime), incident.cause, effect, duration.Seconds(), len(nodes), strings.Join(nodes, " "))
@@ -207,7 +207,7 @@ func (r *silentRun) continueWithFault(ctx context.Context, stopped dapclient.Sto
 	if !members[name].Running {
 		return fmt.Errorf("the member %q is not running before its fault", name)
 	}
-	victim, err := os.FindProcess(members[name].PID)
+	faultedProcess, err := os.FindProcess(members[name].PID)
 	if err != nil {
 		return err
 	}
@@ -215,18 +215,18 @@ func (r *silentRun) continueWithFault(ctx context.Context, stopped dapclient.Sto
 		return err
 	}
 	time.Sleep(injectionDelay)
-	err = victim.Signal(fault.signal)
-	r.incident = newIncident(time.Now(), fault.name, victim)
+	err = faultedProcess.Signal(fault.signal)
+	r.incident = newIncident(time.Now(), fault.name, faultedProcess)
 	return err
 }
 
-// repairFault continues or restarts the victim of the incident, if it has one.
+// repairFault continues or restarts the faulted process of the incident, if it has one.
 func (r *silentRun) repairFault(ctx context.Context) error {
-	if r.incident.victim == nil {
+	if r.incident.faultedProcess == nil {
 		return nil
 	}
-	// The signal fails if the victim was killed.
-	_ = r.incident.victim.Signal(syscall.SIGCONT)
+	// The signal fails if the process was killed.
+	_ = r.incident.faultedProcess.Signal(syscall.SIGCONT)
 	return r.env.startCluster(ctx)
 }
 

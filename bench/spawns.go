@@ -37,7 +37,7 @@ func launchBlockedBuilds(ctx context.Context, env *environment, buildCount, thre
 		builds[index] = &blockedBuild{threadCount: threadCount}
 	}
 	return builds, runConcurrently(builds, func(b *blockedBuild) (err error) {
-		if b.client, err = env.launch(ctx, spawnsProgram, params, stopMarker); err == nil {
+		if b.client, err = env.launchProgram(ctx, spawnsProgram, params, stopMarker); err == nil {
 			b.stopped, err = b.client.WaitForStop(ctx)
 		}
 		return err
@@ -70,7 +70,7 @@ func (b *blockedBuild) continueToStop(ctx context.Context) (err error) {
 	if b.stopped, err = b.client.WaitForStop(ctx); err != nil {
 		return err
 	}
-	b.latencies.add(b.stopped.Time.Sub(time.Unix(0, b.stopped.Timing.FirstHitUnixNs)))
+	b.latencies.addSample(b.stopped.Time.Sub(time.Unix(0, b.stopped.Timing.FirstHitUnixNs)))
 	if !b.stopped.Complete {
 		b.incompleteCount++
 	}
@@ -132,7 +132,7 @@ func defineSpawns(flags *flag.FlagSet) func(context.Context, *environment) error
 			if err := waitForResult(ctx, b.client, &result); err != nil {
 				return err
 			}
-			spawnTimes.add(time.Duration(result.SpawnMs) * time.Millisecond)
+			spawnTimes.addSample(time.Duration(result.SpawnMs) * time.Millisecond)
 		}
 		spawnTimes.printRow(fmt.Sprintf("8  first spawn to %d threads running", *threadCount))
 		fmt.Printf("8  %d spawns and joins in %.2f s: %.0f a second; every result is right\n", totalCount, seconds, float64(totalCount)/seconds)

@@ -16,7 +16,7 @@ type nodeStatus struct {
 
 func (e *environment) listLiveNodes(ctx context.Context) ([]nodeStatus, error) {
 	var output struct{ Nodes []nodeStatus }
-	err := e.run(ctx, &output, "nodes", "--json")
+	err := e.runClient(ctx, &output, "nodes", "--json")
 	return slices.DeleteFunc(output.Nodes, func(node nodeStatus) bool { return node.State != "alive" }), err
 }
 
@@ -34,7 +34,7 @@ func (e *environment) getCoordinator(ctx context.Context, build string) (string,
 	var output struct {
 		Builds []struct{ Build, Coordinator string }
 	}
-	if err := e.run(ctx, &output, "ps", "--json"); err != nil {
+	if err := e.runClient(ctx, &output, "ps", "--json"); err != nil {
 		return "", err
 	}
 	for _, status := range output.Builds {
@@ -48,7 +48,7 @@ func (e *environment) getCoordinator(ctx context.Context, build string) (string,
 // listMembers returns the processes of the local cluster by name.
 func (e *environment) listMembers(ctx context.Context) (map[string]localcluster.MemberStatus, error) {
 	var status localcluster.Status
-	err := e.run(ctx, &status, "cluster", "status", "--directory", e.clusterDirectory, "--json")
+	err := e.runClient(ctx, &status, "cluster", "status", "--directory", e.clusterDirectory, "--json")
 	members := map[string]localcluster.MemberStatus{}
 	for _, member := range status.Members {
 		members[member.Name] = member

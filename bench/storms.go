@@ -74,7 +74,7 @@ func defineStorms(flags *flag.FlagSet) func(context.Context, *environment) error
 	options := defineStormOptions(flags)
 	return func(ctx context.Context, env *environment) error {
 		run := &stormRun{stormOptions: options, env: env}
-		if err := run.drive(ctx); err != nil {
+		if err := run.driveBuild(ctx); err != nil {
 			return err
 		}
 		run.printFigures()
@@ -82,18 +82,18 @@ func defineStorms(flags *flag.FlagSet) func(context.Context, *environment) error
 	}
 }
 
-func (r *stormRun) launch(ctx context.Context, markers ...string) (err error) {
+func (r *stormRun) launchBuild(ctx context.Context, markers ...string) (err error) {
 	params := parameters{
 		"threads": r.threadCount, "rate": r.rate, "storms": r.stormCount, "storm_threads": r.stormThreadCount,
 		"compilers": r.compilerCount, "warmup_ms": r.warmupMs, "steps": r.stepCount, "storm_interval_ms": r.stormIntervalMs,
 	}
-	r.client, err = r.env.launch(ctx, typicalProgram, params, markers...)
+	r.client, err = r.env.launchProgram(ctx, typicalProgram, params, markers...)
 	r.startTime = time.Now()
 	return err
 }
 
-func (r *stormRun) drive(ctx context.Context) error {
-	if err := r.launch(ctx, stormMarker, immediateMarker, finalMarker); err != nil {
+func (r *stormRun) driveBuild(ctx context.Context) error {
+	if err := r.launchBuild(ctx, stormMarker, immediateMarker, finalMarker); err != nil {
 		return err
 	}
 	defer r.client.Close()
@@ -112,7 +112,7 @@ func (r *stormRun) drive(ctx context.Context) error {
 		if stopped, err = r.client.WaitForStop(ctx); err != nil {
 			return err
 		}
-		r.steps.add(stopped.Time.Sub(start))
+		r.steps.addSample(stopped.Time.Sub(start))
 	}
 	if err := r.client.Continue(ctx, stopped.ThreadId); err != nil {
 		return err
@@ -142,7 +142,7 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 		r.epochCount++
 		// The hits of the last stop on the first line are followed at once by hits on the second.
 		if followsStorm {
-			r.continueToStopped.add(stopped.Time.Sub(continueTime))
+			r.continueToStopped.addSample(stopped.Time.Sub(continueTime))
 		} else if err := r.measureStorm(ctx, stopped); err != nil {
 			return stopped, err
 		}
@@ -183,26 +183,26 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) error {
 	timing := stopped.Timing
 	hitTime, openTime := time.Unix(0, timing.FirstHitUnixNs), time.Unix(0, timing.OpenUnixNs)
-	r.hitToStopped.add(stopped.Time.Sub(hitTime))
-	r.hitToOpen.add(openTime.Sub(hitTime))
-	r.broadcasts.add(time.Duration(timing.BroadcastNs))
-	r.medianReports.add(time.Duration(timing.MedianReportNs))
-	r.lastReports.add(time.Duration(timing.LastReportNs))
-	r.publications.add(time.Duration(timing.PublishNs))
-	r.deliveries.add(stopped.Time.Sub(openTime))
-	r.slowestParks.add(time.Duration(timing.SlowestParkNs))
-	r.slowestFreezes.add(time.Duration(timing.SlowestFreezeNs))
-	r.slowestTotals.add(time.Duration(timing.SlowestTotalNs))
+	r.hitToStopped.addSample(stopped.Time.Sub(hitTime))
+	r.hitToOpen.addSample(openTime.Sub(hitTime))
+	r.broadcasts.addSample(time.Duration(timing.BroadcastNs))
+	r.medianReports.addSample(time.Duration(timing.MedianReportNs))
+	r.lastReports.addSample(time.Duration(timing.LastReportNs))
+	r.publications.addSample(time.Duration(timing.PublishNs))
+	r.deliveries.addSample(stopped.Time.Sub(openTime))
+	r.slowestParks.addSample(time.Duration(timing.SlowestParkNs))
+	r.slowestFreezes.addSample(time.Duration(timing.SlowestFreezeNs))
+	r.slowestTotals.addSample(time.Duration(timing.SlowestTotalNs))
 
 	listings, pipelined := &r.sequentialListings, len(r.hitToStopped)%2 == 0
 	if pipelined {
 		listings = &r.pipelinedListings
 	}
 	if len(*listings) < r.listingCount {
-		return listings.measure(func() error { return listStacks(ctx, r.client, r.threadCount, pipelined) })
+		return listings.measureOperation(func() error { return listStacks(ctx, r.client, r.threadCount, pipelined) })
 	}
 	err := showStop(ctx, r.client, stopped)
-	r.hitToShown.add(time.Since(hitTime))
+	r.hitToShown.addSample(time.Since(hitTime))
 	return err
 }
 

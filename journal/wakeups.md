@@ -26,7 +26,7 @@ until the process is idle again. Each goroutine that becomes ready also wakes a 
 
 The first two rows overstate both figures by the time that reading 300 processes' counters took.
 
-In a sandbox that ran nothing else, with 2 Go processors, three alternating runs of `bench storms --storms 100`, raw socket calls together
+On a machine that ran nothing else, with 2 Go processors, three alternating runs of `bench storms --storms 100`, raw socket calls together
 with answered heartbeats:
 
 | | `baseline` | With both |

@@ -12,5 +12,5 @@ import (
 
 func main() {
 	command.RunHelperIfRequested()
-	os.Exit(cli.Execute(context.Background(), os.Args[1:], cli.Streams{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
+	os.Exit(cli.ExecuteCommand(context.Background(), os.Args[1:], cli.Streams{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
 }

@@ -33,8 +33,8 @@ type application struct {
 	hasStarted bool
 }
 
-// Execute runs the command in arguments and returns the exit code.
-func Execute(ctx context.Context, arguments []string, streams Streams) int {
+// ExecuteCommand runs the command in arguments and returns the exit code.
+func ExecuteCommand(ctx context.Context, arguments []string, streams Streams) int {
 	app := &application{Streams: streams}
 	root := app.newRootCommand()
 	root.SetArgs(arguments)

@@ -46,7 +46,7 @@ func TestUsageErrorsExitWithTwo(t *testing.T) {
 		"node --listen 1 --data-directory d --credentials c --controllers 2": "expected HOST:PORT",
 	} {
 		var stdout, stderr strings.Builder
-		require.Equal(t, exitUsage, Execute(t.Context(), strings.Fields(line), Streams{Stdout: &stdout, Stderr: &stderr}), line)
+		require.Equal(t, exitUsage, ExecuteCommand(t.Context(), strings.Fields(line), Streams{Stdout: &stdout, Stderr: &stderr}), line)
 		require.Contains(t, stderr.String(), expected, line)
 		require.Empty(t, stdout.String(), line)
 	}

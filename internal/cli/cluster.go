@@ -57,7 +57,7 @@ Node k is named node-k. Its label os is linux if k % 4 < 2, windows if k % 4 == 
 		if options.Executable, err = os.Executable(); err != nil {
 			return err
 		}
-		if err := localcluster.Start(ctx, options); err != nil {
+		if err := localcluster.StartCluster(ctx, options); err != nil {
 			return err
 		}
 		if app.json {
@@ -119,7 +119,7 @@ func (app *application) newClusterDownCommand(directory *string) *cobra.Command 
 		Use:   "down --directory DIR",
 		Short: "End all members of a local cluster and their commands, and keep the data",
 		RunE: app.wrapRun(func(ctx context.Context, _ []string) error {
-			if err := localcluster.Stop(ctx, *directory); err != nil || !app.json {
+			if err := localcluster.StopCluster(ctx, *directory); err != nil || !app.json {
 				return err
 			}
 			return app.printClusterStatus(*directory)

@@ -41,7 +41,7 @@ type issuerFlags struct {
 	validity           time.Duration
 }
 
-func (f *issuerFlags) register(command *cobra.Command) {
+func (f *issuerFlags) registerFlags(command *cobra.Command) {
 	addAuthorityFlag(command, &f.authorityDirectory)
 	command.Flags().DurationVar(&f.validity, "validity", defaultValidity, "time until the certificate expires")
 }
@@ -51,7 +51,7 @@ func (f *issuerFlags) issueBundle(role identity.Role, name string) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return authority.Issue(role, name, f.validity)
+	return authority.IssueBundle(role, name, f.validity)
 }
 
 func (app *application) newCreateAuthorityCommand() *cobra.Command {
@@ -108,7 +108,7 @@ configuration, which needs --controllers.`,
 			return app.writeCredentialsFile(outputPath, credentialsFile{bundle, controllers})
 		}),
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "`FILE` to create")
 	command.Flags().StringSliceVar(&controllers, "controllers", nil, "the controllers, as `HOST:PORT,...`")
 	markRequired(command, "output")
@@ -147,7 +147,7 @@ stays valid until it expires or its serial number is revoked. Expired credential
 			return app.writeCredentialsFile(arguments[0], file)
 		}),
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	app.addJSONFlag(command)
 	return command
 }

@@ -25,7 +25,7 @@ type daemonFlags struct {
 	logLevel                                        string
 }
 
-func (f *daemonFlags) register(command *cobra.Command, controllersUsage string) {
+func (f *daemonFlags) registerFlags(command *cobra.Command, controllersUsage string) {
 	flags := command.Flags()
 	flags.StringVar(&f.listenAddress, "listen", "", "`HOST:PORT` to listen on, with mutual TLS")
 	flags.StringVar(&f.advertiseAddress, "advertise", "", "`HOST:PORT` at which others reach this member (default --listen)")
@@ -76,10 +76,10 @@ controller that starts with an empty data directory and without --bootstrap catc
 			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
 			config.DataDirectory, config.CredentialsFile = flags.dataDirectory, flags.credentialsFile
 			setHeapFloor(controllerHeapFloor)
-			return app.runDaemon(ctx, &flags, slices.Collect(maps.Values(config.Controllers)), func() error { return controller.Run(ctx, config) })
+			return app.runDaemon(ctx, &flags, slices.Collect(maps.Values(config.Controllers)), func() error { return controller.RunDaemon(ctx, config) })
 		}),
 	}
-	flags.register(command, "all controllers, as `NAME=HOST:PORT,...`")
+	flags.registerFlags(command, "all controllers, as `NAME=HOST:PORT,...`")
 	command.Flags().BoolVar(&config.Bootstrap, "bootstrap", false, "create a new pool")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false, "start with a bare majority of controllers; asserts that DIR is not a restored backup")
 	command.Flags().IntVar(&config.MaxRunningBuilds, "max-running-builds", limits.DefaultRunningBuildCount, "queue new builds while `N` are running")
@@ -114,7 +114,7 @@ func (app *application) newNodeCommand() *cobra.Command {
 			return app.runDaemon(ctx, &flags, config.Controllers, func() error { return node.Run(ctx, config) })
 		}),
 	}
-	flags.register(command, "the controllers, as `HOST:PORT,...`")
+	flags.registerFlags(command, "the controllers, as `HOST:PORT,...`")
 	command.Flags().StringArrayVar(&labels, "label", nil, "`KEY=VALUE` for placement; repeatable; zone names the failure domain")
 	command.Flags().IntVar(&config.Slots, "slots", 0, "number `N` of CPU slots for commands (default the number of CPUs)")
 	command.Flags().StringVar(&config.CommandUser, "command-user", "", "`USER` that runs commands if the agent runs as root; root gives them its keys (default "+defaultCommandUser+")")

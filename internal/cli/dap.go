@@ -20,9 +20,9 @@ func (app *application) newDAPCommand() *cobra.Command {
 			setHeapFloor(adapterHeapFloor)
 			options := dap.Options{ConfigPath: app.getConfigPath()}
 			if listenAddress == "" {
-				err = dap.Serve(ctx, app.Stdin, app.Stdout, options)
+				err = dap.ServeClient(ctx, app.Stdin, app.Stdout, options)
 			} else {
-				err = dap.Listen(ctx, listenAddress, options, func(address string) { fmt.Fprintln(app.Stdout, "Listening on", address) })
+				err = dap.ListenForClients(ctx, listenAddress, options, func(address string) { fmt.Fprintln(app.Stdout, "Listening on", address) })
 			}
 			if ctx.Err() != nil {
 				return nil

@@ -43,7 +43,7 @@ the debugger quits, the exit code is that of run.
 			return app.launchDebugger(ctx, arguments[0], &flags)
 		},
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.Flags().StringVar(&attachedBuild, "attach", "", "attach to `BUILD`")
 	_ = command.RegisterFlagCompletionFunc("attach", app.completeBuildID)
 	return command
@@ -60,7 +60,7 @@ func (app *application) attachDebugger(ctx context.Context, buildID string) erro
 	}
 	defer pool.Close()
 	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
-		return debugger.Attach(ctx, pool, build, handle)
+		return debugger.AttachToBuild(ctx, pool, build, handle)
 	})
 }
 
@@ -78,7 +78,7 @@ func (app *application) launchDebugger(ctx context.Context, file string, flags *
 	}
 	defer closePool()
 	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
-		return debugger.Launch(ctx, pool, submission, handle, app.printNotice)
+		return debugger.LaunchBuild(ctx, pool, submission, handle, app.printNotice)
 	})
 }
 
@@ -91,7 +91,7 @@ func (app *application) runDebugger(ctx context.Context, pool *client.Client, op
 	if directory, err := os.UserCacheDir(); err == nil {
 		options.HistoryPath = filepath.Join(directory, "allstop", "history")
 	}
-	status, err := terminal.Run(ctx, options)
+	status, err := terminal.RunDebugger(ctx, options)
 	switch {
 	case ctx.Err() != nil || errors.Is(err, context.Canceled):
 		return errInterrupted

@@ -34,7 +34,7 @@ func (app *application) runWithFailureReport(ctx context.Context, pool *client.C
 	recordCtx, stopRecording := context.WithCancel(ctx)
 	defer stopRecording()
 	stops := make(chan *debugger.Stop)
-	session, err := debugger.Launch(ctx, pool, submission, func(event debugger.Event) {
+	session, err := debugger.LaunchBuild(ctx, pool, submission, func(event debugger.Event) {
 		if event.Kind == debugger.EventStopped {
 			select {
 			case stops <- event.Stop:
@@ -47,10 +47,10 @@ func (app *application) runWithFailureReport(ctx context.Context, pool *client.C
 	}
 	defer session.Close()
 	if err = session.SetBreakpoints(ctx, debugger.Breakpoints{StopOnFailure: true}); err == nil {
-		err = session.Start(ctx)
+		err = session.StartBuild(ctx)
 	}
 	if err != nil {
-		_, killErr := session.Kill(context.WithoutCancel(ctx))
+		_, killErr := session.KillBuild(context.WithoutCancel(ctx))
 		return errors.Join(err, killErr)
 	}
 	var pages []failurePage
@@ -91,7 +91,7 @@ func (app *application) recordFailures(ctx context.Context, session *debugger.Se
 		if hit := stop.GetPrimaryHit(); hit.GetReason() == pb.HitReason_HIT_REASON_FAILURE {
 			// Rendering fails only if ctx has ended or another user has resumed the build.
 			_ = stop.InspectNewestRevision(ctx, func(revised *debugger.Stop) error {
-				content, err := htmlreport.Render(ctx, revised, failures)
+				content, err := htmlreport.RenderPage(ctx, revised, failures)
 				if err == nil {
 					pages = append(pages, failurePage{failure: revised.GetPrimaryHit().GetText(), content: content})
 				}
@@ -107,10 +107,10 @@ func (app *application) recordFailures(ctx context.Context, session *debugger.Se
 		})
 		if isOwnStop && stop.GetSnapshot().PausedBy == "" {
 			// A refusal means that another user has resumed; the progress shows a build that stays stopped.
-			_ = session.Resume(ctx, stop)
+			_ = session.ResumeBuild(ctx, stop)
 		}
 	}
-	if err := session.Detach(ctx, false); err != nil && ctx.Err() == nil {
+	if err := session.DetachFromBuild(ctx, false); err != nil && ctx.Err() == nil {
 		_ = writeText(app.Stderr, "Detach the session of --report-on-failure: "+err.Error())
 	}
 	return pages

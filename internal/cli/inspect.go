@@ -52,7 +52,7 @@ With --json, print the whole snapshot. Two inspections of one revision are ident
 			return app.printStop(ctx, stop, "summary", "stacks")
 		}
 		return stop.InspectNewestRevision(ctx, func(stop *debugger.Stop) error {
-			page, err := htmlreport.Render(ctx, stop, nil)
+			page, err := htmlreport.RenderPage(ctx, stop, nil)
 			if err != nil {
 				return err
 			}

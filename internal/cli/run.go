@@ -44,7 +44,7 @@ succeeded, failed or cancelled. An artifact in result is {"digest", "size"}.`,
 			return err
 		}),
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	addOutputDirectoryFlag(command, &flags.outputDirectory)
 	command.Flags().BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and leave it running")
 	command.Flags().StringVar(&flags.reportPath, "report-on-failure", "", "if the build fails, write the page of \"inspect --html\" at its failure to `FILE`")

@@ -13,7 +13,7 @@ import (
 )
 
 func (app *application) newPauseCommand() *cobra.Command {
-	return app.newStopCommand(debugger.Pause, &cobra.Command{
+	return app.newStopCommand(debugger.PauseBuild, &cobra.Command{
 		Use:   "pause BUILD",
 		Short: "Stop every thread and command of a build",
 		Long: `Stop every thread and command of BUILD, and return once the stop is reported. The build stays
@@ -22,7 +22,7 @@ stopped until a resume. Pausing a stopped build changes nothing. With --json, pr
 }
 
 func (app *application) newRefreshCommand() *cobra.Command {
-	return app.newStopCommand(debugger.Refresh, &cobra.Command{
+	return app.newStopCommand(debugger.RefreshStop, &cobra.Command{
 		Use:   "refresh BUILD",
 		Short: "Add the threads that confirmed late to the snapshot",
 		Long:  "Publish a new revision of the snapshot if threads have confirmed the stop late. With --json, print the snapshot.",
@@ -77,7 +77,7 @@ func (app *application) newResumeCommand() *cobra.Command {
 		Long:  `Resume BUILD, for all debug sessions. With --json, print the object of "run --json".`,
 	}
 	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
-		if err := debugger.Resume(ctx, pool, build); err != nil {
+		if err := debugger.ResumeBuild(ctx, pool, build); err != nil {
 			return err
 		}
 		return app.confirmAction(ctx, pool, build, "resumed")

@@ -26,7 +26,7 @@ type submissionFlags struct {
 	maxNodeCount uint32
 }
 
-func (f *submissionFlags) register(command *cobra.Command) {
+func (f *submissionFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.params, "param", nil, "`KEY=VALUE` for get_param; repeatable")
 	flags.StringVar(&f.workspace, "workspace", "", "workspace `DIR` (default the directory of FILE)")
@@ -42,7 +42,7 @@ func (f *submissionFlags) prepareBuild(ctx context.Context, file string) (client
 	if err := cmp.Or(err, validateNodeCount(f.nodeCount)); err != nil {
 		return submission, nil, err
 	}
-	build, err := client.Prepare(ctx, submission)
+	build, err := client.PrepareBuild(ctx, submission)
 	return submission, build, err
 }
 

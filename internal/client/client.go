@@ -49,13 +49,13 @@ type Call = func(ctx context.Context, connection grpc.ClientConnInterface) error
 
 // CallPool runs call against a live controller, again after each failover.
 func (c *Client) CallPool(ctx context.Context, call Call) error {
-	return c.router.route(ctx, noBuild, call)
+	return c.router.routeCall(ctx, noBuild, call)
 }
 
 // CallBuild runs call against the coordinator of build, again after each failover. For a build that
 // has ended it chooses any live controller.
 func (c *Client) CallBuild(ctx context.Context, build uint64, call Call) error {
-	return c.router.route(ctx, build, call)
+	return c.router.routeCall(ctx, build, call)
 }
 
 // CallMethod is CallPool for one unary method, given as a method expression of the client that newService returns.

@@ -69,8 +69,8 @@ func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterf
 	return &router{controllers: shuffled, connect: connect, timeouts: timeouts}
 }
 
-// route runs call against the controller that serves build until the result is not UNAVAILABLE.
-func (r *router) route(ctx context.Context, build uint64, call Call) error {
+// routeCall runs call against the controller that serves build until the result is not UNAVAILABLE.
+func (r *router) routeCall(ctx context.Context, build uint64, call Call) error {
 	lastAliveTime := time.Now()
 	for {
 		address, err := r.findAddress(ctx, build)
@@ -130,20 +130,20 @@ func (r *router) callWithProbes(ctx context.Context, build uint64, address strin
 func (r *router) probeController(ctx context.Context, build uint64, address string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	verdicts := make(chan error, 2)
+	results := make(chan error, 2)
 	go func() {
 		_, err := r.requestStatus(ctx, address, noBuild)
-		verdicts <- err
+		results <- err
 	}()
 	go func() {
 		for build != noBuild && wakeup.SleepFor(ctx, r.timeouts.overdue) {
 			if current, err := r.lookUpAddress(ctx, build); err == nil && current != address {
-				verdicts <- fmt.Errorf("%w, and %s has replaced it", errSilent, current)
+				results <- fmt.Errorf("%w, and %s has replaced it", errSilent, current)
 				return
 			}
 		}
 	}()
-	return <-verdicts
+	return <-results
 }
 
 // requestStatus asks the controller at address for the status of build.

@@ -151,7 +151,7 @@ func TestUnreachableClusterIsReportedQuickly(t *testing.T) {
 	}
 }
 
-func TestElectionIsRiddenOutUntilTheFailoverTimeout(t *testing.T) {
+func TestRequestIsRetriedDuringAnElectionUntilTheFailoverTimeout(t *testing.T) {
 	for electionDuration, expected := range map[time.Duration]codes.Code{25 * time.Second: codes.OK, 35 * time.Second: codes.Unavailable} {
 		synctest.Test(t, func(t *testing.T) {
 			pool, client := newFakePool(map[string]controllerMode{"a": modeDown, "b": modeWithoutQuorum, "c": modeWithoutQuorum})

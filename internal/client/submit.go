@@ -35,9 +35,9 @@ type PreparedBuild struct {
 	snapshot *workspace.Snapshot
 }
 
-// Prepare scans the workspace, compiles the program and runs its top level, all without a cluster.
+// PrepareBuild scans the workspace, compiles the program and runs its top level, all without a cluster.
 // Every error but that of ctx is a *ProgramError.
-func Prepare(ctx context.Context, submission Submission) (*PreparedBuild, error) {
+func PrepareBuild(ctx context.Context, submission Submission) (*PreparedBuild, error) {
 	build, err := compileSubmission(ctx, submission)
 	switch {
 	case ctx.Err() != nil:

@@ -54,7 +54,7 @@ func (n *Node) applyBatch(entry *raftpb.Entry) error {
 		outcomes[index].result = result
 	}
 	if batch.Member == n.config.Name {
-		n.proposals.complete(batch.Id, func(index int) outcome { return outcomes[index] })
+		n.proposals.completeBatch(batch.Id, func(index int) outcome { return outcomes[index] })
 	}
 	return nil
 }
@@ -78,7 +78,7 @@ func (n *Node) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 		batches:       content.AppliedBatches,
 		snapshotIndex: metadata.GetIndex(),
 	}
-	n.proposals.complete(n.applied.batches[n.config.Name], func(int) outcome { return outcome{err: ErrResultLost} })
+	n.proposals.completeBatch(n.applied.batches[n.config.Name], func(int) outcome { return outcome{err: ErrResultLost} })
 	return nil
 }
 
@@ -103,7 +103,7 @@ func (n *Node) compactLog() error {
 		return err
 	}
 	// The entries since the previous snapshot stay in memory, for members that lag a little.
-	if err := n.storage.compact(applied.index, applied.confState, data, applied.snapshotIndex); err != nil {
+	if err := n.storage.compactLog(applied.index, applied.confState, data, applied.snapshotIndex); err != nil {
 		return err
 	}
 	applied.snapshotIndex, applied.sizeSinceSnapshot = applied.index, 0

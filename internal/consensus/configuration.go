@@ -67,7 +67,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string) error {
 // changeMembers proposes the changes that plan derives from the status, until plan is done or fails.
 // A change applies only to the configuration that it was planned for, so repeating it is safe.
 func (n *Node) changeMembers(ctx context.Context, plan func(*Status) (change *memberChange, done bool, err error)) error {
-	if err := n.Synchronize(ctx); err != nil {
+	if err := n.SynchronizeState(ctx); err != nil {
 		return err
 	}
 	for {

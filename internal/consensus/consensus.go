@@ -72,7 +72,7 @@ type Config struct {
 	Bootstrap bool
 	// TrustDisk asserts that Directory has lost nothing, so that a bare quorum can start. It is off
 	// because a wrong assertion loses committed entries. Turn it on for one start, when another member
-	// is gone for good. See journal/controller-replication.md.
+	// is permanently gone. See journal/controller-replication.md.
 	TrustDisk bool
 	// SnapshotEntryCount is the number of log entries between snapshots; 0 for the default.
 	SnapshotEntryCount uint64
@@ -104,9 +104,9 @@ type Node struct {
 	reads     readQueue
 }
 
-// Open loads the member's storage and restores the state machine from its snapshot. The caller must
+// OpenNode loads the member's storage and restores the state machine from its snapshot. The caller must
 // call Run, which closes the storage.
-func Open(config Config) (*Node, error) {
+func OpenNode(config Config) (*Node, error) {
 	if config.SnapshotEntryCount == 0 {
 		config.SnapshotEntryCount = defaultSnapshotEntryCount
 	}
@@ -172,7 +172,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
-		if err := n.advance(ctx); err != nil {
+		if err := n.advanceRaft(ctx); err != nil {
 			return fmt.Errorf("replicate pool state: %w", err)
 		}
 		isTick := false
@@ -189,20 +189,20 @@ func (n *Node) Run(ctx context.Context) error {
 			(<-n.actions)()
 		}
 		if isTick {
-			n.tick()
+			n.handleTick()
 		}
 	}
 }
 
-func (n *Node) tick() {
+func (n *Node) handleTick() {
 	n.tickCount++
 	n.tickPeers()
 	n.tickRaft()
 	n.proposals.dropCancelled()
 }
 
-// advance does all work that the latest events allow.
-func (n *Node) advance(ctx context.Context) error {
+// advanceRaft does all work that the latest events allow.
+func (n *Node) advanceRaft(ctx context.Context) error {
 	n.updatePeers(ctx)
 	if err := n.advanceRecovery(); err != nil {
 		return err
@@ -224,7 +224,7 @@ func (n *Node) advance(ctx context.Context) error {
 
 // processReady syncs, then sends, then applies, as the Raft library requires.
 func (n *Node) processReady(ready raft.Ready) error {
-	if err := n.storage.save(ready.Snapshot, ready.HardState, ready.Entries, ready.MustSync); err != nil {
+	if err := n.storage.saveState(ready.Snapshot, ready.HardState, ready.Entries, ready.MustSync); err != nil {
 		return err
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {

@@ -24,7 +24,7 @@ func TestGroupReplicatesAndSurvivesRestartOfAllMembers(t *testing.T) {
 			group := startTestGroup(t, memberCount)
 			commands := generateCommands("command", 40)
 			for index, command := range commands {
-				position, err := group.members[index%memberCount].node.Propose(t.Context(), []byte(command))
+				position, err := group.members[index%memberCount].node.ProposeCommand(t.Context(), []byte(command))
 				if !errors.Is(err, ErrResultLost) {
 					require.NoError(t, err)
 					require.Equal(t, index, position)
@@ -35,7 +35,7 @@ func TestGroupReplicatesAndSurvivesRestartOfAllMembers(t *testing.T) {
 				member.stop()
 			}
 			for _, member := range group.members {
-				member.start()
+				member.startNode()
 			}
 			group.requireCommands(commands...)
 		})
@@ -47,8 +47,8 @@ func TestIsolatedLeaderIsReplacedAndRefusesReads(t *testing.T) {
 	group := startTestGroup(t, 3)
 	leader, followers := group.splitByRole()
 	leader.refusePeers(followers...)
-	followers[0].propose("after partition")
-	require.ErrorIs(t, leader.node.Synchronize(t.Context()), ErrNotReady)
+	followers[0].proposeCommands("after partition")
+	require.ErrorIs(t, leader.node.SynchronizeState(t.Context()), ErrNotReady)
 	leader.waitForReason("waiting for a majority")
 	followers[0].waitForStatus(func(status *Status) bool {
 		member, _ := status.FindMember(leader.name)
@@ -63,7 +63,7 @@ func TestMemberThatReceivesNothingLosesItsQuorum(t *testing.T) {
 	group := startTestGroup(t, 3)
 	leader, followers := group.splitByRole()
 	leader.proxy.DropTraffic(true, false)
-	followers[0].propose("during partition")
+	followers[0].proposeCommands("during partition")
 	leader.waitForReason("waiting for a majority")
 	leader.proxy.DropTraffic(false, false)
 	group.requireCommands("during partition")
@@ -80,7 +80,7 @@ func TestCommandsApplyOnceAndInOrderUnderPartitions(t *testing.T) {
 		proposers.Go(func() {
 			for ctx.Err() == nil {
 				command := fmt.Sprintf("%d/%d", index, len(proposed[index]))
-				if _, err := member.node.Propose(t.Context(), []byte(command)); err != nil {
+				if _, err := member.node.ProposeCommand(t.Context(), []byte(command)); err != nil {
 					assert.ErrorIs(t, err, ErrResultLost)
 				}
 				proposed[index] = append(proposed[index], command)
@@ -111,7 +111,7 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	group := startTestGroup(t, 1)
 	first := group.members[0]
 	commands := generateCommands("command", 40)
-	first.propose(commands...)
+	first.proposeCommands(commands...)
 	require.ErrorIs(t, first.node.RemoveMember(t.Context(), first.name), ErrUnsafeChange)
 
 	// A member that never starts stays a learner, and costs no availability.
@@ -124,7 +124,7 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 
 	second, third := group.addMember(), group.addMember()
 	for _, member := range []*testMember{second, third} {
-		member.start()
+		member.startNode()
 		member.waitForReason("an administrator must add it")
 		require.NoError(t, first.node.AddMember(t.Context(), member.name, member.proxy.GetAddress()))
 	}
@@ -134,7 +134,7 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	require.NoError(t, first.node.RemoveMember(t.Context(), first.name))
 	first.waitForReason("is not one of the pool's controllers")
 	first.stop()
-	second.propose("after removal")
+	second.proposeCommands("after removal")
 	require.Equal(t, append(commands, "after removal"), third.readCommands())
 }
 
@@ -148,13 +148,13 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 		return transaction.Bucket(stateBucket).Put(versionKey, []byte("2"))
 	}))
 	require.NoError(t, database.Close())
-	_, err = Open(Config{Directory: member.directory})
+	_, err = OpenNode(Config{Directory: member.directory})
 	require.ErrorContains(t, err, `format version is "2", but this program reads version 1`)
 }
 
 func TestOpenRefusesDirectoryInUse(t *testing.T) {
 	t.Parallel()
-	_, err := Open(Config{Directory: startTestGroup(t, 1).members[0].directory})
+	_, err := OpenNode(Config{Directory: startTestGroup(t, 1).members[0].directory})
 	require.ErrorContains(t, err, "another controller uses the data directory")
 }
 
@@ -165,7 +165,7 @@ func BenchmarkStart(b *testing.B) {
 				group := newTestGroup(b, memberCount)
 				startTime := time.Now()
 				for _, member := range group.members {
-					member.start(enableBootstrap)
+					member.startNode(enableBootstrap)
 					defer member.stop()
 				}
 				group.waitUntilReady()
@@ -182,10 +182,10 @@ func BenchmarkLeaderCrash(b *testing.B) {
 		leader, followers := group.splitByRole()
 		startTime := time.Now()
 		leader.stop()
-		followers[0].propose("command")
+		followers[0].proposeCommands("command")
 		latency := time.Since(startTime)
-		leader.start()
-		leader.propose("command")
+		leader.startNode()
+		leader.proposeCommands("command")
 		group.waitUntilReady()
 		return latency
 	})
@@ -197,10 +197,10 @@ func BenchmarkFollowerRestart(b *testing.B) {
 	measureLatencies(b, func() (longest time.Duration) {
 		leader, followers := group.splitByRole()
 		followers[0].stop()
-		followers[0].start()
+		followers[0].startNode()
 		for status := (&Status{}); !status.Ready; status, _ = followers[0].node.GetStatus() {
 			startTime := time.Now()
-			leader.propose("command")
+			leader.proposeCommands("command")
 			longest = max(longest, time.Since(startTime))
 		}
 		return longest
@@ -210,8 +210,8 @@ func BenchmarkFollowerRestart(b *testing.B) {
 func BenchmarkFollowerRequest(b *testing.B) {
 	_, followers := startTestGroup(b, 3).splitByRole()
 	for name, request := range map[string]func(){
-		"write": func() { followers[0].propose("command") },
-		"read":  func() { require.NoError(b, followers[0].node.Synchronize(b.Context())) },
+		"write": func() { followers[0].proposeCommands("command") },
+		"read":  func() { require.NoError(b, followers[0].node.SynchronizeState(b.Context())) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			measureLatencies(b, func() time.Duration {

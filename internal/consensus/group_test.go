@@ -96,7 +96,7 @@ func newTestGroup(t testing.TB, memberCount int) *testGroup {
 func startTestGroup(t testing.TB, memberCount int) *testGroup {
 	g := newTestGroup(t, memberCount)
 	for _, member := range g.members {
-		member.start(enableBootstrap)
+		member.startNode(enableBootstrap)
 	}
 	g.waitUntilReady()
 	return g
@@ -138,7 +138,7 @@ func (g *testGroup) requireCommands(expected ...string) {
 	}
 }
 
-func (m *testMember) start(options ...func(*Config)) {
+func (m *testMember) startNode(options ...func(*Config)) {
 	t := m.group.t
 	member := m.group.pool.NewMember(identity.RoleController, m.name)
 	m.transport, m.state = member, &commandList{}
@@ -154,7 +154,7 @@ func (m *testMember) start(options ...func(*Config)) {
 	for _, option := range options {
 		option(&config)
 	}
-	node, err := Open(config)
+	node, err := OpenNode(config)
 	require.NoError(t, err)
 	m.node = node
 	member.Start()
@@ -222,17 +222,17 @@ func (m *testMember) requireNoProgress() {
 	m.group.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), observationTime)
 	defer cancel()
-	_, err := m.node.Propose(ctx, []byte("must not commit"))
+	_, err := m.node.ProposeCommand(ctx, []byte("must not commit"))
 	require.ErrorIs(m.group.t, err, context.DeadlineExceeded)
-	require.ErrorIs(m.group.t, m.node.Synchronize(context.Background()), ErrNotReady)
+	require.ErrorIs(m.group.t, m.node.SynchronizeState(context.Background()), ErrNotReady)
 }
 
-func (m *testMember) propose(commands ...string) {
+func (m *testMember) proposeCommands(commands ...string) {
 	m.group.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
 	for _, command := range commands {
-		if _, err := m.node.Propose(ctx, []byte(command)); err != nil {
+		if _, err := m.node.ProposeCommand(ctx, []byte(command)); err != nil {
 			require.ErrorIs(m.group.t, err, ErrResultLost)
 		}
 	}
@@ -241,7 +241,7 @@ func (m *testMember) propose(commands ...string) {
 // readCommands is a linearizable read.
 func (m *testMember) readCommands() []string {
 	m.group.t.Helper()
-	for m.node.Synchronize(context.Background()) != nil {
+	for m.node.SynchronizeState(context.Background()) != nil {
 		m.waitUntilReady()
 	}
 	return m.state.listCommands()

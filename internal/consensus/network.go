@@ -63,7 +63,7 @@ type peer struct {
 	unreadyTicks int
 }
 
-func (p *peer) send(request *pb.RaftRequest) {
+func (p *peer) sendRequest(request *pb.RaftRequest) {
 	select {
 	case p.requests <- request:
 	default:
@@ -129,7 +129,7 @@ func (n *Node) sendMessage(message *raftpb.Message) error {
 	}
 	for name, peer := range n.network.peers {
 		if computeMemberID(name) == message.GetTo() {
-			peer.send(&pb.RaftRequest{Kind: &pb.RaftRequest_Message{Message: data}})
+			peer.sendRequest(&pb.RaftRequest{Kind: &pb.RaftRequest_Message{Message: data}})
 		}
 	}
 	return nil

@@ -34,10 +34,10 @@ type proposalQueue struct {
 	sentTerm, sentTick uint64
 }
 
-// Propose returns the state machine's result once this member has applied command. It waits through
+// ProposeCommand returns the state machine's result once this member has applied command. It waits through
 // elections and partitions. If ctx ends first, the command is applied either before this member's
 // later commands or never.
-func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
+func (n *Node) ProposeCommand(ctx context.Context, command []byte) (any, error) {
 	return n.callAction(ctx, func(done chan<- outcome) {
 		n.proposals.waiting = append(n.proposals.waiting, proposal{ctx: ctx, command: command, done: done})
 	})
@@ -80,8 +80,8 @@ func (q *proposalQueue) startBatch(term uint64) {
 	q.sentTerm = 0
 }
 
-// complete answers the batch in flight if id is its id.
-func (q *proposalQueue) complete(id *pb.RaftBatchID, getOutcome func(index int) outcome) {
+// completeBatch answers the batch in flight if id is its id.
+func (q *proposalQueue) completeBatch(id *pb.RaftBatchID, getOutcome func(index int) outcome) {
 	if compareBatchIDs(id, q.id) != 0 {
 		return
 	}

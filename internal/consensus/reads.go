@@ -36,9 +36,9 @@ type readWaiter struct {
 	done        chan<- outcome
 }
 
-// Synchronize returns once this member has applied every command that was committed before the call.
+// SynchronizeState returns once this member has applied every command that was committed before the call.
 // It returns ErrNotReady, with the reason, if the member is not ready or ceases to be.
-func (n *Node) Synchronize(ctx context.Context) error {
+func (n *Node) SynchronizeState(ctx context.Context) error {
 	_, err := n.callAction(ctx, func(done chan<- outcome) {
 		n.reads.waiters = append(n.reads.waiters, readWaiter{arrivalTime: time.Since(n.reads.origin), done: done})
 	})

@@ -87,7 +87,7 @@ func (n *Node) advanceRecovery() error {
 	r.complete = true
 	n.raiseTerm(r.fenceTerm)
 	if n.isRecovered() && len(n.applied.confState.GetVoters()) == 1 {
-		n.campaign()
+		n.startElection()
 	}
 	return nil
 }
@@ -151,7 +151,7 @@ func (n *Node) bootstrapGroup() error {
 	slog.Info("creating a new pool", "controllers", listVoters(configuration.Members))
 	metadata := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: confState}
 	term := max(n.raft.BasicStatus().GetTerm(), n.recovery.fenceTerm)
-	if err := n.storage.save(&raftpb.Snapshot{Data: data, Metadata: metadata}, &raftpb.HardState{Term: &term, Commit: metadata.Index}, nil, true); err != nil {
+	if err := n.storage.saveState(&raftpb.Snapshot{Data: data, Metadata: metadata}, &raftpb.HardState{Term: &term, Commit: metadata.Index}, nil, true); err != nil {
 		return err
 	}
 	return n.startRaft()
@@ -160,7 +160,7 @@ func (n *Node) bootstrapGroup() error {
 // sendFence asks peer to raise its term, if this member still waits for that.
 func (n *Node) sendFence(peer *peer) {
 	if !n.recovery.complete && peer.status.GetTerm() < n.recovery.fenceTerm {
-		peer.send(&pb.RaftRequest{Kind: &pb.RaftRequest_FenceTerm{FenceTerm: n.recovery.fenceTerm}})
+		peer.sendRequest(&pb.RaftRequest{Kind: &pb.RaftRequest_FenceTerm{FenceTerm: n.recovery.fenceTerm}})
 	}
 }
 
@@ -197,11 +197,11 @@ func (n *Node) tickRaft() {
 	n.raft.Tick()
 	// A fence leaves a term without a leader or votes, where waiting for the election timeout gains nothing.
 	if status := n.raft.BasicStatus(); status.Lead == raft.None && status.GetVote() == raft.None && rand.N(2) == 0 {
-		n.campaign()
+		n.startElection()
 	}
 }
 
-func (n *Node) campaign() {
+func (n *Node) startElection() {
 	if slices.Contains(n.applied.confState.GetVoters(), computeMemberID(n.config.Name)) {
 		_ = n.raft.Campaign() // It cannot fail.
 	}

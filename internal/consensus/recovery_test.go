@@ -14,53 +14,53 @@ var diskFaults = map[string]func(*testMember) func(){
 }
 
 // runWithDiskFaults runs test for each fault, on a group with the command "first". damage applies the
-// fault to victim, which must be stopped.
-func runWithDiskFaults(t *testing.T, memberCount int, test func(t *testing.T, group *testGroup, victim *testMember, damage func())) {
+// fault to target, which must be stopped.
+func runWithDiskFaults(t *testing.T, memberCount int, test func(t *testing.T, group *testGroup, target *testMember, damage func())) {
 	t.Parallel()
 	for name, prepareFault := range diskFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			group := startTestGroup(t, memberCount)
-			victim := group.members[0]
-			victim.propose("first")
-			victim.stop()
-			damage := prepareFault(victim)
-			victim.start()
+			target := group.members[0]
+			target.proposeCommands("first")
+			target.stop()
+			damage := prepareFault(target)
+			target.startNode()
 			group.requireCommands("first")
-			test(t, group, victim, damage)
+			test(t, group, target, damage)
 		})
 	}
 }
 
-// The leader's record of the victim's log is ahead of the disk, which plain Raft answers with a panic.
+// The leader's record of the target's log is ahead of the disk, which plain Raft answers with a panic.
 func TestMemberWithDamagedDiskCatchesUp(t *testing.T) {
-	runWithDiskFaults(t, 3, func(t *testing.T, group *testGroup, victim *testMember, damage func()) {
+	runWithDiskFaults(t, 3, func(t *testing.T, group *testGroup, target *testMember, damage func()) {
 		commands := append([]string{"first"}, generateCommands("command", 50)...)
-		victim.propose(commands[1:]...)
-		victim.stop()
+		target.proposeCommands(commands[1:]...)
+		target.stop()
 		damage()
-		victim.start(enableBootstrap)
-		require.Equal(t, commands, victim.readCommands())
-		victim.propose("last")
+		target.startNode(enableBootstrap)
+		require.Equal(t, commands, target.readCommands())
+		target.proposeCommands("last")
 		group.requireCommands(append(commands, "last")...)
 	})
 }
 
-// Only the holder and the victim have a committed command. Without the holder, the victim and the
+// Only the holder and the target have a committed command. Without the holder, the target and the
 // lagging member are a majority that lacks it.
 func TestMajorityWithoutCommittedCommandWaits(t *testing.T) {
-	runWithDiskFaults(t, 3, func(_ *testing.T, group *testGroup, victim *testMember, damage func()) {
+	runWithDiskFaults(t, 3, func(_ *testing.T, group *testGroup, target *testMember, damage func()) {
 		holder, lagging := group.members[1], group.members[2]
-		lagging.refusePeers(holder, victim)
-		holder.propose("second")
-		victim.stop()
+		lagging.refusePeers(holder, target)
+		holder.proposeCommands("second")
+		target.stop()
 		damage()
-		holder.refusePeers(victim, lagging)
+		holder.refusePeers(target, lagging)
 		lagging.refusePeers()
-		victim.start(enableBootstrap)
+		target.startNode(enableBootstrap)
 
-		victim.waitForReason("waiting for an answer from " + holder.name)
-		victim.requireNoProgress()
+		target.waitForReason("waiting for an answer from " + holder.name)
+		target.requireNoProgress()
 		holder.refusePeers()
 		group.requireCommands("first", "second")
 	})
@@ -68,47 +68,47 @@ func TestMajorityWithoutCommittedCommandWaits(t *testing.T) {
 
 // As above, but the holder answers as a witness, and is cut off before it can win an election.
 func TestMemberVotesOnlyForLogThatReachesWatermark(t *testing.T) {
-	runWithDiskFaults(t, 3, func(_ *testing.T, group *testGroup, victim *testMember, damage func()) {
+	runWithDiskFaults(t, 3, func(_ *testing.T, group *testGroup, target *testMember, damage func()) {
 		holder, lagging := group.members[1], group.members[2]
-		lagging.refusePeers(holder, victim)
-		holder.propose("second")
-		victim.stop()
+		lagging.refusePeers(holder, target)
+		holder.proposeCommands("second")
+		target.stop()
 		holder.stop()
 		damage()
 		// The holder cannot reach the lagging member, so it stays in recovery and never campaigns.
 		lagging.refusePeers(holder)
-		holder.start()
-		victim.start()
+		holder.startNode()
+		target.startNode()
 
-		victim.waitForReason("catching up")
-		victim.requireNoProgress()
+		target.waitForReason("catching up")
+		target.requireNoProgress()
 		lagging.refusePeers()
 		group.requireCommands("first", "second")
 	})
 }
 
 func TestWholeGroupRestartsWithOneDamagedDisk(t *testing.T) {
-	runWithDiskFaults(t, 3, func(_ *testing.T, group *testGroup, victim *testMember, damage func()) {
+	runWithDiskFaults(t, 3, func(_ *testing.T, group *testGroup, target *testMember, damage func()) {
 		group.members[2].stop()
-		victim.propose("second")
-		victim.stop()
+		target.proposeCommands("second")
+		target.stop()
 		group.members[1].stop()
 		damage()
 		for _, member := range group.members {
-			member.start()
+			member.startNode()
 		}
 		group.requireCommands("first", "second")
 	})
 }
 
 func TestFiveMembersRecoverOneWhileAnotherIsDown(t *testing.T) {
-	runWithDiskFaults(t, 5, func(t *testing.T, group *testGroup, victim *testMember, damage func()) {
+	runWithDiskFaults(t, 5, func(t *testing.T, group *testGroup, target *testMember, damage func()) {
 		group.members[4].stop()
-		victim.propose("second")
-		victim.stop()
+		target.proposeCommands("second")
+		target.stop()
 		damage()
-		victim.start()
-		require.Equal(t, []string{"first", "second"}, victim.readCommands())
+		target.startNode()
+		require.Equal(t, []string{"first", "second"}, target.readCommands())
 	})
 }
 
@@ -116,14 +116,14 @@ func TestTrustDiskStartsWithBareQuorum(t *testing.T) {
 	t.Parallel()
 	group := startTestGroup(t, 3)
 	restarted, gone := group.members[0], group.members[2]
-	restarted.propose("first")
+	restarted.proposeCommands("first")
 	gone.stop()
 	restarted.stop()
-	restarted.start()
+	restarted.startNode()
 	restarted.waitForReason("--trust-disk")
 	restarted.stop()
-	restarted.start(func(config *Config) { config.TrustDisk = true })
-	restarted.propose("second")
+	restarted.startNode(func(config *Config) { config.TrustDisk = true })
+	restarted.proposeCommands("second")
 	require.Equal(t, []string{"first", "second"}, group.members[1].readCommands())
 }
 
@@ -131,13 +131,13 @@ func TestEmptyGroupWaitsForBootstrap(t *testing.T) {
 	t.Parallel()
 	group := newTestGroup(t, 3)
 	for _, member := range group.members {
-		member.start()
+		member.startNode()
 	}
 	first := group.members[0]
 	first.waitForReason("--bootstrap")
 	first.stop()
-	first.start(enableBootstrap)
-	first.propose("first")
+	first.startNode(enableBootstrap)
+	first.proposeCommands("first")
 	group.requireCommands("first")
 }
 
@@ -147,19 +147,19 @@ func TestDiskFromTimeAsSoleVoterDoesNotFormOwnGroup(t *testing.T) {
 	first := group.members[0]
 	first.stop()
 	restoreDisk := first.backUpDisk()
-	first.start()
+	first.startNode()
 	first.waitUntilReady()
 	second := group.addMember()
-	second.start()
+	second.startNode()
 	require.NoError(t, first.node.AddMember(t.Context(), second.name, second.proxy.GetAddress()))
-	second.propose("first")
+	second.proposeCommands("first")
 	first.stop()
 	second.stop()
 
 	restoreDisk()
 	group.addresses[second.name] = second.proxy.GetAddress()
-	first.start()
+	first.startNode()
 	first.waitForReason("waiting for an answer from " + second.name)
-	second.start()
+	second.startNode()
 	group.requireCommands("first")
 }

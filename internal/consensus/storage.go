@@ -65,7 +65,7 @@ func openStorage(directory string) (*storage, error) {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	s := &storage{MemoryStorage: raft.NewMemoryStorage(), database: database}
-	if err := errors.Join(database.View(s.load), durablefile.SyncDirectory(directory)); err != nil {
+	if err := errors.Join(database.View(s.loadState), durablefile.SyncDirectory(directory)); err != nil {
 		s.close()
 		return nil, fmt.Errorf("load %s: %w", path, err)
 	}
@@ -76,7 +76,7 @@ func (s *storage) close() {
 	s.database.Close()
 }
 
-func (s *storage) load(transaction *bbolt.Tx) error {
+func (s *storage) loadState(transaction *bbolt.Tx) error {
 	state := transaction.Bucket(stateBucket)
 	if state == nil {
 		return nil
@@ -101,8 +101,8 @@ func (s *storage) load(transaction *bbolt.Tx) error {
 	return s.updateMemory(snapshot, hardState, entries)
 }
 
-// save replaces the whole log with snapshot, unless that is empty, and its tail with entries.
-func (s *storage) save(snapshot *raftpb.Snapshot, hardState *raftpb.HardState, entries []*raftpb.Entry, mustSync bool) error {
+// saveState replaces the whole log with snapshot, unless that is empty, and its tail with entries.
+func (s *storage) saveState(snapshot *raftpb.Snapshot, hardState *raftpb.HardState, entries []*raftpb.Entry, mustSync bool) error {
 	if err := s.updateMemory(snapshot, hardState, entries); err != nil || !mustSync && raft.IsEmptySnap(snapshot) {
 		return err
 	}
@@ -126,8 +126,8 @@ func (s *storage) save(snapshot *raftpb.Snapshot, hardState *raftpb.HardState, e
 	})
 }
 
-// compact stores the snapshot at index, and keeps in memory only the entries after previousIndex.
-func (s *storage) compact(index uint64, confState *raftpb.ConfState, data []byte, previousIndex uint64) error {
+// compactLog stores the snapshot at index, and keeps in memory only the entries after previousIndex.
+func (s *storage) compactLog(index uint64, confState *raftpb.ConfState, data []byte, previousIndex uint64) error {
 	snapshot, err := s.CreateSnapshot(index, confState, data)
 	if err != nil {
 		return err

@@ -59,7 +59,7 @@ func (c *controller) authorizeBuild(user identity.Identity, build uint64) (build
 	}
 	access := buildAccess{user: user, record: record}
 	if record.End == nil {
-		access.coordinator = c.coordinators.find(record)
+		access.coordinator = c.coordinators.findCoordinator(record)
 	}
 	return access, nil
 }

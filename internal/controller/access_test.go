@@ -63,7 +63,7 @@ func TestSharingGrantsAndWithdrawsAccess(t *testing.T) {
 	t.Parallel()
 	pool, ctx := startPool(t, 1, Config{}), t.Context()
 	controller, build := pool.controllers[0], pool.submitBuild().Build
-	owner, guest := controller.connect(pool.owner), controller.connect(pool.authority.NewDialer(identity.RoleUser, "bob"))
+	owner, guest := controller.connectClient(pool.owner), controller.connectClient(pool.authority.NewDialer(identity.RoleUser, "bob"))
 	request := &pb.BuildRequest{Build: build}
 	_, err := guest.GetBuild(ctx, request)
 	requireCode(t, codes.PermissionDenied, err)
@@ -82,7 +82,7 @@ func TestSharingGrantsAndWithdrawsAccess(t *testing.T) {
 
 	_, err = owner.ShareBuild(ctx, &pb.ShareBuildRequest{Build: build, RemovedUsers: []string{"bob"}})
 	require.NoError(t, err)
-	_, err = controller.connect(pool.administrator).KillBuild(ctx, request)
+	_, err = controller.connectClient(pool.administrator).KillBuild(ctx, request)
 	require.NoError(t, err)
 	for err == nil {
 		_, err = stream.Recv()
@@ -99,7 +99,7 @@ func TestAuditRecordsNameUsersAndSurviveRestart(t *testing.T) {
 	t.Parallel()
 	pool, ctx := startPool(t, 1, Config{}), t.Context()
 	controller, build := pool.controllers[0], pool.submitBuild().Build
-	owner, administrator := controller.connect(pool.owner), controller.connect(pool.administrator)
+	owner, administrator := controller.connectClient(pool.owner), controller.connectClient(pool.administrator)
 	request := &pb.BuildRequest{Build: build}
 	_, err := owner.Resume(ctx, &pb.ResumeRequest{Build: build})
 	requireCode(t, codes.FailedPrecondition, err)
@@ -119,7 +119,7 @@ func TestAuditRecordsNameUsersAndSurviveRestart(t *testing.T) {
 		}
 		require.Equal(t, "ada submit, ada pause, root resume, root kill", strings.Join(actions, ", "))
 		controller.stop()
-		controller.start()
+		controller.startController()
 		pool.waitUntilReady()
 	}
 	_, err = owner.ListAuditRecords(ctx, &pb.BuildRequest{})

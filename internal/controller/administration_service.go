@@ -43,7 +43,7 @@ func (s *administrationService) DrainNode(ctx context.Context, request *pb.Drain
 		if !request.Draining {
 			action = "undrain"
 		}
-		c.audit.add(user, action, 0, request.Node)
+		c.audit.addRecord(user, action, 0, request.Node)
 	}
 	node, builds := s.findNode(request.Node), c.state.ListBuildsOnNode(request.Node)
 	hasNoArtifacts := node.GetLoad().GetArtifactsDrained() || node.GetHealth() == pb.NodeHealth_NODE_HEALTH_DEAD
@@ -70,7 +70,7 @@ func (s *administrationService) RemoveNode(ctx context.Context, request *pb.Remo
 	if _, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_RemoveNode{RemoveNode: request}}); err != nil {
 		return nil, err
 	}
-	c.audit.add(user, "remove node", 0, request.Node)
+	c.audit.addRecord(user, "remove node", 0, request.Node)
 	return &pb.Empty{}, nil
 }
 
@@ -96,7 +96,7 @@ func (s *administrationService) RevokeCredential(ctx context.Context, request *p
 	if _, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_Revoke{Revoke: request}}); err != nil {
 		return nil, err
 	}
-	c.audit.add(user, "revoke", 0, strings.TrimSpace(request.Role+" "+request.Name+" "+request.Serial))
+	c.audit.addRecord(user, "revoke", 0, strings.TrimSpace(request.Role+" "+request.Name+" "+request.Serial))
 	return &pb.Empty{}, nil
 }
 
@@ -109,7 +109,7 @@ func (s *administrationService) AddController(ctx context.Context, request *pb.A
 	if err := errors.Join(identity.ValidateSubject(identity.RoleController, request.Name), transport.CheckDialAddress(request.Address)); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	c.audit.add(user, "add controller", 0, request.Name+" "+request.Address)
+	c.audit.addRecord(user, "add controller", 0, request.Name+" "+request.Address)
 	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
 	defer cancel()
 	err = c.raft.AddMember(ctx, request.Name, request.Address)
@@ -126,11 +126,11 @@ func (s *administrationService) RemoveController(ctx context.Context, request *p
 	if err != nil {
 		return nil, err
 	}
-	c.audit.add(user, "remove controller", 0, request.Name)
+	c.audit.addRecord(user, "remove controller", 0, request.Name)
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	// This controller may be the one to go, and could not save the record afterwards.
-	if err := c.audit.save(ctx); err != nil {
+	if err := c.audit.saveRecords(ctx); err != nil {
 		return nil, c.convertError(err)
 	}
 	if err := c.raft.RemoveMember(ctx, request.Name); err != nil {

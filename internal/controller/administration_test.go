@@ -17,7 +17,7 @@ func TestNodeIsDrainedAndRemoved(t *testing.T) {
 	pool, ctx := startPool(t, 1, Config{}), t.Context()
 	nodes, build := pool.startNodes(3), pool.submitBuild().Build
 	waitForTerm(t, nodes, build, 1)
-	client := pool.controllers[0].connect(pool.administrator)
+	client := pool.controllers[0].connectClient(pool.administrator)
 	_, err := client.DrainNode(ctx, &pb.DrainNodeRequest{Node: "unknown", Draining: true})
 	requireCode(t, codes.NotFound, err)
 
@@ -49,7 +49,7 @@ func TestRevocationEndsConnectionsOnEveryController(t *testing.T) {
 	pool, ctx := startPool(t, 3, Config{}), t.Context()
 	node := pool.startNodes(1)[0]
 	waitUntil(t, func() bool { return node.CheckHealth() == nil })
-	client := pool.controllers[0].connect(pool.administrator)
+	client := pool.controllers[0].connectClient(pool.administrator)
 	for revocation, expected := range map[*pb.Revocation]codes.Code{
 		{Role: "administrator", Name: "root"}:      codes.FailedPrecondition,
 		{Role: "controller", Name: "controller-1"}: codes.FailedPrecondition,
@@ -62,9 +62,9 @@ func TestRevocationEndsConnectionsOnEveryController(t *testing.T) {
 		requireCode(t, expected, err)
 	}
 	for _, c := range pool.controllers {
-		_, err := c.connect(pool.administrator).ListNodes(ctx, &pb.Empty{})
+		_, err := c.connectClient(pool.administrator).ListNodes(ctx, &pb.Empty{})
 		require.NoError(t, err)
-		_, err = c.connect(pool.owner).ListNodes(ctx, &pb.Empty{})
+		_, err = c.connectClient(pool.owner).ListNodes(ctx, &pb.Empty{})
 		require.Error(t, err)
 	}
 	waitUntil(t, func() bool { return node.CheckHealth() != nil })
@@ -76,8 +76,8 @@ func TestControllerIsReplacedWhileBuildRuns(t *testing.T) {
 	nodes, submitted := pool.startNodes(3), pool.submitBuild()
 	term := waitForTerm(t, nodes, submitted.Build, 1)
 	removed, other := pool.splitByName(submitted.Coordinator)
-	client, added := other.connect(pool.administrator), pool.addController()
-	added.start()
+	client, added := other.connectClient(pool.administrator), pool.addController()
+	added.startController()
 	_, err := client.AddController(ctx, &pb.AddControllerRequest{Name: added.name, Address: ":7000"})
 	requireCode(t, codes.InvalidArgument, err)
 	_, err = client.AddController(ctx, &pb.AddControllerRequest{Name: added.name, Address: added.proxy.GetAddress()})
@@ -90,7 +90,7 @@ func TestControllerIsReplacedWhileBuildRuns(t *testing.T) {
 	require.False(t, slices.ContainsFunc(list.Controllers, func(c *pb.ControllerStatus) bool { return c.Name == removed.name || c.Learner }))
 	waitForTerm(t, nodes, submitted.Build, term+1)
 	waitUntil(t, func() bool {
-		_, err := removed.connect(pool.owner).ListNodes(ctx, &pb.Empty{})
+		_, err := removed.connectClient(pool.owner).ListNodes(ctx, &pb.Empty{})
 		return err != nil
 	})
 }
@@ -105,7 +105,7 @@ func TestRunRefusesInvalidConfiguration(t *testing.T) {
 	} {
 		config := Config{ListenAddress: "127.0.0.1:0", DataDirectory: t.TempDir(), CredentialsFile: authority.WriteCredentials(identity.RoleController, "controller-0")}
 		change(&config)
-		require.ErrorContains(t, Run(t.Context(), config), text)
+		require.ErrorContains(t, RunDaemon(t.Context(), config), text)
 	}
 }
 

@@ -28,7 +28,7 @@ type auditLog struct {
 	// unlogged keeps a slow log output off the path of a stop.
 	unlogged chan *pb.AuditRecord
 	added    wakeup.Signal
-	// saving has a buffer of one, and holds a value during save.
+	// saving has a buffer of one, and holds a value during saveRecords.
 	saving chan struct{}
 
 	mu      sync.Mutex
@@ -44,8 +44,8 @@ func newAuditLog(applyCommand func(context.Context, *pb.PoolCommand) (poolstate.
 	}
 }
 
-// add waits for neither Raft nor the log output, unless that is maxUnsavedRecordCount records behind.
-func (a *auditLog) add(user identity.Identity, action string, build uint64, detail string) {
+// addRecord waits for neither Raft nor the log output, unless that is maxUnsavedRecordCount records behind.
+func (a *auditLog) addRecord(user identity.Identity, action string, build uint64, detail string) {
 	detail = strings.ToValidUTF8(detail[:min(len(detail), maxAuditDetailLength)], "")
 	record := &pb.AuditRecord{TimeUnixMs: time.Now().UnixMilli(), User: user.Name, Action: action, Build: build, Detail: detail}
 	select {
@@ -61,8 +61,8 @@ func (a *auditLog) add(user identity.Identity, action string, build uint64, deta
 	a.added.NotifyReceiver()
 }
 
-// run logs and saves records until ctx ends.
-func (a *auditLog) run(ctx context.Context) {
+// runSaver logs and saves records until ctx ends.
+func (a *auditLog) runSaver(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { a.logRecords(ctx) })
@@ -72,7 +72,7 @@ func (a *auditLog) run(ctx context.Context) {
 			return
 		case <-a.added:
 		}
-		if err := a.save(ctx); err != nil {
+		if err := a.saveRecords(ctx); err != nil {
 			return // Only shutdown fails a save that has no timeout.
 		}
 		wakeup.SleepFor(ctx, auditSaveInterval)
@@ -93,9 +93,9 @@ func logAuditRecord(record *pb.AuditRecord) {
 	slog.Info("audit", "user", record.User, "action", record.Action, "build", record.Build, "detail", record.Detail)
 }
 
-// save returns once Raft has all records that were added before the call. If ctx ends first, the
+// saveRecords returns once Raft has all records that were added before the call. If ctx ends first, the
 // records stay unsaved, and may later be saved twice.
-func (a *auditLog) save(ctx context.Context) error {
+func (a *auditLog) saveRecords(ctx context.Context) error {
 	select {
 	case a.saving <- struct{}{}:
 		defer func() { <-a.saving }()

@@ -38,7 +38,7 @@ func (s *buildService) WatchBuild(request *pb.WatchBuildRequest, stream grpc.Ser
 	if access.record.End != nil {
 		return coordinator.WatchEndedBuild(ctx, access.record, c.artifacts, request, send)
 	}
-	return access.coordinator.Watch(ctx, request, send)
+	return access.coordinator.WatchBuild(ctx, request, send)
 }
 
 func (s *buildService) GetTrace(request *pb.BuildRequest, stream grpc.ServerStreamingServer[pb.TraceSegment]) error {
@@ -61,7 +61,7 @@ func (s *buildService) KillBuild(ctx context.Context, request *pb.BuildRequest) 
 	}
 	if access.record.End == nil {
 		// Before the call, whose effect outlives a client that gives up.
-		c.audit.add(access.user, "kill", request.Build, "")
+		c.audit.addRecord(access.user, "kill", request.Build, "")
 	}
 	if access.record.Queued {
 		cancellation := &pb.QueuedBuildCancellation{Build: request.Build, User: access.user.Name}
@@ -76,5 +76,5 @@ func (s *buildService) KillBuild(ctx context.Context, request *pb.BuildRequest) 
 	if access.record.End != nil {
 		return c.describeBuild(access.record), nil
 	}
-	return access.coordinator.Kill(ctx, access.user.Name)
+	return access.coordinator.KillBuild(ctx, access.user.Name)
 }

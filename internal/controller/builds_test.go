@@ -24,9 +24,9 @@ func TestEveryControllerSeesSubmissionAndEndAtOnce(t *testing.T) {
 		request := &pb.BuildRequest{Build: submitted.Build}
 		coordinator, other := pool.splitByName(submitted.Coordinator)
 		require.Equal(t, coordinator.proxy.GetAddress(), submitted.CoordinatorAddress)
-		_, err := coordinator.connect(pool.owner).ListThreads(ctx, request)
+		_, err := coordinator.connectClient(pool.owner).ListThreads(ctx, request)
 		require.NoError(t, err)
-		_, err = other.connect(pool.owner).ListThreads(ctx, request)
+		_, err = other.connectClient(pool.owner).ListThreads(ctx, request)
 		requireCode(t, codes.Unavailable, err)
 	}
 	require.Greater(t, len(coordinators), 1)
@@ -36,13 +36,13 @@ func TestEveryControllerSeesSubmissionAndEndAtOnce(t *testing.T) {
 		coordinator, other := pool.splitByName(build.Coordinator)
 		// Only the coordinator knows that the build waits for nodes.
 		waitUntil(t, func() bool {
-			local, _ := coordinator.connect(pool.owner).GetBuild(ctx, request)
-			remote, _ := other.connect(pool.owner).GetBuild(ctx, request)
+			local, _ := coordinator.connectClient(pool.owner).GetBuild(ctx, request)
+			remote, _ := other.connectClient(pool.owner).GetBuild(ctx, request)
 			return local.GetWaitingReason() != "" && local.EqualVT(remote)
 		})
-		_, err := coordinator.connect(pool.owner).KillBuild(ctx, request)
+		_, err := coordinator.connectClient(pool.owner).KillBuild(ctx, request)
 		require.NoError(t, err)
-		ended, err := other.connect(pool.owner).GetBuild(ctx, request)
+		ended, err := other.connectClient(pool.owner).GetBuild(ctx, request)
 		require.NoError(t, err)
 		require.Equal(t, pb.BuildState_BUILD_STATE_CANCELLED, ended.State)
 	}
@@ -52,7 +52,7 @@ func TestEndedBuildIsServedFromRecordUntilItExpires(t *testing.T) {
 	t.Parallel()
 	pool, ctx := startPool(t, 1, Config{}), t.Context()
 	node, controller := pool.startNodes(1)[0], pool.controllers[0]
-	client, request := controller.connect(pool.owner), &pb.BuildRequest{Build: pool.submitBuild().Build}
+	client, request := controller.connectClient(pool.owner), &pb.BuildRequest{Build: pool.submitBuild().Build}
 	require.False(t, node.HasBuildEnded(request.Build))
 	for range 2 {
 		ended, err := client.KillBuild(ctx, request)
@@ -72,7 +72,7 @@ func TestEndedBuildIsServedFromRecordUntilItExpires(t *testing.T) {
 
 	controller.stop()
 	pool.config.Retention = time.Millisecond
-	controller.start()
+	controller.startController()
 	waitUntil(t, func() bool { return node.IsPinExpired(request.Build) })
 	pool.waitUntilReady()
 	_, err = client.GetBuild(ctx, request)
@@ -82,7 +82,7 @@ func TestEndedBuildIsServedFromRecordUntilItExpires(t *testing.T) {
 func TestSubmissionIsValidatedAndIdempotent(t *testing.T) {
 	t.Parallel()
 	pool := startPool(t, 1, Config{})
-	client, request := pool.controllers[0].connect(pool.owner), buildSubmission()
+	client, request := pool.controllers[0].connectClient(pool.owner), buildSubmission()
 	for range 2 {
 		submitted, err := client.SubmitBuild(t.Context(), request)
 		require.NoError(t, err)
@@ -106,7 +106,7 @@ func TestSubmissionIsValidatedAndIdempotent(t *testing.T) {
 func TestBuildsPastLimitQueueVisibly(t *testing.T) {
 	t.Parallel()
 	pool, ctx := startPool(t, 1, Config{MaxRunningBuilds: 1}), t.Context()
-	client := pool.controllers[0].connect(pool.owner)
+	client := pool.controllers[0].connectClient(pool.owner)
 	running, cancelled, queued := pool.submitBuild(), pool.submitBuild(), pool.submitBuild()
 	require.NotContains(t, running.WaitingReason, "queued")
 	require.Contains(t, queued.WaitingReason, "queued")
@@ -133,12 +133,12 @@ func TestCoordinatorFailsOverUnderHigherTerm(t *testing.T) {
 	for name, fault := range map[string]func(*testing.T, *testController) (repair func()){
 		"crash": func(_ *testing.T, c *testController) func() {
 			c.stop()
-			return c.start
+			return c.startController
 		},
 		"crash and empty disk": func(t *testing.T, c *testController) func() {
 			c.stop()
 			require.NoError(t, os.RemoveAll(c.directory))
-			return c.start
+			return c.startController
 		},
 		"one-way partition": func(_ *testing.T, c *testController) func() {
 			c.proxy.DropTraffic(true, false)
@@ -157,13 +157,13 @@ func TestCoordinatorFailsOverUnderHigherTerm(t *testing.T) {
 			repair()
 			pool.waitUntilReady()
 
-			moved, err := other.connect(pool.owner).GetBuild(ctx, request)
+			moved, err := other.connectClient(pool.owner).GetBuild(ctx, request)
 			require.NoError(t, err)
 			require.NotEqual(t, failed.name, moved.Coordinator)
-			_, err = failed.connect(pool.owner).ListThreads(ctx, request)
+			_, err = failed.connectClient(pool.owner).ListThreads(ctx, request)
 			requireCode(t, codes.Unavailable, err)
 			successor, _ := pool.splitByName(moved.Coordinator)
-			_, err = successor.connect(pool.owner).KillBuild(ctx, request)
+			_, err = successor.connectClient(pool.owner).KillBuild(ctx, request)
 			require.NoError(t, err)
 		})
 	}
@@ -187,7 +187,7 @@ func TestRestartedControllerCoordinatesUnderNewTerm(t *testing.T) {
 	nodes, build := pool.startNodes(3), pool.submitBuild().Build
 	term := waitForTerm(t, nodes, build, 1)
 	pool.controllers[0].stop()
-	pool.controllers[0].start()
+	pool.controllers[0].startController()
 	waitForTerm(t, nodes, build, term+1)
 }
 
@@ -197,7 +197,7 @@ func TestMinorityStopsCoordinating(t *testing.T) {
 	nodes, submitted := pool.startNodes(3), pool.submitBuild()
 	term := waitForTerm(t, nodes, submitted.Build, 1)
 	survivor, _ := pool.splitByName(submitted.Coordinator)
-	client := survivor.connect(pool.owner)
+	client := survivor.connectClient(pool.owner)
 	stream, err := client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: submitted.Build, Follow: true})
 	require.NoError(t, err)
 	for _, c := range pool.controllers {
@@ -215,7 +215,7 @@ func TestMinorityStopsCoordinating(t *testing.T) {
 
 	for _, c := range pool.controllers {
 		if c != survivor {
-			c.start()
+			c.startController()
 		}
 	}
 	waitForTerm(t, nodes, submitted.Build, term+1)

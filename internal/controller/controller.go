@@ -84,8 +84,8 @@ type controller struct {
 	reconciled chan struct{}
 }
 
-// Run serves until ctx ends, and then returns nil.
-func Run(ctx context.Context, config Config) error {
+// RunDaemon serves until ctx ends, and then returns nil.
+func RunDaemon(ctx context.Context, config Config) error {
 	if config.Retention < 0 || config.MaxRunningBuilds < 0 {
 		return fmt.Errorf("retention %v and running build limit %d must not be negative", config.Retention, config.MaxRunningBuilds)
 	}
@@ -103,11 +103,11 @@ func Run(ctx context.Context, config Config) error {
 	defer server.Close()
 	dialer := transport.NewDialer(credentials)
 	defer dialer.Close()
-	return serve(ctx, config, credentials, server, dialer)
+	return serveRequests(ctx, config, credentials, server, dialer)
 }
 
-// serve is Run on a server that is already bound.
-func serve(ctx context.Context, config Config, credentials *identity.Credentials, server *transport.Server, dialer *transport.Dialer) error {
+// serveRequests is Run on a server that is already bound.
+func serveRequests(ctx context.Context, config Config, credentials *identity.Credentials, server *transport.Server, dialer *transport.Dialer) error {
 	group, ctx := errgroup.WithContext(ctx)
 	c, err := newController(ctx, config, credentials, server, dialer)
 	if err != nil {
@@ -119,7 +119,7 @@ func serve(ctx context.Context, config Config, credentials *identity.Credentials
 	group.Go(func() error {
 		return metrics.Serve(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})
-	for _, run := range []func(context.Context){c.registry.Run, c.runReconciliation, c.runMaintenance, c.runTree, c.audit.run, c.runGauges} {
+	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runTree, c.audit.runSaver, c.runGauges} {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -152,7 +152,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		reconciled:        make(chan struct{}),
 	}
 	var err error
-	c.raft, err = consensus.Open(consensus.Config{
+	c.raft, err = consensus.OpenNode(consensus.Config{
 		Name:         name,
 		Directory:    config.DataDirectory,
 		Addresses:    addresses,

@@ -22,7 +22,7 @@ type coordinatorTerm struct {
 	isOver atomic.Bool
 }
 
-func (t *coordinatorTerm) stop() {
+func (t *coordinatorTerm) stopCoordinator() {
 	if !t.isOver.Swap(true) {
 		t.cancel()
 	}
@@ -55,13 +55,13 @@ func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordin
 // stopAll ends all terms, because the controller has no quorum.
 func (s *coordinatorSet) stopAll() {
 	for _, term := range *s.terms.Load() {
-		term.stop()
+		term.stopCoordinator()
 	}
 }
 
-// update stops the coordinators that were replaced and starts those of new terms. The state must have
+// updateTerms stops the coordinators that were replaced and starts those of new terms. The state must have
 // been current at some time since the start of the process. Calls must not overlap.
-func (s *coordinatorSet) update(state *poolstate.State) {
+func (s *coordinatorSet) updateTerms(state *poolstate.State) {
 	if s.ctx.Err() != nil {
 		return
 	}
@@ -69,7 +69,7 @@ func (s *coordinatorSet) update(state *poolstate.State) {
 	maps.DeleteFunc(terms, func(build uint64, term *coordinatorTerm) bool {
 		record, _ := state.FindBuild(build)
 		if record.GetTerm() != term.term {
-			term.stop()
+			term.stopCoordinator()
 			return true
 		}
 		// The coordinator of an ended build returns by itself, once it has told its nodes and clients.
@@ -81,7 +81,7 @@ func (s *coordinatorSet) update(state *poolstate.State) {
 			continue
 		}
 		if previous := terms[record.Id]; previous != nil {
-			previous.stop()
+			previous.stopCoordinator()
 		}
 		term := &coordinatorTerm{term: record.Term}
 		terms[record.Id] = term
@@ -108,13 +108,13 @@ func (t *coordinatorTerm) hasTerm(term uint64) bool {
 func (s *coordinatorSet) runTerm(ctx context.Context, build uint64, term *coordinatorTerm) {
 	slog.Info("coordinator started", "build", build, "term", term.term)
 	termCount.Inc()
-	term.coordinator.Run(ctx)
-	term.stop()
+	term.coordinator.RunBuild(ctx)
+	term.stopCoordinator()
 	s.handleReturn()
 }
 
-// find returns the running coordinator of the record's term, or nil.
-func (s *coordinatorSet) find(record *pb.BuildRecord) *coordinator.Coordinator {
+// findCoordinator returns the running coordinator of the record's term, or nil.
+func (s *coordinatorSet) findCoordinator(record *pb.BuildRecord) *coordinator.Coordinator {
 	if term := (*s.terms.Load())[record.Id]; term.hasTerm(record.Term) && !term.isOver.Load() {
 		return term.coordinator
 	}

@@ -61,7 +61,7 @@ func (s *debugService) routeInspection(ctx context.Context, build uint64) (debug
 func (s *debugService) auditCall(access debugAccess, action, detail string, err error) error {
 	switch status.Code(err) {
 	case codes.OK, codes.Canceled, codes.DeadlineExceeded:
-		s.controller.audit.add(access.user, action, access.record.Id, detail)
+		s.controller.audit.addRecord(access.user, action, access.record.Id, detail)
 	}
 	return err
 }
@@ -75,7 +75,7 @@ func (s *debugService) Attach(request *pb.AttachRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
-	s.controller.audit.add(access.user, "attach", request.Build, "")
+	s.controller.audit.addRecord(access.user, "attach", request.Build, "")
 	return access.server.Attach(ctx, access.user.Name, request, authorizeStream(s.controller, access.buildAccess, stream.Send))
 }
 

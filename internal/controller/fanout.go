@@ -31,7 +31,7 @@ func (c *controller) newTree() *fanout.Tree {
 
 func (c *controller) runTree(ctx context.Context) {
 	if c.config.FanOut == FanOutTree {
-		c.tree.Run(ctx)
+		c.tree.MaintainLinks(ctx)
 	}
 }
 

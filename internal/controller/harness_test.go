@@ -83,7 +83,7 @@ func startPool(t testing.TB, controllerCount int, config Config) *testPool {
 	}
 	p.config.Bootstrap = true
 	for _, c := range p.controllers {
-		c.start()
+		c.startController()
 	}
 	p.config.Bootstrap = false
 	p.waitUntilReady()
@@ -99,7 +99,7 @@ func (p *testPool) addController() *testController {
 func (p *testPool) waitUntilReady() {
 	for _, c := range p.controllers {
 		waitUntil(p.t, func() bool {
-			list, err := c.connect(p.owner).ListControllers(p.t.Context(), &pb.Empty{})
+			list, err := c.connectClient(p.owner).ListControllers(p.t.Context(), &pb.Empty{})
 			return err == nil && !slices.ContainsFunc(list.Controllers, func(c *pb.ControllerStatus) bool { return !c.Ready })
 		})
 	}
@@ -113,7 +113,7 @@ func (p *testPool) splitByName(name string) (named, other *testController) {
 
 // submitBuild submits a build of the user ada.
 func (p *testPool) submitBuild() *pb.BuildStatus {
-	buildStatus, err := p.controllers[0].connect(p.owner).SubmitBuild(p.t.Context(), buildSubmission())
+	buildStatus, err := p.controllers[0].connectClient(p.owner).SubmitBuild(p.t.Context(), buildSubmission())
 	require.NoError(p.t, err)
 	return buildStatus
 }
@@ -122,13 +122,13 @@ func buildSubmission() *pb.SubmitBuildRequest {
 	return &pb.SubmitBuildRequest{UploadId: fmt.Sprint(rand.Uint64()), Program: &pb.Program{MainFile: "build.star", Modules: []*pb.Module{{Path: "build.star"}}}}
 }
 
-func (c *testController) start() {
+func (c *testController) startController() {
 	member := c.pool.authority.NewMember(identity.RoleController, c.name)
 	config := c.pool.config
 	config.DataDirectory, config.AdvertiseAddress = c.directory, c.proxy.GetAddress()
 	c.proxy.SetTarget(member.Server.GetAddress())
 	c.stop = runInBackground(c.pool.t, func(ctx context.Context) {
-		assert.NoError(c.pool.t, serve(ctx, config, member.Credentials, member.Server, member.Dialer))
+		assert.NoError(c.pool.t, serveRequests(ctx, config, member.Credentials, member.Server, member.Dialer))
 		c.proxy.SetTarget("")
 		member.Stop()
 	})
@@ -143,7 +143,7 @@ type testClient struct {
 	pb.ControllerServiceClient
 }
 
-func (c *testController) connect(dialer *transport.Dialer) testClient {
+func (c *testController) connectClient(dialer *transport.Dialer) testClient {
 	connection, err := dialer.GetConnection(transport.Target{Address: c.proxy.GetAddress(), Role: identity.RoleController})
 	require.NoError(c.pool.t, err)
 	return testClient{
@@ -154,7 +154,7 @@ func (c *testController) connect(dialer *transport.Dialer) testClient {
 
 func (c *testController) waitForNodeCount(expected int) {
 	waitUntil(c.pool.t, func() bool {
-		list, _ := c.connect(c.pool.owner).ListNodes(c.pool.t.Context(), &pb.Empty{})
+		list, _ := c.connectClient(c.pool.owner).ListNodes(c.pool.t.Context(), &pb.Empty{})
 		return len(list.GetNodes()) == expected && !slices.ContainsFunc(list.GetNodes(), func(node *pb.NodeStatus) bool { return node.Load == nil })
 	})
 }

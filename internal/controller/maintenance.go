@@ -69,7 +69,7 @@ func (c *controller) applyCommands(ctx context.Context, commands []*pb.PoolComma
 		})
 	}
 	group.Wait()
-	c.reconcile()
+	c.reconcileState()
 }
 
 // planFailovers gives a new term to the builds whose term on this controller is over and, on the

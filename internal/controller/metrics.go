@@ -60,7 +60,7 @@ func (c *controller) sampleGauges() {
 
 	buildCounts := map[string]float64{"queued": 0, "running": 0, "stopped": 0}
 	for _, record := range c.state.ListUnendedBuilds() {
-		switch coordinator := c.coordinators.find(record); {
+		switch coordinator := c.coordinators.findCoordinator(record); {
 		case record.Coordinator != c.name:
 		case record.Queued:
 			buildCounts["queued"]++

@@ -63,7 +63,7 @@ func (s *controllerService) ListCoordinatedBuilds(ctx context.Context, request *
 	}
 	list := &pb.BuildList{}
 	for _, build := range request.Builds {
-		if record, err := c.state.FindBuild(build); err == nil && (record.End != nil || c.coordinators.find(record) != nil) {
+		if record, err := c.state.FindBuild(build); err == nil && (record.End != nil || c.coordinators.findCoordinator(record) != nil) {
 			list.Builds = append(list.Builds, c.describeBuild(record))
 		}
 	}

@@ -36,7 +36,7 @@ func (c *controller) applyCommand(ctx context.Context, command *pb.PoolCommand) 
 		return poolstate.Result{}, err
 	}
 	for {
-		value, err := c.raft.Propose(ctx, data)
+		value, err := c.raft.ProposeCommand(ctx, data)
 		if errors.Is(err, consensus.ErrResultLost) {
 			continue
 		}
@@ -57,7 +57,7 @@ func (c *controller) applyClientCommand(ctx context.Context, command *pb.PoolCom
 	if err != nil {
 		return result, c.convertError(err)
 	}
-	c.reconcile()
+	c.reconcileState()
 	return result, nil
 }
 
@@ -83,10 +83,10 @@ func (c *controller) convertError(err error) error {
 func (c *controller) Synchronize(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	if err := c.raft.Synchronize(ctx); err != nil {
+	if err := c.raft.SynchronizeState(ctx); err != nil {
 		return c.convertError(err)
 	}
-	c.reconcile()
+	c.reconcileState()
 	return nil
 }
 

@@ -38,7 +38,7 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 	if err != nil {
 		return nil, err
 	}
-	c.audit.add(user, "submit", result.Record.Id, result.Record.Name)
+	c.audit.addRecord(user, "submit", result.Record.Id, result.Record.Name)
 	return c.describeBuild(result.Record), nil
 }
 
@@ -148,7 +148,7 @@ func (s *poolService) ShareBuild(ctx context.Context, request *pb.ShareBuildRequ
 	if err != nil {
 		return nil, err
 	}
-	c.audit.add(access.user, "share", request.Build, fmt.Sprintf("added %v, removed %v", request.AddedUsers, request.RemovedUsers))
+	c.audit.addRecord(access.user, "share", request.Build, fmt.Sprintf("added %v, removed %v", request.AddedUsers, request.RemovedUsers))
 	return &pb.ShareBuildResponse{SharedWith: result.Record.SharedWith}, nil
 }
 
@@ -163,7 +163,7 @@ func (s *poolService) ListAuditRecords(ctx context.Context, request *pb.BuildReq
 	if err != nil {
 		return nil, err
 	}
-	if err := c.audit.save(ctx); err != nil {
+	if err := c.audit.saveRecords(ctx); err != nil {
 		return nil, c.convertError(err)
 	}
 	return &pb.AuditRecordList{Records: c.state.ListAuditRecords(request.Build)}, nil

@@ -11,7 +11,7 @@ import (
 func (c *controller) runReconciliation(ctx context.Context) {
 	for {
 		_, statusChanged := c.raft.GetStatus()
-		c.reconcile()
+		c.reconcileState()
 		select {
 		case <-ctx.Done():
 			return
@@ -21,15 +21,15 @@ func (c *controller) runReconciliation(ctx context.Context) {
 	}
 }
 
-// reconcile makes the registry, the connections and the coordinators agree with the applied state.
-func (c *controller) reconcile() {
+// reconcileState makes the registry, the connections and the coordinators agree with the applied state.
+func (c *controller) reconcileState() {
 	c.reconcileMu.Lock()
 	defer c.reconcileMu.Unlock()
 	status, _ := c.raft.GetStatus()
 	c.updateViewLocked(status)
 	c.registry.SetReady(status.Ready)
 	if status.Ready {
-		c.coordinators.update(c.state)
+		c.coordinators.updateTerms(c.state)
 	} else {
 		c.coordinators.stopAll()
 	}

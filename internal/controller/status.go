@@ -19,7 +19,7 @@ func (c *controller) describeBuilds(ctx context.Context, records ...*pb.BuildRec
 			continue
 		}
 		statuses[index] = c.describeBuild(record)
-		if isRunning(record) && c.coordinators.find(record) == nil {
+		if isRunning(record) && c.coordinators.findCoordinator(record) == nil {
 			statuses[index].WaitingReason = fmt.Sprintf("its coordinator on %s does not answer", record.Coordinator)
 		}
 	}
@@ -28,7 +28,7 @@ func (c *controller) describeBuilds(ctx context.Context, records ...*pb.BuildRec
 
 // describeBuild returns a new status from the coordinator if it runs here, or else from the record.
 func (c *controller) describeBuild(record *pb.BuildRecord) *pb.BuildStatus {
-	if running := c.coordinators.find(record); running != nil && record.End == nil {
+	if running := c.coordinators.findCoordinator(record); running != nil && record.End == nil {
 		return c.addCoordinatorAddress(running.GetStatus())
 	}
 	buildStatus := c.addCoordinatorAddress(coordinator.DescribeBuild(record))

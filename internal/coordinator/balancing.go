@@ -55,7 +55,7 @@ func (c *Coordinator) balanceLocked() {
 	c.hasMovableThreads = len(sources) > 0 || awaitsLogSave
 	for _, target := range targets {
 		free := &c.members[target.Current.Owner.Name].slots
-		if !isUsable(c.nodes.find(target.Current.Owner)) {
+		if !isUsable(c.nodes.findStatus(target.Current.Owner)) {
 			continue
 		}
 		for free.reservedCount < free.freeCount {

@@ -58,8 +58,8 @@ type Coordinator struct {
 	stop context.CancelFunc
 	// Each of these wakes one goroutine of Run.
 	placementSignal, logSignal, traceSignal wakeup.Signal
-	// verdictReady closes when verdict is set.
-	verdictReady chan struct{}
+	// endDecided closes when pendingEnd is set.
+	endDecided chan struct{}
 
 	// The debug server calls back with its own lock held, so it is never called under mu. These
 	// two keep such calls in order, and are taken before mu.
@@ -81,9 +81,9 @@ type Coordinator struct {
 	threads           threadTable
 	log               buildLog
 	trace             *trace.Collector
-	// verdict is how the build is going to end, and end is set once Raft has recorded that.
-	verdict, end *pb.BuildEnd
-	// abandonLog gives up saving the last log lines.
+	// pendingEnd is how the build is going to end, and end is set once Raft has recorded that.
+	pendingEnd, end *pb.BuildEnd
+	// abandonLog cancels the saving of the last log lines.
 	abandonLog context.CancelFunc
 	// changed closes, and is replaced, when a watcher has something new to send.
 	changed chan struct{}
@@ -93,7 +93,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	c := &Coordinator{
 		record: config.Record, pool: config.Pool, artifacts: config.Artifacts,
-		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), verdictReady: make(chan struct{}),
+		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), endDecided: make(chan struct{}),
 		members:          map[string]*member{},
 		readyGenerations: map[uint32]uint32{},
 		recoveryErrors:   map[uint32]recoveryError{},
@@ -114,8 +114,8 @@ func New(config Config) *Coordinator {
 	return c
 }
 
-// Run returns when the build has ended, the coordinator is deposed, or ctx ends.
-func (c *Coordinator) Run(ctx context.Context) {
+// RunBuild returns when the build has ended, the coordinator is deposed, or ctx ends.
+func (c *Coordinator) RunBuild(ctx context.Context) {
 	defer context.AfterFunc(ctx, c.stop)()
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -123,7 +123,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 
 	c.publishShards(c.record.Shards)
 	if c.record.Term > 1 {
-		c.dismissOtherNodes()
+		c.revokeShardsOfOtherNodes()
 	}
 	group.Go(func() { c.debug.Run(c.done) })
 	running, stopRunning := context.WithCancel(c.done)
@@ -132,13 +132,13 @@ func (c *Coordinator) Run(ctx context.Context) {
 	workers.Go(func() { c.runLogSaver(running) })
 	workers.Go(func() { c.runTraceSaver(running) })
 	select {
-	case <-c.verdictReady:
+	case <-c.endDecided:
 	case <-c.done.Done():
 	}
 	stopRunning()
 	workers.Wait()
 	if c.done.Err() == nil {
-		c.finish()
+		c.finishBuild()
 	}
 }
 
@@ -165,7 +165,7 @@ func (c *Coordinator) updateBuild(ctx context.Context, update *pb.BuildUpdate) (
 
 func (c *Coordinator) isEnding() bool {
 	select {
-	case <-c.verdictReady:
+	case <-c.endDecided:
 		return true
 	default:
 		return false

@@ -25,12 +25,12 @@ const (
 )
 
 // checkTerminationLocked ends the build if main has failed, if all threads have ended, or if the
-// remaining ones are blocked for good after a failure that nobody has collected. A build that is
+// remaining ones are permanently blocked after an uncollected failure. A build that is
 // blocked without a failure stays, so that a debugger can show why.
 func (c *Coordinator) checkTerminationLocked(isStopped bool) {
 	main := c.threads.mainResult
 	if main.GetError() != "" {
-		c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: main.Error})
+		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: main.Error})
 	}
 	if !c.threads.isQuiescent() {
 		return
@@ -39,9 +39,9 @@ func (c *Coordinator) checkTerminationLocked(isStopped bool) {
 	switch {
 	case blockedCount > 0 && (isStopped || len(failures) == 0):
 	case len(failures) > 0:
-		c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: describeFailures(failures)})
+		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: describeFailures(failures)})
 	default:
-		c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_SUCCEEDED, Result: main.GetValue()})
+		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_SUCCEEDED, Result: main.GetValue()})
 	}
 }
 
@@ -70,30 +70,30 @@ func describeOtherFailures(buildError string, failures []*pb.ThreadResult) strin
 	return fmt.Sprintf("\n\n%d other threads failed. The first:\n%s", len(others), others[0].Error)
 }
 
-// decideLocked fixes how the build ends, unless that is fixed already.
-func (c *Coordinator) decideLocked(verdict *pb.BuildEnd) {
-	if c.verdict == nil {
-		if verdict.State == pb.BuildState_BUILD_STATE_FAILED {
-			otherFailures := describeOtherFailures(verdict.Error, c.threads.failures)
-			verdict.Error += otherFailures
-			verdict.OtherFailuresSize = uint32(len(otherFailures))
+// decideEndLocked sets pendingEnd, unless that is set already.
+func (c *Coordinator) decideEndLocked(pendingEnd *pb.BuildEnd) {
+	if c.pendingEnd == nil {
+		if pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
+			otherFailures := describeOtherFailures(pendingEnd.Error, c.threads.failures)
+			pendingEnd.Error += otherFailures
+			pendingEnd.OtherFailuresSize = uint32(len(otherFailures))
 		}
-		verdict.ThreadCount = uint64(len(c.threads.ended) + len(c.threads.locations))
-		verdict.DroppedMessageCount = c.threads.countDroppedMessages()
-		c.verdict = verdict
-		close(c.verdictReady)
+		pendingEnd.ThreadCount = uint64(len(c.threads.ended) + len(c.threads.locations))
+		pendingEnd.DroppedMessageCount = c.threads.countDroppedMessages()
+		c.pendingEnd = pendingEnd
+		close(c.endDecided)
 	}
 }
 
-func (c *Coordinator) fail(reason string) {
+func (c *Coordinator) failBuild(reason string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
+	c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
 }
 
-// finish records the verdict in Raft before the nodes drop their state, since a successor would
+// finishBuild records pendingEnd in Raft before the nodes drop their state, since a successor would
 // otherwise find a build with neither an end nor shards.
-func (c *Coordinator) finish() {
+func (c *Coordinator) finishBuild() {
 	c.admissionMutex.Lock()
 	c.debug.PrepareEnd()
 	c.admissionMutex.Unlock()
@@ -102,10 +102,10 @@ func (c *Coordinator) finish() {
 	logContext, abandonLog := context.WithCancel(c.done)
 	defer abandonLog()
 	c.mu.Lock()
-	verdict := c.verdict.CloneVT()
+	pendingEnd := c.pendingEnd.CloneVT()
 	c.abandonLog = abandonLog
 	c.mu.Unlock()
-	if verdict.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
+	if pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
 		defer time.AfterFunc(failedLogTimeout, abandonLog).Stop()
 	}
 	if err := c.saveAllLines(logContext); err != nil {
@@ -113,23 +113,23 @@ func (c *Coordinator) finish() {
 	}
 
 	update := waitForTraceUpdate()
-	verdict.EndTimeUnixMs = time.Now().UnixMilli()
+	pendingEnd.EndTimeUnixMs = time.Now().UnixMilli()
 	var err error
-	if update.End, err = storeOutcome(logContext, c.artifacts, c.record.Id, verdict); err != nil {
+	if update.End, err = storeOutcome(logContext, c.artifacts, c.record.Id, pendingEnd); err != nil {
 		slog.Warn("the outcome of a build stays in its record, because no node has stored it", "build", c.record.Id, "error", err)
-		update.End = verdict
+		update.End = pendingEnd
 	}
 	if _, err := c.updateBuild(c.done, update); err != nil {
 		return
 	}
-	countEndedBuild(verdict.State)
-	slog.Info("build ended", "build", c.record.Id, "state", verdict.State.String(), "thread_count", verdict.ThreadCount)
+	countEndedBuild(pendingEnd.State)
+	slog.Info("build ended", "build", c.record.Id, "state", pendingEnd.State.String(), "thread_count", pendingEnd.ThreadCount)
 	c.endMembers()
 	c.mu.Lock()
-	c.end = verdict
+	c.end = pendingEnd
 	c.notifyWatchersLocked()
 	c.mu.Unlock()
-	c.debug.Finish(c.GetStatus())
+	c.debug.FinishSessions(c.GetStatus())
 }
 
 // endMembers has the nodes kill the build's commands. A node that is out of contact does so when
@@ -173,10 +173,10 @@ func (c *Coordinator) waitUntil(ctx context.Context, isMetLocked func() bool) bo
 	}
 }
 
-// Kill cancels the build, and returns once it has ended and its commands are dead.
-func (c *Coordinator) Kill(ctx context.Context, user string) (*pb.BuildStatus, error) {
+// KillBuild cancels the build, and returns once it has ended and its commands are dead.
+func (c *Coordinator) KillBuild(ctx context.Context, user string) (*pb.BuildStatus, error) {
 	c.mu.Lock()
-	c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: "killed by " + user})
+	c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: "killed by " + user})
 	if c.abandonLog != nil {
 		time.AfterFunc(failedLogTimeout, c.abandonLog)
 	}

@@ -48,9 +48,9 @@ func TestErrorOfAFailedBuildEndsWithTheOtherFailures(t *testing.T) {
 			c.threads.applyEvents(events)
 			c.checkTerminationLocked(false)
 
-			require.NotNil(t, c.verdict)
-			require.Equal(t, test.expectedCause+test.expectedSuffix, c.verdict.Error)
-			require.EqualValues(t, len(test.expectedSuffix), c.verdict.OtherFailuresSize)
+			require.NotNil(t, c.pendingEnd)
+			require.Equal(t, test.expectedCause+test.expectedSuffix, c.pendingEnd.Error)
+			require.EqualValues(t, len(test.expectedSuffix), c.pendingEnd.OtherFailuresSize)
 		})
 	}
 }

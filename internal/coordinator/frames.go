@@ -72,11 +72,11 @@ func (c *Coordinator) applyEvents(node string, events *pb.BuildEvents) {
 	defer c.admissionMutex.Unlock()
 	var lines []*pb.LogLine
 	c.updateMember(node, func(m *member) {
-		if events.Sequence <= m.eventSequence || c.verdict != nil {
+		if events.Sequence <= m.eventSequence || c.pendingEnd != nil {
 			return
 		}
 		if events.FatalError != "" {
-			c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
+			c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
 		}
 		for _, shardEvents := range events.Shards {
 			lines = c.applyShardEventsLocked(node, shardEvents, lines)
@@ -99,7 +99,7 @@ func (c *Coordinator) applyEvents(node string, events *pb.BuildEvents) {
 	}
 }
 
-// isCurrentLocked says whether events come from the present generation of their shard.
+// isCurrentLocked reports whether events come from the present generation of their shard.
 func (c *Coordinator) isCurrentLocked(node string, events *pb.ShardEvents) bool {
 	if int(events.Shard) >= len(c.shards) {
 		return false

@@ -31,11 +31,11 @@ func TestRestartedThreadKeepsABuildWithAnUncollectedFailureAlive(t *testing.T) {
 	c.checkTerminationLocked(true)
 	c.threads.applyEvents(&pb.ShardEvents{Woken: true})
 	c.checkTerminationLocked(false)
-	require.Nil(t, c.verdict)
+	require.Nil(t, c.pendingEnd)
 
 	c.threads.applyEvents(&pb.ShardEvents{Passive: blocked})
 	c.checkTerminationLocked(false)
-	require.Equal(t, "failed", c.verdict.GetError())
+	require.Equal(t, "failed", c.pendingEnd.GetError())
 }
 
 // emptyPool has no nodes and drops all frames.
@@ -49,9 +49,9 @@ func TestEventSequencesMayFallInANewSession(t *testing.T) {
 	c.members["node-1"] = &member{eventSequence: 100}
 	frame := &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_Events{Events: &pb.BuildEvents{Sequence: 1, FatalError: "no program"}}}
 	c.HandleFrame("node-1", frame)
-	require.Nil(t, c.verdict)
+	require.Nil(t, c.pendingEnd)
 
 	c.HandleSessionStart("node-1")
 	c.HandleFrame("node-1", frame)
-	require.NotNil(t, c.verdict)
+	require.NotNil(t, c.pendingEnd)
 }

@@ -76,7 +76,7 @@ func (c *Coordinator) publishLines(lines []*pb.LogLine) {
 	}
 	if log.totalSize > limits.BuildLogSize {
 		reason := fmt.Sprintf("the build's log has %d bytes; the limit is %d", log.totalSize, limits.BuildLogSize)
-		c.decideLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
+		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
 	}
 	c.notifyWatchersLocked()
 }

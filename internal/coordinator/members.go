@@ -28,7 +28,7 @@ func (c *Coordinator) HandleSessionStart(node string) {
 		m.eventSequence, m.heldReport = 0, nil
 		c.sendAssignmentLocked(node, c.record.Program, c.shards, removeLogDetails(c.shards))
 	case len(c.shards) > 0:
-		c.dismissNode(node)
+		c.revokeShards(node)
 	}
 	c.mu.Unlock()
 	if m != nil {
@@ -37,18 +37,18 @@ func (c *Coordinator) HandleSessionStart(node string) {
 	}
 }
 
-// dismissNode stops a node that was fenced while it was out of contact from running its old shards.
-func (c *Coordinator) dismissNode(node string) {
+// revokeShards stops a node that was fenced while it was out of contact from running its old shards.
+func (c *Coordinator) revokeShards(node string) {
 	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Dismiss: true}}})
 }
 
-func (c *Coordinator) dismissOtherNodes() {
+func (c *Coordinator) revokeShardsOfOtherNodes() {
 	nodes := c.pool.ListNodes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, status := range nodes {
 		if name := status.Record.Peer.Name; c.members[name] == nil {
-			c.dismissNode(name)
+			c.revokeShards(name)
 		}
 	}
 }

@@ -39,23 +39,23 @@ func isUsable(node *pb.NodeStatus) bool {
 	return node.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && !node.Record.Draining
 }
 
-// find returns the status of peer, or nil if that incarnation is gone for good.
-func (n nodeIndex) find(peer *pb.Peer) *pb.NodeStatus {
+// findStatus returns the status of peer, or nil if that incarnation is permanently gone.
+func (n nodeIndex) findStatus(peer *pb.Peer) *pb.NodeStatus {
 	if node := n.byName[peer.GetName()]; node != nil && node.Record.Peer.Incarnation == peer.Incarnation {
 		return node
 	}
 	return nil
 }
 
-// isDead says whether peer is gone for good or has been declared dead.
+// isDead reports whether peer is permanently gone or has been declared dead.
 func (n nodeIndex) isDead(peer *pb.Peer) bool {
-	node := n.find(peer)
+	node := n.findStatus(peer)
 	return node == nil || node.Health == pb.NodeHealth_NODE_HEALTH_DEAD
 }
 
 // isSilent is like isDead, but is also true while peer is only unreachable.
 func (n nodeIndex) isSilent(peer *pb.Peer) bool {
-	return n.find(peer).GetHealth() != pb.NodeHealth_NODE_HEALTH_ALIVE
+	return n.findStatus(peer).GetHealth() != pb.NodeHealth_NODE_HEALTH_ALIVE
 }
 
 func filterByLabels(nodes []*pb.NodeStatus, selector map[string]string) []*pb.NodeStatus {
@@ -82,7 +82,7 @@ func (n nodeIndex) listLabels() string {
 // owner's, and then follows a rendezvous order, so that all logs of a node share the same two links.
 func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb.Peer {
 	backups := slices.DeleteFunc(slices.Clone(present), func(peer *pb.Peer) bool {
-		return !isUsable(n.find(peer)) || peer.Name == owner.Record.Peer.Name
+		return !isUsable(n.findStatus(peer)) || peer.Name == owner.Record.Peer.Name
 	})
 	ownerHash := hashName(owner.Record.Peer.Name)
 	for len(backups) < backupCount {

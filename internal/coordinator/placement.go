@@ -75,7 +75,7 @@ func (p *placer) runRound(ctx context.Context) error {
 
 	plan.repairShards(readyGenerations, isStopped, time.Now())
 	if plan.fatalError != "" {
-		c.fail(plan.fatalError)
+		c.failBuild(plan.fatalError)
 		return nil
 	}
 	if len(plan.shards) == 0 {
@@ -84,14 +84,14 @@ func (p *placer) runRound(ctx context.Context) error {
 	leases := make([]*pb.Lease, len(requests))
 	for index, request := range requests {
 		if p.lastThreadID > math.MaxInt32-2*threadIDBlockSize {
-			c.fail(fmt.Sprintf("the build has used %d thread ids; the limit is %d", p.lastThreadID, math.MaxInt32-2*threadIDBlockSize))
+			c.failBuild(fmt.Sprintf("the build has used %d thread ids; the limit is %d", p.lastThreadID, math.MaxInt32-2*threadIDBlockSize))
 			return nil
 		}
 		leases[index] = p.grantLease(plan, request.LeaseRequest, liveCount)
 	}
 	if err := p.commitPlan(ctx, plan); err != nil {
 		if ctx.Err() == nil {
-			c.fail(fmt.Sprintf("update the build's record: %v", err))
+			c.failBuild(fmt.Sprintf("update the build's record: %v", err))
 		}
 		return err
 	}
@@ -104,7 +104,7 @@ func (p *placer) runRound(ctx context.Context) error {
 	return nil
 }
 
-// hasNodes says whether the debug server has been given the same verdicts as are in nodes.
+// hasNodes reports whether the debug server has been given the same verdicts as are in nodes.
 func (p *placer) hasNodes(nodes []*pb.NodeStatus) bool {
 	previous := p.nodes
 	p.nodes = nodes

@@ -51,7 +51,7 @@ func newPlanner(maxNodeCount int) *planner {
 func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {
 	result := &plan{planner: p, nodes: newNodeIndex(nodes), shards: slices.Clone(shards), shardCounts: map[string]int{}}
 	for _, record := range shards {
-		if owner := record.Current.GetOwner(); owner != nil && result.nodes.find(owner) != nil {
+		if owner := record.Current.GetOwner(); owner != nil && result.nodes.findStatus(owner) != nil {
 			result.shardCounts[owner.Name]++
 		}
 	}
@@ -69,14 +69,14 @@ func (p *plan) setShard(record *pb.Shard) {
 // addShard creates a shard on owner, or on no node if that is nil or cannot have a backup.
 func (p *plan) addShard(selector map[string]string, owner *pb.NodeStatus) uint32 {
 	record := &pb.Shard{Id: uint32(len(p.shards)), Selector: selector}
-	if !p.reassign(record, owner) {
+	if !p.reassignShard(record, owner) {
 		p.setShard(record)
 	}
 	return record.Id
 }
 
-// reassign starts a new generation of the shard's log with owner. It returns false, and notes why, if it cannot.
-func (p *plan) reassign(record *pb.Shard, owner *pb.NodeStatus) bool {
+// reassignShard starts a new generation of the shard's log with owner. It returns false, and notes why, if it cannot.
+func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 	if owner == nil {
 		p.waitingReason = "waiting for a live node"
 		if len(record.Selector) > 0 {
@@ -136,10 +136,10 @@ func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, 
 		}
 		delete(p.unrecoverableTimes, record.Id)
 		if p.nodes.isDead(current.GetOwner()) {
-			p.reassign(record, p.chooseOwner(record.Selector))
+			p.reassignShard(record, p.chooseOwner(record.Selector))
 			continue
 		}
-		owner := p.nodes.find(current.Owner)
+		owner := p.nodes.findStatus(current.Owner)
 		if owner.Health != pb.NodeHealth_NODE_HEALTH_ALIVE {
 			continue
 		}
@@ -152,7 +152,7 @@ func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, 
 			p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: current})
 		}
 		if len(p.changed) == changedCount {
-			p.reassign(record, owner)
+			p.reassignShard(record, owner)
 		}
 	}
 }
@@ -169,20 +169,20 @@ func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now
 	isOwnerDead, hasMoved := p.nodes.isDead(current.Owner), !current.Owner.EqualVT(active.Owner)
 	hasFailed := failure.generation == current.Generation && !isOwnerDead
 	needsLog := isOwnerDead || hasMoved && readyGeneration != current.Generation
-	previousOwner := p.nodes.find(active.Owner)
+	previousOwner := p.nodes.findStatus(active.Owner)
 	switch {
 	case !hasFailed && (deadIndex < 0 || !needsLog):
 		return false
 	case hasMoved && !p.nodes.isSilent(active.Owner):
 		delete(p.unrecoverableTimes, record.Id)
-		p.reassign(record, previousOwner)
+		p.reassignShard(record, previousOwner)
 	case hasFailed:
 		p.waitForReturn(record.Id, active.Owner.Name, hasMoved && previousOwner != nil, failure.text, now)
 	case isOwnerDead:
 		backup := active.Backups[deadIndex]
 		reason := fmt.Sprintf("cannot recover the threads of %s: its backup %s has failed too, so their event log cannot be proved complete",
 			active.Owner.Name, backup.Name)
-		p.waitForReturn(record.Id, active.Owner.Name+" or its backup "+backup.Name, previousOwner != nil || p.nodes.find(backup) != nil, reason, now)
+		p.waitForReturn(record.Id, active.Owner.Name+" or its backup "+backup.Name, previousOwner != nil || p.nodes.findStatus(backup) != nil, reason, now)
 	default:
 		// The new owner may have sealed the log before the backup failed.
 		return false
@@ -214,7 +214,7 @@ func (p *plan) placeThreads(selector map[string]string, count int) (placements [
 		if len(record.Selector) != len(selector) || !shard.MatchLabels(record.Selector, selector) {
 			continue
 		}
-		if owner := record.Current.GetOwner(); isUsable(p.nodes.find(owner)) && !covered[owner.Name] {
+		if owner := record.Current.GetOwner(); isUsable(p.nodes.findStatus(owner)) && !covered[owner.Name] {
 			usable, covered[owner.Name] = append(usable, record.Id), true
 		} else {
 			others = append(others, record.Id)

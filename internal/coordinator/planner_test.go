@@ -36,7 +36,9 @@ func newTestPool(nodeCount, maxNodeCount int) *testPool {
 	return pool
 }
 
-func (p *testPool) findNode(peer *pb.Peer) *pb.NodeStatus { return newNodeIndex(p.nodes).find(peer) }
+func (p *testPool) findNode(peer *pb.Peer) *pb.NodeStatus {
+	return newNodeIndex(p.nodes).findStatus(peer)
+}
 
 func restartNode(node *pb.NodeStatus) {
 	node.Record.Peer = &pb.Peer{Name: node.Record.Peer.Name, Incarnation: node.Record.Peer.Incarnation + 1}

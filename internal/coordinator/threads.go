@@ -8,8 +8,8 @@ import (
 	"allstop/internal/shard"
 )
 
-// threadTable is what the shards have said about their threads. The events of different shards
-// arrive in any order: a thread's end may precede its parent's news of the spawn.
+// threadTable holds what the shards have reported about their threads. The events of different shards
+// arrive in any order: a thread's end may precede its parent's report of the spawn.
 type threadTable struct {
 	// locations maps each live thread to its shard.
 	locations map[uint32]uint32
@@ -144,7 +144,7 @@ func (t *threadTable) adjustBalance(id int, amount int64) {
 	}
 }
 
-// isQuiescent says whether nothing can happen in the build any more.
+// isQuiescent reports whether nothing can happen in the build any more.
 func (t *threadTable) isQuiescent() bool {
 	return len(t.shards) > 0 && t.unreportedCount == 0 && t.unbalancedCount == 0
 }

@@ -47,7 +47,7 @@ func (c *Coordinator) GetStatus() *pb.BuildStatus {
 	case debugState.Stopped:
 		result.State, result.Epoch = pb.BuildState_BUILD_STATE_STOPPED, debugState.Epoch
 		result.StoppedBy, result.StopTimeUnixMs = debugState.StoppedBy, debugState.StopTime.UnixMilli()
-	case result.WaitingReason == "" && c.verdict == nil && c.threads.isQuiescent():
+	case result.WaitingReason == "" && c.pendingEnd == nil && c.threads.isQuiescent():
 		result.WaitingReason = fmt.Sprintf("no thread can make progress; `allstop pause b-%[1]d` and `allstop inspect b-%[1]d` show why", c.record.Id)
 	}
 	return result
@@ -117,8 +117,8 @@ func (r *logReader) sendLines(lines []*pb.LogLine) error {
 	return nil
 }
 
-// Watch serves BuildService.WatchBuild. A slow client only falls behind in the log.
-func (c *Coordinator) Watch(ctx context.Context, request *pb.WatchBuildRequest, send func(*pb.BuildProgress) error) error {
+// WatchBuild serves BuildService.WatchBuild. A slow client only falls behind in the log.
+func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, send func(*pb.BuildProgress) error) error {
 	reader := newLogReader(c.record.Id, c.artifacts, request, send)
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()

@@ -67,10 +67,10 @@ type adapter struct {
 	variables handleTable[variableKey]
 }
 
-// Serve runs one debug session on input and output. It returns after the client has disconnected,
+// ServeClient runs one debug session on input and output. It returns after the client has disconnected,
 // input has ended or ctx has ended; the last two count as a disconnect request without arguments.
 // A read of input may still be pending when it returns.
-func Serve(ctx context.Context, input io.Reader, output io.Writer, options Options) error {
+func ServeClient(ctx context.Context, input io.Reader, output io.Writer, options Options) error {
 	a := &adapter{
 		options: options, reader: newRequestReader(input), writer: newMessageWriter(output),
 		commands: make(chan task, pendingTaskLimit), inspections: make(chan task, pendingTaskLimit),
@@ -107,7 +107,7 @@ func (a *adapter) readRequests() {
 	for a.readRequest() {
 		a.writer.waitForCapacity()
 		takeover.Reset(takeoverDelay)
-		a.writer.flush()
+		a.writer.flushMessages()
 		if !takeover.Stop() {
 			return
 		}
@@ -117,7 +117,7 @@ func (a *adapter) readRequests() {
 // readRequest handles one request, and reports whether another may follow.
 func (a *adapter) readRequest() bool {
 	request, err := a.reader.readRequest(func(warning error) {
-		a.update(func() { a.writeConsole(warning.Error()) })
+		a.updateState(func() { a.writeConsole(warning.Error()) })
 	})
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -128,21 +128,21 @@ func (a *adapter) readRequest() bool {
 	case request == nil:
 		a.requestClose(closeRequest{err: fmt.Errorf("read DAP request: %w", err)})
 	case err != nil:
-		a.respond(request, nil, err)
+		a.sendResponse(request, nil, err)
 	default:
-		body, err := a.dispatch(request)
-		a.respond(request, body, err)
+		body, err := a.dispatchRequest(request)
+		a.sendResponse(request, body, err)
 	}
 	return !a.isClosing
 }
 
-// update runs change under the mutex, and has another goroutine send what it wrote. It waits for the
+// updateState runs change under the mutex, and has another goroutine send what it wrote. It waits for the
 // client only while the backlog is full and the adapter is not shutting down.
-func (a *adapter) update(change func()) {
+func (a *adapter) updateState(change func()) {
 	a.mutex.Lock()
 	change()
 	a.mutex.Unlock()
-	go a.writer.flush()
+	go a.writer.flushMessages()
 	a.writer.waitForCapacity()
 }
 
@@ -155,8 +155,8 @@ type task struct {
 // errDeferred is the result of a handler or task whose response is written later.
 var errDeferred = errors.New("the response is deferred")
 
-// enqueue defers the response to request until run has returned.
-func enqueue(queue chan<- task, request *request, run func(ctx context.Context) (any, error)) (any, error) {
+// enqueueTask defers the response to request until run has returned.
+func enqueueTask(queue chan<- task, request *request, run func(ctx context.Context) (any, error)) (any, error) {
 	select {
 	case queue <- task{request, run}:
 		return nil, errDeferred
@@ -173,6 +173,6 @@ func (a *adapter) runTasks(queue <-chan task) {
 		if a.ctx.Err() == nil {
 			body, err = task.run(a.ctx)
 		}
-		a.update(func() { a.respond(task.request, body, err) })
+		a.updateState(func() { a.sendResponse(task.request, body, err) })
 	}
 }

@@ -90,7 +90,7 @@ func (a *adapter) handleSetExceptionBreakpoints(request *request, arguments goda
 			replies[index].Message = fmt.Sprintf("unknown exception filter %.40q, expected %q", filter, failureFilter)
 		}
 	}
-	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		return a.changeBreakpoints(ctx, func() ([]godap.Breakpoint, error) {
 			a.breakpoints.stopOnFailure = slices.Contains(filters, failureFilter)
 			return replies, nil
@@ -99,7 +99,7 @@ func (a *adapter) handleSetExceptionBreakpoints(request *request, arguments goda
 }
 
 func (a *adapter) enqueueBreakpoints(request *request, group breakpointGroup, requested []*pb.Breakpoint) (any, error) {
-	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		return a.changeBreakpoints(ctx, func() ([]godap.Breakpoint, error) { return a.replaceGroup(group, requested) })
 	})
 }

@@ -64,7 +64,7 @@ func (a *adapter) runReport(request *request, line string) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return enqueue(a.inspections, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
 		text, err := stop.RunReport(ctx, line)
 		return newTextResult(text), err
 	})
@@ -80,7 +80,7 @@ func (a *adapter) runFilter(request *request, filterText string) (any, error) {
 		return newTextResult("The filter applies from the next stop."), nil
 	}
 	totalCount := debugger.FormatCount(len(a.stop.GetSnapshot().Threads), "thread")
-	a.respond(request, newTextResult(fmt.Sprintf("Showing %d of %s.", len(a.listVisibleThreads()), totalCount)), nil)
+	a.sendResponse(request, newTextResult(fmt.Sprintf("Showing %d of %s.", len(a.listVisibleThreads()), totalCount)), nil)
 	a.refreshThreads()
 	return nil, nil
 }
@@ -90,8 +90,8 @@ func (a *adapter) runRefresh(request *request) (any, error) {
 		return nil, err
 	}
 	session := a.session
-	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
-		return newTextResult("Refreshed."), session.Refresh(ctx)
+	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
+		return newTextResult("Refreshed."), session.RefreshStop(ctx)
 	})
 }
 
@@ -113,7 +113,7 @@ func (a *adapter) runRestart(request *request, frameID int, argument string) (an
 	if a.stop != nil {
 		text += " when the build continues"
 	}
-	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		return newTextResult(text + "."), session.RestartThread(ctx, frame.thread)
 	})
 }

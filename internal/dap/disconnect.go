@@ -54,10 +54,10 @@ func (a *adapter) shutDown(reason closeRequest) error {
 	a.writer.liftLimit()
 
 	respond := func() {
-		a.update(func() {
+		a.updateState(func() {
 			a.respondToResume(errDisconnected)
 			if reason.request != nil {
-				a.respond(reason.request, nil, nil)
+				a.sendResponse(reason.request, nil, nil)
 			}
 		})
 	}
@@ -72,7 +72,7 @@ func (a *adapter) shutDown(reason closeRequest) error {
 		return nil
 	}
 	defer a.removeSourceCopies()
-	defer state.pool.release()
+	defer state.pool.releasePool()
 	defer state.session.Close()
 	if state.hasEnded {
 		return nil
@@ -87,7 +87,7 @@ func (a *adapter) shutDown(reason closeRequest) error {
 	if shouldKill || state.pool.stopCluster != nil {
 		return a.terminateBuild(ctx, state.pool, state.session)
 	}
-	return state.session.Detach(ctx, reason.arguments.SuspendDebuggee)
+	return state.session.DetachFromBuild(ctx, reason.arguments.SuspendDebuggee)
 }
 
 func (a *adapter) removeSourceCopies() {
@@ -97,7 +97,7 @@ func (a *adapter) removeSourceCopies() {
 }
 
 func (a *adapter) handleTerminate(request *request) (any, error) {
-	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		a.mutex.Lock()
 		pool := a.pool
 		session, err := a.getSession()
@@ -112,18 +112,18 @@ func (a *adapter) handleTerminate(request *request) (any, error) {
 	})
 }
 
-// terminateBuild kills the user's own build. It only detaches from somebody else's, because some
+// terminateBuild kills the user's own build. It only detaches from another user's, because some
 // clients request termination whenever a session ends.
 func (a *adapter) terminateBuild(ctx context.Context, pool *poolConnection, session *debugger.Session) error {
 	if owner := session.GetInitialStatus().Owner; !session.IsLaunched() && owner != pool.GetIdentity().Name {
-		err := session.Detach(ctx, false)
+		err := session.DetachFromBuild(ctx, false)
 		build := client.FormatBuildID(session.GetBuild())
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.endSession(fmt.Sprintf("Build %s belongs to %s, so it continues. `allstop kill %s` ends it.", build, owner, build))
 		return err
 	}
-	status, err := session.Kill(ctx)
+	status, err := session.KillBuild(ctx)
 	if err != nil {
 		return err
 	}

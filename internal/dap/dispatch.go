@@ -70,7 +70,7 @@ func describeArgumentError(command string, err error) error {
 	return fmt.Errorf("invalid arguments of %s: %w", command, err)
 }
 
-func (a *adapter) dispatch(request *request) (any, error) {
+func (a *adapter) dispatchRequest(request *request) (any, error) {
 	handle, found := handlers[request.Command]
 	if !found {
 		return nil, fmt.Errorf("unsupported request %.60q", request.Command)
@@ -81,8 +81,8 @@ func (a *adapter) dispatch(request *request) (any, error) {
 	return handle(a, request)
 }
 
-// respond writes the response to request, unless it has one or err is errDeferred.
-func (a *adapter) respond(request *request, body any, err error) {
+// sendResponse writes the response to request, unless it has one or err is errDeferred.
+func (a *adapter) sendResponse(request *request, body any, err error) {
 	if request.isAnswered || errors.Is(err, errDeferred) {
 		return
 	}

@@ -100,7 +100,7 @@ func (a *adapter) handleInitialize(_ *request, arguments initializeArguments) (a
 		firstLine: getFirstIndex(arguments.LinesStartAt1), firstColumn: getFirstIndex(arguments.ColumnsStartAt1),
 	}
 	time.AfterFunc(configurationDelay, func() {
-		a.update(func() {
+		a.updateState(func() {
 			if !a.isBuildRequested {
 				a.requestConfiguration()
 			}

@@ -79,14 +79,14 @@ func (a *adapter) handleEvent(event debugger.Event) {
 		a.applyEvent(event)
 	}
 	a.mutex.Unlock()
-	a.writer.flush()
+	a.writer.flushMessages()
 	a.writer.waitForCapacity()
 	if event.Kind != debugger.EventStopped {
 		return
 	}
 	// The analysis follows the stopped event, which it would otherwise delay.
 	if hazards := event.Stop.DescribeHazards(); hazards != "" {
-		a.update(func() { a.writeConsole(hazards) })
+		a.updateState(func() { a.writeConsole(hazards) })
 	}
 }
 
@@ -106,8 +106,8 @@ func (a *adapter) applyEvent(event debugger.Event) {
 	case debugger.EventRunning:
 		a.scheduleNameRefresh()
 		a.stop, a.needsCorrection = nil, false
-		a.frames.expire()
-		a.variables.expire()
+		a.frames.expireHandles()
+		a.variables.expireHandles()
 		a.respondToResume(nil)
 		if a.isStarted {
 			a.writer.writeEvent("continued", continuedBody{ThreadID: a.focusThread, AllThreadsContinued: true})
@@ -208,7 +208,7 @@ func (a *adapter) scheduleNameRefresh() {
 	}
 	var timer *time.Timer
 	timer = time.AfterFunc(nameRefreshDelay, func() {
-		a.update(func() {
+		a.updateState(func() {
 			if a.nameRefresh == timer && a.stop == nil && !a.hasEnded && !a.isClosing {
 				a.writer.writeEvent("thread", godap.ThreadEventBody{Reason: "started", ThreadId: int(a.focusThread)})
 			}
@@ -221,7 +221,7 @@ func (a *adapter) writeStopped(allThreadsStopped bool) {
 	snapshot, hit := a.stop.GetSnapshot(), a.stop.GetPrimaryHit()
 	timing := snapshot.Timing
 	body := stoppedBody{
-		Reason: formatStopReason(hit), Description: a.stop.Describe(), ThreadID: a.focusThread, AllThreadsStopped: allThreadsStopped,
+		Reason: formatStopReason(hit), Description: a.stop.DescribeStop(), ThreadID: a.focusThread, AllThreadsStopped: allThreadsStopped,
 		Epoch: snapshot.Epoch, Revision: snapshot.Revision, Complete: snapshot.Complete, HitCount: a.hitCount,
 		Timing: timingBody{
 			timing.GetFirstHitUnixNs(), timing.GetOpenUnixNs(), timing.GetBroadcastNs(), timing.GetMedianReportNs(), timing.GetLastReportNs(),

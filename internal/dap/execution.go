@@ -23,20 +23,20 @@ type threadArguments struct {
 
 // handlePause ignores the thread id, because a pause always stops the whole build.
 func (a *adapter) handlePause(request *request) (any, error) {
-	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		var session *debugger.Session
 		var err error
-		a.update(func() {
+		a.updateState(func() {
 			if session, err = a.getSession(); err == nil && !a.isStarted {
 				err = errors.New("pause came before configurationDone")
 			}
-			a.respond(request, nil, err)
+			a.sendResponse(request, nil, err)
 		})
 		if err != nil {
 			return nil, err
 		}
-		if err := session.Pause(ctx); err != nil && ctx.Err() == nil {
-			a.update(func() { a.writeConsole("Could not pause the build: " + err.Error()) })
+		if err := session.PauseBuild(ctx); err != nil && ctx.Err() == nil {
+			a.updateState(func() { a.writeConsole("Could not pause the build: " + err.Error()) })
 		}
 		return nil, nil
 	})
@@ -44,7 +44,7 @@ func (a *adapter) handlePause(request *request) (any, error) {
 
 func (a *adapter) handleContinue(request *request) (any, error) {
 	return a.enqueueResume(request, func(ctx context.Context, session *debugger.Session, stop *debugger.Stop) error {
-		return session.Resume(ctx, stop)
+		return session.ResumeBuild(ctx, stop)
 	})
 }
 
@@ -57,7 +57,7 @@ func (a *adapter) handleStep(request *request, arguments threadArguments) (any, 
 		return nil, fmt.Errorf("thread %d cannot step; it is %s", thread.ID, thread.DescribeState())
 	}
 	return a.enqueueResume(request, func(ctx context.Context, session *debugger.Session, stop *debugger.Stop) error {
-		return session.Step(ctx, stop, thread.ID, stepKinds[request.Command])
+		return session.StepThread(ctx, stop, thread.ID, stepKinds[request.Command])
 	})
 }
 
@@ -72,7 +72,7 @@ func (a *adapter) handleRestartFrame(request *request, arguments godap.RestartFr
 		if err := session.RestartThread(ctx, frame.thread); err != nil {
 			return err
 		}
-		return session.Resume(ctx, stop)
+		return session.ResumeBuild(ctx, stop)
 	})
 }
 
@@ -90,7 +90,7 @@ func (a *adapter) enqueueResume(request *request, resume func(context.Context, *
 	}
 	a.pendingResume = request
 	session := a.session
-	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		if err := resume(ctx, session, stop); err != nil {
 			return nil, err
 		}
@@ -107,6 +107,6 @@ func (a *adapter) respondToResume(err error) {
 	if a.pendingResume.Command == "continue" {
 		body = godap.ContinueResponseBody{AllThreadsContinued: true}
 	}
-	a.respond(a.pendingResume, body, err)
+	a.sendResponse(a.pendingResume, body, err)
 	a.pendingResume = nil
 }

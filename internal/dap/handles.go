@@ -30,8 +30,8 @@ func (t *handleTable[Key]) getKey(id int) (key Key, found bool) {
 	return t.keys[id-t.expiredCount-1], true
 }
 
-// expire invalidates all ids. Numbering restarts only when half of the 32-bit range is used up.
-func (t *handleTable[Key]) expire() {
+// expireHandles invalidates all ids. Numbering restarts only when half of the 32-bit range is used up.
+func (t *handleTable[Key]) expireHandles() {
 	if t.expiredCount += len(t.keys); t.expiredCount > math.MaxInt32/2 {
 		t.expiredCount = 0
 	}

@@ -96,7 +96,7 @@ func startTemporaryPool(ctx context.Context, nodeCount int) (*poolConnection, er
 	return pool, nil
 }
 
-func (p *poolConnection) release() {
+func (p *poolConnection) releasePool() {
 	p.Close()
 	if p.stopCluster != nil {
 		p.stopCluster()
@@ -116,7 +116,7 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 		if err != nil {
 			return nil, nil, err
 		}
-		session, err := debugger.Launch(ctx, pool, submission, handle, func(text string) { a.update(func() { a.writeConsole(text) }) })
+		session, err := debugger.LaunchBuild(ctx, pool, submission, handle, func(text string) { a.updateState(func() { a.writeConsole(text) }) })
 		if err == nil {
 			a.mutex.Lock()
 			a.breakpoints.stopOnEntry, a.breakpoints.isDisabled = arguments.StopOnEntry, arguments.NoDebug
@@ -131,10 +131,10 @@ func (a *adapter) preparePool(ctx context.Context, configPath string, nodeCount 
 	if configPath != "" {
 		return connectPool(configPath)
 	}
-	if _, err := client.Prepare(ctx, submission); err != nil {
+	if _, err := client.PrepareBuild(ctx, submission); err != nil {
 		return nil, err
 	}
-	a.update(func() {
+	a.updateState(func() {
 		a.writeConsole("Starting a temporary cluster of " + debugger.FormatCount(nodeCount, "node") + ".")
 	})
 	return startTemporaryPool(ctx, nodeCount)
@@ -153,7 +153,7 @@ func (a *adapter) handleAttach(request *request, arguments attachArguments) (any
 		if err != nil {
 			return nil, nil, err
 		}
-		session, err := debugger.Attach(ctx, pool, build, handle)
+		session, err := debugger.AttachToBuild(ctx, pool, build, handle)
 		return pool, session, err
 	})
 }
@@ -171,7 +171,7 @@ func (a *adapter) requestBuild(request *request, arguments buildArguments, open 
 		return nil, fmt.Errorf("argument threadFilter: %w", err)
 	}
 	a.isBuildRequested, a.threadFilter = true, filter
-	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		// Events wait until the adapter knows their session.
 		adopted := make(chan struct{})
 		defer close(adopted)
@@ -181,7 +181,7 @@ func (a *adapter) requestBuild(request *request, arguments buildArguments, open 
 		})
 		if err != nil {
 			if pool != nil {
-				pool.release()
+				pool.releasePool()
 			}
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
@@ -201,7 +201,7 @@ func (a *adapter) requestBuild(request *request, arguments buildArguments, open 
 }
 
 func (a *adapter) handleConfigurationDone(request *request) (any, error) {
-	return enqueue(a.commands, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		a.mutex.Lock()
 		wasConfigured := a.isConfigured
 		a.isConfigured = true
@@ -225,12 +225,12 @@ func (a *adapter) startIfReady(ctx context.Context, request *request) error {
 	if err := a.installBreakpoints(ctx); err != nil {
 		return err
 	}
-	if err := session.Start(ctx); err != nil {
+	if err := session.StartBuild(ctx); err != nil {
 		return err
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.respond(request, nil, nil)
+	a.sendResponse(request, nil, nil)
 	a.isStarted = true
 	if a.stop != nil {
 		a.announceStop()

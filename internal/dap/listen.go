@@ -19,13 +19,13 @@ import (
 // firstHeaderTimeout bounds how long a connection may stay silent before its first request.
 const firstHeaderTimeout = time.Minute
 
-// Listen serves one debug session on each TCP connection until ctx ends, and passes the bound
+// ListenForClients serves one debug session on each TCP connection until ctx ends, and passes the bound
 // address to announce. address is HOST:PORT, :PORT or PORT.
 //
-// An adapter acts with the engineer's credentials and DAP has no authentication. So Listen binds
+// An adapter acts with the engineer's credentials and DAP has no authentication. So ListenForClients binds
 // only to loopback, serves only sockets of the same user, and refuses HTTP, which a web page could
 // make that user's browser send.
-func Listen(ctx context.Context, address string, options Options, announce func(address string)) error {
+func ListenForClients(ctx context.Context, address string, options Options, announce func(address string)) error {
 	if err := checkPeerLookup(); err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func serveConnection(ctx context.Context, connection net.Conn, allowedUser int, 
 	if !strings.EqualFold(string(prefix), lengthHeader) {
 		return fmt.Errorf("refused a connection that starts with %q, expected %q", prefix, lengthHeader)
 	}
-	return Serve(ctx, io.MultiReader(bytes.NewReader(prefix), connection), connection, options)
+	return ServeClient(ctx, io.MultiReader(bytes.NewReader(prefix), connection), connection, options)
 }
 
 // readFirstField returns as many bytes as lengthHeader has.

@@ -15,7 +15,9 @@ import (
 func startListener(t *testing.T) (address string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	addresses, result := make(chan string, 1), make(chan error, 1)
-	go func() { result <- Listen(ctx, ":0", Options{}, func(address string) { addresses <- address }) }()
+	go func() {
+		result <- ListenForClients(ctx, ":0", Options{}, func(address string) { addresses <- address })
+	}()
 	select {
 	case address = <-addresses:
 	case err := <-result:

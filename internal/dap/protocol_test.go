@@ -47,7 +47,7 @@ func startAdapter(t *testing.T) *testConnection {
 	requests, input := io.Pipe()
 	output, responses := io.Pipe()
 	served := make(chan error)
-	go func() { served <- Serve(context.Background(), requests, responses, Options{}) }()
+	go func() { served <- ServeClient(context.Background(), requests, responses, Options{}) }()
 	t.Cleanup(func() {
 		input.Close()
 		output.Close()
@@ -156,13 +156,13 @@ func TestHandleTableRefusesExpiredIDs(t *testing.T) {
 	var table handleTable[string]
 	id := table.getID("a")
 	require.Equal(t, id, table.getID("a"))
-	table.expire()
+	table.expireHandles()
 	require.NotEqual(t, id, table.getID("a"))
 	_, found := table.getKey(id)
 	require.False(t, found)
 
 	table.expiredCount = math.MaxInt32 - 1
-	table.expire()
+	table.expireHandles()
 	require.Equal(t, 1, table.getID("b"))
 }
 

@@ -60,17 +60,17 @@ func (a *adapter) handleThreads(request *request) (any, error) {
 		}
 		return a.recordThreads(a.describeThreads()), nil
 	}
-	return enqueue(a.inspections, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
 		liveThreads, err := session.ListLiveThreads(ctx)
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		switch {
 		case a.hasEnded:
-			a.respond(request, a.recordThreads([]godap.Thread{}), nil)
+			a.sendResponse(request, a.recordThreads([]godap.Thread{}), nil)
 		case a.stop != nil:
-			a.respond(request, a.recordThreads(a.describeThreads()), nil)
+			a.sendResponse(request, a.recordThreads(a.describeThreads()), nil)
 		case err == nil:
-			a.respond(request, a.recordThreads(describeLiveThreads(liveThreads)), nil)
+			a.sendResponse(request, a.recordThreads(describeLiveThreads(liveThreads)), nil)
 		}
 		return nil, err
 	})
@@ -103,7 +103,7 @@ func (a *adapter) listVisibleThreads() []*debugger.Thread {
 		return threads
 	}
 	return slices.DeleteFunc(slices.Clone(threads), func(thread *debugger.Thread) bool {
-		return thread.ID != a.focusThread && !a.threadFilter.Matches(thread)
+		return thread.ID != a.focusThread && !a.threadFilter.MatchesThread(thread)
 	})
 }
 
@@ -170,7 +170,7 @@ func (a *adapter) handleStackTrace(request *request, arguments stackTraceArgumen
 	for index := range body.StackFrames {
 		body.StackFrames[index].Id = a.frames.getID(frameKey{arguments.ThreadID, arguments.StartFrame + uint32(index)})
 	}
-	a.respond(request, body, nil)
+	a.sendResponse(request, body, nil)
 	if a.needsCorrection {
 		a.correctPartialStop()
 	}
@@ -235,7 +235,7 @@ func (a *adapter) handleSnapshot(request *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return enqueue(a.inspections, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
 		document, err := stop.MarshalSnapshot(ctx)
 		return json.RawMessage(document), err
 	})

@@ -78,7 +78,7 @@ func (a *adapter) handleVariables(request *request, arguments variablesArguments
 	if !found {
 		return nil, fmt.Errorf("variablesReference %d is unknown or belongs to an earlier stop", arguments.VariablesReference)
 	}
-	return enqueue(a.inspections, request, func(ctx context.Context) (any, error) {
+	return enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
 		page, err := fetchPage(ctx, stop, key, arguments)
 		if err != nil {
 			return nil, err
@@ -96,7 +96,7 @@ func (a *adapter) respondWithinEpoch(request *request, stop *debugger.Stop, desc
 	if a.stop == nil || a.stop.GetSnapshot().Epoch != stop.GetSnapshot().Epoch {
 		return nil, errors.New("the build resumed before the value arrived")
 	}
-	a.respond(request, describe(), nil)
+	a.sendResponse(request, describe(), nil)
 	return nil, nil
 }
 
@@ -118,7 +118,7 @@ func fetchPage(ctx context.Context, stop *debugger.Stop, key variableKey, argume
 	if start >= end {
 		return page{}, nil
 	}
-	result, err := stop.Inspect(ctx, key.selector, uint32(start), uint32(min(end-start, pageSize)))
+	result, err := stop.InspectValue(ctx, key.selector, uint32(start), uint32(min(end-start, pageSize)))
 	if err != nil {
 		return page{}, err
 	}

@@ -85,8 +85,8 @@ func (w *messageWriter) appendLocked(message any) {
 	w.backlog = append(append(w.backlog, "\r\n\r\n"...), content...)
 }
 
-// flush sends the backlog, or returns at once if another goroutine is doing so.
-func (w *messageWriter) flush() {
+// flushMessages sends the backlog, or returns at once if another goroutine is doing so.
+func (w *messageWriter) flushMessages() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isFlushing {
@@ -123,7 +123,7 @@ func (w *messageWriter) waitForBacklog(isSatisfied func() bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for !w.isClosed && !isSatisfied() {
-		go w.flush()
+		go w.flushMessages()
 		w.progress.Wait()
 	}
 }

@@ -28,7 +28,7 @@ type installedBreakpoints struct {
 // why it can never be hit.
 func (s *Session) ResolveBreakpoint(breakpoint *pb.Breakpoint) (*pb.Breakpoint, error) {
 	if breakpoint.HitCondition != "" {
-		if _, err := hitcondition.Parse(breakpoint.HitCondition); err != nil {
+		if _, err := hitcondition.ParseCondition(breakpoint.HitCondition); err != nil {
 			return nil, err
 		}
 	}

@@ -23,8 +23,8 @@ type Caller interface {
 	CallBuild(ctx context.Context, build uint64, call func(context.Context, grpc.ClientConnInterface) error) error
 }
 
-// Pause stops the build until a resume, and returns the stop once it is published.
-func Pause(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
+// PauseBuild stops the build until a resume, and returns the stop once it is published.
+func PauseBuild(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
 	return fetchStop(ctx, caller, build, pb.DebugServiceClient.Pause, &pb.SessionRequest{Build: build})
 }
 
@@ -50,13 +50,13 @@ func (s *Stop) InspectNewestRevision(ctx context.Context, inspect func(*Stop) er
 	}
 }
 
-// Refresh admits the threads that confirmed late, and returns the resulting revision.
-func Refresh(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
+// RefreshStop admits the threads that confirmed late, and returns the resulting revision.
+func RefreshStop(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
 	return fetchStop(ctx, caller, build, pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: build})
 }
 
-// Resume ends the open epoch. It names that epoch, so a repetition after a failover cannot end a later one.
-func Resume(ctx context.Context, caller Caller, build uint64) error {
+// ResumeBuild ends the open epoch. It names that epoch, so a repetition after a failover cannot end a later one.
+func ResumeBuild(ctx context.Context, caller Caller, build uint64) error {
 	getSnapshot := func() (*pb.Snapshot, error) {
 		return callMethod(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
 	}

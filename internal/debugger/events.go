@@ -92,7 +92,7 @@ func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
 		}
 	}
 	s.watchStatus = sync.OnceFunc(func() { go s.reportWaitingReasons(streamContext, stream.handle) })
-	go stream.run(streamContext)
+	go stream.runStream(streamContext)
 	select {
 	case err := <-stream.attached:
 		if err != nil {
@@ -119,7 +119,7 @@ func (s *Session) reportWaitingReasons(ctx context.Context, handle func(Event)) 
 	})
 }
 
-func (e *eventStream) run(ctx context.Context) {
+func (e *eventStream) runStream(ctx context.Context) {
 	session := e.session
 	for {
 		err := session.pool.CallBuild(ctx, session.GetBuild(), e.receiveEvents)
@@ -183,7 +183,7 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 		e.handle(Event{Kind: EventNotice, Text: "Reconnected to the build's coordinator."})
 		err := session.restoreBreakpoints(ctx)
 		if err == nil && session.isStarted.Load() {
-			err = session.Start(ctx)
+			err = session.StartBuild(ctx)
 		}
 		if err != nil {
 			e.handle(Event{Kind: EventNotice, Text: "Could not restore the breakpoints: " + status.Convert(err).Message()})

@@ -40,8 +40,8 @@ func (f Filter) String() string { return f.text }
 // IsEmpty reports whether the filter has no terms.
 func (f Filter) IsEmpty() bool { return len(f.terms) == 0 }
 
-// Matches reports whether thread satisfies every term.
-func (f Filter) Matches(thread *Thread) bool {
+// MatchesThread reports whether thread satisfies every term.
+func (f Filter) MatchesThread(thread *Thread) bool {
 	for _, matches := range f.terms {
 		if !matches(thread) {
 			return false

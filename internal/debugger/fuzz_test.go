@@ -17,6 +17,6 @@ func FuzzFilterSurvivesFormatting(f *testing.F) {
 		reparsed, err := ParseFilter(filter.String())
 		require.NoError(t, err)
 		thread := &Thread{Name: name, Frames: []Frame{{Function: name}}}
-		require.Equal(t, filter.Matches(thread), reparsed.Matches(thread))
+		require.Equal(t, filter.MatchesThread(thread), reparsed.MatchesThread(thread))
 	})
 }

@@ -94,7 +94,7 @@ func (s *Stop) writeFiltered(text *strings.Builder, filterText string, write fun
 
 func (s *Stop) writeSummary(text *strings.Builder) {
 	threads := s.ListThreads(Filter{})
-	fmt.Fprintf(text, "%s, epoch %d, revision %d: %s\n", client.FormatBuildID(s.snapshot.Build), s.snapshot.Epoch, s.snapshot.Revision, s.Describe())
+	fmt.Fprintf(text, "%s, epoch %d, revision %d: %s\n", client.FormatBuildID(s.snapshot.Build), s.snapshot.Epoch, s.snapshot.Revision, s.DescribeStop())
 	var statuses []string
 	threadCounts, nodes := map[string]int{}, map[string]bool{}
 	for _, group := range MergeStacks(threads) {

@@ -88,7 +88,7 @@ func (s *Stop) newBuildTree(thread *Thread) treeNode {
 		}
 	}
 	groups := MergeStacks(threads)
-	return newRecord("", s.Describe(),
+	return newRecord("", s.DescribeStop(),
 		newLeaf("build", client.FormatBuildID(s.snapshot.Build)),
 		newLeaf("epoch", s.snapshot.Epoch),
 		newLeaf("revision", s.snapshot.Revision),

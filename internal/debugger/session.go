@@ -23,7 +23,7 @@ type Pool interface {
 // Session is one debug session on a build. It owns its breakpoints and shares the build's epochs
 // with other sessions. It is safe for concurrent use.
 //
-// The usual order is Launch or Attach, SetBreakpoints, Start, and finally Detach.
+// The usual order is LaunchBuild or AttachToBuild, SetBreakpoints, StartBuild, and finally DetachFromBuild.
 type Session struct {
 	pool         Pool
 	id           string
@@ -43,12 +43,12 @@ type Session struct {
 	breakpoints     atomic.Pointer[installedBreakpoints]
 }
 
-// Launch submits a build whose main starts only at Start. The session's goroutines call handle
-// with one event at a time, possibly before Launch returns; no method of Session calls it or waits for it.
-// ctx bounds the call, not the session. Launch blocks while the build is queued, and first passes announceWait a line that says so.
-func Launch(ctx context.Context, pool Pool, submission client.Submission, handle func(Event), announceWait func(text string)) (*Session, error) {
+// LaunchBuild submits a build whose main starts only at Start. The session's goroutines call handle
+// with one event at a time, possibly before LaunchBuild returns; no method of Session calls it or waits for it.
+// ctx bounds the call, not the session. LaunchBuild blocks while the build is queued, and first passes announceWait a line that says so.
+func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, handle func(Event), announceWait func(text string)) (*Session, error) {
 	session := &Session{pool: pool, id: rand.Text()}
-	build, err := client.Prepare(ctx, submission)
+	build, err := client.PrepareBuild(ctx, submission)
 	if err != nil {
 		return nil, err
 	}
@@ -67,9 +67,9 @@ func Launch(ctx context.Context, pool Pool, submission client.Submission, handle
 	return session, nil
 }
 
-// Attach opens a session on a build that has not ended. If the build is stopped, the first event
-// says so. handle and ctx are as for Launch.
-func Attach(ctx context.Context, pool Pool, build uint64, handle func(Event)) (*Session, error) {
+// AttachToBuild opens a session on a build that has not ended. If the build is stopped, the first event
+// says so. handle and ctx are as for LaunchBuild.
+func AttachToBuild(ctx context.Context, pool Pool, build uint64, handle func(Event)) (*Session, error) {
 	status, err := pool.GetBuild(ctx, build)
 	if err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func Attach(ctx context.Context, pool Pool, build uint64, handle func(Event)) (*
 func (s *Session) killAbandonedBuild(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
 	defer cancel()
-	_, _ = s.Kill(ctx) // The launch error is the one to report.
+	_, _ = s.KillBuild(ctx) // The launch error is the one to report.
 }
 
 // GetBuild returns the id of the build.
@@ -112,9 +112,9 @@ func (s *Session) IsLaunched() bool { return s.workspace != "" }
 // GetStop returns the stop of the latest event, or nil while the build runs.
 func (s *Session) GetStop() *Stop { return s.stop.Load() }
 
-// Start lets a launched build run. It does nothing to an attached one. From then on, notices say
+// StartBuild lets a launched build run. It does nothing to an attached one. From then on, notices say
 // why the build is waiting.
-func (s *Session) Start(ctx context.Context) error {
+func (s *Session) StartBuild(ctx context.Context) error {
 	defer s.watchStatus()
 	if !s.IsLaunched() {
 		return nil
@@ -124,19 +124,19 @@ func (s *Session) Start(ctx context.Context) error {
 	return err
 }
 
-// Pause stops the build. The stop arrives as an event, unless the build was stopped already.
-func (s *Session) Pause(ctx context.Context) error {
+// PauseBuild stops the build. The stop arrives as an event, unless the build was stopped already.
+func (s *Session) PauseBuild(ctx context.Context) error {
 	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Pause, &pb.SessionRequest{Build: s.GetBuild(), Session: s.id})
 	return err
 }
 
-// Resume ends the epoch of stop for all sessions. It is refused if that epoch has ended already.
-func (s *Session) Resume(ctx context.Context, stop *Stop) error {
-	return s.Step(ctx, stop, 0, pb.StepKind_STEP_KIND_UNSPECIFIED)
+// ResumeBuild ends the epoch of stop for all sessions. It is refused if that epoch has ended already.
+func (s *Session) ResumeBuild(ctx context.Context, stop *Stop) error {
+	return s.StepThread(ctx, stop, 0, pb.StepKind_STEP_KIND_UNSPECIFIED)
 }
 
-// Step ends the epoch of stop for one thread. The next stop arrives as an event.
-func (s *Session) Step(ctx context.Context, stop *Stop, thread uint32, kind pb.StepKind) error {
+// StepThread ends the epoch of stop for one thread. The next stop arrives as an event.
+func (s *Session) StepThread(ctx context.Context, stop *Stop, thread uint32, kind pb.StepKind) error {
 	request := &pb.ResumeRequest{Build: s.GetBuild(), Session: s.id, Epoch: stop.snapshot.Epoch, StepThread: thread, StepKind: kind}
 	s.lastResume.Store(request)
 	err := s.sendResume(ctx, request)
@@ -151,8 +151,8 @@ func (s *Session) sendResume(ctx context.Context, request *pb.ResumeRequest) err
 	return err
 }
 
-// Refresh admits the threads that confirmed late. A resulting revision arrives as an event.
-func (s *Session) Refresh(ctx context.Context) error {
+// RefreshStop admits the threads that confirmed late. A resulting revision arrives as an event.
+func (s *Session) RefreshStop(ctx context.Context) error {
 	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: s.GetBuild()})
 	return err
 }
@@ -168,14 +168,14 @@ func (s *Session) ListLiveThreads(ctx context.Context) ([]*pb.ThreadInfo, error)
 	return list.GetThreads(), err
 }
 
-// Kill cancels the build and returns its final status, which also arrives as an event.
-func (s *Session) Kill(ctx context.Context) (*pb.BuildStatus, error) {
+// KillBuild cancels the build and returns its final status, which also arrives as an event.
+func (s *Session) KillBuild(ctx context.Context) (*pb.BuildStatus, error) {
 	return s.pool.KillBuild(ctx, s.GetBuild())
 }
 
-// Detach removes the session and its breakpoints, and closes it. If it was the last one, a stopped
+// DetachFromBuild removes the session and its breakpoints, and closes it. If it was the last one, a stopped
 // build resumes, unless stayStopped is set or the pause command holds it.
-func (s *Session) Detach(ctx context.Context, stayStopped bool) error {
+func (s *Session) DetachFromBuild(ctx context.Context, stayStopped bool) error {
 	s.Close()
 	request := &pb.DetachRequest{Build: s.GetBuild(), Session: s.id, StayStopped: stayStopped}
 	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Detach, request)

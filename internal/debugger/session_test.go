@@ -132,7 +132,7 @@ func newLogEvent(sequence uint64) *pb.DebugEvent {
 // attachRecorder returns a session and a description of each of its events but the notices.
 func attachRecorder(t *testing.T, pool *fakePool) (*Session, chan string) {
 	descriptions := make(chan string, 100)
-	session, err := Attach(t.Context(), pool, 12, func(event Event) {
+	session, err := AttachToBuild(t.Context(), pool, 12, func(event Event) {
 		switch event.Kind {
 		case EventStopped:
 			descriptions <- fmt.Sprint("stopped ", event.Stop.GetSnapshot().Epoch)
@@ -190,7 +190,7 @@ func TestFailoverRepeatsLostResume(t *testing.T) {
 	pool.sendEvents(newStoppedEvent(1, 1))
 	session, events := attachRecorder(t, pool)
 	expectSequence(t, events, "stopped 1")
-	require.NoError(t, session.Resume(t.Context(), session.GetStop()))
+	require.NoError(t, session.ResumeBuild(t.Context(), session.GetStop()))
 
 	pool.sendEvents(newRunningEvent(), nil, newStoppedEvent(1, 1), newRunningEvent(), newStoppedEvent(2, 1))
 	expectSequence(t, events, "running", "stopped 2")
@@ -205,7 +205,7 @@ func TestSessionReportsEndThatItMissed(t *testing.T) {
 	pool.sendEvents(nil)
 	expectSequence(t, events, "stopped 1", "running", "ended")
 
-	_, err := Attach(t.Context(), pool, 12, func(Event) {})
+	_, err := AttachToBuild(t.Context(), pool, 12, func(Event) {})
 	require.ErrorContains(t, err, "b-12 has already ended")
 }
 
@@ -236,6 +236,6 @@ func TestInspectionMovesOnFromAReplacedRevision(t *testing.T) {
 func TestResumeWithoutASessionNamesTheEpoch(t *testing.T) {
 	pool := newFakePool(t)
 	pool.newest = &pb.Snapshot{Epoch: 7}
-	require.NoError(t, Resume(t.Context(), pool, 1))
+	require.NoError(t, ResumeBuild(t.Context(), pool, 1))
 	require.Equal(t, "resume 7", <-pool.calls)
 }

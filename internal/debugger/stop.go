@@ -117,7 +117,7 @@ func (s *Stop) ListThreads(filter Filter) []*Thread {
 	}
 	var matches []*Thread
 	for _, thread := range s.threads {
-		if filter.Matches(thread) {
+		if filter.MatchesThread(thread) {
 			matches = append(matches, thread)
 		}
 	}

@@ -102,7 +102,7 @@ func TestDescriptionsNameLostThreads(t *testing.T) {
 	snapshot := newPartialSnapshot()
 	snapshot.Threads[3].State, snapshot.Nodes[0].State = pb.ThreadState_THREAD_STATE_LOST, pb.ThreadState_THREAD_STATE_LOST
 	stop := NewStop(nil, testProgram, snapshot)
-	require.Equal(t, "Paused on breakpoint; 1 thread lost (node-0)", stop.Describe())
+	require.Equal(t, "Paused on breakpoint; 1 thread lost (node-0)", stop.DescribeStop())
 	require.Equal(t, "Paused: 1 lost", stop.DescribeBriefly())
 
 	snapshot.Nodes[0].State = pb.ThreadState_THREAD_STATE_STOPPED
@@ -222,18 +222,18 @@ func TestOnlyAStopThatNobodyAwaitsHasOnlyPropagatedFailures(t *testing.T) {
 func TestBuildScopeIsAnsweredLocally(t *testing.T) {
 	stop := NewStop(nil, testProgram, newPartialSnapshot())
 	root := Selector{Scope: ScopeBuild, Thread: 3}
-	result, err := stop.Inspect(t.Context(), root, 3, 1)
+	result, err := stop.InspectValue(t.Context(), root, 3, 1)
 	require.NoError(t, err)
 	require.Equal(t, "command in compile_unit at lib/cc.star:2 on node-1, spawned in main at build.star:7", result.Children[0].Value)
 
-	result, err = stop.Inspect(t.Context(), root.SelectChild(6), 0, 10)
+	result, err = stop.InspectValue(t.Context(), root.SelectChild(6), 0, 10)
 	require.NoError(t, err)
 	require.Equal(t, "not stopped", result.Variable.Name)
 	require.Equal(t, "4 (src/4.c)", result.Children[0].Name)
 
-	_, err = stop.Inspect(t.Context(), root.SelectChild(99), 0, 10)
+	_, err = stop.InspectValue(t.Context(), root.SelectChild(99), 0, 10)
 	require.ErrorContains(t, err, "out of range")
-	_, err = stop.Evaluate(t.Context(), 4, 0, "x")
+	_, err = stop.EvaluateExpression(t.Context(), 4, 0, "x")
 	require.ErrorContains(t, err, "unreachable: node node-0")
 }
 

@@ -11,9 +11,9 @@ import (
 	"allstop/internal/safetext"
 )
 
-// Describe explains in one line why the build stopped, and what did not stop. It reads only the
+// DescribeStop explains in one line why the build stopped, and what did not stop. It reads only the
 // encoded snapshot, so it is cheap enough for the path to the stopped event.
-func (s *Stop) Describe() string {
+func (s *Stop) DescribeStop() string {
 	parts := []string{s.describeCause()}
 	if hitCount := s.CountHits(); hitCount > 1 {
 		parts = append(parts, FormatCount(hitCount, "thread")+" hit")

@@ -59,9 +59,9 @@ type queryKey struct {
 	start, count uint32
 }
 
-// Inspect returns the selected value and up to count of its children from index start. It cannot
+// InspectValue returns the selected value and up to count of its children from index start. It cannot
 // change the build. The result is shared and must not be mutated.
-func (s *Stop) Inspect(ctx context.Context, selector Selector, start, count uint32) (*pb.QueryResult, error) {
+func (s *Stop) InspectValue(ctx context.Context, selector Selector, start, count uint32) (*pb.QueryResult, error) {
 	result, err := s.queries.getValue(queryKey{selector, start, count}, func() (*pb.QueryResult, error) {
 		return s.runQuery(ctx, selector, &pb.Query{
 			Thread: selector.Thread, Frame: selector.Frame, Path: selector.decodePath(), Start: start, Count: count,
@@ -76,16 +76,16 @@ func (s *Stop) Inspect(ctx context.Context, selector Selector, start, count uint
 	return result, nil
 }
 
-// Evaluate returns the value of an expression in a frame of a stopped thread.
-func (s *Stop) Evaluate(ctx context.Context, thread, frame uint32, expression string) (*pb.Variable, error) {
-	result, err := s.Inspect(ctx, Selector{Scope: ScopeExpression, Thread: thread, Frame: frame, Expression: expression}, 0, 0)
+// EvaluateExpression returns the value of an expression in a frame of a stopped thread.
+func (s *Stop) EvaluateExpression(ctx context.Context, thread, frame uint32, expression string) (*pb.Variable, error) {
+	result, err := s.InspectValue(ctx, Selector{Scope: ScopeExpression, Thread: thread, Frame: frame, Expression: expression}, 0, 0)
 	return result.GetVariable(), err
 }
 
 // ListCompletions returns the names that can complete the last identifier of prefix.
 func (s *Stop) ListCompletions(ctx context.Context, thread, frame uint32, prefix string) ([]string, error) {
 	const completionLimit = 500
-	result, err := s.Inspect(ctx, Selector{Scope: scopeCompletions, Thread: thread, Frame: frame, Expression: prefix}, 0, completionLimit)
+	result, err := s.InspectValue(ctx, Selector{Scope: scopeCompletions, Thread: thread, Frame: frame, Expression: prefix}, 0, completionLimit)
 	var names []string
 	for _, child := range result.GetChildren() {
 		names = append(names, child.Name)

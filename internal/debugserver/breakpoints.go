@@ -74,7 +74,7 @@ func validateBreakpoints(request *pb.SetBreakpointsRequest) error {
 			return status.Errorf(codes.InvalidArgument, "breakpoint %d has neither a file and line nor a function", index)
 		}
 		if breakpoint.HitCondition != "" {
-			if _, err := hitcondition.Parse(breakpoint.HitCondition); err != nil {
+			if _, err := hitcondition.ParseCondition(breakpoint.HitCondition); err != nil {
 				return status.Error(codes.InvalidArgument, err.Error())
 			}
 		}
@@ -123,7 +123,7 @@ func (s *Server) indexBreakpointsLocked() {
 			active := previous[breakpoint.Id]
 			if active == nil {
 				// validateBreakpoints has refused every error but that for an empty condition.
-				condition, _ := hitcondition.Parse(breakpoint.HitCondition)
+				condition, _ := hitcondition.ParseCondition(breakpoint.HitCondition)
 				active = &activeBreakpoint{session: session, hitCondition: condition}
 			}
 			s.breakpoints[breakpoint.Id] = active

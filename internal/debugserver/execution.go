@@ -29,9 +29,9 @@ func (s *Server) Pause(ctx context.Context, user string, request *pb.SessionRequ
 				return nil, err
 			}
 		}
-		s.machine.Pause(user, time.Now())
+		s.machine.PauseBuild(user, time.Now())
 		if request.Session == "" && s.machine.GetHolder() == "" {
-			s.machine.Hold(user)
+			s.machine.HoldStop(user)
 			s.saver.holdVersion = s.requestSaveLocked()
 		}
 		s.flushLocked()
@@ -70,9 +70,9 @@ func (s *Server) Resume(ctx context.Context, user string, request *pb.ResumeRequ
 	}
 	action := "resumed the build"
 	if request.StepThread != 0 {
-		action, err = "stepped a thread", s.machine.Step(endedEpoch, request.StepThread, request.StepKind, time.Now())
+		action, err = "stepped a thread", s.machine.StepThread(endedEpoch, request.StepThread, request.StepKind, time.Now())
 	} else {
-		err = s.machine.Resume(endedEpoch, time.Now())
+		err = s.machine.ResumeBuild(endedEpoch, time.Now())
 	}
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
@@ -112,7 +112,7 @@ func (s *Server) Refresh(ctx context.Context, _ string, _ *pb.BuildRequest) (*pb
 	if _, err := s.waitForRevisionLocked(ctx, 0); err != nil {
 		return nil, err
 	}
-	s.machine.Refresh()
+	s.machine.RefreshStop()
 	s.flushLocked()
 	return s.machine.GetRevision().Snapshot, nil
 }

@@ -180,8 +180,8 @@ func (h *harness) PublishLogs(lines []*pb.LogLine) { h.lines = append(h.lines, l
 
 func (h *harness) HandleStateChange() {}
 
-// modify changes the fakes while nothing else runs, and waits for the consequences.
-func (h *harness) modify(change func()) {
+// modifyState changes the fakes while nothing else runs, and waits for the consequences.
+func (h *harness) modifyState(change func()) {
 	synctest.Wait()
 	h.mutex.Lock()
 	change()
@@ -191,7 +191,7 @@ func (h *harness) modify(change func()) {
 
 // hitBuiltin makes the node's thread call breakpoint().
 func (h *harness) hitBuiltin(index int) {
-	h.modify(func() {
+	h.modifyState(func() {
 		request := h.nodes[index].participant.AddHit(&pb.Hit{Thread: uint32(index + 1), Reason: pb.HitReason_HIT_REASON_BUILTIN}, 0)
 		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_StopRequest{StopRequest: request}})
 	})
@@ -207,7 +207,7 @@ func (h *harness) requireGates(expected epoch.Gate) {
 	}
 }
 
-func (h *harness) pause() *pb.Snapshot {
+func (h *harness) pauseBuild() *pb.Snapshot {
 	shown, err := h.server.Pause(h.t.Context(), "ada", &pb.SessionRequest{})
 	require.NoError(h.t, err)
 	return shown
@@ -220,7 +220,7 @@ type attachment struct {
 	disconnect context.CancelFunc
 }
 
-func (h *harness) attach(user, session string) *attachment {
+func (h *harness) attachSession(user, session string) *attachment {
 	ctx, cancel := context.WithCancel(h.t.Context())
 	a, server := &attachment{make(chan *pb.DebugEvent), make(chan error, 1), cancel}, h.server
 	go func() {

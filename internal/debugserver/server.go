@@ -214,8 +214,8 @@ func (s *Server) PrepareEnd() {
 	s.endLocked()
 }
 
-// Finish sends the last event to all sessions.
-func (s *Server) Finish(finalStatus *pb.BuildStatus) {
+// FinishSessions sends the last event to all sessions.
+func (s *Server) FinishSessions(finalStatus *pb.BuildStatus) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.endLocked()
@@ -224,7 +224,7 @@ func (s *Server) Finish(finalStatus *pb.BuildStatus) {
 }
 
 func (s *Server) endLocked() {
-	s.machine.End()
+	s.machine.EndBuild()
 	s.releaseOutputLocked()
 	s.flushLocked()
 }

@@ -32,7 +32,7 @@ func (h *harness) queryLocals(thread uint32) (string, error) {
 	return result.GetVariable().GetValue(), err
 }
 
-func (h *harness) resume() {
+func (h *harness) resumeBuild() {
 	require.NoError(h.t, h.server.Resume(h.t.Context(), "ada", &pb.ResumeRequest{}))
 }
 
@@ -42,14 +42,14 @@ func TestUndebuggedBuildWritesNothingToRaft(t *testing.T) {
 		h.startNextTerm()
 		h.requireGates(epoch.GateOpen)
 		require.Zero(t, h.writeCount)
-		require.EqualValues(t, 1, h.pause().Epoch)
+		require.EqualValues(t, 1, h.pauseBuild().Epoch)
 	})
 }
 
 func TestHitIsPublishedWhileRaftStalls(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		a := h.attach("ada", "a")
-		h.modify(func() { h.raftStalled = make(chan struct{}) })
+		a := h.attachSession("ada", "a")
+		h.modifyState(func() { h.raftStalled = make(chan struct{}) })
 		h.hitBuiltin(0)
 		require.Equal(t, []string{"running 0", "stopped 1.1"}, a.readEvents())
 
@@ -63,7 +63,7 @@ func TestHitIsPublishedWhileRaftStalls(t *testing.T) {
 
 func TestSessionsShareEpochsAndOwnBreakpoints(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		a, b := h.attach("ada", "a"), h.attach("bob", "b")
+		a, b := h.attachSession("ada", "a"), h.attachSession("bob", "b")
 		first, second := &pb.Breakpoint{File: "build.star", Line: 3}, &pb.Breakpoint{Function: "main"}
 		ids, err := h.setBreakpoints("a", first)
 		require.NoError(t, err)
@@ -81,7 +81,7 @@ func TestSessionsShareEpochsAndOwnBreakpoints(t *testing.T) {
 		require.NoError(t, <-a.result)
 
 		requireCode(t, codes.FailedPrecondition, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{Epoch: 7}))
-		h.resume()
+		h.resumeBuild()
 		require.Equal(t, []string{"running 0", "stopped 1.1", "running 1", "ada resumed the build, which ended epoch 1."}, b.readEvents())
 		require.Empty(t, h.nodes[1].breakpoints.Breakpoints)
 	})
@@ -90,10 +90,10 @@ func TestSessionsShareEpochsAndOwnBreakpoints(t *testing.T) {
 func TestLastDetachResumesUnlessHeld(t *testing.T) {
 	for _, hold := range []string{"none", "stay_stopped", "pause"} {
 		runTest(t, nil, func(t *testing.T, h *harness) {
-			h.attach("ada", "a")
+			h.attachSession("ada", "a")
 			h.hitBuiltin(1)
 			if hold == "pause" {
-				require.EqualValues(t, 1, h.pause().Epoch)
+				require.EqualValues(t, 1, h.pauseBuild().Epoch)
 			}
 			require.NoError(t, h.server.Detach(t.Context(), "ada", &pb.DetachRequest{Session: "a", StayStopped: hold == "stay_stopped"}))
 			if hold != "none" {
@@ -101,7 +101,7 @@ func TestLastDetachResumesUnlessHeld(t *testing.T) {
 				time.Sleep(time.Hour)
 				h.requireGates(epoch.GateClosed)
 				require.Equal(t, "ada", h.server.GetState().StoppedBy)
-				h.resume()
+				h.resumeBuild()
 			}
 			h.requireGates(epoch.GateOpen)
 			require.False(t, h.nodes[0].breakpoints.Attached)
@@ -111,10 +111,10 @@ func TestLastDetachResumesUnlessHeld(t *testing.T) {
 
 func TestVanishedSessionHasFiveMinutesToReturn(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		h.attach("ada", "a").disconnect()
+		h.attachSession("ada", "a").disconnect()
 		h.hitBuiltin(0)
 		time.Sleep(4 * time.Minute)
-		a := h.attach("ada", "a")
+		a := h.attachSession("ada", "a")
 		time.Sleep(time.Hour)
 		require.Equal(t, []string{"stopped 1.1"}, a.readEvents())
 		a.disconnect()
@@ -127,12 +127,12 @@ func TestVanishedSessionHasFiveMinutesToReturn(t *testing.T) {
 
 func TestLaunchedBuildWaitsForItsSession(t *testing.T) {
 	runTest(t, &pb.BuildOptions{DebugSession: "a"}, func(t *testing.T, h *harness) {
-		h.attach("bob", "b")
+		h.attachSession("bob", "b")
 		require.NoError(t, h.server.Start(t.Context(), "bob", &pb.SessionRequest{Session: "b"}))
-		h.pause()
-		h.resume()
+		h.pauseBuild()
+		h.resumeBuild()
 		h.startNextTerm()
-		h.attach("ada", "a")
+		h.attachSession("ada", "a")
 		_, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main"})
 		require.NoError(t, err)
 		h.requireGates(epoch.GateClosed)
@@ -150,8 +150,8 @@ func TestLaunchedBuildWaitsForItsSession(t *testing.T) {
 
 func TestSetBreakpointsWaitsForReachableNodes(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		h.attach("ada", "a")
-		h.modify(func() { h.nodes[1].silent = true })
+		h.attachSession("ada", "a")
+		h.modifyState(func() { h.nodes[1].silent = true })
 		result := startCall(func() error {
 			_, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main"})
 			return err
@@ -161,7 +161,7 @@ func TestSetBreakpointsWaitsForReachableNodes(t *testing.T) {
 		h.server.SetTopology(h.record.Shards, h.statuses)
 		require.NoError(t, <-result)
 
-		h.modify(func() { h.nodes[1].silent = false })
+		h.modifyState(func() { h.nodes[1].silent = false })
 		h.server.HandleSessionStart("node-1")
 		require.Len(t, h.nodes[1].breakpoints.Breakpoints, 1)
 	})
@@ -169,11 +169,11 @@ func TestSetBreakpointsWaitsForReachableNodes(t *testing.T) {
 
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		requireCode(t, codes.InvalidArgument, <-h.attach("ada", "").result)
+		requireCode(t, codes.InvalidArgument, <-h.attachSession("ada", "").result)
 		for index := range limits.DebugSessionCount {
-			h.attach("ada", fmt.Sprint(index))
+			h.attachSession("ada", fmt.Sprint(index))
 		}
-		requireCode(t, codes.ResourceExhausted, <-h.attach("ada", "excess").result)
+		requireCode(t, codes.ResourceExhausted, <-h.attachSession("ada", "excess").result)
 		for _, breakpoint := range []*pb.Breakpoint{
 			{File: "build.star"}, {Function: "main", HitCondition: "often"}, {Function: strings.Repeat("f", limits.BreakpointSetSize)},
 		} {
@@ -194,10 +194,10 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 
 func TestHitCountSpansNodesAndIgnoresRepeatedRequests(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		h.attach("ada", "a")
+		h.attachSession("ada", "a")
 		ids, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main", HitCondition: "2"})
 		require.NoError(t, err)
-		h.modify(func() {
+		h.modifyState(func() {
 			for _, node := range []int{0, 0, 1} {
 				h.sendToServer(node, &pb.NodeFrame{Kind: &pb.NodeFrame_HitCountRequest{HitCountRequest: &pb.HitCountRequest{Id: 1, BreakpointId: ids[0]}}})
 			}
@@ -209,13 +209,13 @@ func TestHitCountSpansNodesAndIgnoresRepeatedRequests(t *testing.T) {
 
 func TestOutputWaitsForResume(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		a := h.attach("ada", "a")
+		a := h.attachSession("ada", "a")
 		ids, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main", LogMessage: "x"})
 		require.NoError(t, err)
 		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 1}})
-		h.pause()
+		h.pauseBuild()
 		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 2}})
-		h.modify(func() {
+		h.modifyState(func() {
 			h.sendToServer(0, &pb.NodeFrame{Kind: &pb.NodeFrame_LogpointOutput{LogpointOutput: &pb.LogpointOutput{BreakpointId: ids[0], Text: "x"}}})
 		})
 		require.Equal(t, []string{"running 0", "lines to 1", "stopped 1.1"}, a.readEvents())
@@ -227,7 +227,7 @@ func TestOutputWaitsForResume(t *testing.T) {
 
 func TestInspectionsAreCachedUntilResume(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		h.pause()
+		h.pauseBuild()
 		for range 2 {
 			value, err := h.queryLocals(2)
 			require.NoError(t, err)
@@ -237,8 +237,8 @@ func TestInspectionsAreCachedUntilResume(t *testing.T) {
 			require.Len(t, messages, 2)
 		}
 		require.Equal(t, 2, h.nodes[1].requestCount)
-		h.resume()
-		h.pause()
+		h.resumeBuild()
+		h.pauseBuild()
 		value, err := h.queryLocals(2)
 		require.NoError(t, err)
 		require.Equal(t, "answer 3", value)
@@ -247,8 +247,8 @@ func TestInspectionsAreCachedUntilResume(t *testing.T) {
 
 func TestInspectionOfSilentNode(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		h.pause()
-		h.modify(func() { h.nodes[0].silent, h.nodes[1].silent = true, true })
+		h.pauseBuild()
+		h.modifyState(func() { h.nodes[0].silent, h.nodes[1].silent = true, true })
 		queried := startCall(func() error {
 			_, err := h.queryLocals(1)
 			return err
@@ -261,7 +261,7 @@ func TestInspectionOfSilentNode(t *testing.T) {
 		h.server.SetTopology(h.record.Shards, h.statuses)
 		requireCode(t, codes.Aborted, <-listed)
 
-		h.modify(func() { h.nodes[0].silent = false })
+		h.modifyState(func() { h.nodes[0].silent = false })
 		h.server.HandleSessionStart("node-0")
 		require.NoError(t, <-queried, "a request is repeated on a new node session")
 		messages, err := h.listMessages(2)
@@ -276,14 +276,14 @@ func TestRestartThreadReachesOwner(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
 		require.NoError(t, h.server.RestartThread(t.Context(), "ada", &pb.RestartThreadRequest{Thread: 2}))
 		require.Equal(t, 1, h.nodes[1].requestCount)
-		h.modify(func() { h.nodes[1].silent = true })
+		h.modifyState(func() { h.nodes[1].silent = true })
 		require.ErrorContains(t, h.server.RestartThread(t.Context(), "ada", &pb.RestartThreadRequest{Thread: 2}), "node-1 did not confirm")
 	})
 }
 
 func TestSessionThatDoesNotReadDelaysNobody(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		slow, fast := h.attach("ada", "slow"), h.attach("ada", "fast")
+		slow, fast := h.attachSession("ada", "slow"), h.attachSession("ada", "fast")
 		text, readCount := make([]byte, 1<<20), 0
 		for sequence := range uint64(40) {
 			h.server.AdmitLogs([]*pb.LogLine{{Sequence: sequence + 1, Text: text}})
@@ -301,7 +301,7 @@ func TestSessionThatDoesNotReadDelaysNobody(t *testing.T) {
 
 func TestStopSurvivesFailover(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		old := h.attach("ada", "a")
+		old := h.attachSession("ada", "a")
 		_, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main"})
 		require.NoError(t, err)
 		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 1}})
@@ -315,12 +315,12 @@ func TestStopSurvivesFailover(t *testing.T) {
 		requireCode(t, codes.Unavailable, <-old.result)
 		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 1}, {Sequence: 2}})
 		require.Len(t, h.lines, 1, "the log is as it was at the stop")
-		require.Equal(t, []string{"stopped 1.1"}, h.attach("ada", "a").readEvents())
+		require.Equal(t, []string{"stopped 1.1"}, h.attachSession("ada", "a").readEvents())
 		after, err := h.server.GetSnapshot(t.Context(), "ada", &pb.BuildRequest{})
 		require.NoError(t, err)
 		require.True(t, before.EqualVT(after), "before: %v\nafter: %v", before, after)
 
-		h.resume()
+		h.resumeBuild()
 		h.startNextTerm()
 		h.requireGates(epoch.GateOpen)
 		require.Len(t, h.nodes[0].breakpoints.Breakpoints, 1)
@@ -329,7 +329,7 @@ func TestStopSurvivesFailover(t *testing.T) {
 
 func TestHigherTermDeposesServer(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		h.pause()
+		h.pauseBuild()
 		h.server.HandleFrame("node-0", &pb.NodeFrame{Term: 2})
 		requireCode(t, codes.Unavailable, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{}))
 		h.requireGates(epoch.GateClosed)
@@ -338,9 +338,9 @@ func TestHigherTermDeposesServer(t *testing.T) {
 
 func TestUnknownStateFormatIsRefused(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		h.pause()
+		h.pauseBuild()
 		time.Sleep(time.Second)
-		h.modify(func() { h.record.DebugState, _ = (&pb.DebugState{FormatVersion: 2}).MarshalVT() })
+		h.modifyState(func() { h.record.DebugState, _ = (&pb.DebugState{FormatVersion: 2}).MarshalVT() })
 		h.startNextTerm()
 		require.ErrorContains(t, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{}), "format version 2")
 		require.Contains(t, h.server.GetState().WaitingReason, "format version 2")
@@ -350,13 +350,13 @@ func TestUnknownStateFormatIsRefused(t *testing.T) {
 
 func TestEndReachesSessionsAfterServerCloses(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
-		a := h.attach("ada", "a")
-		h.pause()
+		a := h.attachSession("ada", "a")
+		h.pauseBuild()
 		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 1}})
 		h.server.PrepareEnd()
 		_, err := h.server.Pause(t.Context(), "ada", &pb.SessionRequest{})
 		requireCode(t, codes.FailedPrecondition, err)
-		h.server.Finish(&pb.BuildStatus{})
+		h.server.FinishSessions(&pb.BuildStatus{})
 		h.cancel()
 		require.Equal(t, []string{"running 0", "stopped 1.1", "lines to 1", "ended"}, a.readEvents())
 		require.NoError(t, <-a.result)

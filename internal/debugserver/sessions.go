@@ -61,7 +61,7 @@ func (s *Server) Detach(ctx context.Context, user string, request *pb.DetachRequ
 		return err
 	}
 	if request.StayStopped {
-		s.machine.Hold(user)
+		s.machine.HoldStop(user)
 	}
 	s.log.Info("debug session detached", "user", user, "stay_stopped", request.StayStopped)
 	s.removeSessionLocked(session)
@@ -81,7 +81,7 @@ func (s *Server) Start(ctx context.Context, user string, request *pb.SessionRequ
 	if request.Session != s.launchSession {
 		return nil
 	}
-	s.machine.Start(time.Now())
+	s.machine.StartBuild(time.Now())
 	s.flushLocked()
 	s.host.HandleStateChange()
 	return s.saveLocked(ctx)
@@ -113,10 +113,10 @@ func (s *Server) openStream(ctx context.Context, user string, request *pb.Attach
 	session.cancelExpiry()
 	if session.stream != nil {
 		session.stream.events = nil
-		session.stream.end(errStreamReplaced)
+		session.stream.endStream(errStreamReplaced)
 	}
 	session.stream = &eventStream{carriesLogs: request.Logs, ready: wakeup.NewSignal()}
-	session.stream.push(s.describeStateLocked())
+	session.stream.pushEvent(s.describeStateLocked())
 	return session, session.stream, nil
 }
 
@@ -165,13 +165,13 @@ func (s *Server) scheduleExpiryLocked(session *session) {
 func (s *Server) removeSessionLocked(session *session) {
 	session.cancelExpiry()
 	if session.stream != nil {
-		session.stream.end(nil)
+		session.stream.endStream(nil)
 		session.stream = nil
 	}
 	delete(s.sessions, session.saved.Id)
 	s.applyBreakpointsLocked()
 	if session.saved.Id == s.launchSession {
-		s.machine.Start(time.Now())
+		s.machine.StartBuild(time.Now())
 		s.flushLocked()
 	}
 	s.host.HandleStateChange()

@@ -30,14 +30,14 @@ type eventStream struct {
 	ready    wakeup.Signal
 }
 
-func (e *eventStream) push(event *pb.DebugEvent) {
+func (e *eventStream) pushEvent(event *pb.DebugEvent) {
 	e.events = append(e.events, event)
 	e.size += estimateEventSize(event)
 	e.finished = e.finished || event.GetEnded() != nil
 	e.ready.NotifyReceiver()
 }
 
-func (e *eventStream) end(err error) {
+func (e *eventStream) endStream(err error) {
 	e.finished, e.endError = true, err
 	e.ready.NotifyReceiver()
 }
@@ -62,14 +62,14 @@ func (s *Server) enqueueLocked(session *session, event *pb.DebugEvent) {
 		return
 	}
 	if stream.size <= maxQueueSize || event.GetEnded() != nil {
-		stream.push(event)
+		stream.pushEvent(event)
 		return
 	}
 	queueOverflowCounter.Inc()
 	notice := newNotice("This debugger reads too slowly: %d events were dropped at the limit of %d MiB.", len(stream.events)+1, maxQueueSize>>20)
 	stream.events, stream.size = nil, 0
-	stream.push(notice)
-	stream.push(s.describeStateLocked())
+	stream.pushEvent(notice)
+	stream.pushEvent(s.describeStateLocked())
 }
 
 func (s *Server) describeStateLocked() *pb.DebugEvent {

@@ -58,7 +58,7 @@ func BenchmarkStop(b *testing.B) {
 			durations := map[string][]time.Duration{}
 			for b.Loop() {
 				f.HandleReservation(f.GetRequiredEpochLimit(), f.now)
-				f.pause()
+				f.pauseBuild()
 				var earlier, last time.Duration
 				for node, template := range reports {
 					for _, hit := range template.Hits {
@@ -77,7 +77,7 @@ func BenchmarkStop(b *testing.B) {
 				}
 				require.NoError(b, err)
 				require.True(b, shown.Complete && len(shown.Threads) == size[1] && len(shown.Hits) == 200 && shown.CutViolations == nil)
-				f.resume()
+				f.resumeBuild()
 			}
 			for name, values := range durations {
 				slices.Sort(values)

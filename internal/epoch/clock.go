@@ -10,13 +10,13 @@ type buildClock struct {
 	startTime time.Time
 }
 
-func (c buildClock) read(now time.Time) int64 {
+func (c buildClock) readNs(now time.Time) int64 {
 	if c.startTime.IsZero() {
 		return c.baseNs
 	}
 	return c.baseNs + int64(max(now.Sub(c.startTime), 0))
 }
 
-func (c *buildClock) start(now time.Time) { *c = buildClock{c.read(now), now} }
+func (c *buildClock) startAt(now time.Time) { *c = buildClock{c.readNs(now), now} }
 
-func (c *buildClock) stop(now time.Time) { *c = buildClock{baseNs: c.read(now)} }
+func (c *buildClock) stopAt(now time.Time) { *c = buildClock{baseNs: c.readNs(now)} }

@@ -121,7 +121,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	if config.Term > 1 {
 		c.phase, c.takeover = PhaseProbing, &takeover{deadline: now.Add(TakeoverTimeout)}
 	} else if c.started {
-		c.clock.start(now)
+		c.clock.startAt(now)
 	}
 	return c
 }
@@ -189,8 +189,8 @@ func (c *Coordinator) HandleReservation(epochLimit uint64, now time.Time) {
 	c.publishIfReady(now)
 }
 
-// Start lets main start, at once or at the next resume.
-func (c *Coordinator) Start(now time.Time) {
+// StartBuild lets main start, at once or at the next resume.
+func (c *Coordinator) StartBuild(now time.Time) {
 	if c.started {
 		return
 	}
@@ -200,8 +200,8 @@ func (c *Coordinator) Start(now time.Time) {
 	}
 }
 
-// End makes the coordinator ignore all later events. The nodes stay as they are.
-func (c *Coordinator) End() {
+// EndBuild makes the coordinator ignore all later events. The nodes stay as they are.
+func (c *Coordinator) EndBuild() {
 	c.phase, c.takeover, c.stop, c.step = PhaseEnded, nil, nil, nil
 }
 
@@ -221,7 +221,7 @@ func (c *Coordinator) SetBreakpoints(breakpoints *pb.BreakpointSet, now time.Tim
 	// A stopped node gets them with the directive that lets it run.
 	for _, m := range c.members {
 		if m.mayRun() {
-			c.direct(m, now)
+			c.sendDirective(m, now)
 		}
 	}
 }

@@ -94,18 +94,18 @@ func (f *fixture) advanceTime(duration time.Duration) {
 	f.collectEffects()
 }
 
-func (f *fixture) pause() {
-	f.Pause("ada", f.now)
+func (f *fixture) pauseBuild() {
+	f.PauseBuild("ada", f.now)
 	f.collectEffects()
 }
 
-func (f *fixture) resume() {
-	require.NoError(f.t, f.Resume(0, f.now))
+func (f *fixture) resumeBuild() {
+	require.NoError(f.t, f.ResumeBuild(0, f.now))
 	f.collectEffects()
 }
 
-func (f *fixture) step(thread uint32) *pb.Step {
-	require.NoError(f.t, f.Step(0, thread, pb.StepKind_STEP_KIND_OVER, f.now))
+func (f *fixture) stepThread(thread uint32) *pb.Step {
+	require.NoError(f.t, f.StepThread(0, thread, pb.StepKind_STEP_KIND_OVER, f.now))
 	f.collectEffects()
 	return f.getDirective(int(thread - 1)).Step
 }
@@ -128,7 +128,7 @@ func (f *fixture) sendReport(node int, report *pb.Report) {
 	f.collectEffects()
 }
 
-func (f *fixture) confirm(nodes ...int) {
+func (f *fixture) confirmNodes(nodes ...int) {
 	for _, node := range nodes {
 		f.sendReport(node, f.newReport(node))
 	}
@@ -166,8 +166,8 @@ func TestStormOpensOneEpoch(t *testing.T) {
 	require.Len(t, f.events[0].GetStopped().Hits, 150)
 	require.Equal(t, "node-149", f.events[0].GetStopped().Timing.SlowestNode)
 
-	require.ErrorContains(t, f.Resume(2, f.now), "epoch 2 is not open")
-	f.resume()
+	require.ErrorContains(t, f.ResumeBuild(2, f.now), "epoch 2 is not open")
+	f.resumeBuild()
 	require.EqualValues(t, 9, f.getDirective(149).ConsumedHitId)
 	f.HandleStopRequest("node-149", &pb.StopRequest{Sequence: requestSequence}, f.now)
 	require.Equal(t, epoch.PhaseRunning, f.GetPhase(), "a request from before the resume is stale")
@@ -175,8 +175,8 @@ func TestStormOpensOneEpoch(t *testing.T) {
 
 func TestSilentNodeDoesNotHangStop(t *testing.T) {
 	f := newFixture(t, 2)
-	f.pause()
-	f.confirm(0)
+	f.pauseBuild()
+	f.confirmNodes(0)
 	f.advanceTime(epoch.StopTimeout)
 	first := f.requireStop(1, 1, "s?")
 	original := first.CloneVT()
@@ -186,56 +186,56 @@ func TestSilentNodeDoesNotHangStop(t *testing.T) {
 	f.requireStop(1, 2, "su")
 	require.True(t, first.EqualVT(original), "a revision is immutable")
 
-	f.resume()
-	f.pause()
-	f.confirm(0)
+	f.resumeBuild()
+	f.pauseBuild()
+	f.confirmNodes(0)
 	f.requireStop(2, 1, "su")
 }
 
 func TestLateHitAppearsOnRefreshOrInNextEpoch(t *testing.T) {
 	for _, refreshes := range []bool{false, true} {
 		f := newFixture(t, 2)
-		f.pause()
-		f.confirm(0)
+		f.pauseBuild()
+		f.confirmNodes(0)
 		f.advanceTime(epoch.StopTimeout)
 		f.sendReport(1, f.newReport(1, newHit(4, 2)))
 		require.Contains(t, f.events[0].GetNotice(), "node-1 has confirmed the stop late")
 		f.requireStop(1, 1, "s?")
 		if refreshes {
-			f.Refresh()
-			f.Refresh()
+			f.RefreshStop()
+			f.RefreshStop()
 			require.Len(t, f.requireStop(1, 2, "ss").Hits, 1)
 		}
-		f.resume()
+		f.resumeBuild()
 		require.Equal(t, refreshes, f.getDirective(1).ConsumedHitId == 4)
 	}
 }
 
 func TestRefreshRejectsNodeThatBreaksCut(t *testing.T) {
 	f := newFixture(t, 3)
-	f.pause()
-	f.confirm(0)
+	f.pauseBuild()
+	f.confirmNodes(0)
 	f.advanceTime(epoch.StopTimeout)
 	report := f.newReport(1)
 	report.Shards[0].Accepted = []uint64{1}
 	f.sendReport(1, report)
-	f.confirm(2)
-	f.Refresh()
+	f.confirmNodes(2)
+	f.RefreshStop()
 	require.Empty(t, f.requireStop(1, 2, "s?s").CutViolations)
 }
 
 func TestSlowThreadIsAwaitedUntilDeadline(t *testing.T) {
 	f := newFixture(t, 1)
-	f.pause()
+	f.pauseBuild()
 	partial := f.newReport(0)
 	partial.Shards[0].Threads[0].State = pb.ThreadState_THREAD_STATE_UNCONFIRMED
 	f.sendReport(0, partial)
 	require.Equal(t, epoch.PhaseStopping, f.GetPhase())
 	f.advanceTime(epoch.StopTimeout)
 	f.requireStop(1, 1, "?")
-	f.confirm(0)
+	f.confirmNodes(0)
 	f.sendReport(0, partial)
-	f.Refresh()
+	f.RefreshStop()
 	f.requireStop(1, 2, "s")
 }
 
@@ -251,8 +251,8 @@ func TestStaleHitsDoNotLeaveBuildStopped(t *testing.T) {
 		require.Empty(t, f.events)
 		require.Equal(t, pb.Mode_MODE_RUN, f.getDirective(0).Mode)
 		require.EqualValues(t, 3, f.getDirective(0).ConsumedHitId)
-		f.pause()
-		f.confirm(0)
+		f.pauseBuild()
+		f.confirmNodes(0)
 		f.requireStop(1, 1, "s")
 	}
 }
@@ -260,7 +260,7 @@ func TestStaleHitsDoNotLeaveBuildStopped(t *testing.T) {
 func TestStopWaitsForSlowRequester(t *testing.T) {
 	f := newFixture(t, 2)
 	f.requestStop(1)
-	f.confirm(0)
+	f.confirmNodes(0)
 	f.advanceTime(epoch.StopTimeout)
 	f.sendReport(1, f.newReport(1, newHit(1, 2)))
 	require.Len(t, f.requireStop(1, 1, "ss").Hits, 1)
@@ -268,8 +268,8 @@ func TestStopWaitsForSlowRequester(t *testing.T) {
 
 func TestShardChangesDuringStop(t *testing.T) {
 	f := newFixture(t, 3)
-	f.pause()
-	f.confirm(0, 1, 2)
+	f.pauseBuild()
+	f.confirmNodes(0, 1, 2)
 
 	f.shards[0].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[0].Record.Peer}
 	f.addNode()
@@ -283,30 +283,30 @@ func TestShardChangesDuringStop(t *testing.T) {
 
 	f.nodes[2].Record = &pb.NodeRecord{Peer: &pb.Peer{Name: "node-2", Incarnation: 2}}
 	f.applyTopology()
-	f.confirm(2)
-	f.Refresh()
+	f.confirmNodes(2)
+	f.RefreshStop()
 	f.requireStop(1, 3, "sll")
 }
 
 func TestReportFromBeforeLostContactOrOwnershipIsNotShown(t *testing.T) {
 	f := newFixture(t, 3)
-	f.pause()
-	f.confirm(0, 1)
+	f.pauseBuild()
+	f.confirmNodes(0, 1)
 	f.nodes[0].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 	f.shards[1].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[2].Record.Peer}
 	f.applyTopology()
 	f.shards[1].Current = &pb.LogConfiguration{Generation: 3, Owner: f.nodes[1].Record.Peer}
 	f.applyTopology()
-	f.confirm(1, 2)
+	f.confirmNodes(1, 2)
 	f.requireStop(1, 1, "uls")
 }
 
 func TestPauseOfNewBuildWaitsForMain(t *testing.T) {
 	f := newFixture(t, 0)
-	f.pause()
+	f.pauseBuild()
 	f.addNode()
 	f.applyTopology()
-	f.confirm(0)
+	f.confirmNodes(0)
 	f.requireStop(1, 1, "s")
 }
 
@@ -314,7 +314,7 @@ func TestUnreportedShardIsQueuedOnlyInFirstGeneration(t *testing.T) {
 	f := newFixture(t, 2)
 	f.shards[1].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[1].Record.Peer}
 	f.applyTopology()
-	f.pause()
+	f.pauseBuild()
 	f.sendReport(0, &pb.Report{Sequence: f.getDirective(0).Sequence})
 	f.sendReport(1, &pb.Report{Sequence: f.getDirective(1).Sequence})
 	require.Equal(t, pb.Activity_ACTIVITY_QUEUED, f.requireStop(1, 1, "sl").Threads[0].Activity)
@@ -323,7 +323,7 @@ func TestUnreportedShardIsQueuedOnlyInFirstGeneration(t *testing.T) {
 func TestClockIgnoresStopsAndLateNodes(t *testing.T) {
 	f := newFixture(t, 2)
 	f.advanceTime(time.Second)
-	f.pause()
+	f.pauseBuild()
 	f.advanceTime(5 * time.Millisecond)
 	for node, clock := range []time.Duration{1003 * time.Millisecond, 3 * time.Second} {
 		report := f.newReport(node)
@@ -331,7 +331,7 @@ func TestClockIgnoresStopsAndLateNodes(t *testing.T) {
 		f.sendReport(node, report)
 	}
 	f.advanceTime(time.Minute)
-	f.resume()
+	f.resumeBuild()
 	require.EqualValues(t, 1003*time.Millisecond, f.getDirective(0).ClockNs)
 
 	f.advanceTime(time.Second)
@@ -343,12 +343,12 @@ func TestClockIgnoresStopsAndLateNodes(t *testing.T) {
 func TestStepInvolvesOnlyItsNode(t *testing.T) {
 	f := newFixture(t, 3)
 	f.requestStop(1)
-	f.confirm(0)
+	f.confirmNodes(0)
 	f.sendReport(1, f.newReport(1, newHit(1, 2)))
 	f.advanceTime(epoch.StopTimeout)
-	require.ErrorContains(t, f.Step(1, 3, pb.StepKind_STEP_KIND_IN, f.now), "thread 3 is not stopped")
+	require.ErrorContains(t, f.StepThread(1, 3, pb.StepKind_STEP_KIND_IN, f.now), "thread 3 is not stopped")
 
-	step := f.step(1)
+	step := f.stepThread(1)
 	require.Equal(t, []string{"node-0"}, f.directedNodes)
 	f.requestStop(0)
 	require.Equal(t, []string{"node-0"}, f.directedNodes)
@@ -362,9 +362,9 @@ func TestStepInvolvesOnlyItsNode(t *testing.T) {
 func TestBlockedStepRunsBuildUntilNextStop(t *testing.T) {
 	for _, completes := range []bool{true, false} {
 		f := newFixture(t, 2)
-		f.pause()
-		f.confirm(0, 1)
-		step := f.step(1)
+		f.pauseBuild()
+		f.confirmNodes(0, 1)
+		step := f.stepThread(1)
 		f.HandleStepBlocked(&pb.StepBlocked{StepId: step.Id}, f.now)
 		f.collectEffects()
 		require.Equal(t, pb.Mode_MODE_RUN, f.getDirective(1).Mode)
@@ -375,19 +375,19 @@ func TestBlockedStepRunsBuildUntilNextStop(t *testing.T) {
 			hit = &pb.Hit{Id: 1, Thread: 2, Reason: pb.HitReason_HIT_REASON_STEP, StepId: step.Id}
 		}
 		f.requestStop(1)
-		f.confirm(0)
+		f.confirmNodes(0)
 		f.sendReport(1, f.newReport(1, hit))
 		require.Equal(t, !completes, f.requireStop(2, 1, "ss").StepCancelled)
-		f.resume()
+		f.resumeBuild()
 		require.Nil(t, f.getDirective(0).Step)
 	}
 }
 
 func TestStepEndsWhenItsNodeFallsSilent(t *testing.T) {
 	f := newFixture(t, 2)
-	f.pause()
-	f.confirm(0, 1)
-	f.step(1)
+	f.pauseBuild()
+	f.confirmNodes(0, 1)
+	f.stepThread(1)
 	f.nodes[0].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 	f.applyTopology()
 	require.True(t, f.requireStop(2, 1, "us").StepCancelled)
@@ -395,9 +395,9 @@ func TestStepEndsWhenItsNodeFallsSilent(t *testing.T) {
 
 func TestStopEndsAtMaxStopDuration(t *testing.T) {
 	f := newFixture(t, 1)
-	f.pause()
-	f.Hold("ada")
-	f.confirm(0)
+	f.pauseBuild()
+	f.HoldStop("ada")
+	f.confirmNodes(0)
 	f.advanceTime(time.Hour - 1)
 	f.requireStop(1, 1, "s")
 	f.advanceTime(1)
@@ -408,14 +408,14 @@ func TestStopEndsAtMaxStopDuration(t *testing.T) {
 func TestEpochsAreReservedAhead(t *testing.T) {
 	f := newFixture(t, 1)
 	for expected := uint64(1); expected <= epoch.ReservationSize; expected++ {
-		f.pause()
-		f.confirm(0)
+		f.pauseBuild()
+		f.confirmNodes(0)
 		f.requireStop(expected, 1, "s")
-		f.resume()
+		f.resumeBuild()
 		require.Greater(t, f.GetRequiredEpochLimit(), expected+epoch.ReservationSize/4)
 	}
-	f.pause()
-	f.confirm(0)
+	f.pauseBuild()
+	f.confirmNodes(0)
 	require.Equal(t, epoch.PhaseStopping, f.GetPhase(), "an epoch that Raft does not hold is not published")
 	f.HandleReservation(f.GetRequiredEpochLimit(), f.now)
 	f.requireStop(epoch.ReservationSize+1, 1, "s")
@@ -428,12 +428,12 @@ func newStoppedStatus() *pb.GateStatus {
 func TestSuccessorKeepsRevisionOnlyIfNothingRan(t *testing.T) {
 	for runCount, expectedEpoch := range map[uint64]uint64{1: 1, 2: epoch.ReservationSize + 1} {
 		f := newFixture(t, 2)
-		f.pause()
-		f.confirm(0, 1)
+		f.pauseBuild()
+		f.confirmNodes(0, 1)
 		before := f.GetRevision().Snapshot
 		f.failOver(f.ExportState()(), newStoppedStatus(), newStoppedStatus())
 		require.Nil(t, f.GetRevision(), "nothing is shown before the nodes confirm in this term")
-		f.confirm(0)
+		f.confirmNodes(0)
 		report := f.newReport(1)
 		report.RunCount = runCount
 		f.sendReport(1, report)
@@ -444,7 +444,7 @@ func TestSuccessorKeepsRevisionOnlyIfNothingRan(t *testing.T) {
 func TestSuccessorCompletesInterruptedResume(t *testing.T) {
 	f := newFixture(t, 2)
 	f.requestStop(1)
-	f.confirm(0)
+	f.confirmNodes(0)
 	f.sendReport(1, f.newReport(1, newHit(6, 2)))
 	f.failOver(f.ExportState()(), &pb.GateStatus{Mode: pb.Mode_MODE_RUN, Epoch: 1, RunCount: 2}, newStoppedStatus())
 	require.Equal(t, pb.Mode_MODE_RUN, f.getDirective(1).Mode)
@@ -456,7 +456,7 @@ func TestSuccessorNeverResumesNodeThatItHasNotProbed(t *testing.T) {
 	f.failOver(f.ExportState()(), &pb.GateStatus{Mode: pb.Mode_MODE_RUN, RunCount: 1})
 	f.advanceTime(epoch.TakeoverTimeout)
 	f.answerProbe(1, newStoppedStatus())
-	f.confirm(0, 1)
+	f.confirmNodes(0, 1)
 	f.requireStop(epoch.ReservationSize+1, 1, "ss")
 }
 
@@ -465,6 +465,6 @@ func TestSuccessorDoesNotClaimCompleteStopBesideUnknownShard(t *testing.T) {
 	f.config.ListThreads = func(uint32) []*pb.ThreadInfo { return nil }
 	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 	f.failOver(f.ExportState()(), newStoppedStatus())
-	f.confirm(0)
+	f.confirmNodes(0)
 	require.False(t, f.requireStop(epoch.ReservationSize+1, 1, "s").Complete)
 }

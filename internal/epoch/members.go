@@ -79,7 +79,7 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 	}
 	c.updateOwnership(shards)
 	for _, m := range c.updateMembers(nodes) {
-		c.direct(m, now)
+		c.sendDirective(m, now)
 	}
 	if c.step != nil && c.stop == nil && !c.isStepReachable() {
 		c.openEpoch(&stop{required: true}, now)
@@ -93,7 +93,7 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 func (c *Coordinator) HandleSessionStart(node string, now time.Time) {
 	if m := c.findMember(node); m != nil {
 		m.invalidateBreakpoints()
-		c.direct(m, now)
+		c.sendDirective(m, now)
 	}
 }
 
@@ -199,13 +199,13 @@ func (c *Coordinator) directChanged(now time.Time) {
 	c.effects.Directives = slices.Grow(c.effects.Directives, len(c.members))
 	for _, m := range c.members {
 		if c.chooseMode(m) != m.mode {
-			c.direct(m, now)
+			c.sendDirective(m, now)
 		}
 	}
 }
 
-// direct sends the member its absolute state, under a new sequence.
-func (c *Coordinator) direct(m *member, now time.Time) {
+// sendDirective sends the member its absolute state, under a new sequence.
+func (c *Coordinator) sendDirective(m *member, now time.Time) {
 	mode := c.chooseMode(m)
 	if mode == pb.Mode_MODE_UNSPECIFIED {
 		return
@@ -229,7 +229,7 @@ func (c *Coordinator) direct(m *member, now time.Time) {
 	}
 	switch {
 	case mode != pb.Mode_MODE_STOP:
-		directive.ClockNs = c.clock.read(now)
+		directive.ClockNs = c.clock.readNs(now)
 	case c.phase == PhaseStepping:
 		// A node that joins now is stopped for the epoch that the step leads to.
 		directive.Epoch = c.nextEpoch

@@ -17,8 +17,8 @@ type step struct {
 	blocked bool
 }
 
-// Resume ends the published epoch, which must be epoch unless that is 0.
-func (c *Coordinator) Resume(epoch uint64, now time.Time) error {
+// ResumeBuild ends the published epoch, which must be epoch unless that is 0.
+func (c *Coordinator) ResumeBuild(epoch uint64, now time.Time) error {
 	if err := c.CheckEpoch(epoch); err != nil {
 		return err
 	}
@@ -41,9 +41,9 @@ func (c *Coordinator) IsRenumbered(epoch uint64) bool {
 	return c.config.State.HeldBy != "" && len(c.stop.view.Snapshot.Hits) == 0
 }
 
-// Step ends the published epoch, as Resume does, for one thread. Only its node gets a directive;
+// StepThread ends the published epoch, as Resume does, for one thread. Only its node gets a directive;
 // the next epoch reuses the reports of all others.
-func (c *Coordinator) Step(epoch uint64, thread uint32, kind pb.StepKind, now time.Time) error {
+func (c *Coordinator) StepThread(epoch uint64, thread uint32, kind pb.StepKind, now time.Time) error {
 	if err := c.CheckEpoch(epoch); err != nil {
 		return err
 	}
@@ -109,10 +109,10 @@ func (c *Coordinator) endEpoch() {
 func (c *Coordinator) runAll(now time.Time) {
 	c.phase, c.resumedEpoch = PhaseRunning, c.endedEpoch
 	if c.started {
-		c.clock.start(now)
+		c.clock.startAt(now)
 	}
 	for _, m := range c.members {
-		c.direct(m, now)
+		c.sendDirective(m, now)
 	}
 }
 

@@ -51,8 +51,8 @@ func (c *Coordinator) GetStopTime() time.Time {
 	return time.Unix(0, c.stop.view.Snapshot.Timing.OpenUnixNs)
 }
 
-// Refresh publishes a revision that admits the late reports, if there is a stop and that shows anything new.
-func (c *Coordinator) Refresh() {
+// RefreshStop publishes a revision that admits the late reports, if there is a stop and that shows anything new.
+func (c *Coordinator) RefreshStop() {
 	if c.phase != PhaseStopped {
 		return
 	}
@@ -213,7 +213,7 @@ func (c *Coordinator) mergeView(v *view, shards []snapshot.Shard, publishedHits 
 			}
 		}
 	}
-	v.Revision = snapshot.Merge(shards, hits)
+	v.Revision = snapshot.MergeReports(shards, hits)
 	v.Snapshot.Build, v.Snapshot.Nodes = c.config.Build, nodes
 	for id, shard := range shards {
 		if shard.Report != nil {

@@ -35,7 +35,7 @@ type observation struct {
 	stoppingSince time.Time
 }
 
-func (s *simulation) fail(format string, arguments ...any) {
+func (s *simulation) failTest(format string, arguments ...any) {
 	s.t.Helper()
 	s.t.Fatalf("%s\nreplay: go test ./internal/epoch -run Simulation -seed %d", fmt.Sprintf(format, arguments...), s.seed)
 }
@@ -43,10 +43,10 @@ func (s *simulation) fail(format string, arguments ...any) {
 // checkThreadMayRun: no thread runs between being shown as stopped and a user's resume, also across failovers.
 func (s *simulation) checkThreadMayRun(node *simulatedNode, thread *simulatedThread) {
 	if s.history.promisedThreads[thread.info.Id] {
-		s.fail("thread %d runs on %s after it was shown as stopped", thread.info.Id, node.peer.Name)
+		s.failTest("thread %d runs on %s after it was shown as stopped", thread.info.Id, node.peer.Name)
 	}
 	if revision := s.getCurrent().GetRevision(); revision != nil && revision.FindThread(thread.info.Id).GetState() == stateStopped {
-		s.fail("thread %d runs on %s while epoch %d shows it as stopped", thread.info.Id, node.peer.Name, revision.Snapshot.Epoch)
+		s.failTest("thread %d runs on %s while epoch %d shows it as stopped", thread.info.Id, node.peer.Name, revision.Snapshot.Epoch)
 	}
 }
 
@@ -57,7 +57,7 @@ func (s *simulation) checkConsumedHit(hit *pb.Hit) {
 		return
 	}
 	if s.lastBreakpointID == 1 || len(s.coordinators) == 1 && hit.BreakpointIds[0] == s.lastBreakpointID {
-		s.fail("hit %v was consumed without being published", hit)
+		s.failTest("hit %v was consumed without being published", hit)
 	}
 }
 
@@ -67,7 +67,7 @@ func (s *simulation) checkDirective(c *simulatedCoordinator, directive *pb.Direc
 		return
 	}
 	if elapsed := s.now.Sub(time.Unix(1000, 0)); directive.ClockNs < c.observation.runClockNs || directive.ClockNs > int64(elapsed) {
-		s.fail("the clock is %d after %d, when %v have passed", directive.ClockNs, c.observation.runClockNs, elapsed)
+		s.failTest("the clock is %d after %d, when %v have passed", directive.ClockNs, c.observation.runClockNs, elapsed)
 	}
 	c.observation.runClockNs = directive.ClockNs
 }
@@ -92,16 +92,16 @@ func (s *simulation) checkNumbering(c *simulatedCoordinator, shown *pb.Snapshot)
 	case last.GetEpoch() == shown.Epoch:
 		s.coverage["later revision"]++
 		if shown.Revision != last.Revision+1 {
-			s.fail("revision %d follows revision %d", shown.Revision, last.Revision)
+			s.failTest("revision %d follows revision %d", shown.Revision, last.Revision)
 		}
 	case firstTerm != 0:
 		s.coverage["kept epoch"]++
 		if earlier := s.history.revisions[[2]uint64{shown.Epoch, uint64(shown.Revision)}]; !slices.EqualFunc(earlier.GetThreads(), shown.Threads, (*pb.SnapshotThread).EqualVT) ||
 			!slices.EqualFunc(earlier.Stacks, shown.Stacks, (*pb.Stack).EqualVT) {
-			s.fail("term %d published epoch %d of term %d with other content", c.term, shown.Epoch, firstTerm)
+			s.failTest("term %d published epoch %d of term %d with other content", c.term, shown.Epoch, firstTerm)
 		}
 	case shown.Epoch <= last.GetEpoch() || c.term == 1 && shown.Epoch != last.GetEpoch()+1 || shown.Epoch > s.savedEpochLimit:
-		s.fail("epoch %d follows epoch %d, with the limit %d", shown.Epoch, last.GetEpoch(), s.savedEpochLimit)
+		s.failTest("epoch %d follows epoch %d, with the limit %d", shown.Epoch, last.GetEpoch(), s.savedEpochLimit)
 	default:
 		s.history.epochTerms[shown.Epoch] = c.term
 	}
@@ -117,7 +117,7 @@ func (s *simulation) checkHits(c *simulatedCoordinator, shown *pb.Snapshot) {
 	}
 	for _, hit := range shown.Hits {
 		if earlier := c.observation.hitEpochs[hit.TimeUnixNs]; earlier != 0 && earlier != shown.Epoch {
-			s.fail("hit %v appears in epochs %d and %d", hit, earlier, shown.Epoch)
+			s.failTest("hit %v appears in epochs %d and %d", hit, earlier, shown.Epoch)
 		}
 		c.observation.hitEpochs[hit.TimeUnixNs], s.history.hitEpochs[hit.TimeUnixNs] = shown.Epoch, shown.Epoch
 		if hit.StepId != 0 {
@@ -131,14 +131,14 @@ func (s *simulation) checkHits(c *simulatedCoordinator, shown *pb.Snapshot) {
 		s.coverage["cancelled step"]++
 	}
 	if len(shown.Hits) == 0 && shown.PausedBy == "" && !shown.StepCancelled && c.term == 1 {
-		s.fail("epoch %d has no cause", shown.Epoch)
+		s.failTest("epoch %d has no cause", shown.Epoch)
 	}
 }
 
 // checkThreads: each thread appears once, a stopped one where it really is, and the cut is consistent.
 func (s *simulation) checkThreads(c *simulatedCoordinator, shown *pb.Snapshot) {
 	if len(shown.Threads) != 2*len(s.shards) {
-		s.fail("epoch %d lists %d threads", shown.Epoch, len(shown.Threads))
+		s.failTest("epoch %d lists %d threads", shown.Epoch, len(shown.Threads))
 	}
 	if !shown.Complete {
 		s.coverage["partial stop"]++
@@ -149,7 +149,7 @@ func (s *simulation) checkThreads(c *simulatedCoordinator, shown *pb.Snapshot) {
 		return
 	}
 	if len(shown.CutViolations) > 0 {
-		s.fail("epoch %d breaks the cut: %v", shown.Epoch, shown.CutViolations)
+		s.failTest("epoch %d breaks the cut: %v", shown.Epoch, shown.CutViolations)
 	}
 	for _, shard := range s.shards {
 		pendingCount := uint64(0)
@@ -157,7 +157,7 @@ func (s *simulation) checkThreads(c *simulatedCoordinator, shown *pb.Snapshot) {
 			pendingCount += sender.sent[shard.id]
 		}
 		if listed := shown.Threads[shard.id].PendingCount; shown.Complete && uint64(listed) != pendingCount {
-			s.fail("thread %d has %d pending messages, expected %d", shard.id+1, listed, pendingCount)
+			s.failTest("thread %d has %d pending messages, expected %d", shard.id+1, listed, pendingCount)
 		}
 		for _, thread := range shard.threads {
 			listed := shown.Threads[thread.info.Id-1]
@@ -165,7 +165,7 @@ func (s *simulation) checkThreads(c *simulatedCoordinator, shown *pb.Snapshot) {
 				continue
 			}
 			if frames := shown.Stacks[listed.Stack].Frames; shard.host == nil || !slices.Equal(frames, []uint32{0, thread.progress}) {
-				s.fail("thread %d is shown as stopped at %v, but is at line %d", thread.info.Id, frames, thread.progress)
+				s.failTest("thread %d is shown as stopped at %v, but is at line %d", thread.info.Id, frames, thread.progress)
 			}
 			s.history.promisedThreads[thread.info.Id] = true
 		}
@@ -182,7 +182,7 @@ func (s *simulation) checkSilentNodes(c *simulatedCoordinator, statuses []*pb.No
 		name := revision.Snapshot.Nodes[thread.Node].Name
 		status := statuses[slices.IndexFunc(statuses, func(status *pb.NodeStatus) bool { return status.Record.Peer.Name == name })]
 		if status.Health != pb.NodeHealth_NODE_HEALTH_ALIVE && thread.State < pb.ThreadState_THREAD_STATE_UNREACHABLE {
-			s.fail("thread %d is %v on the silent node %s", thread.Info.Id, thread.State, name)
+			s.failTest("thread %d is %v on the silent node %s", thread.Info.Id, thread.State, name)
 		}
 	}
 }
@@ -196,21 +196,21 @@ func (s *simulation) checkStopDuration(c *simulatedCoordinator) {
 	case since.IsZero():
 		*since = s.now
 	case s.now.Sub(*since) > 5*time.Second:
-		s.fail("the stop has been open since %v", *since)
+		s.failTest("the stop has been open since %v", *since)
 	}
 }
 
 // checkBuildRuns: once the faults and hits have ended and the user resumes each stop, every thread runs.
 func (s *simulation) checkBuildRuns() {
 	if c := s.getCurrent(); c.GetPhase() != epoch.PhaseRunning || !c.AreBreakpointsApplied() {
-		s.fail("the coordinator ends in phase %d, with breakpoints applied: %t", c.GetPhase(), c.AreBreakpointsApplied())
+		s.failTest("the coordinator ends in phase %d, with breakpoints applied: %t", c.GetPhase(), c.AreBreakpointsApplied())
 	}
 	for _, shard := range s.shards {
 		if shard.host == nil || shard.host.participant.GetGate() != epoch.GateOpen {
-			s.fail("shard %d does not run at the end", shard.id)
+			s.failTest("shard %d does not run at the end", shard.id)
 		}
 		if !shard.host.breakpoints.EqualVT(s.getCurrent().breakpoints) {
-			s.fail("%s ends with the breakpoints %v", shard.host.peer.Name, shard.host.breakpoints)
+			s.failTest("%s ends with the breakpoints %v", shard.host.peer.Name, shard.host.breakpoints)
 		}
 	}
 }

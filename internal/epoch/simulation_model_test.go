@@ -103,7 +103,7 @@ func (s *simulation) applyDirective(node *simulatedNode, term uint64, directive 
 	}
 	if effects.ReportDue {
 		node.reportTerm = term
-		s.schedule(s.drawDelay(), func() { s.sendReport(node) })
+		s.scheduleEvent(s.drawDelay(), func() { s.sendReport(node) })
 	}
 }
 

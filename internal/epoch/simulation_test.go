@@ -31,12 +31,12 @@ const (
 // partition, crash and failover. simulation_checks_test.go holds the assertions.
 func TestSimulation(t *testing.T) {
 	if *replaySeed != 0 {
-		newSimulation(t, *replaySeed, map[string]int{}).run()
+		newSimulation(t, *replaySeed, map[string]int{}).runEvents()
 		return
 	}
 	coverage := map[string]int{}
 	for seed := range uint64(*scheduleCount) {
-		newSimulation(t, seed+1, coverage).run()
+		newSimulation(t, seed+1, coverage).runEvents()
 	}
 	t.Logf("coverage: %v", coverage)
 	for _, name := range []string{"partial stop", "later revision", "step", "cancelled step", "kept epoch", "stop by deposed coordinator", "several hits"} {
@@ -130,14 +130,14 @@ func (s *simulation) newBreakpoints() *pb.BreakpointSet {
 	return &pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: s.lastBreakpointID}}}
 }
 
-func (s *simulation) run() {
+func (s *simulation) runEvents() {
 	s.startCoordinator()
 	for _, shard := range s.shards {
-		s.repeat(60*time.Millisecond, func() { s.runShard(shard) })
+		s.repeatEvent(60*time.Millisecond, func() { s.runShard(shard) })
 	}
-	s.repeat(300*time.Millisecond, s.updateVerdicts)
-	s.repeat(300*time.Millisecond, s.actAsUser)
-	s.repeat(time.Duration(200+s.random.IntN(2000))*time.Millisecond, s.injectFault)
+	s.repeatEvent(300*time.Millisecond, s.updateNodeHealth)
+	s.repeatEvent(300*time.Millisecond, s.actAsUser)
+	s.repeatEvent(time.Duration(200+s.random.IntN(2000))*time.Millisecond, s.injectFault)
 	s.runFor(faultDuration)
 	s.faulty = false
 	s.runFor(recoveryDuration - 2*time.Second)
@@ -156,17 +156,17 @@ func (s *simulation) runFor(duration time.Duration) {
 	s.now = end
 }
 
-// schedule runs events with equal times in the order of the calls.
-func (s *simulation) schedule(delay time.Duration, run func()) {
+// scheduleEvent runs events with equal times in the order of the calls.
+func (s *simulation) scheduleEvent(delay time.Duration, run func()) {
 	event := simulatedEvent{s.now.Add(delay), run}
 	index, _ := slices.BinarySearchFunc(s.events, event, func(a, b simulatedEvent) int { return b.time.Compare(a.time) })
 	s.events = slices.Insert(s.events, index, event)
 }
 
-func (s *simulation) repeat(meanInterval time.Duration, run func()) {
-	s.schedule(meanInterval/2+time.Duration(s.random.Int64N(int64(meanInterval))), func() {
+func (s *simulation) repeatEvent(meanInterval time.Duration, run func()) {
+	s.scheduleEvent(meanInterval/2+time.Duration(s.random.Int64N(int64(meanInterval))), func() {
 		run()
-		s.repeat(meanInterval, run)
+		s.repeatEvent(meanInterval, run)
 	})
 }
 
@@ -180,7 +180,7 @@ func (s *simulation) drawDelay() time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit)))
 }
 
-func (s *simulation) trace(format string, arguments ...any) {
+func (s *simulation) logEvent(format string, arguments ...any) {
 	if *replaySeed != 0 {
 		s.t.Logf("%s %s", s.now.Format("05.000"), fmt.Sprintf(format, arguments...))
 	}
@@ -197,8 +197,8 @@ func (s *simulation) findNode(peer *pb.Peer) *simulatedNode {
 
 func (s *simulation) getCurrent() *simulatedCoordinator { return s.coordinators[len(s.coordinators)-1] }
 
-// transmit delivers a frame in order, sometimes twice, unless the link fails first.
-func (s *simulation) transmit(link *simulatedLink, lastTime *time.Time, deliver func()) {
+// transmitFrame delivers a frame in order, sometimes twice, unless the link fails first.
+func (s *simulation) transmitFrame(link *simulatedLink, lastTime *time.Time, deliver func()) {
 	if !link.silentSince.IsZero() {
 		return
 	}
@@ -210,9 +210,9 @@ func (s *simulation) transmit(link *simulatedLink, lastTime *time.Time, deliver 
 	}
 	delay := max(s.drawDelay(), lastTime.Sub(s.now))
 	*lastTime = s.now.Add(delay)
-	s.schedule(delay, deliverUnlessReset)
+	s.scheduleEvent(delay, deliverUnlessReset)
 	if s.faulty && s.drawChance(0.05) {
-		s.schedule(delay+s.drawDelay(), deliverUnlessReset)
+		s.scheduleEvent(delay+s.drawDelay(), deliverUnlessReset)
 	}
 }
 
@@ -222,8 +222,8 @@ func (s *simulation) sendToCoordinator(node *simulatedNode, term uint64, frame *
 	}
 	c, name := s.coordinators[term-1], node.peer.Name
 	frame.Term = node.participant.GetTerm()
-	s.transmit(c.links[name], &c.links[name].toCoordinatorTime, func() {
-		s.trace("term %d receives from %s: %v", term, name, frame)
+	s.transmitFrame(c.links[name], &c.links[name].toCoordinatorTime, func() {
+		s.logEvent("term %d receives from %s: %v", term, name, frame)
 		c.stopped = c.stopped || frame.Term > term
 		s.applyEvent(c, func() {
 			switch kind := frame.Kind.(type) {
@@ -251,19 +251,19 @@ func (s *simulation) applyEvent(c *simulatedCoordinator, handle func()) {
 	for _, outgoing := range effects.Directives {
 		s.checkDirective(c, outgoing.Directive)
 		link, peer := c.links[outgoing.Node], c.peers[outgoing.Node]
-		s.transmit(link, &link.toNodeTime, func() {
+		s.transmitFrame(link, &link.toNodeTime, func() {
 			if node := s.findNode(peer); node != nil {
-				s.trace("%s receives from term %d: %v", peer.Name, c.term, outgoing.Directive)
+				s.logEvent("%s receives from term %d: %v", peer.Name, c.term, outgoing.Directive)
 				s.applyDirective(node, c.term, outgoing.Directive)
 			}
 		})
 	}
 	for _, event := range effects.Events {
-		s.trace("term %d publishes: %v", c.term, event)
+		s.logEvent("term %d publishes: %v", c.term, event)
 		s.checkEvent(c, event)
 	}
 	if deadline := c.GetDeadline(); !deadline.IsZero() && !deadline.Equal(previousDeadline) {
-		s.schedule(deadline.Sub(s.now), func() { s.applyEvent(c, func() { c.HandleTimeout(s.now) }) })
+		s.scheduleEvent(deadline.Sub(s.now), func() { s.applyEvent(c, func() { c.HandleTimeout(s.now) }) })
 	}
 	if len(effects.Events) > 0 || c.GetRequiredEpochLimit() > s.savedEpochLimit {
 		s.saveState(c)
@@ -276,7 +276,7 @@ func (s *simulation) saveState(c *simulatedCoordinator) {
 		return
 	}
 	c.saving = true
-	s.schedule(20*time.Millisecond+s.drawDelay(), func() {
+	s.scheduleEvent(20*time.Millisecond+s.drawDelay(), func() {
 		c.saving = false
 		if c == s.getCurrent() {
 			s.savedState, s.savedBreakpoints, s.savedEpochLimit = c.ExportState()(), c.breakpoints, c.GetRequiredEpochLimit()
@@ -309,7 +309,7 @@ func (s *simulation) startCoordinator() {
 		},
 	}, s.now)
 	s.coordinators = append(s.coordinators, c)
-	s.schedule(epoch.TakeoverTimeout, func() { s.applyEvent(c, func() { c.HandleTimeout(s.now) }) })
+	s.scheduleEvent(epoch.TakeoverTimeout, func() { s.applyEvent(c, func() { c.HandleTimeout(s.now) }) })
 	s.setTopology(c)
 }
 
@@ -349,7 +349,7 @@ func (s *simulation) setTopology(c *simulatedCoordinator) {
 }
 
 func (s *simulation) moveShard(shard *simulatedShard, owner *pb.Peer) {
-	s.trace("shard %d moves to %s", shard.id, owner.Name)
+	s.logEvent("shard %d moves to %s", shard.id, owner.Name)
 	current := &pb.LogConfiguration{Generation: shard.record.Current.Generation + 1, Owner: owner}
 	shard.record, shard.host = &pb.Shard{Id: shard.id, Current: current, Active: shard.record.Active}, nil
 	for _, thread := range shard.threads {
@@ -358,7 +358,7 @@ func (s *simulation) moveShard(shard *simulatedShard, owner *pb.Peer) {
 	}
 }
 
-func (s *simulation) updateVerdicts() {
+func (s *simulation) updateNodeHealth() {
 	for _, c := range s.coordinators {
 		if !c.stopped {
 			s.setTopology(c)
@@ -378,7 +378,7 @@ func (s *simulation) restoreLink(c *simulatedCoordinator, name string) {
 	if node.crashed || c.stopped {
 		return
 	}
-	s.trace("term %d has a new session with %s", c.term, name)
+	s.logEvent("term %d has a new session with %s", c.term, name)
 	*c.links[name], c.peers[name] = simulatedLink{generation: c.links[name].generation + 1}, node.peer
 	s.setTopology(c)
 	s.applyEvent(c, func() { c.HandleSessionStart(name, s.now) })
@@ -389,9 +389,9 @@ func (s *simulation) drawOutage() time.Duration {
 }
 
 func (s *simulation) partitionLink(c *simulatedCoordinator, node string) {
-	s.trace("term %d loses its link to %s", c.term, node)
+	s.logEvent("term %d loses its link to %s", c.term, node)
 	s.breakLink(c, node)
-	s.schedule(s.drawOutage(), func() { s.restoreLink(c, node) })
+	s.scheduleEvent(s.drawOutage(), func() { s.restoreLink(c, node) })
 }
 
 func (s *simulation) injectFault() {
@@ -404,12 +404,12 @@ func (s *simulation) injectFault() {
 	case choice < 5:
 		s.partitionLink(s.getCurrent(), node.peer.Name)
 	case choice < 7 && !node.crashed:
-		s.trace("%s crashes", node.peer.Name)
+		s.logEvent("%s crashes", node.peer.Name)
 		node.crashed = true
 		for _, c := range s.coordinators {
 			s.breakLink(c, node.peer.Name)
 		}
-		s.schedule(s.drawOutage(), func() {
+		s.scheduleEvent(s.drawOutage(), func() {
 			s.nodes[index] = s.newNode(node.peer.Name)
 			for _, c := range s.coordinators {
 				s.restoreLink(c, node.peer.Name)
@@ -417,8 +417,8 @@ func (s *simulation) injectFault() {
 		})
 	default:
 		deposed := s.getCurrent()
-		s.trace("term %d is deposed", deposed.term)
-		s.schedule(s.drawOutage(), func() { deposed.stopped = true })
+		s.logEvent("term %d is deposed", deposed.term)
+		s.scheduleEvent(s.drawOutage(), func() { deposed.stopped = true })
 		s.startCoordinator()
 	}
 }
@@ -436,17 +436,17 @@ func (s *simulation) actAsUser() {
 	if s.faulty {
 		choice = s.random.IntN(12)
 	}
-	s.trace("the user of term %d chooses action %d", c.term, choice)
+	s.logEvent("the user of term %d chooses action %d", c.term, choice)
 	s.applyEvent(c, func() {
 		switch choice {
 		case 0, 1, 2:
-			_ = c.Resume(0, s.now) // It fails unless the build is stopped.
+			_ = c.ResumeBuild(0, s.now) // It fails unless the build is stopped.
 		case 3, 4, 5:
-			_ = c.Step(0, uint32(1+s.random.IntN(2*len(s.shards))), pb.StepKind_STEP_KIND_OVER, s.now)
+			_ = c.StepThread(0, uint32(1+s.random.IntN(2*len(s.shards))), pb.StepKind_STEP_KIND_OVER, s.now)
 		case 6:
-			c.Pause("user", s.now)
+			c.PauseBuild("user", s.now)
 		case 7:
-			c.Refresh()
+			c.RefreshStop()
 		case 8:
 			c.breakpoints = s.newBreakpoints()
 			c.SetBreakpoints(c.breakpoints, s.now)

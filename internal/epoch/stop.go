@@ -52,8 +52,8 @@ func (c *Coordinator) HandleStopRequest(node string, request *pb.StopRequest, no
 	c.openEpoch(&stop{requester: m, coalesce: c.phase == PhaseRunning, hitClockNs: request.ClockNs}, now)
 }
 
-// Pause opens an epoch unless one is open. It must not be called in PhaseProbing.
-func (c *Coordinator) Pause(user string, now time.Time) {
+// PauseBuild opens an epoch unless one is open. It must not be called in PhaseProbing.
+func (c *Coordinator) PauseBuild(user string, now time.Time) {
 	switch c.phase {
 	case PhaseRunning, PhaseStepping:
 		c.openEpoch(&stop{required: true, pausedBy: user}, now)
@@ -64,8 +64,8 @@ func (c *Coordinator) Pause(user string, now time.Time) {
 	}
 }
 
-// Hold keeps the open epoch, if there is one, from ending when the last session leaves.
-func (c *Coordinator) Hold(user string) {
+// HoldStop keeps the open epoch, if there is one, from ending when the last session leaves.
+func (c *Coordinator) HoldStop(user string) {
 	if c.stop != nil {
 		c.heldBy = cmp.Or(c.heldBy, user)
 	}
@@ -101,7 +101,7 @@ func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 		s.stepID = c.step.request.Id
 	}
 	c.phase, c.stop = PhaseStopping, s
-	c.clock.stop(now)
+	c.clock.stopAt(now)
 	// After a step, the nodes that missed the previous deadline are not awaited again.
 	for _, m := range c.members {
 		m.awaited = false
@@ -183,7 +183,7 @@ func (c *Coordinator) abandonStop(v *view, now time.Time) {
 // advanceClock moves to the highest reported clock. It ignores clocks above what the build's could
 // be, so that a node that once stopped late does not make the timeouts of all others fire.
 func (c *Coordinator) advanceClock(v *view, now time.Time) {
-	limitNs := c.stop.clock.read(now)
+	limitNs := c.stop.clock.readNs(now)
 	for _, node := range v.nodes {
 		if node.report != nil && node.report.ClockNs <= limitNs {
 			c.clock.baseNs = max(c.clock.baseNs, node.report.ClockNs)

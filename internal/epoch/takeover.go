@@ -25,7 +25,7 @@ func (t *takeover) addStatus(status *pb.GateStatus, now time.Time) {
 	}
 	clock := buildClock{baseNs: status.ClockNs}
 	if status.Mode == pb.Mode_MODE_RUN && !status.HasHits {
-		clock.start(now)
+		clock.startAt(now)
 	}
 	t.clocks = append(t.clocks, clock)
 }
@@ -55,7 +55,7 @@ func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now t
 	case c.isDebugged() && c.isInterrupted(status):
 		c.openEpoch(&stop{inherited: true, stepCancelled: status.HasStep}, now)
 	default:
-		c.direct(m, now)
+		c.sendDirective(m, now)
 	}
 }
 
@@ -120,7 +120,7 @@ func (c *Coordinator) estimateInheritedClock(now time.Time) int64 {
 	saved := buildClock{baseNs: c.config.State.ClockNs}
 	var clocks []int64
 	for _, clock := range c.takeover.clocks {
-		clocks = append(clocks, clock.read(now))
+		clocks = append(clocks, clock.readNs(now))
 	}
 	if len(clocks) > 0 {
 		slices.Sort(clocks)
@@ -129,7 +129,7 @@ func (c *Coordinator) estimateInheritedClock(now time.Time) int64 {
 	if c.config.State.ClockUnixNs != 0 {
 		saved.startTime = time.Unix(0, c.config.State.ClockUnixNs)
 	}
-	return saved.read(now)
+	return saved.readNs(now)
 }
 
 // ExportState returns a function that computes the present state for a successor. The function

@@ -52,7 +52,7 @@ func newRouterHarness(ctx context.Context, minNodeCount int) *routerHarness {
 		}))
 	}
 	h.Router = NewRouter(ctx, tree, 1, testTerm, func(node string, frame *pb.ControllerFrame) { h.recordPath(node, "direct", frame.GetDirective()) })
-	h.broadcast(&pb.Directive{Mode: modeRun})
+	h.broadcastDirective(&pb.Directive{Mode: modeRun})
 	return h
 }
 
@@ -72,7 +72,7 @@ func (h *routerHarness) takePaths() map[string]string {
 	return paths
 }
 
-func (h *routerHarness) broadcast(template *pb.Directive) (paths map[string]string) {
+func (h *routerHarness) broadcastDirective(template *pb.Directive) (paths map[string]string) {
 	var directives []epoch.NodeDirective
 	for index := range 3 {
 		h.sequence++
@@ -90,41 +90,41 @@ func newReportFrame(term, sequence uint64) *pb.NodeFrame {
 
 func TestOnlyPlainDirectivesOfLargeBroadcastsAreRelayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.Equal(t, flatPaths, newRouterHarness(t.Context(), 4).broadcast(&pb.Directive{Mode: modeStop}))
+		require.Equal(t, flatPaths, newRouterHarness(t.Context(), 4).broadcastDirective(&pb.Directive{Mode: modeStop}))
 
 		h := newRouterHarness(t.Context(), 3)
-		require.Equal(t, treePaths, h.broadcast(&pb.Directive{Mode: modeStop}))
-		require.Equal(t, treePaths, h.broadcast(&pb.Directive{Mode: modeRun}))
-		require.Equal(t, flatPaths, h.broadcast(&pb.Directive{Mode: modeRun, Breakpoints: &pb.BreakpointSet{}}))
-		require.Equal(t, flatPaths, h.broadcast(&pb.Directive{Mode: modeRun, Step: &pb.Step{Id: 1}}))
-		require.Equal(t, flatPaths, h.broadcast(&pb.Directive{Mode: pb.Mode_MODE_PROBE}))
+		require.Equal(t, treePaths, h.broadcastDirective(&pb.Directive{Mode: modeStop}))
+		require.Equal(t, treePaths, h.broadcastDirective(&pb.Directive{Mode: modeRun}))
+		require.Equal(t, flatPaths, h.broadcastDirective(&pb.Directive{Mode: modeRun, Breakpoints: &pb.BreakpointSet{}}))
+		require.Equal(t, flatPaths, h.broadcastDirective(&pb.Directive{Mode: modeRun, Step: &pb.Step{Id: 1}}))
+		require.Equal(t, flatPaths, h.broadcastDirective(&pb.Directive{Mode: pb.Mode_MODE_PROBE}))
 		h.HandleSessionStart("node-0")
-		require.Equal(t, map[string]string{"node-0": "direct", "node-1": "b", "node-2": "direct"}, h.broadcast(&pb.Directive{Mode: modeStop}))
+		require.Equal(t, map[string]string{"node-0": "direct", "node-1": "b", "node-2": "direct"}, h.broadcastDirective(&pb.Directive{Mode: modeStop}))
 	})
 }
 
 func TestUnconfirmedDirectiveIsRepeatedAndItsRelayBypassedUntilALaterResume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newRouterHarness(t.Context(), 3)
-		h.broadcast(&pb.Directive{Mode: modeRun})
+		h.broadcastDirective(&pb.Directive{Mode: modeRun})
 		lostSequence := h.sequences["node-0"]
 		require.False(t, h.AdmitAnswer("node-1", &pb.NodeFrame{Term: testTerm, Kind: &pb.NodeFrame_AppliedSequence{AppliedSequence: h.sequences["node-1"]}}))
 		time.Sleep(confirmationTimeout)
 		require.Equal(t, map[string]string{"node-0": "direct"}, h.takePaths())
 		require.Equal(t, lostSequence, h.sequences["node-0"])
 
-		require.Equal(t, "direct", h.broadcast(&pb.Directive{Mode: modeRun})["node-0"])
+		require.Equal(t, "direct", h.broadcastDirective(&pb.Directive{Mode: modeRun})["node-0"])
 		time.Sleep(bypassDuration)
-		require.Equal(t, "direct", h.broadcast(&pb.Directive{Mode: modeStop})["node-0"])
-		require.Equal(t, "a", h.broadcast(&pb.Directive{Mode: modeRun})["node-0"])
-		require.Equal(t, "a", h.broadcast(&pb.Directive{Mode: modeStop})["node-0"])
+		require.Equal(t, "direct", h.broadcastDirective(&pb.Directive{Mode: modeStop})["node-0"])
+		require.Equal(t, "a", h.broadcastDirective(&pb.Directive{Mode: modeRun})["node-0"])
+		require.Equal(t, "a", h.broadcastDirective(&pb.Directive{Mode: modeStop})["node-0"])
 	})
 }
 
 func TestOnlyAnswersToTheLatestRelayedDirectiveAreAdmitted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newRouterHarness(t.Context(), 3)
-		h.broadcast(&pb.Directive{Mode: modeStop})
+		h.broadcastDirective(&pb.Directive{Mode: modeStop})
 		sequence := h.sequences["node-0"]
 		require.False(t, h.AdmitAnswer("node-0", newReportFrame(testTerm, sequence-1)))
 		require.False(t, h.AdmitAnswer("node-0", newReportFrame(testTerm-1, sequence)))

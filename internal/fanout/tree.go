@@ -69,8 +69,8 @@ func NewTree(config TreeConfig) *Tree {
 	return &Tree{config: config, links: map[string]sender{}}
 }
 
-// Run keeps a link to each ready controller until ctx ends.
-func (t *Tree) Run(ctx context.Context) {
+// MaintainLinks keeps a link to each ready controller until ctx ends.
+func (t *Tree) MaintainLinks(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	cancels := map[transport.Target]context.CancelFunc{}

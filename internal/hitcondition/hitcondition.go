@@ -13,8 +13,8 @@ type Condition struct {
 	operand  uint64
 }
 
-// Parse accepts a count, optionally after one of ==, !=, <, <=, >, >= and %. A bare count means ==.
-func Parse(text string) (Condition, error) {
+// ParseCondition accepts a count, optionally after one of ==, !=, <, <=, >, >= and %. A bare count means ==.
+func ParseCondition(text string) (Condition, error) {
 	trimmed := strings.TrimSpace(text)
 	digits := strings.TrimLeft(trimmed, "=!<>%")
 	operator := trimmed[:len(trimmed)-len(digits)]

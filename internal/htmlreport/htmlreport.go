@@ -51,10 +51,10 @@ type page struct {
 	Table                  threadTable
 }
 
-// Render returns the page for stop. It fetches variables and messages from the build, which must
+// RenderPage returns the page for stop. It fetches variables and messages from the build, which must
 // still be stopped; where that fails, the page shows the error in their place. It fails if the
 // revision was replaced meanwhile. earlierFailures are those of the build's previous stops, if known.
-func Render(ctx context.Context, stop *debugger.Stop, earlierFailures []Failure) ([]byte, error) {
+func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Failure) ([]byte, error) {
 	style, err := assets.ReadFile("page.css")
 	if err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func Render(ctx context.Context, stop *debugger.Stop, earlierFailures []Failure)
 	}
 	data := page{
 		Style: template.CSS(style), Script: template.JS(script),
-		Build: client.FormatBuildID(snapshot.Build), MainFile: stop.GetProgram().MainFile, Cause: stop.Describe(),
+		Build: client.FormatBuildID(snapshot.Build), MainFile: stop.GetProgram().MainFile, Cause: stop.DescribeStop(),
 		Epoch: snapshot.Epoch, Revision: snapshot.Revision,
 		Hazards:     strings.FieldsFunc(stop.DescribeHazards(), func(r rune) bool { return r == '\n' }),
 		ThreadCount: len(threads), Statuses: countStatuses(threads),

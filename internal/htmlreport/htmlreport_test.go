@@ -50,7 +50,7 @@ func newTestStop(threadCount uint32, text string) *debugger.Stop {
 }
 
 func renderPage(t *testing.T, stop *debugger.Stop, earlierFailures ...Failure) string {
-	page, err := Render(t.Context(), stop, earlierFailures)
+	page, err := RenderPage(t.Context(), stop, earlierFailures)
 	require.NoError(t, err)
 	return string(page)
 }
@@ -110,7 +110,7 @@ func TestReplacedRevisionGivesNoPage(t *testing.T) {
 	} {
 		stop := newTestStop(1, "unit")
 		removeRequests(stop.GetSnapshot())
-		_, err := Render(t.Context(), debugger.NewStop(revisedBuild{}, stop.GetProgram(), stop.GetSnapshot()), nil)
+		_, err := RenderPage(t.Context(), debugger.NewStop(revisedBuild{}, stop.GetProgram(), stop.GetSnapshot()), nil)
 		require.True(t, debugger.IsRevisionReplaced(err), name)
 	}
 }

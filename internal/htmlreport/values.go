@@ -52,7 +52,7 @@ func newFocus(ctx context.Context, stop *debugger.Stop) (*focus, error) {
 	for number := max(current-excerptRadius, 1); number <= min(current+excerptRadius, len(lines)); number++ {
 		result.Excerpt = append(result.Excerpt, sourceLine{number, lines[number-1], number == current})
 	}
-	locals, err := stop.Inspect(ctx, debugger.Selector{Scope: debugger.ScopeLocals, Thread: thread.ID}, 0, variableLimit)
+	locals, err := stop.InspectValue(ctx, debugger.Selector{Scope: debugger.ScopeLocals, Thread: thread.ID}, 0, variableLimit)
 	if debugger.IsRevisionReplaced(err) {
 		return nil, err
 	}

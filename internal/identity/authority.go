@@ -61,8 +61,8 @@ func OpenAuthority(directory string) (*Authority, error) {
 	return &Authority{pair: pair}, nil
 }
 
-// Issue returns a PEM bundle of a new private key, its certificate and the authority's certificate.
-func (a *Authority) Issue(role Role, name string, validity time.Duration) ([]byte, error) {
+// IssueBundle returns a PEM bundle of a new private key, its certificate and the authority's certificate.
+func (a *Authority) IssueBundle(role Role, name string, validity time.Duration) ([]byte, error) {
 	if err := ValidateSubject(role, name); err != nil {
 		return nil, err
 	}

@@ -33,7 +33,7 @@ type parsedBundle struct {
 	roots       *x509.CertPool
 }
 
-// ParseCredentials parses a bundle that Authority.Issue returned.
+// ParseCredentials parses a bundle that Authority.IssueBundle returned.
 func ParseCredentials(bundle []byte) (*Credentials, error) {
 	parsed, err := parseBundle(bundle)
 	if err != nil {

@@ -13,7 +13,7 @@ func FuzzIssuedSubjectSurvivesParsing(f *testing.F) {
 	f.Add("user", "alice@example.com")
 	f.Add("user", "alice,OU=administrator")
 	f.Fuzz(func(t *testing.T, role, name string) {
-		bundle, err := authority.Issue(Role(role), name, time.Hour)
+		bundle, err := authority.IssueBundle(Role(role), name, time.Hour)
 		if err != nil {
 			return
 		}

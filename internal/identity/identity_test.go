@@ -23,7 +23,7 @@ func createTestAuthority(t *testing.T) *Authority {
 }
 
 func issueBundle(t *testing.T, authority *Authority, role Role, name string) []byte {
-	bundle, err := authority.Issue(role, name, time.Hour)
+	bundle, err := authority.IssueBundle(role, name, time.Hour)
 	require.NoError(t, err)
 	return bundle
 }
@@ -74,12 +74,12 @@ func TestKeysAreReadableOnlyByOwner(t *testing.T) {
 func TestIssueRefusesInvalidArguments(t *testing.T) {
 	authority := createTestAuthority(t)
 	for _, name := range []string{"", "../node", "a b", "a\n", "-flag", strings.Repeat("a", 65)} {
-		_, err := authority.Issue(RoleNode, name, time.Hour)
+		_, err := authority.IssueBundle(RoleNode, name, time.Hour)
 		require.ErrorContains(t, err, "is invalid", "name %q", name)
 	}
-	_, err := authority.Issue("root", "node-1", time.Hour)
+	_, err := authority.IssueBundle("root", "node-1", time.Hour)
 	require.ErrorContains(t, err, `role "root" is unknown`)
-	_, err = authority.Issue(RoleNode, "node-1", 0)
+	_, err = authority.IssueBundle(RoleNode, "node-1", 0)
 	require.ErrorContains(t, err, "validity 0s is invalid")
 }
 

@@ -26,7 +26,7 @@ type breakpoint struct {
 // why it stops nowhere.
 func ResolveBreakpoint(program *pb.Program, breakpoint *pb.Breakpoint) (line uint32, err error) {
 	if text := breakpoint.GetHitCondition(); text != "" {
-		if _, err := hitcondition.Parse(text); err != nil {
+		if _, err := hitcondition.ParseCondition(text); err != nil {
 			return 0, err
 		}
 	}

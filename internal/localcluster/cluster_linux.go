@@ -68,8 +68,8 @@ func loadCluster(directory string) (*cluster, error) {
 	return c, nil
 }
 
-// save atomically replaces cluster.json. It requires the lock of the directory.
-func (c *cluster) save() error {
+// saveSettings atomically replaces cluster.json. It requires the lock of the directory.
+func (c *cluster) saveSettings() error {
 	content, err := json.Marshal(c)
 	if err != nil {
 		return err
@@ -117,7 +117,7 @@ func configureCluster(options Options, ports *portReservation) (*cluster, error)
 			return nil, err
 		}
 	}
-	return c, c.save()
+	return c, c.saveSettings()
 }
 
 // tryLockDirectory fails with unix.EWOULDBLOCK if another holds the lock. Closing the file releases it.

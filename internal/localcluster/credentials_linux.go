@@ -57,7 +57,7 @@ func (m *member) ensureCredentials(authority *identity.Authority) error {
 	if _, err := os.Stat(m.getCredentialsPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	bundle, err := authority.Issue(m.role, m.name, credentialValidity)
+	bundle, err := authority.IssueBundle(m.role, m.name, credentialValidity)
 	if err != nil {
 		return err
 	}
@@ -80,9 +80,9 @@ func (c *cluster) ensureClientConfig(authority *identity.Authority) (*client.Con
 
 func issueToCurrentUser(authority *identity.Authority) ([]byte, error) {
 	if current, err := user.Current(); err == nil {
-		if bundle, err := authority.Issue(identity.RoleAdministrator, current.Username, credentialValidity); err == nil {
+		if bundle, err := authority.IssueBundle(identity.RoleAdministrator, current.Username, credentialValidity); err == nil {
 			return bundle, nil
 		}
 	}
-	return authority.Issue(identity.RoleAdministrator, fallbackUserName, credentialValidity)
+	return authority.IssueBundle(identity.RoleAdministrator, fallbackUserName, credentialValidity)
 }

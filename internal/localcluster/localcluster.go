@@ -8,12 +8,12 @@
 //	logs/NAME.log      a member's stdout and stderr, over all its starts
 //	processes/NAME     the identity of a member's latest process
 //
-// Start and Stop hold a lock on the directory, so concurrent calls run one after another.
+// StartCluster and StopCluster hold a lock on the directory, so concurrent calls run one after another.
 package localcluster
 
 import "allstop/internal/identity"
 
-// Options configures Start. A zero count or an empty string keeps the value of an existing cluster,
+// Options configures StartCluster. A zero count or an empty string keeps the value of an existing cluster,
 // and selects the default for a new one.
 type Options struct {
 	Directory string

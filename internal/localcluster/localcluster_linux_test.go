@@ -29,8 +29,8 @@ const (
 func startTestCluster(t *testing.T, options Options) (directory string) {
 	t.Parallel()
 	options.Directory, options.Temporary = t.TempDir(), true
-	t.Cleanup(func() { require.NoError(t, Stop(context.Background(), options.Directory)) })
-	require.NoError(t, Start(t.Context(), options))
+	t.Cleanup(func() { require.NoError(t, StopCluster(context.Background(), options.Directory)) })
+	require.NoError(t, StartCluster(t.Context(), options))
 	return options.Directory
 }
 
@@ -76,10 +76,10 @@ func TestStartStatusAndStop(t *testing.T) {
 
 	require.NoError(t, syscall.Kill(controller.PID, syscall.SIGSTOP))
 	waitForState(t, controller.PID, stateSuspended)
-	require.NoError(t, Start(t.Context(), Options{Directory: directory}))
+	require.NoError(t, StartCluster(t.Context(), Options{Directory: directory}))
 	require.Equal(t, members, getMembers(t, directory), "a suspended member is neither restarted nor awaited")
 
-	require.NoError(t, Stop(t.Context(), directory))
+	require.NoError(t, StopCluster(t.Context(), directory))
 	for name, member := range getMembers(t, directory) {
 		require.False(t, member.Running, name)
 		require.Contains(t, readFile(t, "%s/logs/%s.log", directory, name), "ended cleanly")
@@ -94,7 +94,7 @@ func TestStartRestartsOnlyMembersThatAreDown(t *testing.T) {
 	for _, name := range []string{"controller-0", "node-1"} {
 		require.NoError(t, syscall.Kill(before[name].PID, syscall.SIGKILL))
 	}
-	require.NoError(t, Start(t.Context(), Options{Directory: directory, NodeCount: 4, Temporary: true}))
+	require.NoError(t, StartCluster(t.Context(), Options{Directory: directory, NodeCount: 4, Temporary: true}))
 
 	after := getMembers(t, directory)
 	for name, member := range before {
@@ -113,12 +113,12 @@ func TestStartRestartsOnlyMembersThatAreDown(t *testing.T) {
 
 func TestFailedStartQuotesLogAndLeavesNoProcess(t *testing.T) {
 	directory := startTestCluster(t, Options{NodeCount: 3, ControllerCount: 1})
-	require.NoError(t, Stop(t.Context(), directory))
+	require.NoError(t, StopCluster(t.Context(), directory))
 	listener, err := net.Listen("tcp", getMembers(t, directory)["node-2"].Address)
 	require.NoError(t, err)
 	defer listener.Close()
 
-	err = Start(t.Context(), Options{Directory: directory, Temporary: true})
+	err = StartCluster(t.Context(), Options{Directory: directory, Temporary: true})
 	require.ErrorContains(t, err, "node-2 ended during its start (exit status 1)")
 	require.ErrorContains(t, err, "address already in use")
 	for name, member := range getMembers(t, directory) {
@@ -137,10 +137,10 @@ func TestInvalidOptionsAndDirectories(t *testing.T) {
 		"the allstop executable": {Directory: directory, Executable: "/missing"},
 		"directory is empty":     {NodeCount: 3},
 	} {
-		require.ErrorContains(t, Start(t.Context(), options), expectedError)
+		require.ErrorContains(t, StartCluster(t.Context(), options), expectedError)
 	}
 	other := t.TempDir()
-	require.ErrorIs(t, Stop(t.Context(), other), fs.ErrNotExist)
+	require.ErrorIs(t, StopCluster(t.Context(), other), fs.ErrNotExist)
 	require.NoError(t, os.WriteFile(getClusterPath(other), []byte(`{"version": 2}`), 0o644))
 	_, err := GetStatus(other)
 	require.ErrorContains(t, err, "format version 2, expected 1")
@@ -151,16 +151,16 @@ func TestConcurrentStartsCreateOneCluster(t *testing.T) {
 	options := Options{Directory: t.TempDir(), NodeCount: 3, ControllerCount: 1, Temporary: true}
 	var starts errgroup.Group
 	for range 4 {
-		starts.Go(func() error { return Start(t.Context(), options) })
+		starts.Go(func() error { return StartCluster(t.Context(), options) })
 	}
 	require.NoError(t, starts.Wait())
-	require.NoError(t, Stop(t.Context(), options.Directory))
+	require.NoError(t, StopCluster(t.Context(), options.Directory))
 }
 
 func TestReservedPortAdmitsListenerButNoOtherReservation(t *testing.T) {
 	var first, second portReservation
-	defer first.release()
-	defer second.release()
+	defer first.releasePorts()
+	defer second.releasePorts()
 	ports, err := first.reservePorts(1, nil)
 	require.NoError(t, err)
 	require.ErrorIs(t, second.reservePort(ports[0]), syscall.EADDRINUSE)
@@ -177,9 +177,9 @@ func TestReusedPIDAndZombieAreNotMembers(t *testing.T) {
 	earlier, otherBoot := actual, actual
 	earlier.StartTime--
 	otherBoot.BootID = "other"
-	for _, impostor := range []process{earlier, otherBoot, {}} {
-		require.Equal(t, stateExited, impostor.getState())
-		require.NoError(t, impostor.sendSignal(syscall.SIGKILL))
+	for _, staleProcess := range []process{earlier, otherBoot, {}} {
+		require.Equal(t, stateExited, staleProcess.getState())
+		require.NoError(t, staleProcess.sendSignal(syscall.SIGKILL))
 	}
 	require.Equal(t, stateRunning, actual.getState())
 

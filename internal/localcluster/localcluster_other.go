@@ -10,14 +10,14 @@ import (
 
 var errUnsupported = fmt.Errorf("a local cluster runs on Linux only, and this system is %s; name a pool with --config", runtime.GOOS)
 
-// Start fails on this system.
-func Start(context.Context, Options) error { return errUnsupported }
+// StartCluster fails on this system.
+func StartCluster(context.Context, Options) error { return errUnsupported }
 
 // GetStatus fails on this system.
 func GetStatus(string) (*Status, error) { return nil, errUnsupported }
 
-// Stop fails on this system.
-func Stop(context.Context, string) error { return errUnsupported }
+// StopCluster fails on this system.
+func StopCluster(context.Context, string) error { return errUnsupported }
 
 // StartTemporary fails on this system.
 func StartTemporary(context.Context, int) (configPath string, stop func(), err error) {

@@ -65,7 +65,7 @@ func (r *portReservation) reservePort(port int) error {
 	return nil
 }
 
-func (r *portReservation) release() {
+func (r *portReservation) releasePorts() {
 	for _, socket := range r.sockets {
 		unix.Close(socket)
 	}

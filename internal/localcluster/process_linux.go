@@ -173,7 +173,7 @@ func (m *member) startProcess(options Options, handleExit func(*os.ProcessState)
 		}
 		err := m.saveProcess(daemon.Process.Pid)
 		if err != nil {
-			// Stop could not find this process.
+			// StopCluster could not find this process.
 			err = errors.Join(err, daemon.Process.Kill())
 		}
 		started <- err

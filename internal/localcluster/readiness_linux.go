@@ -70,8 +70,8 @@ func (s *startup) findAbsentNode(views []poolView, nodes []*member) *blocker {
 		for _, node := range nodes {
 			status := view.nodes[node.name]
 			// A controller that has just started presumes nodes alive, but has a load only for those it hears.
-			isHeard := status.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && status.GetLoad() != nil
-			if !isHeard || s.staleIncarnations[status.GetRecord().GetPeer().GetIncarnation()] {
+			hasHeartbeat := status.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && status.GetLoad() != nil
+			if !hasHeartbeat || s.staleIncarnations[status.GetRecord().GetPeer().GetIncarnation()] {
 				return &blocker{node, "has not reported to " + view.controller.name}
 			}
 		}

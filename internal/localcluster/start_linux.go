@@ -20,10 +20,10 @@ import (
 // readinessTimeout bounds a start. It allows for a thousand nodes on a loaded machine.
 const readinessTimeout = 90 * time.Second
 
-// Start creates the cluster in options.Directory, or restarts its members that are down. It returns when
+// StartCluster creates the cluster in options.Directory, or restarts its members that are down. It returns when
 // every controller sees the present process of every node as alive. It does not wait for members that
 // SIGSTOP has suspended. If it fails and no member ran before, it stops those that it started.
-func Start(ctx context.Context, options Options) error {
+func StartCluster(ctx context.Context, options Options) error {
 	if options.Directory == "" {
 		return errors.New("cluster directory is empty, expected a path")
 	}
@@ -46,7 +46,7 @@ func startLocked(ctx context.Context, options Options) (err error) {
 		return fmt.Errorf("find the allstop executable: %w", err)
 	}
 	var ports portReservation
-	defer ports.release()
+	defer ports.releasePorts()
 	c, err := configureCluster(options, &ports)
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func resolveExecutable(name string) (string, error) {
 	return filepath.Abs(path)
 }
 
-// startup is one run of Start.
+// startup is one run of StartCluster.
 type startup struct {
 	cluster *cluster
 	options Options
@@ -146,7 +146,7 @@ func (s *startup) advanceStartup(ctx context.Context) (*blocker, error) {
 	}
 	if !s.cluster.Bootstrapped {
 		s.cluster.Bootstrapped = true
-		if err := s.cluster.save(); err != nil {
+		if err := s.cluster.saveSettings(); err != nil {
 			return nil, err
 		}
 	}

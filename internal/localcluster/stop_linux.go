@@ -19,9 +19,9 @@ const (
 	killTimeout = 30 * time.Second
 )
 
-// Stop ends all members of the cluster in directory, suspended ones too, and waits for them and their
+// StopCluster ends all members of the cluster in directory, suspended ones too, and waits for them and their
 // commands. It keeps the data.
-func Stop(ctx context.Context, directory string) error {
+func StopCluster(ctx context.Context, directory string) error {
 	lock, err := lockDirectory(ctx, directory)
 	if err != nil {
 		return err

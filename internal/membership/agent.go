@@ -168,7 +168,7 @@ func (a *Agent) tickSessions(elapsed time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, session := range a.sessions {
-		session.tick(elapsed, heartbeat)
+		session.handleTick(elapsed, heartbeat)
 	}
 }
 

@@ -47,9 +47,9 @@ func (s *Session) sendSubscription(subscription *pb.ViewSubscription) {
 	s.control.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Subscription{Subscription: subscription}})
 }
 
-// tick sends the heartbeats that are due, and closes the session if a link is silent.
-func (s *Session) tick(elapsed time.Duration, heartbeat *pb.NodeSessionFrame) {
-	if s.controlSilence.advance(elapsed) >= UnreachableTimeout {
+// handleTick sends the heartbeats that are due, and closes the session if a link is silent.
+func (s *Session) handleTick(elapsed time.Duration, heartbeat *pb.NodeSessionFrame) {
+	if s.controlSilence.advanceTime(elapsed) >= UnreachableTimeout {
 		s.cancel(fmt.Errorf("control link silent for %v", UnreachableTimeout))
 	}
 	bulk := s.bulk.Load()
@@ -61,7 +61,7 @@ func (s *Session) tick(elapsed time.Duration, heartbeat *pb.NodeSessionFrame) {
 		s.sinceBulkHeartbeat = 0
 		bulk.Send(heartbeat)
 	}
-	if s.bulkSilence.advance(elapsed) >= bulkSilenceTimeout {
+	if s.bulkSilence.advanceTime(elapsed) >= bulkSilenceTimeout {
 		s.cancel(fmt.Errorf("bulk link silent for %v", bulkSilenceTimeout))
 	}
 }
@@ -94,7 +94,7 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	if err != nil {
 		return fmt.Errorf("wait for the first heartbeat: %w", err)
 	}
-	session.controlSilence.reset()
+	session.controlSilence.resetSilence()
 	bulk, err := a.dialLink(ctx, target, transport.LaneBulk)
 	if err != nil {
 		return err

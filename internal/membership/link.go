@@ -44,15 +44,15 @@ type silenceTimer struct {
 	handling atomic.Bool
 }
 
-// advance adds elapsed to the silence and returns the sum.
-func (t *silenceTimer) advance(elapsed time.Duration) time.Duration {
+// advanceTime adds elapsed to the silence and returns the sum.
+func (t *silenceTimer) advanceTime(elapsed time.Duration) time.Duration {
 	if t.handling.Load() {
 		return 0
 	}
 	return time.Duration(t.silence.Add(int64(elapsed)))
 }
 
-func (t *silenceTimer) reset() {
+func (t *silenceTimer) resetSilence() {
 	t.silence.Store(0)
 }
 
@@ -107,7 +107,7 @@ func readFrames[Frame any, Pointer framePointer[Frame]](link *transport.Link, ti
 		}
 		timer.handling.Store(true)
 		handle(frame)
-		timer.reset()
+		timer.resetSilence()
 		timer.handling.Store(false)
 	}
 }

@@ -17,10 +17,10 @@ import (
 	"allstop/internal/wakeup"
 )
 
-// verdictInterval is the resolution of health verdicts, and the age limit of the loads in ListNodes.
-const verdictInterval = 125 * time.Millisecond
+// healthInterval is the resolution of health verdicts, and the age limit of the loads in ListNodes.
+const healthInterval = 125 * time.Millisecond
 
-var verdictCount = promauto.NewCounterVec(prometheus.CounterOpts{
+var healthChangeCount = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "allstop_node_verdicts_total",
 	Help: "Changes of a node's health, by the new health.",
 }, []string{"health"})
@@ -73,13 +73,13 @@ func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
 	return r
 }
 
-// Run sends heartbeats and views, and judges health, until ctx ends.
-func (r *Registry) Run(ctx context.Context) {
+// MonitorNodes sends heartbeats and views, and judges health, until ctx ends.
+func (r *Registry) MonitorNodes(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { r.publishViews(ctx) })
 	group.Go(func() { runTicker(ctx, heartbeatInterval, r.tickSessions) })
-	runTicker(ctx, verdictInterval, r.judgeNodes)
+	runTicker(ctx, healthInterval, r.updateHealth)
 }
 
 // SetPool replaces the replicated part of the view with pool, a full view that nobody mutates and
@@ -224,9 +224,9 @@ func (r *Registry) buildStatusesLocked() []*pb.NodeStatus {
 	return statuses
 }
 
-// judgeNodes adds elapsed to the silence of every node and derives its health.
-func (r *Registry) judgeNodes(elapsed time.Duration) {
-	verdicts := map[string]pb.NodeHealth{}
+// updateHealth adds elapsed to the silence of every node and derives its health.
+func (r *Registry) updateHealth(elapsed time.Duration) {
+	changes := map[string]pb.NodeHealth{}
 	r.mu.Lock()
 	for name, entry := range r.nodes {
 		if entry.registered == nil && entry.session == nil {
@@ -234,7 +234,7 @@ func (r *Registry) judgeNodes(elapsed time.Duration) {
 			continue
 		}
 		health := pb.NodeHealth_NODE_HEALTH_ALIVE
-		switch silence := entry.silence.advance(elapsed); {
+		switch silence := entry.silence.advanceTime(elapsed); {
 		case silence >= DeadTimeout:
 			health = pb.NodeHealth_NODE_HEALTH_DEAD
 		case silence >= UnreachableTimeout:
@@ -243,7 +243,7 @@ func (r *Registry) judgeNodes(elapsed time.Duration) {
 		if health == entry.health {
 			continue
 		}
-		entry.health, verdicts[name] = health, health
+		entry.health, changes[name] = health, health
 		if health != pb.NodeHealth_NODE_HEALTH_ALIVE && entry.session != nil {
 			entry.session.close()
 		}
@@ -251,16 +251,16 @@ func (r *Registry) judgeNodes(elapsed time.Duration) {
 	}
 	r.statuses.Store(nil) // The loads have changed.
 	r.mu.Unlock()
-	if len(verdicts) > 0 {
+	if len(changes) > 0 {
 		r.config.HandleNodeChange()
 	}
-	for name, health := range verdicts {
-		reportVerdict(name, health)
+	for name, health := range changes {
+		reportHealthChange(name, health)
 	}
 }
 
-func reportVerdict(node string, health pb.NodeHealth) {
-	verdictCount.WithLabelValues(FormatHealth(health)).Inc()
+func reportHealthChange(node string, health pb.NodeHealth) {
+	healthChangeCount.WithLabelValues(FormatHealth(health)).Inc()
 	slog.Info("node health changed", "node", node, "health", FormatHealth(health))
 }
 

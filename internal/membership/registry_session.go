@@ -115,13 +115,13 @@ func (r *Registry) addSession(session *nodeSession, record *pb.NodeRecord) *node
 		previous.close()
 	}
 	entry.session, entry.announced, entry.health = session, record, alive
-	entry.silence.reset()
+	entry.silence.resetSilence()
 	r.invalidateLocked()
 	r.mu.Unlock()
 
 	r.config.HandleNodeChange()
 	if returned {
-		reportVerdict(record.Peer.Name, alive)
+		reportHealthChange(record.Peer.Name, alive)
 	}
 	if previous != nil {
 		previous.readers.Wait()
@@ -222,7 +222,7 @@ func (r *Registry) tickSessions(elapsed time.Duration) {
 			// An empty frame, because a delayed heartbeat would carry stale readiness.
 			session.bulk.Send(&pb.ControllerSessionFrame{})
 		}
-		if session.bulkSilence.advance(elapsed) >= bulkSilenceTimeout {
+		if session.bulkSilence.advanceTime(elapsed) >= bulkSilenceTimeout {
 			session.close()
 		}
 	}

@@ -69,7 +69,7 @@ func startController(t *testing.T, pool *transporttest.Pool, name string) *testC
 	c.SetReady(true)
 	c.proxy.SetTarget(c.member.Server.GetAddress())
 	c.member.Start()
-	runInBackground(t, c.Run)
+	runInBackground(t, c.MonitorNodes)
 	return c
 }
 

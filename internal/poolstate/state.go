@@ -65,7 +65,7 @@ type uploadKey struct {
 // New returns the state of a new pool.
 func New() *State {
 	s := &State{changed: wakeup.NewSignal()}
-	s.load(&pb.PoolSnapshot{})
+	s.loadSnapshot(&pb.PoolSnapshot{})
 	return s
 }
 
@@ -195,12 +195,12 @@ func (s *State) Restore(data []byte) error {
 	if snapshot.FormatVersion != snapshotFormatVersion {
 		return fmt.Errorf("pool snapshot has format version %d, but this program reads version %d", snapshot.FormatVersion, snapshotFormatVersion)
 	}
-	s.load(snapshot)
+	s.loadSnapshot(snapshot)
 	s.changed.NotifyReceiver()
 	return nil
 }
 
-func (s *State) load(snapshot *pb.PoolSnapshot) {
+func (s *State) loadSnapshot(snapshot *pb.PoolSnapshot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.viewIndex, s.lastBuild, s.maxRunningBuilds = snapshot.ViewIndex, snapshot.LastBuild, snapshot.MaxRunningBuilds

@@ -22,7 +22,7 @@ func newTestState(t require.TestingT) *testState {
 	return &testState{State: New(), t: t}
 }
 
-func (s *testState) apply(command *pb.PoolCommand) Result {
+func (s *testState) applyCommand(command *pb.PoolCommand) Result {
 	s.index++
 	command.TimeUnixMs = int64(s.index)
 	data, err := command.MarshalVT()
@@ -32,15 +32,15 @@ func (s *testState) apply(command *pb.PoolCommand) Result {
 	return result.(Result)
 }
 
-func (s *testState) encode() []byte {
+func (s *testState) encodeSnapshot() []byte {
 	data, err := s.Snapshot()
 	require.NoError(s.t, err)
 	return data
 }
 
-func (s *testState) decode() *pb.PoolSnapshot {
+func (s *testState) decodeSnapshot() *pb.PoolSnapshot {
 	snapshot := &pb.PoolSnapshot{}
-	require.NoError(s.t, snapshot.UnmarshalVT(s.encode()))
+	require.NoError(s.t, snapshot.UnmarshalVT(s.encodeSnapshot()))
 	return snapshot
 }
 
@@ -88,44 +88,44 @@ func buildRemoval(name string) *pb.PoolCommand {
 
 func TestSubmissionUsesReservationOfSameOwnerOnce(t *testing.T) {
 	state := newTestState(t)
-	reserved := state.apply(buildReservation("ada", "upload")).Build
+	reserved := state.applyCommand(buildReservation("ada", "upload")).Build
 	require.True(t, state.IsOwnedOrShared(reserved, "ada"))
 	require.False(t, state.IsOwnedOrShared(reserved, "bob"))
 
-	other := state.apply(buildSubmission("bob", "upload", 10)).Record
-	own := state.apply(buildSubmission("ada", "upload", 10)).Record
+	other := state.applyCommand(buildSubmission("bob", "upload", 10)).Record
+	own := state.applyCommand(buildSubmission("ada", "upload", 10)).Record
 	require.Equal(t, reserved, own.Id)
 	require.NotEqual(t, reserved, other.Id)
-	require.Same(t, own, state.apply(buildSubmission("ada", "upload", 10)).Record)
+	require.Same(t, own, state.applyCommand(buildSubmission("ada", "upload", 10)).Record)
 	require.Equal(t, []string{"a", "b"}, []string{other.Coordinator, own.Coordinator})
 
 	unreserved := buildSubmission("ada", "unknown", 10)
 	unreserved.GetSubmitBuild().Request.Program.Workspace = &pb.ArtifactRef{}
-	require.ErrorIs(t, state.apply(unreserved).Err, ErrConflict)
+	require.ErrorIs(t, state.applyCommand(unreserved).Err, ErrConflict)
 }
 
 func TestUpdateNeedsCurrentTermOfUnendedBuild(t *testing.T) {
 	state := newTestState(t)
-	build := state.apply(buildSubmission("ada", "upload", 10)).Record.Id
-	require.EqualValues(t, 2, state.apply(buildAssignment(build, 1)).Record.Term)
-	require.ErrorIs(t, state.apply(buildAssignment(build, 1)).Err, ErrStaleTerm)
-	require.ErrorIs(t, state.apply(buildEnd(build)).Err, ErrStaleTerm)
+	build := state.applyCommand(buildSubmission("ada", "upload", 10)).Record.Id
+	require.EqualValues(t, 2, state.applyCommand(buildAssignment(build, 1)).Record.Term)
+	require.ErrorIs(t, state.applyCommand(buildAssignment(build, 1)).Err, ErrStaleTerm)
+	require.ErrorIs(t, state.applyCommand(buildEnd(build)).Err, ErrStaleTerm)
 
-	ended := state.apply(buildUpdate(&pb.BuildUpdate{Build: build, Term: 2, End: &pb.BuildEnd{}})).Record
+	ended := state.applyCommand(buildUpdate(&pb.BuildUpdate{Build: build, Term: 2, End: &pb.BuildEnd{}})).Record
 	require.Nil(t, ended.Program)
 	require.EqualValues(t, state.index, ended.End.EndTimeUnixMs)
-	require.ErrorIs(t, state.apply(buildUpdate(&pb.BuildUpdate{Build: build, Term: 2})).Err, ErrStaleTerm)
+	require.ErrorIs(t, state.applyCommand(buildUpdate(&pb.BuildUpdate{Build: build, Term: 2})).Err, ErrStaleTerm)
 }
 
 func TestUpdateMergesFields(t *testing.T) {
 	state := newTestState(t)
-	state.apply(buildSubmission("ada", "upload", 10))
-	state.apply(buildUpdate(&pb.BuildUpdate{
+	state.applyCommand(buildSubmission("ada", "upload", 10))
+	state.applyCommand(buildUpdate(&pb.BuildUpdate{
 		Build: 1, Term: 1, Shards: []*pb.Shard{{Id: 1}, {Id: 0}}, ThreadIdLimit: 100, EpochLimit: 100,
 		LogSegment: &pb.ArtifactRef{Size: 1}, SavedLineCounts: map[uint32]uint64{0: 5, 1: 5}, DebugState: []byte("state"),
 	}))
 	changedShard := &pb.Shard{Id: 1, Current: &pb.LogConfiguration{Generation: 2}}
-	record := state.apply(buildUpdate(&pb.BuildUpdate{
+	record := state.applyCommand(buildUpdate(&pb.BuildUpdate{
 		Build: 1, Term: 1, Shards: []*pb.Shard{changedShard}, ThreadIdLimit: 50, EpochLimit: 200,
 		LogSegment: &pb.ArtifactRef{Size: 2}, SavedLineCounts: map[uint32]uint64{1: 7},
 	})).Record
@@ -137,7 +137,7 @@ func TestUpdateMergesFields(t *testing.T) {
 	require.EqualValues(t, 2, record.LogSegments[0].Size)
 	require.Equal(t, map[uint32]uint64{0: 5, 1: 7}, record.SavedLineCounts)
 	require.Equal(t, "state", string(record.DebugState))
-	require.Empty(t, state.apply(buildUpdate(&pb.BuildUpdate{Build: 1, Term: 1, DebugState: []byte{}})).Record.DebugState)
+	require.Empty(t, state.applyCommand(buildUpdate(&pb.BuildUpdate{Build: 1, Term: 1, DebugState: []byte{}})).Record.DebugState)
 }
 
 func TestBuildsPastLimitQueueInOrder(t *testing.T) {
@@ -151,44 +151,44 @@ func TestBuildsPastLimitQueueInOrder(t *testing.T) {
 		return builds
 	}
 	for index := range 5 {
-		state.apply(buildSubmission("ada", fmt.Sprint(index), 2))
+		state.applyCommand(buildSubmission("ada", fmt.Sprint(index), 2))
 	}
 	require.Equal(t, []uint64{3, 4, 5}, listQueued())
-	require.Equal(t, pb.BuildState_BUILD_STATE_CANCELLED, state.apply(buildCancellation(3)).Record.End.State)
-	require.Nil(t, state.apply(buildCancellation(1)).Record.End)
+	require.Equal(t, pb.BuildState_BUILD_STATE_CANCELLED, state.applyCommand(buildCancellation(3)).Record.End.State)
+	require.Nil(t, state.applyCommand(buildCancellation(1)).Record.End)
 	require.Equal(t, []uint64{4, 5}, listQueued())
-	state.apply(buildEnd(2))
+	state.applyCommand(buildEnd(2))
 	require.Equal(t, []uint64{5}, listQueued())
 
 	for index := range limits.QueuedBuildCount - 1 {
-		require.NoError(t, state.apply(buildSubmission("bob", fmt.Sprint(index), 2)).Err)
+		require.NoError(t, state.applyCommand(buildSubmission("bob", fmt.Sprint(index), 2)).Err)
 	}
-	require.ErrorIs(t, state.apply(buildSubmission("bob", "last", 2)).Err, ErrLimit)
+	require.ErrorIs(t, state.applyCommand(buildSubmission("bob", "last", 2)).Err, ErrLimit)
 }
 
 func TestReservationsAreLimitedForEachUser(t *testing.T) {
 	state := newTestState(t)
 	for index := range limits.ReservationCount {
-		require.NoError(t, state.apply(buildReservation("ada", fmt.Sprint(index))).Err)
+		require.NoError(t, state.applyCommand(buildReservation("ada", fmt.Sprint(index))).Err)
 	}
-	require.ErrorIs(t, state.apply(buildReservation("ada", "last")).Err, ErrLimit)
-	require.NoError(t, state.apply(buildReservation("bob", "last")).Err)
+	require.ErrorIs(t, state.applyCommand(buildReservation("ada", "last")).Err, ErrLimit)
+	require.NoError(t, state.applyCommand(buildReservation("bob", "last")).Err)
 }
 
 func TestExpirySparesRunningAndRecentBuilds(t *testing.T) {
 	state := newTestState(t)
 	for _, uploadID := range []string{"running", "old", "recent"} {
-		state.apply(buildSubmission("ada", uploadID, 10))
+		state.applyCommand(buildSubmission("ada", uploadID, 10))
 	}
-	state.apply(buildReservation("ada", "abandoned"))
-	state.apply(buildEnd(2))
+	state.applyCommand(buildReservation("ada", "abandoned"))
+	state.applyCommand(buildEnd(2))
 	cutoff := int64(state.index + 1)
-	state.apply(buildEnd(3))
-	state.apply(buildReservation("ada", "uploading"))
+	state.applyCommand(buildEnd(3))
+	state.applyCommand(buildReservation("ada", "uploading"))
 
 	expiry := buildExpiry(cutoff, cutoff)
 	require.True(t, state.HasExpiringBuilds(expiry.GetExpireBuilds()))
-	state.apply(expiry)
+	state.applyCommand(expiry)
 	require.False(t, state.HasExpiringBuilds(expiry.GetExpireBuilds()))
 	view := state.GetView()
 	require.Equal(t, []uint64{1, 5}, view.UnendedBuilds)
@@ -202,17 +202,17 @@ func TestExpirySparesRunningAndRecentBuilds(t *testing.T) {
 
 func TestNodeKeepsDrainingFlagAndIsRemovedOnlyWhenUnused(t *testing.T) {
 	state := newTestState(t)
-	state.apply(buildRegistration("node-0", 1))
-	state.apply(&pb.PoolCommand{Kind: &pb.PoolCommand_DrainNode{DrainNode: &pb.DrainNodeRequest{Node: "node-0", Draining: true}}})
-	state.apply(buildRegistration("node-0", 2))
+	state.applyCommand(buildRegistration("node-0", 1))
+	state.applyCommand(&pb.PoolCommand{Kind: &pb.PoolCommand_DrainNode{DrainNode: &pb.DrainNodeRequest{Node: "node-0", Draining: true}}})
+	state.applyCommand(buildRegistration("node-0", 2))
 	require.True(t, state.GetView().Nodes[0].Record.Draining)
 
-	state.apply(buildSubmission("ada", "upload", 10))
-	state.apply(buildUpdate(&pb.BuildUpdate{Build: 1, Term: 1, Shards: []*pb.Shard{{Active: &pb.LogConfiguration{Backups: []*pb.Peer{{Name: "node-0"}}}}}}))
+	state.applyCommand(buildSubmission("ada", "upload", 10))
+	state.applyCommand(buildUpdate(&pb.BuildUpdate{Build: 1, Term: 1, Shards: []*pb.Shard{{Active: &pb.LogConfiguration{Backups: []*pb.Peer{{Name: "node-0"}}}}}}))
 	require.Equal(t, []uint64{1}, state.ListBuildsOnNode("node-0"))
-	require.ErrorIs(t, state.apply(buildRemoval("node-0")).Err, ErrConflict)
-	state.apply(buildEnd(1))
-	require.NoError(t, state.apply(buildRemoval("node-0")).Err)
+	require.ErrorIs(t, state.applyCommand(buildRemoval("node-0")).Err, ErrConflict)
+	state.applyCommand(buildEnd(1))
+	require.NoError(t, state.applyCommand(buildRemoval("node-0")).Err)
 	require.Empty(t, state.GetView().Nodes)
 }
 
@@ -258,21 +258,21 @@ func TestCommandsKeepInvariants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		state, restored := newTestState(t), newTestState(t)
 		t.Repeat(map[string]func(*rapid.T){"apply": func(t *rapid.T) {
-			command, before, view, records := drawCommand(t), state.decode(), state.GetView(), state.ListBuilds()
-			require.NoError(t, restored.Restore(state.encode()))
+			command, before, view, records := drawCommand(t), state.decodeSnapshot(), state.GetView(), state.ListBuilds()
+			require.NoError(t, restored.Restore(state.encodeSnapshot()))
 			restored.index = state.index
 
-			result := state.apply(command)
-			require.True(t, result.Err == nil || before.EqualVT(state.decode()), "a refused command changed the state")
+			result := state.applyCommand(command)
+			require.True(t, result.Err == nil || before.EqualVT(state.decodeSnapshot()), "a refused command changed the state")
 			require.True(t, view.EqualVT(state.GetView()) || state.GetViewIndex() > view.Index, "the view changed without its index")
 			for index, record := range records {
 				require.True(t, record.EqualVT(before.Builds[index]), "a returned record was mutated")
 			}
-			restored.apply(command)
-			require.True(t, state.decode().EqualVT(restored.decode()), "a restored state behaves differently")
+			restored.applyCommand(command)
+			require.True(t, state.decodeSnapshot().EqualVT(restored.decodeSnapshot()), "a restored state behaves differently")
 			restored.index--
-			restored.apply(command)
-			require.True(t, state.decode().EqualVT(restored.decode()), "a repeated command had a second effect")
+			restored.applyCommand(command)
+			require.True(t, state.decodeSnapshot().EqualVT(restored.decodeSnapshot()), "a repeated command had a second effect")
 		}})
 	})
 }

@@ -80,7 +80,7 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 	case pb.Operation_OPERATION_CANCEL_THREAD:
 		step.Request = call.Request
 		target := call.Request.GetCancel()
-		s.send(target.Shard, &pb.Envelope{Thread: target.Id, Kind: &pb.Envelope_Cancel{Cancel: true}})
+		s.enqueueEnvelope(target.Shard, &pb.Envelope{Thread: target.Id, Kind: &pb.Envelope_Cancel{Cancel: true}})
 	case pb.Operation_OPERATION_SEND_MESSAGE:
 		step.Request = call.Request
 		s.sendMessage(thread, call.Request.GetSend())
@@ -122,7 +122,7 @@ func (s *state) spawnThread(placement *pb.ThreadImage, request *pb.SpawnRequest)
 		Entry: request.Entry, RetriesLeft: request.Retries, Attempt: 1, Watchers: []uint32{s.id},
 	}
 	s.watched[child.Info.Id] = true
-	s.send(child.Info.Shard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: child}})
+	s.enqueueEnvelope(child.Info.Shard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: child}})
 	s.getEvents().Spawned = []*pb.ThreadInfo{child.Info}
 }
 

@@ -21,7 +21,7 @@ func getSentCount(link *pb.LinkImage) uint64 {
 	return link.Acknowledged + uint64(len(link.Outbox))
 }
 
-func (s *state) send(toShard uint32, envelope *pb.Envelope) {
+func (s *state) enqueueEnvelope(toShard uint32, envelope *pb.Envelope) {
 	link := s.getLink(toShard)
 	link.Outbox = append(link.Outbox, envelope)
 	s.changes.sentTo = append(s.changes.sentTo, toShard)
@@ -29,7 +29,7 @@ func (s *state) send(toShard uint32, envelope *pb.Envelope) {
 
 func (s *state) sendResult(toShard uint32, result *pb.ThreadResult) {
 	if toShard != s.id {
-		s.send(toShard, &pb.Envelope{Kind: &pb.Envelope_Result{Result: result}})
+		s.enqueueEnvelope(toShard, &pb.Envelope{Kind: &pb.Envelope_Result{Result: result}})
 	}
 }
 
@@ -56,7 +56,7 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 		s.discardEnvelopes(s.id, link.Accepted)
 	}
 	if toShard, forwarded := s.forwards[envelope.Thread]; forwarded {
-		s.send(toShard, envelope)
+		s.enqueueEnvelope(toShard, envelope)
 		return
 	}
 	thread := s.threads[envelope.Thread]
@@ -108,7 +108,7 @@ func (s *state) sendMessage(thread *pb.ThreadImage, request *pb.SendRequest) {
 	channel.Sequence++
 	channel.OutstandingSize += getMessageSize(request.Value)
 	message := &pb.ThreadMessage{From: GetAddress(thread), Sequence: channel.Sequence, Value: request.Value}
-	s.send(request.To.Shard, &pb.Envelope{Thread: request.To.Id, Kind: &pb.Envelope_Message{Message: message}})
+	s.enqueueEnvelope(request.To.Shard, &pb.Envelope{Thread: request.To.Id, Kind: &pb.Envelope_Message{Message: message}})
 }
 
 func (s *state) takeMessage(thread *pb.ThreadImage) *pb.ThreadMessage {
@@ -151,10 +151,10 @@ func (s *state) dropMessages(receiver uint32, messages ...*pb.ThreadMessage) {
 
 func (s *state) sendCredit(sender *pb.ThreadRef, receiver uint32, size uint64) {
 	credit := &pb.Credit{Receiver: receiver, Size: size}
-	s.send(sender.Shard, &pb.Envelope{Thread: sender.Id, Kind: &pb.Envelope_Credit{Credit: credit}})
+	s.enqueueEnvelope(sender.Shard, &pb.Envelope{Thread: sender.Id, Kind: &pb.Envelope_Credit{Credit: credit}})
 }
 
-// HasCredit says whether flow control lets thread send to receiver.
+// HasCredit reports whether flow control lets thread send to receiver.
 func HasCredit(thread *pb.ThreadImage, receiver uint32) bool {
 	return thread.Channels[receiver].GetOutstandingSize() < limits.MessageWindow
 }

@@ -68,7 +68,7 @@ func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) {
 	peer.receivedAcknowledgement = max(peer.receivedAcknowledgement, min(batch.Acknowledged, peer.released))
 	if s.open {
 		s.acceptWaitingEnvelopes()
-		s.transmit(id)
+		s.transmitEnvelopes(id)
 	}
 }
 
@@ -89,7 +89,7 @@ func (s *Shard) acceptInbox(id uint32) bool {
 	count := 0
 	for ; count < len(peer.inbox) && s.state.canAccept(peer.inbox[count]); count++ {
 		envelope := peer.inbox[count]
-		s.record(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: id, Envelope: envelope}}})
+		s.appendRecord(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: id, Envelope: envelope}}})
 		s.pendingEnvelopes = append(s.pendingEnvelopes, pendingEnvelope{index: s.lastIndex, peer: id, isAcknowledgement: true})
 		peer.unacknowledgedSize += envelope.SizeVT()
 	}
@@ -104,7 +104,7 @@ func (s *Shard) acceptOwnEnvelopes() bool {
 	link := s.state.getLink(s.state.id)
 	acceptedBefore := link.Accepted
 	for s.open && len(link.Outbox) > 0 && s.state.canAccept(link.Outbox[0]) {
-		s.record(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: s.state.id}}})
+		s.appendRecord(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: s.state.id}}})
 	}
 	return link.Accepted > acceptedBefore
 }
@@ -120,11 +120,11 @@ func (s *Shard) applyAcknowledgement(id uint32) {
 		peer.inFlightSize -= envelope.SizeVT()
 	}
 	peer.transmitted, peer.idleTicks = max(peer.transmitted, sequence), 0
-	s.record(&pb.Record{Kind: &pb.Record_Acknowledge{Acknowledge: &pb.AcknowledgeRecord{ToShard: id, Sequence: sequence}}})
+	s.appendRecord(&pb.Record{Kind: &pb.Record_Acknowledge{Acknowledge: &pb.AcknowledgeRecord{ToShard: id, Sequence: sequence}}})
 }
 
-// transmit sends a peer the released envelopes that fit in the window.
-func (s *Shard) transmit(id uint32) {
+// transmitEnvelopes sends a peer the released envelopes that fit in the window.
+func (s *Shard) transmitEnvelopes(id uint32) {
 	if !s.open || !s.active || id == s.state.id {
 		return
 	}
@@ -167,10 +167,10 @@ func (s *Shard) Retransmit(id uint32) {
 	}
 	peer := &s.peers[id]
 	peer.transmitted, peer.inFlightSize, peer.idleTicks = s.state.getLink(id).Acknowledged, 0, 0
-	s.transmit(id)
+	s.transmitEnvelopes(id)
 }
 
-// NeedsTick says whether an acknowledgement is due or awaited.
+// NeedsTick reports whether an acknowledgement is due or awaited.
 func (s *Shard) NeedsTick() bool { return s.needsTick }
 
 // Tick sends the delayed acknowledgements, and retransmits to peers that have not acknowledged in time.

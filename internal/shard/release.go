@@ -27,9 +27,9 @@ func (s *Shard) SetOpen(open bool) {
 	s.open = open
 	if open {
 		s.acceptWaitingEnvelopes()
-		s.release()
+		s.releaseEffects()
 		for id := range s.peers {
-			s.transmit(uint32(id))
+			s.transmitEnvelopes(uint32(id))
 		}
 	}
 }
@@ -51,17 +51,17 @@ func (s *Shard) Activate() {
 	s.active = true
 	s.ResendState()
 	for id := range s.peers {
-		s.transmit(uint32(id))
+		s.transmitEnvelopes(uint32(id))
 	}
 }
 
 // Commit declares that a backup holds the records up to index, and releases their effects.
 func (s *Shard) Commit(index uint64) {
 	s.committedIndex = max(s.committedIndex, index)
-	s.release()
+	s.releaseEffects()
 }
 
-// HasUnreleasedLines says whether log lines wait for a commit.
+// HasUnreleasedLines reports whether log lines wait for a commit.
 func (s *Shard) HasUnreleasedLines() bool {
 	return s.active && slices.ContainsFunc(s.pendingEvents, func(pending pendingEvent) bool { return len(pending.events.Lines) > 0 })
 }
@@ -117,10 +117,10 @@ func (s *Shard) sendAfterCommit(events *pb.ShardEvents) {
 	if s.lastIndex > s.committedIndex {
 		s.host.FlushLog()
 	}
-	s.release()
+	s.releaseEffects()
 }
 
-func (s *Shard) release() {
+func (s *Shard) releaseEffects() {
 	if !s.active {
 		return
 	}
@@ -150,7 +150,7 @@ func (s *Shard) releaseEnvelopes() {
 	s.pendingEnvelopes = dropPrefix(s.pendingEnvelopes, count)
 	for _, id := range s.releasedPeers {
 		s.peers[id].listed = false
-		s.transmit(id)
+		s.transmitEnvelopes(id)
 	}
 }
 

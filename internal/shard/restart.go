@@ -47,7 +47,7 @@ func rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
 	}
 }
 
-// isRequiredInRedo says whether a restarted thread must repeat such calls in their original order.
+// isRequiredInRedo reports whether a restarted thread must repeat such calls in their original order.
 func isRequiredInRedo(operation pb.Operation) bool {
 	switch operation {
 	case pb.Operation_OPERATION_SPAWN_THREAD, pb.Operation_OPERATION_CANCEL_THREAD, pb.Operation_OPERATION_SEND_MESSAGE,
@@ -57,7 +57,7 @@ func isRequiredInRedo(operation pb.Operation) bool {
 	return false
 }
 
-// isOptionalInRedo says whether such calls replay if a restarted thread makes them in their original order.
+// isOptionalInRedo reports whether such calls replay if a restarted thread makes them in their original order.
 func isOptionalInRedo(operation pb.Operation) bool {
 	return operation == pb.Operation_OPERATION_GET_TIME_MS || operation == pb.Operation_OPERATION_GET_NODE
 }

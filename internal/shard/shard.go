@@ -75,7 +75,7 @@ func Restore(id uint32, host Host, snapshot []byte, entries [][]byte) (*Shard, e
 // CountCrash counts the failure of the previous owner against every thread. It appends no record,
 // so it is valid only between Restore and SwitchLog.
 func (s *Shard) CountCrash() {
-	s.state.apply(&pb.Record{Kind: &pb.Record_Recover{Recover: true}})
+	s.state.applyRecord(&pb.Record{Kind: &pb.Record_Recover{Recover: true}})
 }
 
 // EncodeSnapshot returns the state after the last record.
@@ -101,7 +101,7 @@ func (s *Shard) StartMain() {
 	if s.state.threads[MainThreadID] != nil || s.state.ended[MainThreadID] {
 		return
 	}
-	s.record(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: NewMainInfo(), Attempt: 1}}})
+	s.appendRecord(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: NewMainInfo(), Attempt: 1}}})
 }
 
 // RecordCall completes a call of thread and returns its outcome.
@@ -111,26 +111,26 @@ func (s *Shard) RecordCall(thread uint32, call *pb.CallRecord) *pb.Outcome {
 
 // RecordRedo completes a call that MatchRedo found to repeat an earlier one.
 func (s *Shard) RecordRedo(thread uint32, operation pb.Operation) *pb.Outcome {
-	return s.record(&pb.Record{Thread: thread, Kind: &pb.Record_Redo{Redo: operation}})
+	return s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Redo{Redo: operation}})
 }
 
 // RecordTrap notes that thread has hit a breakpoint, so that it does not hit it again after a recovery.
 func (s *Shard) RecordTrap(thread uint32) {
 	if !s.state.threads[thread].Trapped {
-		s.record(&pb.Record{Thread: thread, Kind: &pb.Record_Trap{Trap: true}})
+		s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Trap{Trap: true}})
 	}
 }
 
 // RecordWait notes that thread waits for something, which clears it of any crash of its node.
 func (s *Shard) RecordWait(thread *pb.ThreadImage) {
 	if thread.CrashCount > 0 {
-		s.record(&pb.Record{Thread: thread.Info.Id, Kind: &pb.Record_Settle{Settle: true}})
+		s.appendRecord(&pb.Record{Thread: thread.Info.Id, Kind: &pb.Record_Settle{Settle: true}})
 	}
 }
 
 // RewindThread truncates the history of thread.
 func (s *Shard) RewindThread(thread uint32, rewind *pb.RewindRecord) {
-	s.record(&pb.Record{Thread: thread, Kind: &pb.Record_Rewind{Rewind: rewind}})
+	s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Rewind{Rewind: rewind}})
 }
 
 // EndThread ends result.Thread.
@@ -138,7 +138,7 @@ func (s *Shard) EndThread(result *pb.ThreadResult) {
 	s.recordAndDeliver(&pb.Record{Thread: result.Thread, Kind: &pb.Record_End{End: result}})
 }
 
-// CanMove says whether thread may leave this shard. A thread moves at most once, and not after it
+// CanMove reports whether thread may leave this shard. A thread moves at most once, and not after it
 // has sent, or while it has unsaved lines: its next message or line could overtake those that leave
 // from this shard.
 func (s *Shard) CanMove(thread *pb.ThreadImage) bool {
@@ -153,7 +153,7 @@ func (s *Shard) CanMoveAfterLogSave(thread *pb.ThreadImage) bool {
 
 // MoveThread hands thread, which must have this shard's address, to another shard.
 func (s *Shard) MoveThread(thread, toShard uint32) {
-	s.record(&pb.Record{Thread: thread, Kind: &pb.Record_Move{Move: toShard}})
+	s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Move{Move: toShard}})
 }
 
 // WatchThread makes sure that the result of thread will become known in this shard.
@@ -186,22 +186,22 @@ func (s *Shard) GetUnsavedLogSize() int { return s.state.unsavedLogSize }
 // DiscardLines drops the first savedCount log lines of the shard.
 func (s *Shard) DiscardLines(savedCount uint64) {
 	if lines := s.state.lines; len(lines) > 0 && lines[0].Sequence <= savedCount {
-		s.record(&pb.Record{Kind: &pb.Record_SavedLineCount{SavedLineCount: savedCount}})
+		s.appendRecord(&pb.Record{Kind: &pb.Record_SavedLineCount{SavedLineCount: savedCount}})
 	}
 }
 
 // recordAndDeliver also accepts what the record sends to this same shard. That needs no commit,
 // since a crash loses the sending and the accepting together.
 func (s *Shard) recordAndDeliver(record *pb.Record) *pb.Outcome {
-	outcome := s.record(record)
+	outcome := s.appendRecord(record)
 	s.acceptOwnEnvelopes()
 	return outcome
 }
 
-// record is the only way in which the state changes.
-func (s *Shard) record(record *pb.Record) *pb.Outcome {
+// appendRecord is the only way in which the state changes.
+func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
 	s.lastIndex = s.host.AppendRecord(record)
-	s.state.apply(record)
+	s.state.applyRecord(record)
 	changes := &s.state.changes
 	urgent := false
 	for _, toShard := range changes.sentTo {

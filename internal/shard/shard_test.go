@@ -9,7 +9,7 @@ import (
 )
 
 func TestCrashesCountUntilTheThreadProgresses(t *testing.T) {
-	w := newWorld(1, map[string]int{})
+	w := newSimulation(1, map[string]int{})
 	getCrashCount := func() uint32 { return w.owners[0].shard.state.threads[MainThreadID].CrashCount }
 	w.owners[0].commitRecords(1)
 	for expected := uint32(1); expected <= 3; expected++ {
@@ -34,7 +34,7 @@ func TestRestoreRefusesAnotherFormatVersion(t *testing.T) {
 }
 
 func TestRestartedThreadMustRepeatItsSends(t *testing.T) {
-	shard := newWorld(1, map[string]int{}).owners[0].shard
+	shard := newSimulation(1, map[string]int{}).owners[0].shard
 	newSend := func(text string) *pb.Request {
 		send := &pb.SendRequest{To: &pb.ThreadRef{Id: 2, Shard: 1}, Value: &pb.Value{Data: []byte(text)}}
 		return &pb.Request{Kind: &pb.Request_Send{Send: send}}

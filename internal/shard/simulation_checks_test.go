@@ -22,7 +22,7 @@ func (i *instance) checkRestoredState() {
 	assertf(err == nil, "decode shard %d: %v", i.id, err)
 	live := i.shard.state
 	// A link without envelopes is equivalent to none, and is created without a record.
-	lastID := uint32(len(i.world.owners) - 1)
+	lastID := uint32(len(i.simulation.owners) - 1)
 	expected := live.buildImage().CloneVT()
 	for uint32(len(expected.Links)) <= lastID {
 		expected.Links = append(expected.Links, &pb.LinkImage{})
@@ -43,7 +43,7 @@ func getCounter(counters []uint64, shard uint32) uint64 {
 type channelID struct{ sender, receiver uint32 }
 
 // checkCut checks the reports of a stop, which the shards made at different moments.
-func (w *world) checkCut() {
+func (w *simulation) checkCut() {
 	w.coverage["cuts"]++
 	for _, from := range w.owners {
 		present := from.shard.NewReport()
@@ -67,7 +67,7 @@ func (w *world) checkCut() {
 }
 
 // listThreadsAndEnvelopes returns the live threads, including those that travel, and the envelopes in flight.
-func (w *world) listThreadsAndEnvelopes() (threads map[uint32]*pb.ThreadImage, envelopes []*pb.Envelope) {
+func (w *simulation) listThreadsAndEnvelopes() (threads map[uint32]*pb.ThreadImage, envelopes []*pb.Envelope) {
 	threads = map[uint32]*pb.ThreadImage{}
 	addThread := func(thread *pb.ThreadImage) {
 		assertf(threads[thread.Info.Id] == nil, "thread %d exists twice", thread.Info.Id)
@@ -91,7 +91,7 @@ func (w *world) listThreadsAndEnvelopes() (threads map[uint32]*pb.ThreadImage, e
 }
 
 // checkPendingMessages checks that every message between live threads is either received or listed, once.
-func (w *world) checkPendingMessages(threads map[uint32]*pb.ThreadImage) {
+func (w *simulation) checkPendingMessages(threads map[uint32]*pb.ThreadImage) {
 	pendingNumbers := map[channelID][]uint32{}
 	for _, owner := range w.owners {
 		for _, message := range owner.shard.AppendMessages(nil) {
@@ -156,7 +156,7 @@ func checkCredit(threads map[uint32]*pb.ThreadImage, envelopes []*pb.Envelope) {
 
 // endDeadlockedSender ends one thread of a quiescent build that waits for a live receiver to read
 // its full mailbox. That is the only deadlock of which the model's threads are capable.
-func (w *world) endDeadlockedSender() (found bool) {
+func (w *simulation) endDeadlockedSender() (found bool) {
 	threads, _ := w.listThreadsAndEnvelopes()
 	for id := uint32(MainThreadID); id <= w.lastThreadID; id++ {
 		for _, owner := range w.owners {
@@ -171,7 +171,7 @@ func (w *world) endDeadlockedSender() (found bool) {
 }
 
 // checkEndedBuild checks that all threads have ended, and that every message and line took effect once.
-func (w *world) checkEndedBuild() {
+func (w *simulation) checkEndedBuild() {
 	var sentCount, consumedCount uint64
 	logSizes := map[uint32]int64{}
 	for _, owner := range w.owners {

@@ -34,10 +34,10 @@ func (l *modelLog) readPrefix(count int) (snapshot []byte, records [][]byte) {
 
 // instance is one owner's copy of a shard. It implements Host.
 type instance struct {
-	world *world
-	id    uint32
-	shard *Shard
-	log   *modelLog
+	simulation *simulation
+	id         uint32
+	shard      *Shard
+	log        *modelLog
 	// routes is the instance's shard table, which may be stale.
 	routes []*instance
 	// events are on their way to the coordinator.
@@ -55,13 +55,13 @@ type packet struct {
 	encoded  []byte
 }
 
-func (w *world) addInstance(id uint32) *instance {
-	i := &instance{world: w, id: id, routes: slices.Clone(w.owners), blocked: map[uint32]*pb.Request{}}
+func (w *simulation) addInstance(id uint32) *instance {
+	i := &instance{simulation: w, id: id, routes: slices.Clone(w.owners), blocked: map[uint32]*pb.Request{}}
 	w.owners[id], w.instances = i, append(w.instances, i)
 	return i
 }
 
-func (i *instance) isOwner() bool { return i.world.owners[i.id] == i }
+func (i *instance) isOwner() bool { return i.simulation.owners[i.id] == i }
 
 func (i *instance) AppendRecord(record *pb.Record) uint64 {
 	encoded, err := record.MarshalVT()
@@ -77,7 +77,7 @@ func (i *instance) SendBatch(batch *pb.EnvelopeBatch) {
 	assertf(i.report == nil, "shard %d sends a batch after its report", i.id)
 	encoded, err := batch.MarshalVT()
 	assertf(err == nil, "encode batch: %v", err)
-	i.world.packets = append(i.world.packets, packet{receiver: i.routes[batch.ToShard], encoded: encoded})
+	i.simulation.packets = append(i.simulation.packets, packet{receiver: i.routes[batch.ToShard], encoded: encoded})
 }
 
 func (i *instance) SendEvents(events *pb.ShardEvents) {
@@ -90,7 +90,7 @@ func (p packet) deliverBatch() {
 		err := batch.UnmarshalVT(p.encoded)
 		assertf(err == nil, "decode batch: %v", err)
 		if !receiver.isOwner() {
-			receiver.world.coverage["batches to fenced owners"]++
+			receiver.simulation.coverage["batches to fenced owners"]++
 		}
 		receiver.shard.ReceiveBatch(batch)
 	}
@@ -115,19 +115,19 @@ func (i *instance) activateLog() {
 	if i.isActive || !i.isOwner() {
 		return
 	}
-	i.world.activeLogs[i.id], i.isActive = i.log, true
+	i.simulation.activeLogs[i.id], i.isActive = i.log, true
 	if !i.isRunning {
 		i.isRunning, i.runnable = true, slices.Sorted(maps.Keys(i.shard.state.threads))
 		if i.id == 0 {
 			i.shard.StartMain()
 		}
-		i.shard.SetOpen(!i.world.isStopping)
+		i.shard.SetOpen(!i.simulation.isStopping)
 	}
 	i.shard.Activate()
 }
 
 func (i *instance) updateRoute(id uint32) {
-	if owner := i.world.owners[id]; i.routes[id] != owner {
+	if owner := i.simulation.owners[id]; i.routes[id] != owner {
 		i.routes[id] = owner
 		i.shard.Retransmit(id)
 	}
@@ -135,7 +135,7 @@ func (i *instance) updateRoute(id uint32) {
 
 // recoverShard seals the active log of a shard at any prefix that includes the committed records,
 // and gives the shard a new owner. Unless it has crashed, the previous owner keeps running.
-func (w *world) recoverShard(id uint32, hasCrashed bool) {
+func (w *simulation) recoverShard(id uint32, hasCrashed bool) {
 	previous, log := w.owners[id], w.activeLogs[id]
 	if previous.isCrashed = hasCrashed; hasCrashed {
 		w.instances = slices.DeleteFunc(w.instances, func(other *instance) bool { return other == previous })
@@ -174,7 +174,7 @@ func (i *instance) deliverEvents() {
 	if len(i.events) == 0 || !i.isOwner() {
 		return
 	}
-	c, events := &i.world.coordinator, i.events[0]
+	c, events := &i.simulation.coordinator, i.events[0]
 	i.events = i.events[1:]
 	addToSet(c.ended, events.Ended)
 	for _, line := range events.Lines {
@@ -184,7 +184,7 @@ func (i *instance) deliverEvents() {
 	}
 }
 
-func (w *world) replaceCoordinator() {
+func (w *simulation) replaceCoordinator() {
 	c := &w.coordinator
 	c.lines, c.ended = c.lines[:c.savedCount], map[uint32]bool{}
 	for _, owner := range w.owners {

@@ -25,8 +25,8 @@ const (
 	largeMessagePeriod = 1000
 )
 
-// world is one simulated build: real shards, and models of everything around them.
-type world struct {
+// simulation is one simulated build: real shards, and models of everything around them.
+type simulation struct {
 	seed        uint64
 	random      *rand.Rand
 	messageSize int
@@ -69,7 +69,7 @@ func runSchedule(t *testing.T, seed uint64, coverage map[string]int) {
 			t.Fatalf("seed %d: %v\n%s", seed, failure, debug.Stack())
 		}
 	}()
-	w := newWorld(seed, coverage)
+	w := newSimulation(seed, coverage)
 	// Each schedule has its own mix of actions, so that some starve a commit, a route or a link for long.
 	var choices []func(*instance)
 	for _, action := range w.listActions() {
@@ -82,8 +82,8 @@ func runSchedule(t *testing.T, seed uint64, coverage map[string]int) {
 	w.checkEndedBuild()
 }
 
-func newWorld(seed uint64, coverage map[string]int) *world {
-	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), messageSize: 4, coverage: coverage, lastThreadID: MainThreadID}
+func newSimulation(seed uint64, coverage map[string]int) *simulation {
+	w := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), messageSize: 4, coverage: coverage, lastThreadID: MainThreadID}
 	if seed%largeMessagePeriod == 0 {
 		w.messageSize = limits.MessageWindow / 2
 	}
@@ -105,7 +105,7 @@ type action struct {
 	run    func(*instance)
 }
 
-func (w *world) listActions() []action {
+func (w *simulation) listActions() []action {
 	return []action{
 		{60, func(i *instance) { i.withThread(i.runThread) }},
 		{30, func(i *instance) { i.commitRecords(1 + w.random.IntN(8)) }},
@@ -126,13 +126,13 @@ func (w *world) listActions() []action {
 // withThread calls run with a random runnable thread. Threads run behind a closed gate until the report.
 func (i *instance) withThread(run func(*pb.ThreadImage)) {
 	if len(i.runnable) > 0 && i.report == nil {
-		run(i.shard.state.threads[i.runnable[i.world.random.IntN(len(i.runnable))]])
+		run(i.shard.state.threads[i.runnable[i.simulation.random.IntN(len(i.runnable))]])
 	}
 }
 
 func (i *instance) moveThread(thread *pb.ThreadImage) {
-	if toShard := uint32(i.world.random.IntN(len(i.world.owners))); toShard != i.id && i.shard.CanMove(thread) {
-		i.world.coverage["moves"]++
+	if toShard := uint32(i.simulation.random.IntN(len(i.simulation.owners))); toShard != i.id && i.shard.CanMove(thread) {
+		i.simulation.coverage["moves"]++
 		i.removeThread(thread.Info.Id)
 		i.shard.MoveThread(thread.Info.Id, toShard)
 	}
@@ -143,21 +143,21 @@ func (i *instance) restartThread(thread *pb.ThreadImage) {
 }
 
 // forwardPacket delivers, duplicates or loses any packet.
-func (w *world) forwardPacket() {
+func (w *simulation) forwardPacket() {
 	if len(w.packets) == 0 {
 		return
 	}
-	index, fate := w.random.IntN(len(w.packets)), w.random.IntN(10)
+	index, faultRoll := w.random.IntN(len(w.packets)), w.random.IntN(10)
 	chosen := w.packets[index]
-	if fate != 0 {
+	if faultRoll != 0 {
 		w.packets = slices.Delete(w.packets, index, index+1)
 	}
-	if fate != 1 {
+	if faultRoll != 1 {
 		chosen.deliverBatch()
 	}
 }
 
-func (w *world) injectFault(i *instance) {
+func (w *simulation) injectFault(i *instance) {
 	switch choice := w.random.IntN(5); {
 	case choice == 0:
 		w.replaceCoordinator()
@@ -171,7 +171,7 @@ func (w *world) injectFault(i *instance) {
 	}
 }
 
-func (w *world) maintainLogs(i *instance) {
+func (w *simulation) maintainLogs(i *instance) {
 	i.checkRestoredState()
 	c := &w.coordinator
 	switch w.random.IntN(3) {
@@ -186,7 +186,7 @@ func (w *world) maintainLogs(i *instance) {
 
 // advanceStop closes the gate of an owner, makes it report, or resumes it. Fenced owners never stop.
 func (i *instance) advanceStop() {
-	w := i.world
+	w := i.simulation
 	switch {
 	case !i.isRunning:
 	case !w.isStopping || !i.isOwner():
@@ -203,7 +203,7 @@ func (i *instance) advanceStop() {
 }
 
 // drainBuild runs the owners without faults until nothing more can happen.
-func (w *world) drainBuild() {
+func (w *simulation) drainBuild() {
 	w.isStopping = false
 	for _, i := range w.owners {
 		i.activateLog()

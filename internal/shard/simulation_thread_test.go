@@ -37,13 +37,13 @@ func mixHash(hash, value uint64) uint64 {
 }
 
 // storeVariables returns the index under which an entry or a result refers to v.
-func (w *world) storeVariables(v variables) uint32 {
+func (w *simulation) storeVariables(v variables) uint32 {
 	w.storedVariables = append(w.storedVariables, v)
 	return uint32(len(w.storedVariables) - 1)
 }
 
 // replayThread rebuilds the variables of thread.
-func (w *world) replayThread(thread *pb.ThreadImage) variables {
+func (w *simulation) replayThread(thread *pb.ThreadImage) variables {
 	v := variables{hash: mixHash(w.seed, uint64(thread.Info.Id)), sentCounts: map[uint32]uint32{}, receivedCounts: map[uint32]uint32{}}
 	if arguments := thread.Entry.GetArguments().GetData(); arguments != nil {
 		v.depth = int(arguments[0])
@@ -63,7 +63,7 @@ func (w *world) replayThread(thread *pb.ThreadImage) variables {
 }
 
 // replayAllAttempts also counts the steps of earlier attempts that thread has yet to repeat.
-func (w *world) replayAllAttempts(thread *pb.ThreadImage) variables {
+func (w *simulation) replayAllAttempts(thread *pb.ThreadImage) variables {
 	v := w.replayThread(thread)
 	for _, step := range thread.Redo {
 		v.applyStep(step)
@@ -91,7 +91,7 @@ func (v *variables) applyStep(step *pb.HistoryStep) {
 
 func getMessageNumber(value *pb.Value) uint32 { return binary.BigEndian.Uint32(value.Data) }
 
-func (w *world) chooseRequest(thread *pb.ThreadImage, v variables) *pb.Request {
+func (w *simulation) chooseRequest(thread *pb.ThreadImage, v variables) *pb.Request {
 	choice, target := v.hash%32, int(v.hash>>8&0xffff)
 	switch {
 	case len(v.receivers) == 0 || choice < 3 && v.depth < maxThreadDepth && len(v.joinable) < 4:
@@ -122,7 +122,7 @@ func (w *world) chooseRequest(thread *pb.ThreadImage, v variables) *pb.Request {
 
 // runThread makes the next call of thread. A thread that must wait runs again only if the shard wakes it.
 func (i *instance) runThread(thread *pb.ThreadImage) {
-	w, id := i.world, thread.Info.Id
+	w, id := i.simulation, thread.Info.Id
 	v := w.replayThread(thread)
 	// A fenced owner mixes its own history with its successor's, but nobody sees the result.
 	assertf(v.orderError == nil || !i.isOwner(), "thread %d %v", id, v.orderError)
@@ -168,13 +168,13 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 
 // endThread returns the index of the thread's last variables as its result.
 func (i *instance) endThread(thread *pb.ThreadImage) {
-	data := binary.BigEndian.AppendUint32(nil, i.world.storeVariables(i.world.replayAllAttempts(thread)))
+	data := binary.BigEndian.AppendUint32(nil, i.simulation.storeVariables(i.simulation.replayAllAttempts(thread)))
 	data = binary.BigEndian.AppendUint64(data, thread.LogSize)
 	i.removeThread(thread.Info.Id)
 	i.shard.EndThread(&pb.ThreadResult{Thread: thread.Info.Id, Value: &pb.Value{Data: data}, Cancelled: thread.Cancelled})
 }
 
-func (w *world) decodeResult(result *pb.ThreadResult) (v variables, logSize int64) {
+func (w *simulation) decodeResult(result *pb.ThreadResult) (v variables, logSize int64) {
 	return w.storedVariables[binary.BigEndian.Uint32(result.Value.Data)], int64(binary.BigEndian.Uint64(result.Value.Data[4:]))
 }
 

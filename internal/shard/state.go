@@ -89,7 +89,7 @@ func decodeState(id uint32, snapshot []byte, entries [][]byte) (*state, error) {
 		if err := record.UnmarshalVT(entry); err != nil {
 			return nil, fmt.Errorf("decode record %d of shard %d: %w", index+1, id, err)
 		}
-		s.apply(record)
+		s.applyRecord(record)
 	}
 	return s, nil
 }
@@ -146,8 +146,8 @@ func (s *state) buildImage() *pb.ShardImage {
 	return image
 }
 
-// apply changes the state by one record and sets s.changes.
-func (s *state) apply(record *pb.Record) {
+// applyRecord changes the state by one record and sets s.changes.
+func (s *state) applyRecord(record *pb.Record) {
 	s.changes = changes{sentTo: s.changes.sentTo[:0]}
 	thread := s.threads[record.Thread]
 	switch kind := record.Kind.(type) {
@@ -165,7 +165,7 @@ func (s *state) apply(record *pb.Record) {
 		rewindThread(thread, kind.Rewind)
 	case *pb.Record_Watch:
 		s.watched[kind.Watch.Id] = true
-		s.send(kind.Watch.Shard, &pb.Envelope{Thread: kind.Watch.Id, Kind: &pb.Envelope_Watch{Watch: s.id}})
+		s.enqueueEnvelope(kind.Watch.Shard, &pb.Envelope{Thread: kind.Watch.Id, Kind: &pb.Envelope_Watch{Watch: s.id}})
 	case *pb.Record_SavedLineCount:
 		s.discardLines(kind.SavedLineCount)
 	case *pb.Record_Start:
@@ -217,7 +217,7 @@ func (s *state) moveThread(thread *pb.ThreadImage, toShard uint32) {
 		thread.Watchers = append(thread.Watchers, s.id)
 	}
 	s.watched[id] = true
-	s.send(toShard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: thread}})
+	s.enqueueEnvelope(toShard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: thread}})
 }
 
 func (s *state) addResult(result *pb.ThreadResult) {
@@ -255,7 +255,7 @@ func (s *state) getEvents() *pb.ShardEvents {
 // MainThreadID is the id of the thread that runs main, in shard 0.
 const MainThreadID = 1
 
-// isReported says whether the coordinator needs result to decide how the build ends.
+// isReported reports whether the coordinator needs result to decide how the build ends.
 func isReported(result *pb.ThreadResult) bool {
 	return result.Thread == MainThreadID || isFailure(result)
 }

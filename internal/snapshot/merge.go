@@ -38,9 +38,9 @@ type Revision struct {
 	holdsMessages []bool
 }
 
-// Merge builds a revision from shards, which it retains, and from those hits whose thread it lists
+// MergeReports builds a revision from shards, which it retains, and from those hits whose thread it lists
 // or has ended in a step. It fills the snapshot's threads, stacks, hits and cut; the caller fills the rest.
-func Merge(shards []Shard, hits []*pb.Hit) *Revision {
+func MergeReports(shards []Shard, hits []*pb.Hit) *Revision {
 	r := &Revision{Snapshot: &pb.Snapshot{}, Shards: shards, holdsMessages: make([]bool, len(shards))}
 	inFlight := r.listInFlight()
 	r.listThreads(inFlight)

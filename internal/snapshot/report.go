@@ -1,7 +1,7 @@
 // Package snapshot merges the reports of nodes into one immutable revision of a stop, and checks
 // that they form a consistent cut.
 //
-// PrepareReport does the work that concerns one report, concurrently and as reports arrive. Merge
+// PrepareReport does the work that concerns one report, concurrently and as reports arrive. MergeReports
 // does the rest in time linear in threads, shards and unacknowledged envelopes. In a revision:
 //
 //   - Each thread appears once: from its shard's report, else from a spawn in flight, else from the
@@ -25,7 +25,7 @@ type Report struct {
 	shards           []ShardReport
 }
 
-// ShardReport is the part of a Report about one shard. It repeats what Merge reads in contiguous
+// ShardReport is the part of a Report about one shard. It repeats what MergeReports reads in contiguous
 // arrays, because cache misses on the decoded messages would dominate the merge.
 type ShardReport struct {
 	*pb.ShardReport

@@ -43,7 +43,7 @@ func newTestShards() []Shard {
 }
 
 func TestMergeListsEachThreadOnce(t *testing.T) {
-	merged := Merge(newTestShards(), nil).Snapshot
+	merged := MergeReports(newTestShards(), nil).Snapshot
 	type row struct {
 		id, node, pendingCount uint32
 		state                  pb.ThreadState
@@ -76,20 +76,20 @@ func TestMergeCopiesEveryFieldOfThreadInfo(t *testing.T) {
 		require.True(t, info.ProtoReflect().Has(fields.Get(index)), "set %s here and in threadInfo", fields.Get(index).Name())
 	}
 	shard := newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{{Info: info}}})
-	require.True(t, info.EqualVT(Merge([]Shard{shard}, nil).Snapshot.Threads[0].Info))
+	require.True(t, info.EqualVT(MergeReports([]Shard{shard}, nil).Snapshot.Threads[0].Info))
 }
 
 func TestMergeIgnoresOrderOfThreadsInReport(t *testing.T) {
 	first, second := newThread(1, 0, 2, 20), newThread(2, 0, 1, 10)
-	forward := Merge([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{first, second}})}, nil)
-	backward := Merge([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{second, first}})}, nil)
+	forward := MergeReports([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{first, second}})}, nil)
+	backward := MergeReports([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{second, first}})}, nil)
 	require.True(t, forward.Snapshot.EqualVT(backward.Snapshot))
 }
 
 func TestShardThatFallsSilentKeepsItsThreadsAndCounters(t *testing.T) {
 	shards := newTestShards()
 	shards[1].State = pb.ThreadState_THREAD_STATE_LOST
-	revision := Merge(shards, nil)
+	revision := MergeReports(shards, nil)
 	thread := revision.FindThread(2)
 	require.Equal(t, pb.ThreadState_THREAD_STATE_LOST, thread.State)
 	require.Zero(t, thread.Stack)
@@ -99,7 +99,7 @@ func TestShardThatFallsSilentKeepsItsThreadsAndCounters(t *testing.T) {
 }
 
 func TestMergeMessagesMatchesPendingCounts(t *testing.T) {
-	revision := Merge(newTestShards(), nil)
+	revision := MergeReports(newTestShards(), nil)
 	newInFlight := func(from, to uint32, sequence uint64, toShard uint32, linkSequence uint64) *pb.PendingMessage {
 		return &pb.PendingMessage{From: from, To: to, Sequence: sequence, InFlight: true, ToShard: toShard, LinkSequence: linkSequence}
 	}
@@ -131,11 +131,11 @@ func TestMergeMessagesMatchesPendingCounts(t *testing.T) {
 }
 
 func TestFocusPrefersStepThenHitThenLowestID(t *testing.T) {
-	require.EqualValues(t, 1, Merge(newTestShards(), nil).Snapshot.FocusThread)
-	require.EqualValues(t, 2, Merge(newTestShards(), []*pb.Hit{{Thread: 5}, {Thread: 2}}).Snapshot.FocusThread)
-	require.EqualValues(t, 5, Merge(newTestShards(), []*pb.Hit{{Thread: 5, StepId: 1}, {Thread: 2}}).Snapshot.FocusThread)
+	require.EqualValues(t, 1, MergeReports(newTestShards(), nil).Snapshot.FocusThread)
+	require.EqualValues(t, 2, MergeReports(newTestShards(), []*pb.Hit{{Thread: 5}, {Thread: 2}}).Snapshot.FocusThread)
+	require.EqualValues(t, 5, MergeReports(newTestShards(), []*pb.Hit{{Thread: 5, StepId: 1}, {Thread: 2}}).Snapshot.FocusThread)
 
-	ended := Merge(newTestShards(), []*pb.Hit{{Thread: 90, StepId: 1, Reason: pb.HitReason_HIT_REASON_STEP_ENDED}, {Thread: 91}}).Snapshot
+	ended := MergeReports(newTestShards(), []*pb.Hit{{Thread: 90, StepId: 1, Reason: pb.HitReason_HIT_REASON_STEP_ENDED}, {Thread: 91}}).Snapshot
 	require.Len(t, ended.Hits, 1)
 	require.EqualValues(t, 1, ended.FocusThread)
 }
@@ -165,7 +165,7 @@ func TestCutCheckFindsEveryViolation(t *testing.T) {
 		for _, report := range reports {
 			shards = append(shards, newStoppedShard(report))
 		}
-		require.Equal(t, expected, Merge(shards, nil).Violations)
+		require.Equal(t, expected, MergeReports(shards, nil).Violations)
 	})
 }
 

@@ -217,7 +217,7 @@ func (s *shell) printBreakpoints(context.Context, string) error {
 		s.printf("No breakpoints.\n")
 	}
 	for _, breakpoint := range s.breakpoints {
-		s.printf("%s\n", breakpoint.describe())
+		s.printf("%s\n", breakpoint.describeBreakpoint())
 	}
 	if s.skipsPropagatedFailures {
 		s.printf("The build stops where a thread fails, except by joining a failed thread.\n")
@@ -227,7 +227,7 @@ func (s *shell) printBreakpoints(context.Context, string) error {
 	return nil
 }
 
-func (b *breakpoint) describe() string {
+func (b *breakpoint) describeBreakpoint() string {
 	location := fmt.Sprintf("%s:%d", b.resolved.File, b.resolved.Line)
 	if b.resolved.Function != "" {
 		location = b.resolved.Function

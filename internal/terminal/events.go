@@ -46,7 +46,7 @@ func (s *shell) adoptRevision(revised *debugger.Stop) (isAdopted bool) {
 		return false
 	}
 	s.stop = revised
-	s.printf("Revision %d: %s.\n", snapshot.Revision, revised.Describe())
+	s.printf("Revision %d: %s.\n", snapshot.Revision, revised.DescribeStop())
 	return true
 }
 
@@ -61,7 +61,7 @@ func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 	frame, _ := s.getSelectedFrame()
 	isPlainStep := hit.GetReason() == pb.HitReason_HIT_REASON_STEP && stop.CountHits() <= 1 && stop.GetSnapshot().Complete
 	if !isPlainStep {
-		s.printf("%s%s.\n", s.describeHitBreakpoints(hit), stop.Describe())
+		s.printf("%s%s.\n", s.describeHitBreakpoints(hit), stop.DescribeStop())
 	}
 	if text := hit.GetText(); text != "" {
 		s.printf("%s\n", strings.TrimSpace(text))

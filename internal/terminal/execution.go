@@ -55,7 +55,7 @@ func (s *shell) startBuild(ctx context.Context, stopOnEntry bool) error {
 		}
 	}
 	s.printf("Starting build %s.\n", s.getBuildID())
-	if err := s.session.Start(ctx); err != nil {
+	if err := s.session.StartBuild(ctx); err != nil {
 		return err
 	}
 	s.isStarted = true
@@ -70,7 +70,7 @@ func (s *shell) continueBuild(ctx context.Context, _ string) error {
 		return s.startBuild(ctx, false)
 	}
 	if s.stop != nil {
-		if err := s.session.Resume(ctx, s.stop); err != nil {
+		if err := s.session.ResumeBuild(ctx, s.stop); err != nil {
 			return err
 		}
 	}
@@ -108,7 +108,7 @@ func (s *shell) stepThread(ctx context.Context, kind pb.StepKind) error {
 	if err != nil {
 		return err
 	}
-	if err := s.session.Step(ctx, s.stop, thread.ID, kind); err != nil {
+	if err := s.session.StepThread(ctx, s.stop, thread.ID, kind); err != nil {
 		return err
 	}
 	s.stop = nil
@@ -119,7 +119,7 @@ func (s *shell) pauseBuild(ctx context.Context, _ string) error {
 	if !s.isStarted || s.endStatus != nil {
 		return s.requireStop(ctx)
 	}
-	if err := s.session.Pause(ctx); err != nil {
+	if err := s.session.PauseBuild(ctx); err != nil {
 		return err
 	}
 	return s.applyEventsUntilStop(ctx, false)
@@ -136,7 +136,7 @@ func (s *shell) applyEventsUntilStop(ctx context.Context, skipsPropagatedFailure
 		case event := <-s.events:
 			// A stop from which the resume is refused is shown like any other.
 			isSkipped := skipsPropagatedFailures && event.Kind == debugger.EventStopped &&
-				event.Stop.HasOnlyPropagatedFailures() && s.session.Resume(ctx, event.Stop) == nil
+				event.Stop.HasOnlyPropagatedFailures() && s.session.ResumeBuild(ctx, event.Stop) == nil
 			if !isSkipped {
 				s.handleEvent(ctx, event)
 			}
@@ -144,7 +144,7 @@ func (s *shell) applyEventsUntilStop(ctx context.Context, skipsPropagatedFailure
 			// The pause may coincide with a stop that would be skipped.
 			skipsPropagatedFailures = false
 			s.printf("\n")
-			if err := s.session.Pause(ctx); err != nil {
+			if err := s.session.PauseBuild(ctx); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -170,7 +170,7 @@ func (s *shell) restartThread(ctx context.Context, threadText string) (err error
 
 func (s *shell) refreshStop(ctx context.Context, _ string) error {
 	// The answer, unlike the session's event, is certain to precede the next command.
-	stop, err := debugger.Refresh(ctx, s.options.Pool, s.session.GetBuild())
+	stop, err := debugger.RefreshStop(ctx, s.options.Pool, s.session.GetBuild())
 	if err == nil && !s.adoptRevision(stop) {
 		s.printf("No thread has confirmed the stop late.\n")
 	}
@@ -181,7 +181,7 @@ func (s *shell) killBuild(ctx context.Context, _ string) error {
 	if err := s.requireLiveBuild(); err != nil {
 		return err
 	}
-	if _, err := s.session.Kill(ctx); err != nil {
+	if _, err := s.session.KillBuild(ctx); err != nil {
 		return err
 	}
 	for s.endStatus == nil && s.connectionErr == nil {
@@ -205,7 +205,7 @@ func (s *shell) detachSession(ctx context.Context, mode string) error {
 	}
 	// Detach closes the session even if it fails.
 	s.isDetached, s.isQuitting = true, true
-	if err := s.session.Detach(ctx, mode == "stopped"); err != nil {
+	if err := s.session.DetachFromBuild(ctx, mode == "stopped"); err != nil {
 		return err
 	}
 	s.printf("Detached from build %s.\n", s.getBuildID())

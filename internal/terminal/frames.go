@@ -109,7 +109,7 @@ func (s *shell) cutThreads(arguments string) (threads []*debugger.Thread, rest s
 			if len(threads) == 0 {
 				return s.stop.ListThreads(filter), arguments, err
 			}
-			return slices.DeleteFunc(threads, func(thread *debugger.Thread) bool { return !filter.Matches(thread) }), arguments, err
+			return slices.DeleteFunc(threads, func(thread *debugger.Thread) bool { return !filter.MatchesThread(thread) }), arguments, err
 		}
 		arguments = tail
 	}

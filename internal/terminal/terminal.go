@@ -77,9 +77,9 @@ type shell struct {
 	repeatedLine string
 }
 
-// Run reads commands until `quit`, the end of the input or the end of ctx. It then kills a build that
+// RunDebugger reads commands until `quit`, the end of the input or the end of ctx. It then kills a build that
 // it launched, and detaches from any other. It returns the build's status if the build had ended by then.
-func Run(ctx context.Context, options Options) (*pb.BuildStatus, error) {
+func RunDebugger(ctx context.Context, options Options) (*pb.BuildStatus, error) {
 	s := &shell{options: options, events: make(chan debugger.Event, eventBufferSize), closed: make(chan struct{}), stopOnFailure: true}
 	defer close(s.closed)
 	s.console = newConsole(options, func(line string) (int, []string) { return s.completeLine(ctx, line) })
@@ -89,7 +89,7 @@ func Run(ctx context.Context, options Options) (*pb.BuildStatus, error) {
 		return nil, err
 	}
 	if err == nil {
-		err = s.greetUser(ctx)
+		err = s.announceBuild(ctx)
 	}
 	if err == nil {
 		err = s.readCommands(ctx)
@@ -126,8 +126,8 @@ func (s *shell) openSession(ctx context.Context) error {
 	return s.reinstallBreakpoints(ctx)
 }
 
-// greetUser names the build. Like GDB, it stops a build to which it has attached.
-func (s *shell) greetUser(ctx context.Context) error {
+// announceBuild names the build. Like GDB, it stops a build to which it has attached.
+func (s *shell) announceBuild(ctx context.Context) error {
 	if s.session.IsLaunched() {
 		s.printf("Loaded %s as build %s. Set breakpoints, then type `run`; `help` lists the commands.\n", s.session.GetProgram().MainFile, s.getBuildID())
 		return nil
@@ -143,7 +143,7 @@ func (s *shell) closeSession(ctx context.Context) error {
 		return nil
 	case s.session.IsLaunched():
 		s.printf("Killing build %s.\n", s.getBuildID())
-		_, err := s.session.Kill(ctx)
+		_, err := s.session.KillBuild(ctx)
 		return err
 	default:
 		return s.detachSession(ctx, "")

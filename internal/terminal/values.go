@@ -85,7 +85,7 @@ func newScopeCommand(scope debugger.Scope) func(*shell, context.Context, string)
 }
 
 func (s *shell) printScope(ctx context.Context, scope debugger.Scope, frameIndex int, indent string) error {
-	result, err := s.stop.Inspect(ctx, debugger.Selector{Scope: scope, Thread: s.thread, Frame: uint32(frameIndex)}, 0, variableLimit)
+	result, err := s.stop.InspectValue(ctx, debugger.Selector{Scope: scope, Thread: s.thread, Frame: uint32(frameIndex)}, 0, variableLimit)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (s *shell) evaluateExpression(ctx context.Context, expression string) (stri
 	if _, err := s.getSelectedFrame(); err != nil {
 		return "", err
 	}
-	variable, err := s.stop.Evaluate(ctx, s.thread, uint32(s.frameIndex), expression)
+	variable, err := s.stop.EvaluateExpression(ctx, s.thread, uint32(s.frameIndex), expression)
 	return variable.GetValue(), err
 }
 

@@ -91,7 +91,7 @@ func (c *Collector) appendBatch(batch *pb.SpanBatch) {
 	c.tail, c.tailSize = append(c.tail, batch), c.tailSize+size
 }
 
-// IsSegmentFull says whether the tail should be saved without delay.
+// IsSegmentFull reports whether the tail should be saved without delay.
 func (c *Collector) IsSegmentFull() bool { return c.tailSize >= fullSegmentSize }
 
 // GetContent returns the saved segments and the tail. Neither changes afterwards.

@@ -94,7 +94,7 @@ func (d *Dialer) dialProtocol(ctx context.Context, target Target, protocol strin
 	defer cancel()
 	stopInterrupt := context.AfterFunc(ctx, func() { c.Close() })
 	if err = c.Handshake(); err == nil {
-		err = readVerdict(c)
+		err = readAdmission(c)
 	}
 	if !stopInterrupt() {
 		err = ctx.Err()

@@ -2,7 +2,7 @@
 //
 // A member listens on one TCP port. The ALPN name "allstop/VERSION/SERVICE" selects gRPC or a lane
 // of framed links, and each is a separate TCP connection, so bulk data never queues ahead of
-// control frames. After the TLS handshake the server sends a verdict: empty if it admits the
+// control frames. After the TLS handshake the server sends an admission frame: empty if it admits the
 // client, otherwise the reason for refusal. No handler sees a connection before it is admitted.
 //
 // A Link carries frames in order between two processes. A Mesh keeps links between nodes, and
@@ -31,7 +31,7 @@ const (
 	connectTimeout = 2500 * time.Millisecond
 	// handshakeTimeout is long because a saturated machine may have hundreds of handshakes to finish.
 	handshakeTimeout = 10 * time.Second
-	maxVerdictSize   = 1024
+	maxRefusalSize   = 1024
 )
 
 // ErrRefused marks a connection that a retry cannot establish, because one end does not accept the
@@ -97,7 +97,7 @@ func newTLSConfig(credentials *identity.Credentials, protocol string) *tls.Confi
 	}
 }
 
-// newServerTLSConfig negotiates any version and service, so that the verdict can explain a mismatch.
+// newServerTLSConfig negotiates any version and service, so that the admission frame can explain a mismatch.
 func newServerTLSConfig(credentials *identity.Credentials) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		for _, protocol := range hello.SupportedProtos {
@@ -109,22 +109,22 @@ func newServerTLSConfig(credentials *identity.Credentials) *tls.Config {
 	}}
 }
 
-// writeVerdict sends one frame, which is empty for a nil refusal. Its layout is the same in every
+// writeAdmission sends one frame, which is empty for a nil refusal. Its layout is the same in every
 // protocol version.
-func writeVerdict(writer io.Writer, refusal error) error {
+func writeAdmission(writer io.Writer, refusal error) error {
 	var reason rawMessage
 	if refusal != nil {
 		reason = rawMessage(refusal.Error())
 	}
-	frame, err := appendFrame(nil, nil, reason[:min(len(reason), maxVerdictSize)])
+	frame, err := appendFrame(nil, nil, reason[:min(len(reason), maxRefusalSize)])
 	if err == nil {
 		_, err = writer.Write(frame)
 	}
 	return err
 }
 
-func readVerdict(reader io.Reader) error {
-	decoder := frameDecoder{reader: reader, maxSize: maxVerdictSize}
+func readAdmission(reader io.Reader) error {
+	decoder := frameDecoder{reader: reader, maxSize: maxRefusalSize}
 	reason, err := decoder.readFrame()
 	if err == nil && len(reason) > 0 {
 		return fmt.Errorf("%w: %s", ErrRefused, reason)

@@ -53,8 +53,8 @@ func startMesh(t *testing.T, nodeCount int, fault *pathFault) []*meshNode {
 		nodes, peers = append(nodes, node), append(peers, node.Peer)
 	}
 	if fault != nil {
-		fault.attach(nodes[0], nodes[1], &fault.dropsForward, &fault.dropsBackward)
-		fault.attach(nodes[1], nodes[0], &fault.dropsBackward, &fault.dropsForward)
+		fault.attachToPath(nodes[0], nodes[1], &fault.dropsForward, &fault.dropsBackward)
+		fault.attachToPath(nodes[1], nodes[0], &fault.dropsBackward, &fault.dropsForward)
 	}
 	for _, node := range nodes {
 		node.Start()
@@ -92,7 +92,7 @@ type pathFault struct {
 	dropsForward, dropsBackward atomic.Bool
 }
 
-func (f *pathFault) attach(from, to *meshNode, dropsWrites, dropsReads *atomic.Bool) {
+func (f *pathFault) attachToPath(from, to *meshNode, dropsWrites, dropsReads *atomic.Bool) {
 	from.Dialer.WrapSockets(func(address string, socket net.Conn) (net.Conn, error) {
 		if address != to.Peer.Address {
 			return socket, nil

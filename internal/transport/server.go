@@ -138,7 +138,7 @@ func (s *Server) serveSocket(socket net.Conn) {
 		refusedConnectionCount.Inc()
 		slog.Warn("connection refused", "remote_address", socket.RemoteAddr(), "error", refusal)
 	}
-	if err := writeVerdict(c, refusal); err != nil || refusal != nil {
+	if err := writeAdmission(c, refusal); err != nil || refusal != nil {
 		c.Close()
 		return
 	}

@@ -158,8 +158,8 @@ func TestServerRefusesClientWithoutPoolCertificate(t *testing.T) {
 	}
 	_, err := readAnswer()
 	require.ErrorContains(t, err, "certificate required")
-	verdict, _ := readAnswer(*foreign)
-	require.Contains(t, string(verdict), "authority of another pool")
+	refusal, _ := readAnswer(*foreign)
+	require.Contains(t, string(refusal), "authority of another pool")
 }
 
 func TestDialEndsWithContextWhenServerIsSilent(t *testing.T) {

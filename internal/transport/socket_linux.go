@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// quietSocket reads and writes without announcing a system call to the Go scheduler, which is safe
+// rawSocket reads and writes without announcing a system call to the Go scheduler, which is safe
 // because the socket never blocks. The announcement wakes the runtime's monitor thread, which then
 // polls every 20 µs: on a node that is idle between frames, that costs more than the frames do.
 // journal/wakeups.md has the figures.
-type quietSocket struct {
+type rawSocket struct {
 	net.Conn
 	raw syscall.RawConn
 	// One goroutine at a time reads, and one writes, as tls.Conn ensures.
@@ -40,7 +40,7 @@ func wrapSocket(socket net.Conn) net.Conn {
 		// The socket is closed, as its first use will report.
 		return socket
 	}
-	s := &quietSocket{Conn: socket, raw: raw, reading: transfer{trap: unix.SYS_RECVFROM}, writing: transfer{trap: unix.SYS_SENDTO}}
+	s := &rawSocket{Conn: socket, raw: raw, reading: transfer{trap: unix.SYS_RECVFROM}, writing: transfer{trap: unix.SYS_SENDTO}}
 	s.reading.attempt, s.writing.attempt = s.reading.callKernel, s.writing.callKernel
 	return s
 }
@@ -51,8 +51,8 @@ func (t *transfer) callKernel(descriptor uintptr) bool {
 	return errno != unix.EAGAIN
 }
 
-// run makes one successful system call on buffer, which is not empty. wait is the RawConn's Read or Write.
-func (t *transfer) run(wait func(func(uintptr) bool) error, buffer []byte) (int, error) {
+// runSyscall makes one successful system call on buffer, which is not empty. wait is the RawConn's Read or Write.
+func (t *transfer) runSyscall(wait func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	t.buffer = buffer
 	err := wait(t.attempt)
 	t.buffer = nil
@@ -65,21 +65,21 @@ func (t *transfer) run(wait func(func(uintptr) bool) error, buffer []byte) (int,
 	return t.size, nil
 }
 
-func (s *quietSocket) Read(buffer []byte) (int, error) {
+func (s *rawSocket) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	size, err := s.reading.run(s.raw.Read, buffer)
+	size, err := s.reading.runSyscall(s.raw.Read, buffer)
 	if size == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return size, err
 }
 
-func (s *quietSocket) Write(buffer []byte) (total int, err error) {
+func (s *rawSocket) Write(buffer []byte) (total int, err error) {
 	for total < len(buffer) && err == nil {
 		var size int
-		size, err = s.writing.run(s.raw.Write, buffer[total:])
+		size, err = s.writing.runSyscall(s.raw.Write, buffer[total:])
 		total += size
 	}
 	return total, err

@@ -34,7 +34,7 @@ func writeProgram(t *testing.T, source string) program {
 
 func (p program) findLine(marker string) int { return dapclient.FindLine(p.source, "# "+marker) }
 
-func (p program) submit(t *testing.T, cluster *harness.Cluster) string {
+func (p program) submitTo(t *testing.T, cluster *harness.Cluster) string {
 	return harness.Decode[dapclient.Build](t, cluster.Run("run", p.path, "--detach", "--json").RequireSuccess(t)).Build
 }
 

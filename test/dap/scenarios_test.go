@@ -97,7 +97,7 @@ func TestDetachReleasesBuildInEveryState(t *testing.T) {
 		for _, ending := range []string{"disconnect", "end of input"} {
 			t.Run(state+" "+ending, func(t *testing.T) {
 				cluster, program := startCluster(t), writeProgram(t, loopProgram)
-				build := program.submit(t, cluster)
+				build := program.submitTo(t, cluster)
 				cluster.Run("pause", build).RequireSuccess(t)
 				e := attachEditor(t, cluster, "", build)
 				stopped := e.waitForStop()
@@ -185,7 +185,7 @@ func TestSymlinkedCheckoutUsesEditorPaths(t *testing.T) {
 	require.NoError(t, os.Symlink(checkout, link))
 	require.NoError(t, os.Mkdir(filepath.Dir(library.path), 0o755))
 	require.NoError(t, os.WriteFile(library.path, []byte(library.source), 0o644))
-	build := submitted.submit(t, cluster)
+	build := submitted.submitTo(t, cluster)
 
 	for _, workspace := range []string{link, checkout, ""} {
 		e := startEditor(t, "")

@@ -42,7 +42,7 @@ def main():
 		nodes[thread.Node] = true
 	}
 	require.Len(t, nodes, 8)
-	s.resume(stopped.ThreadId)
+	s.resumeBuild(stopped.ThreadId)
 	requireResult(t, "200", s.requireEnd())
 }
 
@@ -122,7 +122,7 @@ func TestEveryStopIsAConsistentCut(t *testing.T) {
 				require.Equal(t, sent[from][to], next, "epoch %d, channel from %d to %d: sent != received + pending", snapshot.Epoch, from, to)
 			}
 		}
-		s.resume(stopped.ThreadId)
+		s.resumeBuild(stopped.ThreadId)
 	}
 	requireResult(t, "[8,8,8,8,8,8,8,8]", s.requireEnd())
 	require.NotZero(t, locations["in_flight"], "the test saw no message in flight")
@@ -218,7 +218,7 @@ def main():
 `, nil)
 	stopped := s.requireStop()
 	time.Sleep(5 * time.Second)
-	s.resume(stopped.ThreadId)
+	s.resumeBuild(stopped.ThreadId)
 	requireResult(t, `[true, "in time", 0]`, s.requireEnd())
 }
 

@@ -88,7 +88,7 @@ func (b *treeBuild) hasLogged(text string) bool {
 func (b *treeBuild) advanceToNextStop() {
 	b.t.Helper()
 	require.Positive(b.t, b.remainingCount, "the program has no further stop")
-	b.resume(b.stopped.ThreadId)
+	b.resumeBuild(b.stopped.ThreadId)
 	b.requireNextStop()
 }
 
@@ -110,7 +110,7 @@ func (b *treeBuild) requireSuccess() {
 	for b.remainingCount > 0 {
 		b.advanceToNextStop()
 	}
-	b.resume(b.stopped.ThreadId)
+	b.resumeBuild(b.stopped.ThreadId)
 	requireResult(b.t, "18", b.requireEnd())
 }
 
@@ -151,7 +151,7 @@ func TestTreeFanOutSurvivesRelaysThatFailBeforeAStop(t *testing.T) {
 					require.NoError(t, err)
 					relays = append(relays, relay)
 				}
-				b.resume(b.stopped.ThreadId)
+				b.resumeBuild(b.stopped.ThreadId)
 				time.Sleep(15 * time.Millisecond)
 				for _, relay := range relays {
 					require.NoError(t, relay.Signal(signal))

@@ -88,7 +88,7 @@ func (s session) requireEnd() dapclient.Build {
 	return build
 }
 
-func (s session) resume(threadID int) {
+func (s session) resumeBuild(threadID int) {
 	s.t.Helper()
 	require.NoError(s.t, s.Continue(s.ctx, threadID))
 }

@@ -69,7 +69,7 @@ func TestRestartFromCheckpoint(t *testing.T) {
 		snapshot := s.requireSnapshot()
 		require.Equal(t, "failed", findThread(t, snapshot, "task").Activity)
 		cluster.Run("restart", snapshot.Build, strconv.Itoa(stopped.ThreadId)).RequireSuccess(t)
-		s.resume(stopped.ThreadId)
+		s.resumeBuild(stopped.ThreadId)
 		requireOneRestart(t, cluster, snapshot.Build, directory)
 	})
 	t.Run("divergence", func(t *testing.T) {

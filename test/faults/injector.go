@@ -16,8 +16,8 @@ import (
 const (
 	// logRepairTime exceeds the second that event logs need for new backups, which no client can observe.
 	logRepairTime = 1500 * time.Millisecond
-	// endangeredCount is the number of artifacts that are downloaded right after a fault on a node.
-	endangeredCount = 8
+	// affectedArtifactCount is the number of artifacts that are downloaded right after a fault on a node.
+	affectedArtifactCount = 8
 )
 
 // injector applies faults to a local cluster, each after the cluster has healed from the last.
@@ -45,8 +45,8 @@ func (i *injector) injectFault(ctx context.Context, plan plan) error {
 		return i.recordTimeout(ctx, "", "the debugged build reaches the phase "+plan.phase)
 	}
 	time.Sleep(plan.delay)
-	start, victim := time.Now(), armed.getVictim()
-	fault := record.Fault{Kind: plan.kind, Target: plan.target, Phase: plan.phase, Member: victim.Name, IsNode: plan.isOnNode()}
+	start, faultedMember := time.Now(), armed.getMember()
+	fault := record.Fault{Kind: plan.kind, Target: plan.target, Phase: plan.phase, Member: faultedMember.Name, IsNode: plan.isOnNode()}
 	defer func() { i.recorder.Append(record.Entry{Start: start, Fault: &fault}) }()
 	if plan.kind == kindCorrupt || plan.kind == kindTruncate {
 		err = i.damageArtifacts(ctx, armed)
@@ -60,20 +60,20 @@ func (i *injector) injectFault(ctx context.Context, plan plan) error {
 }
 
 func (i *injector) damageArtifacts(ctx context.Context, armed *trigger) error {
-	damaged, err := i.replicas.damageObjects(armed.getVictim(), armed.plan.kind == kindTruncate, i.random)
+	damaged, err := i.replicas.damageObjects(armed.getMember(), armed.plan.kind == kindTruncate, i.random)
 	close(armed.applied)
 	synced := i.auditor.listDigests()
 	i.auditor.recordDownloads(ctx, slices.DeleteFunc(damaged, func(digest string) bool { return !slices.Contains(synced, digest) }))
 	return err
 }
 
-// interruptMember kills or pauses the victim, observes the cluster without it, and brings it back.
+// interruptMember kills or pauses the member, observes the cluster without it, and brings it back.
 func (i *injector) interruptMember(ctx context.Context, armed *trigger, fault *record.Fault) error {
-	plan, victim, signal := armed.plan, armed.getVictim(), syscall.SIGKILL
+	plan, faultedMember, signal := armed.plan, armed.getMember(), syscall.SIGKILL
 	if plan.kind == kindPauseShort || plan.kind == kindPauseLong {
 		signal = syscall.SIGSTOP
 	}
-	if err := haltProcess(victim.PID, signal); err != nil {
+	if err := haltProcess(faultedMember.PID, signal); err != nil {
 		return err
 	}
 	fault.DownStart = time.Now()
@@ -82,12 +82,12 @@ func (i *injector) interruptMember(ctx context.Context, armed *trigger, fault *r
 	var observers sync.WaitGroup
 	defer observers.Wait()
 	if plan.isOnNode() {
-		observers.Go(func() { i.downloadEndangered(ctx, victim.Name) })
+		observers.Go(func() { i.downloadAffectedArtifacts(ctx, faultedMember.Name) })
 	}
 	if plan.outage == longOutage && plan.isOnNode() {
 		digests := i.auditor.listDigests()
 		observers.Go(func() {
-			if waitUntil(ctx, longOutage, func() bool { return i.replicas.isReplicated(digests, victim.Name) }) {
+			if waitUntil(ctx, longOutage, func() bool { return i.replicas.isReplicated(digests, faultedMember.Name) }) {
 				fault.Repair = time.Since(fault.DownStart)
 			}
 		})
@@ -100,38 +100,38 @@ func (i *injector) interruptMember(ctx context.Context, armed *trigger, fault *r
 	var err error
 	switch plan.kind {
 	case kindKillOutage:
-		err = i.cluster.saveDisk(victim)
+		err = i.cluster.saveDisk(faultedMember)
 	case kindEmptyDisk:
-		err = wipeDirectory(victim.DataDirectory)
+		err = wipeDirectory(faultedMember.DataDirectory)
 	case kindOldDisk:
-		err = i.cluster.restoreDisk(victim)
+		err = i.cluster.restoreDisk(faultedMember)
 	}
 	fault.DownEnd = time.Now()
 	switch {
 	case err != nil:
 		return err
 	case signal == syscall.SIGSTOP:
-		return syscall.Kill(victim.PID, syscall.SIGCONT)
+		return syscall.Kill(faultedMember.PID, syscall.SIGCONT)
 	}
 	return i.cluster.startMembers(ctx)
 }
 
-func (i *injector) downloadEndangered(ctx context.Context, victim string) {
+func (i *injector) downloadAffectedArtifacts(ctx context.Context, faultedMember string) {
 	for _, lane := range i.lanes {
 		if lines, err := i.client.readLog(ctx, lane.getBuild()); err == nil {
 			i.auditor.addLog(lines)
 		}
 	}
-	i.auditor.recordDownloads(ctx, i.replicas.selectEndangered(i.auditor.listDigests(), victim, endangeredCount))
+	i.auditor.recordDownloads(ctx, i.replicas.selectAffectedArtifacts(i.auditor.listDigests(), faultedMember, affectedArtifactCount))
 }
 
 // measureFailover returns the time until a new client sees another coordinator and reads the log, or 0 if
-// the build ends or the victim returns first.
+// the build ends or the member returns first.
 func (i *injector) measureFailover(ctx context.Context, armed *trigger, start time.Time) time.Duration {
 	var coordinator string
 	if !waitUntil(ctx, longOutage, func() bool {
 		var err error
-		if coordinator, err = i.client.getCoordinator(ctx, armed.coordinatedBuild); err != nil || coordinator == armed.victim {
+		if coordinator, err = i.client.getCoordinator(ctx, armed.coordinatedBuild); err != nil || coordinator == armed.memberName {
 			return false
 		}
 		_, err = i.client.readLog(ctx, armed.coordinatedBuild)
@@ -152,7 +152,7 @@ func (i *injector) waitUntilHealed(ctx context.Context, start time.Time, fault *
 		lane.requireRecovery(readyTime)
 	}
 	if !waitUntil(ctx, hangTimeout, func() bool { return i.replicas.isReplicated(digests, "") }) {
-		i.auditor.recordDownloads(ctx, i.replicas.selectEndangered(digests, "", endangeredCount))
+		i.auditor.recordDownloads(ctx, i.replicas.selectAffectedArtifacts(digests, "", affectedArtifactCount))
 		return i.recordTimeout(ctx, "", "all synced artifacts have three intact copies after the fault on "+fault.Member)
 	}
 	if fault.Repair == 0 && fault.IsNode && fault.Kind != kindKillRestart && fault.Kind != kindPauseShort {

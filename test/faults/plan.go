@@ -55,19 +55,19 @@ func (p plan) isOnNode() bool { return p.target == targetNode || p.target == tar
 // drawPlans deals kinds, targets and phases from shuffled decks, so that a short run covers them evenly too.
 func drawPlans(random *rand.Rand, count int) []plan {
 	memberKinds := []string{kindKillRestart, kindKillOutage, kindPauseShort, kindPauseLong, kindEmptyDisk, kindOldDisk}
-	dealNodeKind := createDealer(random, slices.Concat(memberKinds, []string{kindCorrupt, kindTruncate})...)
-	dealControllerKind := createDealer(random, memberKinds...)
-	dealTarget := createDealer(random, targetNode, targetNode, targetNode, targetNode, targetMainNode, targetMainNode,
+	drawNodeKind := createShuffledCycle(random, slices.Concat(memberKinds, []string{kindCorrupt, kindTruncate})...)
+	drawControllerKind := createShuffledCycle(random, memberKinds...)
+	drawTarget := createShuffledCycle(random, targetNode, targetNode, targetNode, targetNode, targetMainNode, targetMainNode,
 		targetCoordinator, targetCoordinator, targetLeader, targetFollower)
-	dealPhase := createDealer(random, phaseRunning, phaseStopping, phaseStopped, phaseStep, phaseResume)
+	drawPhase := createShuffledCycle(random, phaseRunning, phaseStopping, phaseStopped, phaseStep, phaseResume)
 	plans := make([]plan, count)
 	for index := range plans {
-		p := plan{target: dealTarget(), phase: dealPhase()}
+		p := plan{target: drawTarget(), phase: drawPhase()}
 		p.delay = drawDuration(random, drawElement(random, []time.Duration{time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond}))
 		if p.isOnNode() {
-			p.kind = dealNodeKind()
+			p.kind = drawNodeKind()
 		} else {
-			p.kind = dealControllerKind()
+			p.kind = drawControllerKind()
 		}
 		switch p.kind {
 		case kindKillOutage, kindPauseLong:
@@ -80,7 +80,7 @@ func drawPlans(random *rand.Rand, count int) []plan {
 	return plans
 }
 
-func createDealer(random *rand.Rand, values ...string) func() string {
+func createShuffledCycle(random *rand.Rand, values ...string) func() string {
 	var order []int
 	return func() string {
 		if len(order) == 0 {
@@ -98,15 +98,15 @@ type trigger struct {
 	plan    plan
 	lane    *lane
 	members []member
-	// victim is the name of the member that the fault hits.
-	victim string
-	// coordinatedBuild is the debugged build if victim is its coordinator.
+	// memberName is the name of the member that the fault hits.
+	memberName string
+	// coordinatedBuild is the debugged build if memberName is its coordinator.
 	coordinatedBuild string
 	fired, applied   chan struct{}
 }
 
-// selectVictim resolves the plan's target, and reports whether it exists.
-func (t *trigger) selectVictim(ctx context.Context, build string, snapshot dapclient.Snapshot) bool {
+// selectMember resolves the plan's target, and reports whether it exists.
+func (t *trigger) selectMember(ctx context.Context, build string, snapshot dapclient.Snapshot) bool {
 	var candidates []string
 	coordinator, err := t.lane.client.getCoordinator(ctx, build)
 	if err != nil {
@@ -132,8 +132,8 @@ func (t *trigger) selectVictim(ctx context.Context, build string, snapshot dapcl
 	if candidates = slices.DeleteFunc(candidates, func(name string) bool { return name == "" }); len(candidates) == 0 {
 		return false
 	}
-	t.victim, t.coordinatedBuild = drawElement(t.lane.random, candidates), ""
-	if t.victim == coordinator {
+	t.memberName, t.coordinatedBuild = drawElement(t.lane.random, candidates), ""
+	if t.memberName == coordinator {
 		t.coordinatedBuild = build
 	}
 	return true
@@ -157,6 +157,6 @@ func (t *trigger) waitUntilApplied(ctx context.Context) {
 	}
 }
 
-func (t *trigger) getVictim() member {
-	return t.members[slices.IndexFunc(t.members, func(m member) bool { return m.Name == t.victim })]
+func (t *trigger) getMember() member {
+	return t.members[slices.IndexFunc(t.members, func(m member) bool { return m.Name == t.memberName })]
 }

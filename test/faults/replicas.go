@@ -51,9 +51,9 @@ func (r *replicaIndex) isReplicated(digests []string, excluded string) bool {
 	return !slices.ContainsFunc(digests, func(digest string) bool { return counts[digest] < replicaCount })
 }
 
-// selectEndangered returns up to limit of digests: those with the fewest copies beside victim's, newest first.
-func (r *replicaIndex) selectEndangered(digests []string, victim string, limit int) []string {
-	counts := r.countCopies(victim)
+// selectAffectedArtifacts returns up to limit of digests: those with the fewest copies beside memberName's, newest first.
+func (r *replicaIndex) selectAffectedArtifacts(digests []string, memberName string, limit int) []string {
+	counts := r.countCopies(memberName)
 	digests = slices.Clone(digests)
 	slices.Reverse(digests)
 	slices.SortStableFunc(digests, func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })

@@ -71,7 +71,7 @@ func setExceptionFilters(ctx context.Context, adapter *dapclient.Client, filters
 // runCycle lets the build run, stops it, inspects it, perhaps steps and restarts threads, and resumes it.
 func (s *session) runCycle(ctx context.Context) {
 	fault := s.armed.Load()
-	if fault != nil && (len(s.snapshot.Threads) == 0 || !fault.selectVictim(ctx, s.build, s.snapshot)) {
+	if fault != nil && (len(s.snapshot.Threads) == 0 || !fault.selectMember(ctx, s.build, s.snapshot)) {
 		fault = nil
 	}
 	if s.isDebugged {
@@ -208,7 +208,7 @@ func (s *session) listThreads(matches func(dapclient.Thread) bool) []dapclient.T
 	return slices.DeleteFunc(slices.Clone(s.snapshot.Threads), func(thread dapclient.Thread) bool { return !matches(thread) })
 }
 
-// stepThread steps a peer a few times. It prefers one on the victim of the fault.
+// stepThread steps a peer a few times. It prefers one on the faulted member.
 func (s *session) stepThread(ctx context.Context, fault *trigger) {
 	peers := s.listThreads(func(thread dapclient.Thread) bool {
 		return thread.State == "stopped" && workload.IsPeer(thread.Name) && len(thread.Frames) > 0
@@ -218,7 +218,7 @@ func (s *session) stepThread(ctx context.Context, fault *trigger) {
 	}
 	peer := drawElement(s.random, peers)
 	for _, candidate := range peers {
-		if fault != nil && candidate.Node == fault.victim && s.random.IntN(4) > 0 {
+		if fault != nil && candidate.Node == fault.memberName && s.random.IntN(4) > 0 {
 			peer = candidate
 		}
 	}

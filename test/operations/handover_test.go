@@ -32,7 +32,7 @@ func startCounter(t *testing.T) (p *pool, build string, owner *daemon, backups [
 	p = startPool(t, poolOptions{nodeCount: 3})
 	build = p.submitProgram(counterProgram)
 	p.waitForLog(build, "count 3")
-	log := p.run("logs", build)
+	log := p.runClient("logs", build)
 	for _, node := range p.nodes {
 		if strings.Contains(log, "started on "+node.name) {
 			owner = node
@@ -41,16 +41,16 @@ func startCounter(t *testing.T) (p *pool, build string, owner *daemon, backups [
 		}
 	}
 	for range 2 {
-		p.addNode().start()
+		p.addNode().startProcess()
 	}
 	p.waitUntilHealthy()
 	return p, build, owner, backups
 }
 
 func (p *pool) finishCounter(build string) {
-	p.release()
+	p.releaseThreads()
 	p.requireResult(build, `"done"`)
-	lines := strings.Split(strings.TrimSpace(p.run("logs", build)), "\n")
+	lines := strings.Split(strings.TrimSpace(p.runClient("logs", build)), "\n")
 	for count, line := range lines[1:] {
 		require.True(p.t, strings.HasSuffix(line, fmt.Sprint("count ", count)), line)
 	}
@@ -60,13 +60,13 @@ func TestDrainSurvivesTheDeathOfABackup(t *testing.T) {
 	for name, restarts := range map[string]bool{"it stays down": false, "it restarts": true} {
 		t.Run(name, func(t *testing.T) {
 			p, build, owner, backups := startCounter(t)
-			backups[0].kill()
-			p.run("drain", owner.name, "--detach")
+			backups[0].killProcess()
+			p.runClient("drain", owner.name, "--detach")
 			if restarts {
-				backups[0].start()
+				backups[0].startProcess()
 			}
-			p.run("drain", owner.name)
-			owner.stop()
+			p.runClient("drain", owner.name)
+			owner.stopProcess()
 			p.finishCounter(build)
 		})
 	}
@@ -77,7 +77,7 @@ func TestOwnerThatWasDeclaredDeadOutlivesItsBackup(t *testing.T) {
 	require.NoError(t, owner.command.Process.Signal(syscall.SIGSTOP))
 	// The backup falls silent later, so the shard has been given away when it is declared dead.
 	p.controllers[0].waitForMetric(`allstop_nodes{health="unreachable"}`, 1)
-	backups[0].kill()
+	backups[0].killProcess()
 	p.controllers[0].waitForMetric(`allstop_nodes{health="dead"}`, 2)
 	require.NoError(t, owner.command.Process.Signal(syscall.SIGCONT))
 	p.finishCounter(build)
@@ -98,11 +98,11 @@ def main():
 	}
 	for runCount := 1; runCount <= 6; runCount++ {
 		waitForRunCount(runCount)
-		node := harness.Decode[dapclient.Snapshot](t, p.run("pause", build, "--json")).Threads[0].Node
-		p.run("resume", build)
-		p.run("drain", node)
-		p.run("drain", node, "--undo")
+		node := harness.Decode[dapclient.Snapshot](t, p.runClient("pause", build, "--json")).Threads[0].Node
+		p.runClient("resume", build)
+		p.runClient("drain", node)
+		p.runClient("drain", node, "--undo")
 	}
-	p.release()
+	p.releaseThreads()
 	p.requireResult(build, "0")
 }

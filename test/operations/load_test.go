@@ -56,20 +56,20 @@ func (p *pool) startLoad() load {
 	return l
 }
 
-func (l load) countRounds() int { return strings.Count(l.pool.run("logs", l.build), "\n") }
+func (l load) countRounds() int { return strings.Count(l.pool.runClient("logs", l.build), "\n") }
 
 // waitForProgress returns once a whole round has begun and ended.
 func (l load) waitForProgress() {
 	l.pool.waitForLog(l.build, fmt.Sprintf("round %d\n", l.countRounds()+2))
 }
 
-// finish checks the result, and that the log has each round once.
-func (l load) finish() {
+// finishLoad checks the result, and that the log has each round once.
+func (l load) finishLoad() {
 	l.waitForProgress()
-	l.pool.release()
+	l.pool.releaseThreads()
 	l.pool.requireResult(l.build, "true")
 	round := 0
-	for line := range strings.Lines(l.pool.run("logs", l.build, "--json")) {
+	for line := range strings.Lines(l.pool.runClient("logs", l.build, "--json")) {
 		require.Equal(l.pool.t, fmt.Sprint("round ", round), harness.Decode[struct{ Text string }](l.pool.t, line).Text)
 		round++
 	}

@@ -18,51 +18,51 @@ func TestEveryNodeIsDrainedAndReplacedUnderLoad(t *testing.T) {
 	load := p.startLoad()
 	requireRefusal(t, p.runAs("operator", "drain", "absent"), 2, `"absent"`)
 	for _, node := range slices.Clone(p.nodes) {
-		p.addNode().start()
+		p.addNode().startProcess()
 		p.waitUntilHealthy()
 		requireRefusal(t, p.runAs("operator", "nodes", "remove", node.name), 2, "drain it")
-		require.Equal(t, node.name+": drained\n", p.run("drain", node.name))
+		require.Equal(t, node.name+": drained\n", p.runClient("drain", node.name))
 		node.waitForMetric("allstop_node_threads", 0)
-		node.stop()
+		node.stopProcess()
 		require.NoError(t, os.RemoveAll(node.getDataPath()))
-		p.run("nodes", "remove", node.name)
-		require.NotContains(t, p.run("nodes"), "name="+node.name)
+		p.runClient("nodes", "remove", node.name)
+		require.NotContains(t, p.runClient("nodes"), "name="+node.name)
 		load.waitForProgress()
 	}
 	// The result depends on artifacts that were first stored on the removed nodes.
-	load.finish()
+	load.finishLoad()
 }
 
 func TestDrainWaitsForAStoppedBuild(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 4})
 	load := p.startLoad()
-	p.run("pause", load.build)
-	require.Contains(t, p.run("drain", "n0", "--detach"), "still used by "+load.build)
-	require.NotContains(t, p.run("inspect", load.build, "--json"), `"lost"`)
-	p.run("resume", load.build)
-	p.run("drain", "n0")
-	load.finish()
+	p.runClient("pause", load.build)
+	require.Contains(t, p.runClient("drain", "n0", "--detach"), "still used by "+load.build)
+	require.NotContains(t, p.runClient("inspect", load.build, "--json"), `"lost"`)
+	p.runClient("resume", load.build)
+	p.runClient("drain", "n0")
+	load.finishLoad()
 }
 
 func TestRollingRestartUnderLoad(t *testing.T) {
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 4})
 	load := p.startLoad()
 	for _, controller := range p.controllers {
-		controller.stop()
-		controller.start()
+		controller.stopProcess()
+		controller.startProcess()
 		p.waitUntilHealthy()
 		load.waitForProgress()
 	}
 	for _, node := range p.nodes {
-		p.run("drain", node.name)
-		node.stop()
-		node.start()
+		p.runClient("drain", node.name)
+		node.stopProcess()
+		node.startProcess()
 		p.waitUntilHealthy()
-		p.run("drain", node.name, "--undo")
+		p.runClient("drain", node.name, "--undo")
 		p.requireResult(p.submitProgram(`def main(): return join_thread(spawn_thread(get_name, labels = {"name": "`+node.name+`"}))
 def get_name(): return get_node().name`), `"`+node.name+`"`)
 	}
-	load.finish()
+	load.finishLoad()
 }
 
 func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
@@ -71,17 +71,17 @@ func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
 	for index, old := range slices.Clone(p.controllers) {
 		// The first has failed for good; the others are retired while they run.
 		if index == 0 {
-			old.kill()
-			p.run("controllers", "remove", old.name)
+			old.killProcess()
+			p.runClient("controllers", "remove", old.name)
 			p.controllers = p.controllers[1:]
 		}
 		replacement := p.addController("new-" + old.name)
-		replacement.start()
-		p.run("controllers", "add", replacement.name, replacement.address)
+		replacement.startProcess()
+		p.runClient("controllers", "add", replacement.name, replacement.address)
 		p.waitUntilHealthy()
 		if index > 0 {
-			p.run("controllers", "remove", old.name)
-			old.stop()
+			p.runClient("controllers", "remove", old.name)
+			old.stopProcess()
 			p.controllers = p.controllers[1:]
 		}
 		require.NoError(t, os.Remove(p.getPath("operator.credentials")))
@@ -90,28 +90,28 @@ func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
 	}
 	type listing struct{ Name string }
 	require.ElementsMatch(t, []listing{{"new-c0"}, {"new-c1"}, {"new-c2"}},
-		harness.Decode[struct{ Controllers []listing }](t, p.run("controllers", "--json")).Controllers)
+		harness.Decode[struct{ Controllers []listing }](t, p.runClient("controllers", "--json")).Controllers)
 	// The nodes were started with the addresses of the old controllers only.
-	load.finish()
+	load.finishLoad()
 }
 
 func TestControllerWithAnEmptyDiskRejoins(t *testing.T) {
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3})
 	load := p.startLoad()
 	coordinator := p.getCoordinator(load.build)
-	coordinator.kill()
+	coordinator.killProcess()
 	require.NoError(t, os.RemoveAll(coordinator.getDataPath()))
-	coordinator.start()
+	coordinator.startProcess()
 	p.waitUntilHealthy()
-	p.controllers[(slices.Index(p.controllers, coordinator)+1)%3].stop()
-	load.finish()
+	p.controllers[(slices.Index(p.controllers, coordinator)+1)%3].stopProcess()
+	load.finishLoad()
 }
 
 func TestStopEndsAtTheMaximumDuration(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 3, controllerFlags: []string{"--max-stop-duration", "1s"}})
 	load := p.startLoad()
-	p.run("pause", load.build)
-	load.finish()
+	p.runClient("pause", load.build)
+	load.finishLoad()
 	require.GreaterOrEqual(t, p.readTrace(load.build).selectSpans("epoch")[0].Duration, int64(1_000_000))
 }
 
@@ -123,9 +123,9 @@ func TestBuildsQueuePastTheRunningLimit(t *testing.T) {
 	p.controllers[0].waitForMetric(`allstop_builds{state="queued"}`, 2)
 	require.Contains(t, p.getBuild(queued).WaitingReason, "queued")
 	require.Empty(t, p.readTrace(queued).Events)
-	p.run("kill", cancelled)
+	p.runClient("kill", cancelled)
 	require.Equal(t, "cancelled", p.waitForBuild(cancelled).State)
-	p.release()
+	p.releaseThreads()
 	p.requireResult(queued, "true")
 }
 
@@ -138,14 +138,14 @@ func TestSubmissionSaysThatItWaitsForNodes(t *testing.T) {
 	line, err := bufio.NewReader(stderr).ReadString('\n')
 	require.NoError(t, err)
 	require.Contains(t, line, "needs 2 nodes in service, and the pool has 1")
-	p.addNode().start()
+	p.addNode().startProcess()
 	require.NoError(t, command.Wait())
 }
 
 func TestNodeRefusesToAdvertiseAWildcardAddress(t *testing.T) {
 	p := startPool(t, poolOptions{})
 	node := p.addNode()
-	node.start("--advertise", "0.0.0.0:17400")
+	node.startProcess("--advertise", "0.0.0.0:17400")
 	require.Equal(t, 3, node.waitForExit())
 	require.Contains(t, node.readLog(), "set --advertise")
 }

@@ -52,18 +52,18 @@ def main():
 	require.Positive(t, sumMetric(p.nodes, "allstop_artifact_sync_duration_seconds_count"))
 	require.Greater(t, controller.readMetric("allstop_credentials_expiry_timestamp_seconds"), float64(time.Now().AddDate(0, 11, 0).Unix()))
 
-	p.run("pause", build)
+	p.runClient("pause", build)
 	controller.waitForMetric(`allstop_builds{state="stopped"}`, 1)
 	require.Equal(t, 1.0, controller.readMetric(`allstop_stop_duration_seconds_count{complete="true"}`)+
 		controller.readMetric(`allstop_stop_duration_seconds_count{complete="false"}`))
 	require.Positive(t, p.nodes[0].readMetric("allstop_node_stop_duration_seconds_count"))
-	p.run("resume", build)
+	p.runClient("resume", build)
 
-	p.nodes[1].kill()
+	p.nodes[1].killProcess()
 	controller.waitForMetric(`allstop_node_verdicts_total{health="dead"}`, 1)
 	controller.waitForMetric(`allstop_nodes{health="dead"}`, 1)
-	p.nodes[1].start()
-	p.release()
+	p.nodes[1].startProcess()
+	p.releaseThreads()
 	p.requireResult(build, "[0, 1, 2]")
 	require.Equal(t, 3.0, sumMetric(p.nodes, "allstop_node_messages_received_total"))
 	require.Positive(t, sumMetric(p.nodes, "allstop_node_shards_recovered_total"))
@@ -95,12 +95,12 @@ def main():
 
 func TestHealthChecksFollowTheQuorum(t *testing.T) {
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 1})
-	p.controllers[1].stop()
-	p.controllers[2].stop()
+	p.controllers[1].stopProcess()
+	p.controllers[2].stopProcess()
 	require.NotEmpty(t, strings.TrimSpace(p.controllers[0].waitForHealth(http.StatusServiceUnavailable)))
 	require.Contains(t, p.nodes[0].waitForHealth(http.StatusServiceUnavailable), "quorum")
 	p.controllers[0].waitForMetric("allstop_controller_ready", 0)
-	p.controllers[1].start()
-	p.controllers[2].start()
+	p.controllers[1].startProcess()
+	p.controllers[2].startProcess()
 	p.waitUntilHealthy()
 }

@@ -42,7 +42,7 @@ func TestMessagesArriveOnceAcrossConnectionResets(t *testing.T) {
 		}
 		load.waitForProgress()
 	}
-	load.finish()
+	load.finishLoad()
 	require.GreaterOrEqual(t, resetCount, 12)
 	require.Zero(t, sumMetric(p.nodes, "allstop_node_shards_recovered_total"))
 }
@@ -61,10 +61,10 @@ func TestLinkFailureBetweenTwoNodesIsBypassed(t *testing.T) {
 			first.proxy.DropTraffic(isTwoWay, true)
 			load.waitForProgress()
 			require.Positive(t, first.readMetric("allstop_relay_switches_total"))
-			p.run("pause", load.build)
-			require.NotContains(t, p.run("inspect", load.build, "--json"), `"lost"`)
-			p.run("resume", load.build)
-			load.finish()
+			p.runClient("pause", load.build)
+			require.NotContains(t, p.runClient("inspect", load.build, "--json"), `"lost"`)
+			p.runClient("resume", load.build)
+			load.finishLoad()
 			require.Zero(t, sumMetric(p.nodes, "allstop_node_shards_recovered_total"))
 		})
 	}

@@ -64,11 +64,11 @@ func startPool(t *testing.T, options poolOptions) *pool {
 		p.addController(fmt.Sprint("c", index))
 	}
 	for _, controller := range p.controllers {
-		controller.start("--bootstrap")
+		controller.startProcess("--bootstrap")
 	}
 	p.issueCredentials("administrator", "operator", "--controllers", p.listControllerAddresses())
 	for range options.nodeCount {
-		p.addNode().start()
+		p.addNode().startProcess()
 	}
 	p.waitUntilHealthy()
 	return p
@@ -90,7 +90,7 @@ func (p *pool) newDaemon(role, name string, flags []string) *daemon {
 	d := &daemon{pool: p, role: role, name: name, address: host + ":17400", metricsAddress: host + ":17401", binary: harness.GetBinary(), flags: flags}
 	p.t.Cleanup(func() {
 		if d.command != nil {
-			d.kill()
+			d.killProcess()
 		}
 		if log := d.readLog(); p.t.Failed() {
 			p.t.Logf("end of the log of %s:\n%s", name, log[max(0, len(log)-1500):])
@@ -151,8 +151,8 @@ func (p *pool) runAs(user string, arguments ...string) harness.Result {
 	return harness.Run(p.t, append(arguments, "--config", p.getPath(user+".credentials"))...)
 }
 
-// run runs a command that must succeed as the administrator, and returns its output.
-func (p *pool) run(arguments ...string) string {
+// runClient runs a command that must succeed as the administrator, and returns its output.
+func (p *pool) runClient(arguments ...string) string {
 	p.t.Helper()
 	return p.runAs("operator", arguments...).RequireSuccess(p.t)
 }
@@ -167,11 +167,13 @@ def wait_for_release():
         sleep_ms(50)
 `
 
-func (p *pool) release() { require.NoError(p.t, os.WriteFile(p.getPath("released"), nil, 0o644)) }
+func (p *pool) releaseThreads() {
+	require.NoError(p.t, os.WriteFile(p.getPath("released"), nil, 0o644))
+}
 
 // submitProgram starts source, whose parameter "directory" is the pool's, and returns the id of the build.
 func (p *pool) submitProgram(source string) string {
-	output := p.run("run", harness.WriteProgram(p.t, source+releaseFunctions), "--detach", "--param", "directory="+p.directory)
+	output := p.runClient("run", harness.WriteProgram(p.t, source+releaseFunctions), "--detach", "--param", "directory="+p.directory)
 	return harness.Decode[dapclient.Build](p.t, output).Build
 }
 
@@ -190,7 +192,7 @@ func (p *pool) requireResult(build, expected string) {
 
 func (p *pool) waitForLog(build, text string) {
 	harness.WaitUntil(p.t, "the log contains "+text, func() bool {
-		if strings.Contains(p.run("logs", build), text) {
+		if strings.Contains(p.runClient("logs", build), text) {
 			return true
 		}
 		if p.getBuild(build).State == "failed" {
@@ -207,7 +209,7 @@ type buildListing struct {
 }
 
 func (p *pool) getBuild(build string) buildListing {
-	for _, listing := range harness.Decode[struct{ Builds []buildListing }](p.t, p.run("ps", "--all", "--json")).Builds {
+	for _, listing := range harness.Decode[struct{ Builds []buildListing }](p.t, p.runClient("ps", "--all", "--json")).Builds {
 		if listing.Build == build {
 			return listing
 		}
@@ -230,7 +232,7 @@ func (d *daemon) getDataPath(elements ...string) string {
 	return d.pool.getPath(append([]string{d.name}, elements...)...)
 }
 
-func (d *daemon) start(flags ...string) {
+func (d *daemon) startProcess(flags ...string) {
 	p, controllers := d.pool, d.pool.listControllerAddresses()
 	if d.role == "controller" {
 		var assignments []string
@@ -257,13 +259,13 @@ func (d *daemon) waitForExit() int {
 	return command.ProcessState.ExitCode()
 }
 
-// stop ends the daemon as a service manager does.
-func (d *daemon) stop() {
+// stopProcess ends the daemon as a service manager does.
+func (d *daemon) stopProcess() {
 	require.NoError(d.pool.t, d.command.Process.Signal(syscall.SIGTERM))
 	require.Zero(d.pool.t, d.waitForExit())
 }
 
-func (d *daemon) kill() {
+func (d *daemon) killProcess() {
 	require.NoError(d.pool.t, d.command.Process.Kill())
 	d.waitForExit()
 }

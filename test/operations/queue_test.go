@@ -45,7 +45,7 @@ func TestDebuggersSayThatTheirBuildIsQueued(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, harness.Decode[dap.OutputEventBody](t, event.Body).Output, "Build b-4 is queued")
 
-	p.release()
+	p.releaseThreads()
 	require.NoError(t, admitted.Wait())
 	require.NoError(t, <-launched)
 	p.requireResult("b-3", "1")

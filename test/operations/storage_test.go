@@ -50,7 +50,7 @@ def main():
     return [read_artifact(artifact) for artifact in held + [receive_message(), receive_message(), join_thread(producer)]]
 `)
 	p.waitForLog(stopped, "holding")
-	p.run("pause", stopped)
+	p.runClient("pause", stopped)
 
 	expired := p.submitProgram(`
 def main():
@@ -71,8 +71,8 @@ def main():
 	require.Positive(t, sumMetric(p.nodes, "allstop_artifact_collected_bytes_total"))
 	p.downloadArtifact("only in a message").RequireSuccess(t)
 
-	p.release()
-	p.run("resume", stopped)
+	p.releaseThreads()
+	p.runClient("resume", stopped)
 	p.requireResult(stopped, `["in a variable", "shared with an expired build", "only in a message", "flushed, only in a message", "only in a result"]`)
 	harness.WaitUntil(t, "the nodes store nothing", func() bool {
 		return len(p.listFiles("artifacts/*/*"))+len(p.listFiles("logs/*/*"))+len(p.listFiles("commands/*/*")) == 0
@@ -88,7 +88,7 @@ func TestFullDiskFailsOnlyTheWrite(t *testing.T) {
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(node.getDataPath(), unix.MNT_DETACH)) })
 	require.NoError(t, os.WriteFile(node.getDataPath("ballast"), make([]byte, 6<<20), 0o600))
-	node.start()
+	node.startProcess()
 	p.waitUntilHealthy()
 	const program = `
 def write(): return sync_artifact(write_artifact("x" * (3 << 20))).size

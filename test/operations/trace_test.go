@@ -28,7 +28,7 @@ type traceEvent struct {
 }
 
 func (p *pool) readTrace(build string) timeline {
-	return harness.Decode[timeline](p.t, p.run("trace", build))
+	return harness.Decode[timeline](p.t, p.runClient("trace", build))
 }
 
 func (l timeline) selectSpans(category string) []traceEvent {
@@ -68,15 +68,15 @@ func TestTraceSurvivesAFailoverAndTheEnd(t *testing.T) {
 	waitForCommands()
 	require.Equal(t, []string{"main: unfinished", `first "é": succeeded`, "second: failed"}, p.readTrace(build).describeSpans("thread"))
 
-	p.getCoordinator(build).kill()
+	p.getCoordinator(build).killProcess()
 	waitForCommands()
-	p.run("pause", build)
+	p.runClient("pause", build)
 	require.Equal(t, "paused by operator", p.readTrace(build).selectSpans("epoch")[0].Args.Detail)
-	p.run("resume", build)
-	p.release()
+	p.runClient("resume", build)
+	p.releaseThreads()
 	p.requireResult(build, "null")
 
-	require.Empty(t, p.run("trace", build, "--output", p.getPath("trace.json")))
+	require.Empty(t, p.runClient("trace", build, "--output", p.getPath("trace.json")))
 	content, err := os.ReadFile(p.getPath("trace.json"))
 	require.NoError(t, err)
 	trace := harness.Decode[timeline](t, content)
@@ -107,9 +107,9 @@ func TestTraceFollowsAThreadToAnotherNode(t *testing.T) {
 	waitForThreadSpans(1)
 	name := trace.getProcessName(trace.selectSpans("thread")[0])
 	node := p.nodes[slices.IndexFunc(p.nodes, func(node *daemon) bool { return node.name == name })]
-	node.kill()
+	node.killProcess()
 	waitForThreadSpans(2)
-	p.run("kill", build)
+	p.runClient("kill", build)
 	spans := p.readTrace(build).selectSpans("thread")
 	require.Equal(t, spans[1].Time, spans[0].Time+spans[0].Duration)
 	require.NotEqual(t, spans[0].ProcessID, spans[1].ProcessID)
@@ -122,6 +122,6 @@ func TestTraceIsAuthorizedLikeTheLog(t *testing.T) {
 	p.requireResult(build, "null")
 	requireRefusal(t, p.runAs("bob", "trace", build), 3, "has not shared it with bob")
 	requireRefusal(t, p.runAs("bob", "trace", "b-999"), 2, "b-999")
-	p.run("share", build, "bob")
+	p.runClient("share", build, "bob")
 	require.Contains(t, p.runAs("bob", "trace", build).RequireSuccess(t), `"main"`)
 }

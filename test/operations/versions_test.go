@@ -47,9 +47,9 @@ func TestAnotherProtocolVersionIsRefused(t *testing.T) {
 
 	node := p.addNode()
 	node.binary = binary
-	node.start()
+	node.startProcess()
 	harness.WaitUntil(t, "the node logs the refusal", func() bool { return strings.Contains(node.readLog(), expectedText) })
-	require.NotContains(t, p.run("nodes"), "name="+node.name)
+	require.NotContains(t, p.runClient("nodes"), "name="+node.name)
 	require.Positive(t, p.controllers[0].readMetric("allstop_connections_refused_total"))
 }
 
@@ -61,16 +61,16 @@ func TestAnotherStoredFormatIsRefusedAndLeftIntact(t *testing.T) {
 	requireRefusal(t, harness.RunCommand(t, exec.Command(binary, "ps", "--config", p.getPath("operator.credentials"))), 2, "expected 999")
 
 	for _, d := range []*daemon{p.nodes[0], p.nodes[1], p.controllers[0]} {
-		d.stop()
+		d.stopProcess()
 		d.binary = binary
-		d.start()
+		d.startProcess()
 		require.Equal(t, 3, d.waitForExit())
 		require.Regexp(t, regexp.QuoteMeta(d.getDataPath())+`.*format version is \W+\d+\W+.* 999`, d.readLog())
 		d.binary = harness.GetBinary()
-		d.start()
+		d.startProcess()
 	}
 	p.waitUntilHealthy()
-	require.Contains(t, p.run("logs", build), "saved")
+	require.Contains(t, p.runClient("logs", build), "saved")
 }
 
 func TestAnotherFormatOfBuildRecordsIsRefused(t *testing.T) {
@@ -78,9 +78,9 @@ func TestAnotherFormatOfBuildRecordsIsRefused(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 2})
 	build := p.submitProgram("def main(): print('saved')")
 	p.requireResult(build, "null")
-	p.controllers[0].stop()
+	p.controllers[0].stopProcess()
 	p.controllers[0].binary = binary
-	p.controllers[0].start()
+	p.controllers[0].startProcess()
 	p.waitUntilHealthy()
 	requireRefusal(t, p.runAs("operator", "logs", build), 3, "log segment has format version 1, expected 999")
 	requireRefusal(t, p.runAs("operator", "trace", build), 3, "trace segment has format version 1, expected 999")

@@ -50,15 +50,15 @@ func (p *pool) requireNoAccess(configPath, build, digest string) {
 
 func TestAuthorization(t *testing.T) {
 	p := startPool(t)
-	owner, colleague, stranger := p.issueCredentials("user", "owner"), p.issueCredentials("user", "colleague"), p.issueCredentials("user", "stranger")
+	owner, sharedUser, otherUser := p.issueCredentials("user", "owner"), p.issueCredentials("user", "colleague"), p.issueCredentials("user", "stranger")
 	operator := p.issueCredentials("administrator", "operator")
 
-	for name, configPath := range map[string]string{"owner": owner, "colleague": colleague, "operator": operator} {
+	for name, configPath := range map[string]string{"owner": owner, "colleague": sharedUser, "operator": operator} {
 		p.runSubtest(name+" may do everything, on the record", func(t *testing.T, p *pool) {
 			build, digest := p.submitIdleBuild(owner)
 			if name == "colleague" {
 				p.runAs(owner, "share", build, name).RequireSuccess(t)
-				requireRefusal(t, p.runAs(colleague, "share", build, "stranger"), exitPermission, "only its owner")
+				requireRefusal(t, p.runAs(sharedUser, "share", build, "stranger"), exitPermission, "only its owner")
 			}
 			require.NoError(t, attachDebugger(t, configPath, build))
 			for _, operation := range listBuildOperations(build) {
@@ -76,12 +76,12 @@ func TestAuthorization(t *testing.T) {
 
 	p.runSubtest("a stranger may do nothing to a running, stopped or ended build", func(t *testing.T, p *pool) {
 		build, digest := p.submitIdleBuild(owner)
-		p.requireNoAccess(stranger, build, digest)
+		p.requireNoAccess(otherUser, build, digest)
 		p.runAs(owner, "pause", build).RequireSuccess(t)
-		p.requireNoAccess(stranger, build, digest)
+		p.requireNoAccess(otherUser, build, digest)
 		require.Equal(t, 1, int(p.Inspect(build).Epoch))
 		p.runAs(owner, "kill", build).RequireSuccess(t)
-		p.requireNoAccess(stranger, build, digest)
+		p.requireNoAccess(otherUser, build, digest)
 		require.NotContains(t, p.Run("audit").RequireSuccess(t), "stranger")
 	})
 
@@ -99,7 +99,7 @@ func TestAuthorization(t *testing.T) {
 	p.runSubtest("a listing shows no result or error of another user", func(t *testing.T, p *pool) {
 		p.runAs(owner, "run", harness.WriteProgram(t, "def main(): return 'confidential'")).RequireSuccess(t)
 		requireRefusal(t, p.runAs(owner, "run", harness.WriteProgram(t, "def main(): fail('confidential')")), exitBuildFailed, "confidential")
-		listing := p.runAs(stranger, "ps", "--json").RequireSuccess(t)
+		listing := p.runAs(otherUser, "ps", "--json").RequireSuccess(t)
 		require.Contains(t, listing, "failed")
 		require.NotContains(t, listing, "confidential")
 	})

@@ -91,8 +91,8 @@ func TestOnlyHealthAndMetricsNeedNoCertificate(t *testing.T) {
 		require.Zero(t, getHTTPStatus(member.Address, "/metrics"))
 		_, err := dialTLS(t, member.Address).Read(make([]byte, 1))
 		require.ErrorContains(t, err, "certificate required")
-		verdict, _ := io.ReadAll(dialTLS(t, member.Address, foreign))
-		require.Contains(t, string(verdict), "another pool")
+		refusal, _ := io.ReadAll(dialTLS(t, member.Address, foreign))
+		require.Contains(t, string(refusal), "another pool")
 	}
 
 	pid := p.startNode("watched", p.issueCredentials("node", "watched"), "--metrics", "127.0.0.1:0")

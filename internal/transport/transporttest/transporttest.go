@@ -35,7 +35,7 @@ func NewPool(t testing.TB) *Pool {
 // IssueBundle returns a PEM bundle that is valid for a day.
 func (p *Pool) IssueBundle(role identity.Role, name string) []byte {
 	p.t.Helper()
-	bundle, err := p.Authority.Issue(role, name, 24*time.Hour)
+	bundle, err := p.Authority.IssueBundle(role, name, 24*time.Hour)
 	require.NoError(p.t, err)
 	return bundle
 }

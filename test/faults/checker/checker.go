@@ -57,7 +57,7 @@ func CheckRecord(entries []record.Entry) *Report {
 		b := builds[entry.Build]
 		switch {
 		case entry.Submission != nil:
-			c.expect(b == nil, RuleRightResult, entry, "the id of an earlier build was assigned again")
+			c.checkRule(b == nil, RuleRightResult, entry, "the id of an earlier build was assigned again")
 			builds[entry.Build] = &build{params: *entry.Submission, revisions: map[revisionKey]*dapclient.Snapshot{}}
 		case entry.Request != nil:
 			b.requests = append(b.requests, entry)
@@ -71,13 +71,13 @@ func CheckRecord(entries []record.Entry) *Report {
 			b.outcome = &entry
 		case entry.Download != nil:
 			download := entry.Download
-			c.expect(download.Error == "" && download.ContentDigest == download.Digest, RuleSyncedReadable, entry, "%+v", *download)
+			c.checkRule(download.Error == "" && download.ContentDigest == download.Digest, RuleSyncedReadable, entry, "%+v", *download)
 		case entry.LogProbe != nil:
-			c.expect(entry.LogProbe.LineCountAfter == entry.LogProbe.LineCountBefore, RuleLateLinesHeld, entry, "%+v", *entry.LogProbe)
+			c.checkRule(entry.LogProbe.LineCountAfter == entry.LogProbe.LineCountBefore, RuleLateLinesHeld, entry, "%+v", *entry.LogProbe)
 		case entry.SilenceProbe != nil:
-			c.expect(isListedAsSilent(*entry.SilenceProbe), RuleRevisedInTime, entry, "%+v", *entry.SilenceProbe)
+			c.checkRule(isListedAsSilent(*entry.SilenceProbe), RuleRevisedInTime, entry, "%+v", *entry.SilenceProbe)
 		case entry.SyncProbe != nil:
-			c.expect(entry.SyncProbe.CopyCount >= 2, RuleSyncReplicates, entry, "%+v", *entry.SyncProbe)
+			c.checkRule(entry.SyncProbe.CopyCount >= 2, RuleSyncReplicates, entry, "%+v", *entry.SyncProbe)
 		case entry.Timeout != "":
 			if b != nil {
 				b.hasTimedOut = true
@@ -86,7 +86,7 @@ func CheckRecord(entries []record.Entry) *Report {
 			if strings.Contains(entry.Timeout, "synced artifacts") {
 				rule = RuleSyncedReadable
 			}
-			c.expect(false, rule, entry, "timed out waiting until %s", entry.Timeout)
+			c.checkRule(false, rule, entry, "timed out waiting until %s", entry.Timeout)
 		}
 	}
 	for _, b := range builds {
@@ -102,8 +102,8 @@ func CheckRecord(entries []record.Entry) *Report {
 	return c.report
 }
 
-// expect counts a check of rule at entry, and returns condition.
-func (c *checker) expect(condition bool, rule Rule, entry record.Entry, format string, arguments ...any) bool {
+// checkRule counts a check of rule at entry, and returns condition.
+func (c *checker) checkRule(condition bool, rule Rule, entry record.Entry, format string, arguments ...any) bool {
 	c.report.CheckCounts[rule]++
 	if !condition {
 		violation := Violation{Rule: rule, Build: entry.Build, Time: entry.End, Detail: fmt.Sprintf(format, arguments...), LastFault: "none"}

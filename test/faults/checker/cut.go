@@ -15,7 +15,7 @@ func (c *checker) checkCuts(b *build) {
 	for _, entry := range b.requests {
 		// The product refuses to show a cut that fails its own checks.
 		if request := entry.Request; request.Error != "" {
-			c.expect(!strings.Contains(request.Error, "contradict"), RuleCutListed, entry, "%+v", *request)
+			c.checkRule(!strings.Contains(request.Error, "contradict"), RuleCutListed, entry, "%+v", *request)
 		}
 	}
 	for _, entry := range b.inspections {
@@ -51,7 +51,7 @@ func (c *checker) checkDelivery(b *build) {
 			request := entry.Request
 			return request.Action == record.ActionResume && request.Error == "" && request.Epoch >= first.Epoch && last.Start.Sub(entry.End) > listingBound
 		})
-		c.expect(!isOverdue, RuleDelivered, last, "%+v is in flight from epoch %d to epoch %d", message, first.Epoch, last.Snapshot.Epoch)
+		c.checkRule(!isOverdue, RuleDelivered, last, "%+v is in flight from epoch %d to epoch %d", message, first.Epoch, last.Snapshot.Epoch)
 	}
 }
 
@@ -66,14 +66,14 @@ func (c *checker) checkReceiver(b *build, entry record.Entry, states map[int]wor
 		attempted, sent, received := state.Attempted[receiver], state.Sent[receiver], states[receiver].Received[sender]
 		link := fmt.Sprintf("epoch %d revision %d: thread %d has begun %d and completed %d sends to thread %d, which has received %d",
 			snapshot.Epoch, snapshot.Revision, sender, attempted, sent, receiver, received)
-		if !c.expect(received <= attempted, RuleConsistentCut, entry, "%s", link) {
+		if !c.checkRule(received <= attempted, RuleConsistentCut, entry, "%s", link) {
 			continue
 		}
 		var pending []int
 		for _, message := range snapshot.Messages {
 			if message.From == sender && message.To == receiver {
 				pending = append(pending, message.Sequence)
-				c.expect(strings.HasPrefix(message.Value, fmt.Sprintf("(%d, %d,", sender, message.Sequence)), RuleMessageList, entry,
+				c.checkRule(strings.HasPrefix(message.Value, fmt.Sprintf("(%d, %d,", sender, message.Sequence)), RuleMessageList, entry,
 					"epoch %d: the value of %+v has another sequence", snapshot.Epoch, message)
 			}
 		}
@@ -82,6 +82,6 @@ func (c *checker) checkReceiver(b *build, entry record.Entry, states map[int]wor
 		}
 		last := received + len(pending)
 		isContiguous := len(pending) == 0 || pending[0] == received+1 && pending[len(pending)-1] == last
-		c.expect(isContiguous && sent <= last && last <= attempted, RulePendingMessages, entry, "%s; pending are %v", link, pending)
+		c.checkRule(isContiguous && sent <= last && last <= attempted, RulePendingMessages, entry, "%s; pending are %v", link, pending)
 	}
 }

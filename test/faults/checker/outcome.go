@@ -27,11 +27,11 @@ func (c *checker) checkOutcome(b *build) {
 		rule = RuleSyncedReadable
 	}
 	var result workload.Result
-	if !c.expect(outcome.State == "succeeded", rule, entry, "the build has %s: %q", outcome.State, outcome.Error) {
+	if !c.checkRule(outcome.State == "succeeded", rule, entry, "the build has %s: %q", outcome.State, outcome.Error) {
 		return
 	}
 	err := json.Unmarshal(outcome.Result, &result)
-	if !c.expect(err == nil && len(result.Peers) == b.params.PeerCount && len(result.Outputs) == b.params.TaskCount,
+	if !c.checkRule(err == nil && len(result.Peers) == b.params.PeerCount && len(result.Outputs) == b.params.TaskCount,
 		RuleRightResult, entry, "the result is malformed (%v): %s", err, outcome.Result) {
 		return
 	}
@@ -49,7 +49,7 @@ func (c *checker) checkPeers(entry record.Entry, peers []workload.PeerResult) ma
 		for _, text := range peer.History {
 			var r receipt
 			_, err := fmt.Sscan(text, &r.sender, &r.sequence, &r.senderReceiveCount, &r.senderChain)
-			c.expect(err == nil && r.sequence == lastSequences[r.sender]+1, RuleExactlyOnce, entry,
+			c.checkRule(err == nil && r.sequence == lastSequences[r.sender]+1, RuleExactlyOnce, entry,
 				"thread %d received message %d of thread %d after message %d", peer.ID, r.sequence, r.sender, lastSequences[r.sender])
 			lastSequences[r.sender] = r.sequence
 			chain = append(chain, workload.ExtendChain(chain[len(chain)-1], r.sender, r.sequence))
@@ -57,13 +57,13 @@ func (c *checker) checkPeers(entry record.Entry, peers []workload.PeerResult) ma
 		}
 		chains[peer.ID] = chain
 		for _, sender := range peers {
-			c.expect(lastSequences[sender.ID] == sender.Sent[peer.ID], RuleExactlyOnce, entry,
+			c.checkRule(lastSequences[sender.ID] == sender.Sent[peer.ID], RuleExactlyOnce, entry,
 				"thread %d sent %d messages to thread %d, whose last was number %d", sender.ID, sender.Sent[peer.ID], peer.ID, lastSequences[sender.ID])
 		}
 	}
 	for receiver, history := range receipts {
 		for _, r := range history {
-			c.expect(hasChain(chains[r.sender], r.senderReceiveCount, r.senderChain), RuleStableHistory, entry,
+			c.checkRule(hasChain(chains[r.sender], r.senderReceiveCount, r.senderChain), RuleStableHistory, entry,
 				"message %d from thread %d to thread %d reflects an order of %d receives that the sender's result contradicts",
 				r.sequence, r.sender, receiver, r.senderReceiveCount)
 		}
@@ -84,7 +84,7 @@ func (c *checker) checkTasks(b *build, result workload.Result) {
 	for index, output := range result.Outputs {
 		steps := b.params.ComputeSteps(index)
 		expectedDigest := steps[len(steps)-1].SyncedDigest
-		c.expect(output.Digest == expectedDigest, RuleRightResult, entry, "task %d returned %s, expected %s", index, output.Digest, expectedDigest)
+		c.checkRule(output.Digest == expectedDigest, RuleRightResult, entry, "task %d returned %s, expected %s", index, output.Digest, expectedDigest)
 		var expectedLines, expectedMessages []string
 		for number, step := range steps {
 			expectedLines = append(expectedLines, "synced "+step.Label+" "+step.SyncedDigest)
@@ -94,18 +94,18 @@ func (c *checker) checkTasks(b *build, result workload.Result) {
 			expectedMessages = append(expectedMessages, "task "+step.Label)
 			readerLines := lines["reader-"+step.Label]
 			messages := selectByPrefix(result.Collected, "reader "+step.Label+" ")
-			c.expect(len(readerLines) == workload.ReadsPerReader && len(messages) == 1, RuleNoRepeatedEffect, entry,
+			c.checkRule(len(readerLines) == workload.ReadsPerReader && len(messages) == 1, RuleNoRepeatedEffect, entry,
 				"the reader of step %s printed %d lines and sent %d messages, expected %d and 1",
 				step.Label, len(readerLines), len(messages), workload.ReadsPerReader)
 			for _, line := range readerLines {
 				prefix := "read " + step.Label + " " + step.SyncedDigest + " "
-				c.expect(line == prefix+step.FlushedDigest || line == prefix+"lost", RuleNeverCorrupt, entry, "got %q, expected %q", line, prefix+step.FlushedDigest)
-				c.expect(line != prefix+"lost", RuleRegenerated, entry, "the flushed output of step %s was reported lost", step.Label)
+				c.checkRule(line == prefix+step.FlushedDigest || line == prefix+"lost", RuleNeverCorrupt, entry, "got %q, expected %q", line, prefix+step.FlushedDigest)
+				c.checkRule(line != prefix+"lost", RuleRegenerated, entry, "the flushed output of step %s was reported lost", step.Label)
 			}
 		}
 		actualLines, messages := lines[fmt.Sprintf("task-%d", index)], selectByPrefix(result.Collected, fmt.Sprintf("task %d.", index))
-		c.expect(slices.Equal(actualLines, expectedLines), RuleNoRepeatedEffect, entry, "task %d printed %.20q, expected %.20q", index, actualLines, expectedLines)
-		c.expect(slices.Equal(messages, expectedMessages), RuleNoRepeatedEffect, entry, "task %d sent %q, expected %q", index, messages, expectedMessages)
+		c.checkRule(slices.Equal(actualLines, expectedLines), RuleNoRepeatedEffect, entry, "task %d printed %.20q, expected %.20q", index, actualLines, expectedLines)
+		c.checkRule(slices.Equal(messages, expectedMessages), RuleNoRepeatedEffect, entry, "task %d sent %q, expected %q", index, messages, expectedMessages)
 	}
 }
 
@@ -122,13 +122,13 @@ func (c *checker) checkPeriodicLines(b *build, chains map[int][]string) {
 		var chain string
 		if _, err := fmt.Sscanf(line.Text, "round %d %d %s", &number, &receiveCount, &chain); err == nil {
 			numbers[line.ThreadName] = append(numbers[line.ThreadName], number/workload.RoundsPerLine)
-			c.expect(hasChain(chains[line.Thread], receiveCount, chain), RuleStableHistory, entry, "the result of thread %d contradicts its line %q", line.Thread, line.Text)
+			c.checkRule(hasChain(chains[line.Thread], receiveCount, chain), RuleStableHistory, entry, "the result of thread %d contradicts its line %q", line.Thread, line.Text)
 		} else if _, err := fmt.Sscanf(line.Text, "ticks %d", &number); err == nil {
 			numbers[line.ThreadName] = append(numbers[line.ThreadName], number)
 		}
 	}
 	expectedCount := b.params.PeerCount + b.params.TickerCount
-	c.expect(len(numbers) == expectedCount, RuleNoRepeatedEffect, entry, "%d peers and tickers printed lines, expected %d", len(numbers), expectedCount)
+	c.checkRule(len(numbers) == expectedCount, RuleNoRepeatedEffect, entry, "%d peers and tickers printed lines, expected %d", len(numbers), expectedCount)
 	for name, actual := range numbers {
 		expected := make([]int, b.params.RoundCount/workload.RoundsPerSecond)
 		if workload.IsPeer(name) {
@@ -137,7 +137,7 @@ func (c *checker) checkPeriodicLines(b *build, chains map[int][]string) {
 		for index := range expected {
 			expected[index] = index
 		}
-		c.expect(slices.Equal(actual, expected), RuleNoRepeatedEffect, entry, "%s printed the lines %v, expected each of %d once", name, actual, len(expected))
+		c.checkRule(slices.Equal(actual, expected), RuleNoRepeatedEffect, entry, "%s printed the lines %v, expected each of %d once", name, actual, len(expected))
 	}
 }
 
@@ -153,7 +153,7 @@ func (c *checker) checkLogPrefixes(b *build) {
 	}
 	for _, entry := range b.inspections {
 		for id, summary := range entry.Inspection.Log {
-			c.expect(slices.Contains(summaries[id], summary), RuleStableHistory, entry, "the final log does not start with the %d lines of thread %d in epoch %d",
+			c.checkRule(slices.Contains(summaries[id], summary), RuleStableHistory, entry, "the final log does not start with the %d lines of thread %d in epoch %d",
 				summary.LineCount, id, entry.Inspection.Epoch)
 		}
 	}

@@ -55,10 +55,10 @@ func (c *checker) checkSilentNode(b *build, entry record.Entry, thread dapclient
 		epoch, silence := entry.Snapshot.Epoch, entry.Start.Sub(fault.DownStart)
 		const format = "epoch %d: thread %d is %s, and %s has been down for %v"
 		if silence > listingBound || b.findStopRequestTime(epoch).After(fault.DownStart) {
-			c.expect(!isStopped(thread), RuleNeverFalselyShown, entry, format, epoch, thread.ID, thread.State, thread.Node, silence)
+			c.checkRule(!isStopped(thread), RuleNeverFalselyShown, entry, format, epoch, thread.ID, thread.State, thread.Node, silence)
 		}
 		if silence > listingBound && entry.Start.Sub(reportTime) > listingBound || isListedAsSilent(thread) {
-			c.expect(isListedAsSilent(thread), RuleListedInTime, entry, format, epoch, thread.ID, thread.State, thread.Node, silence)
+			c.checkRule(isListedAsSilent(thread), RuleListedInTime, entry, format, epoch, thread.ID, thread.State, thread.Node, silence)
 		}
 	}
 }
@@ -69,7 +69,7 @@ func (c *checker) checkDeadNode(entry record.Entry, thread dapclient.Thread) {
 	next, _ := slices.BinarySearchFunc(c.nodeStates, entry.End, func(e record.Entry, t time.Time) int { return e.Start.Compare(t) })
 	for index := next; index >= 0 && next < len(c.nodeStates) && c.nodeStates[index].NodeStates[thread.Node] == "dead"; index-- {
 		if entry.Start.Sub(c.nodeStates[index].End) > listingBound {
-			c.expect(isListedAsSilent(thread), RuleListedInTime, entry, "epoch %d: thread %d is %s, and %s has been dead since %s",
+			c.checkRule(isListedAsSilent(thread), RuleListedInTime, entry, "epoch %d: thread %d is %s, and %s has been dead since %s",
 				entry.Snapshot.Epoch, thread.ID, thread.State, thread.Node, formatTime(c.nodeStates[index].End))
 			return
 		}
@@ -86,7 +86,7 @@ func (c *checker) checkHealthyNode(b *build, entry record.Entry, thread dapclien
 		return request.Request.Action == record.ActionRefresh && request.Request.Error == "" &&
 			request.Start.Sub(reportTime) > listingBound && request.End.Before(entry.Start)
 	})
-	c.expect(!isRefreshed, RuleStopCompletes, entry, "epoch %d: thread %d on the healthy %s is unconfirmed after %v",
+	c.checkRule(!isRefreshed, RuleStopCompletes, entry, "epoch %d: thread %d on the healthy %s is unconfirmed after %v",
 		entry.Snapshot.Epoch, thread.ID, thread.Node, entry.Start.Sub(reportTime))
 }
 
@@ -119,7 +119,7 @@ func (c *checker) checkPauses(b *build) {
 			c.addDuration("pause, beside a controller fault", latency)
 		default:
 			c.addDuration("pause, beside a node fault or none", latency)
-			c.expect(latency <= listingBound, RuleStopCompletes, entry, "%+v took %v", *entry.Request, latency)
+			c.checkRule(latency <= listingBound, RuleStopCompletes, entry, "%+v took %v", *entry.Request, latency)
 		}
 	}
 }
@@ -134,7 +134,7 @@ func (c *checker) checkOmissions(b *build) {
 			}
 			if last, isSeen := lastIndexes[thread.ID]; isSeen {
 				for _, between := range b.snapshots[last+1 : index] {
-					c.expect(findThread(between.Snapshot, thread.ID).ID != 0, RuleThreadList, between, "epoch %d revision %d omits thread %d (%s), which is stopped in epoch %d",
+					c.checkRule(findThread(between.Snapshot, thread.ID).ID != 0, RuleThreadList, between, "epoch %d revision %d omits thread %d (%s), which is stopped in epoch %d",
 						between.Snapshot.Epoch, between.Snapshot.Revision, thread.ID, thread.Name, entry.Snapshot.Epoch)
 				}
 			}
@@ -149,7 +149,7 @@ func (c *checker) checkDebuggerView(b *build) {
 		event := entry.Stopped
 		if snapshot := b.revisions[revisionKey{event.Epoch, event.Revision}]; snapshot != nil {
 			isSelectionValid := isStopped(findThread(snapshot, event.ThreadId)) || !slices.ContainsFunc(snapshot.Threads, isStopped)
-			c.expect(event.Complete == snapshot.Complete && event.AllThreadsStopped == snapshot.Complete && isSelectionValid,
+			c.checkRule(event.Complete == snapshot.Complete && event.AllThreadsStopped == snapshot.Complete && isSelectionValid,
 				RuleThreadList, entry, "the event %+v contradicts its snapshot", *event)
 		}
 	}
@@ -160,7 +160,7 @@ func (c *checker) checkDebuggerView(b *build) {
 		for _, thread := range b.getSnapshot(entry.Inspection).Threads {
 			name, isListed := entry.Inspection.Names[thread.ID]
 			isMarked := isStopped(thread) && !strings.HasPrefix(name, "[") || strings.HasPrefix(name, "["+thread.State+"]")
-			c.expect(isListed && isMarked, RuleThreadList, entry, "epoch %d: the %s thread %d has the DAP name %q", entry.Inspection.Epoch, thread.State, thread.ID, name)
+			c.checkRule(isListed && isMarked, RuleThreadList, entry, "epoch %d: the %s thread %d has the DAP name %q", entry.Inspection.Epoch, thread.State, thread.ID, name)
 		}
 	}
 }

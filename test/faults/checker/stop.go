@@ -23,13 +23,13 @@ func (c *checker) checkStops(b *build) {
 	for _, entry := range b.requests {
 		if request := entry.Request; request.Action == record.ActionInspect && strings.Contains(request.Error, "not stopped") {
 			// Before the first snapshot of a stop, the request carries the previous epoch.
-			c.expect(request.Epoch == 0 || b.isReleased(request.Epoch), RuleStaysStopped, entry, "epoch %d: %s", request.Epoch, request.Error)
+			c.checkRule(request.Epoch == 0 || b.isReleased(request.Epoch), RuleStaysStopped, entry, "epoch %d: %s", request.Epoch, request.Error)
 		}
 	}
 	seenEpochs := map[uint64]bool{}
 	for _, entry := range b.events {
 		event := entry.Stopped
-		c.expect(!seenEpochs[event.Epoch], RuleOneStoppedEvent, entry, "epoch %d was announced again", event.Epoch)
+		c.checkRule(!seenEpochs[event.Epoch], RuleOneStoppedEvent, entry, "epoch %d was announced again", event.Epoch)
 		seenEpochs[event.Epoch] = true
 	}
 	c.checkLogs(b)
@@ -59,7 +59,7 @@ func (c *checker) findIntervals(b *build) []*interval {
 				continue
 			case isContinuous && current != nil && current.thread.Node == thread.Node:
 				before := current.thread
-				c.expect(slices.Equal(before.Frames, thread.Frames) && before.Activity == thread.Activity && before.Attempt == thread.Attempt,
+				c.checkRule(slices.Equal(before.Frames, thread.Frames) && before.Activity == thread.Activity && before.Attempt == thread.Attempt,
 					RuleThreadFrozen, entry, "%+v in epoch %d became %+v in epoch %d", before, current.epoch, thread, snapshot.Epoch)
 				current.end = entry.Start
 			default:
@@ -94,13 +94,13 @@ func (c *checker) checkVariables(b *build, interval *interval) {
 			if *first == "" {
 				*first = value
 			} else if value != "" {
-				c.expect(value == *first, rule, entry, "epoch %d: thread %d changed from %q to %q", interval.epoch, id, *first, value)
+				c.checkRule(value == *first, rule, entry, "epoch %d: thread %d changed from %q to %q", interval.epoch, id, *first, value)
 			}
 		}
 		compareWithFirst(RuleThreadFrozen, &firstState, entry.Inspection.States[id])
 		compareWithFirst(RuleCommandFrozen, &firstCommand, entry.Inspection.Commands[id])
 		if isPublished, isProbed := entry.Inspection.Published[id]; isProbed {
-			c.expect(!isPublished, RuleNothingPublished, entry, "epoch %d: a later output of thread %d exists", interval.epoch, id)
+			c.checkRule(!isPublished, RuleNothingPublished, entry, "epoch %d: a later output of thread %d exists", interval.epoch, id)
 		}
 	}
 }
@@ -115,7 +115,7 @@ func (c *checker) checkLogs(b *build) {
 		if previous != nil && previous.Epoch == inspection.Epoch {
 			changed := maps.Clone(inspection.Log)
 			maps.DeleteFunc(changed, func(id int, summary record.LogSummary) bool { return previous.Log[id] == summary })
-			c.expect(maps.Equal(previous.Log, inspection.Log), RuleLogFrozen, entry, "epoch %d: between revisions %d and %d, the lines of threads %v changed",
+			c.checkRule(maps.Equal(previous.Log, inspection.Log), RuleLogFrozen, entry, "epoch %d: between revisions %d and %d, the lines of threads %v changed",
 				inspection.Epoch, previous.Revision, inspection.Revision, slices.Sorted(maps.Keys(changed)))
 		}
 		previous = inspection
@@ -157,7 +157,7 @@ func (c *checker) checkTicks(b *build, interval *interval, executions []record.T
 			}
 		}
 	}
-	c.expect(len(ticks) == 0, RuleCommandFrozen, record.Entry{Build: b.outcome.Build, End: end},
+	c.checkRule(len(ticks) == 0, RuleCommandFrozen, record.Entry{Build: b.outcome.Build, End: end},
 		"epoch %d: thread %d on %s was stopped from %s to %s, and its command ran at %v",
 		interval.epoch, interval.thread.ID, interval.thread.Node, formatTime(start), formatTime(end), ticks)
 }
