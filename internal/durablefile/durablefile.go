@@ -49,3 +49,27 @@ func SyncDirectory(path string) error {
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
+
+// CreateDirectory is os.MkdirAll, and makes the name of each directory that it creates durable.
+func CreateDirectory(path string, mode fs.FileMode) error {
+	return createDirectory(path, mode, SyncDirectory)
+}
+
+func createDirectory(path string, mode fs.FileMode, syncDirectory func(path string) error) error {
+	path = filepath.Clean(path)
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return os.MkdirAll(path, mode)
+	}
+	if err := createDirectory(parent, mode, syncDirectory); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	// A parent that grants write but not read permission cannot be opened for fsync.
+	if err := syncDirectory(parent); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,26 @@ func TestOnlyReplaceFileOverwrites(t *testing.T) {
 	requireFile("first", 0o600)
 	require.NoError(t, ReplaceFile(path, []byte("third"), 0o644))
 	requireFile("third", 0o644)
+}
+
+func TestCreateDirectorySyncsParentOfEachNewDirectory(t *testing.T) {
+	root := t.TempDir()
+	path := filepath.Join(root, "a", "b")
+	var syncedPaths []string
+	for range 2 {
+		require.NoError(t, createDirectory(path+"/", 0o700, func(parent string) error {
+			syncedPaths = append(syncedPaths, parent)
+			return SyncDirectory(parent)
+		}))
+		require.DirExists(t, path)
+		require.Equal(t, []string{root, filepath.Dir(path)}, syncedPaths)
+	}
+}
+
+func TestCreateDirectoryReportsFailures(t *testing.T) {
+	root := t.TempDir()
+	require.ErrorIs(t, createDirectory(filepath.Join(root, "new"), 0o700, func(string) error { return syscall.EIO }), syscall.EIO)
+	filePath := filepath.Join(root, "file")
+	require.NoError(t, os.WriteFile(filePath, nil, 0o600))
+	require.ErrorIs(t, CreateDirectory(filePath, 0o700), syscall.ENOTDIR)
 }
