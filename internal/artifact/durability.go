@@ -2,6 +2,7 @@ package artifact
 
 import (
 	"cmp"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -55,13 +56,7 @@ func (s *store) makeDurable(replicas []replicaPins) error {
 	var group errgroup.Group
 	group.SetLimit(syncConcurrency)
 	for build, buildRecords := range records {
-		group.Go(func() error {
-			log := s.getPinLog(build)
-			if err := log.appendRecords(buildRecords...); err != nil {
-				return err
-			}
-			return log.syncRecords()
-		})
+		group.Go(func() error { return s.getPinLog(build).appendDurably(buildRecords...) })
 	}
 	if len(volatileIndexes) > 0 {
 		group.Go(func() error { return s.disk.syncPath(s.disk.objectDirectory) })
@@ -81,16 +76,23 @@ func (s *store) makeDurable(replicas []replicaPins) error {
 }
 
 // syncCopy discards the copy if fsync fails: the kernel may then have dropped its dirty pages, and
-// would let a second fsync succeed.
+// would let a second fsync succeed. For that reason concurrent calls for one copy share one fsync.
 func (s *store) syncCopy(id contentID, stored *storedCopy) error {
-	opened, err := s.openCopy(id)
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	if err = s.disk.syncFile(opened.File); err != nil {
-		s.discardCopy(id, stored, err)
-	}
+	_, err, _ := s.copySyncs.Do(fmt.Sprintf("%p", stored), func() (any, error) {
+		opened, err := s.openCopy(id)
+		if err != nil {
+			return nil, err
+		}
+		defer opened.Close()
+		// An fsync of a replacement would consume the error that its own caller must see.
+		if s.findCopy(id) != stored {
+			return nil, errAbsent
+		}
+		if err = s.disk.syncFile(opened.File); err != nil {
+			s.discardCopy(id, stored, err)
+		}
+		return nil, err
+	})
 	return err
 }
 

@@ -103,7 +103,7 @@ func (l *pinLog) appendRecords(records ...pinRecord) error {
 	return err
 }
 
-// closeFile ignores errors, since only syncRecords promises that records are stored.
+// closeFile ignores errors, since only appendDurably promises that records are stored.
 func (l *pinLog) closeFile() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -111,9 +111,18 @@ func (l *pinLog) closeFile() {
 	l.file = nil
 }
 
-// syncRecords makes all appended records durable.
-func (l *pinLog) syncRecords() error {
-	if err := l.disk.syncPath(l.path); err != nil || l.isEntryDurable.Load() {
+// appendDurably writes records and runs fsync. Its descriptor is older than the write, because the kernel
+// hides a writeback error from a descriptor opened after a concurrent fsync has reported it.
+func (l *pinLog) appendDurably(records ...pinRecord) error {
+	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := l.appendRecords(records...); err != nil {
+		return err
+	}
+	if err := l.disk.syncFile(file); err != nil || l.isEntryDurable.Load() {
 		return err
 	}
 	if err := l.disk.syncPath(l.disk.pinDirectory); err != nil {

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 // pin is one build's claim on an object.
@@ -67,6 +69,7 @@ type partition struct {
 type store struct {
 	disk       *disk
 	partitions [256]partition
+	copySyncs  singleflight.Group // by the address of the storedCopy
 
 	mutex   sync.Mutex // taken after a partition's
 	pinLogs map[uint64]*pinLog
