@@ -15,14 +15,16 @@ import (
 // BenchmarkFreeze measures the time to confirm the freeze of two busy commands beside those of another
 // group. Run it on one core: GOMAXPROCS=2 taskset -c 0 go test -bench Freeze -benchtime 1000x.
 // In the "short" workload each command lasts about 30 ms, so freezes often meet starts and exits.
+// In the "deep" workload the busy process has five ancestors.
 // The wake figures say how late the agent wakes from a timer while the commands run.
 func BenchmarkFreeze(b *testing.B) {
 	workloads := map[string]string{
 		"long":  `sh -c 'while :; do :; done'; :`,
+		"deep":  `export STEP='if [ $0 = 0 ]; then while :; do :; done; fi; sh -c "$STEP" $(($0-1)); :'; sh -c "$STEP" 4; :`,
 		"short": `sh -c 'i=0; while [ $i -lt 20000 ]; do i=$((i+1)); done'; :`,
 	}
 	for _, freezer := range []string{FreezerCgroup, FreezerSignal} {
-		for _, workload := range []string{"long", "short"} {
+		for _, workload := range []string{"long", "short", "deep"} {
 			for _, otherCount := range []int{0, 2, 4} {
 				b.Run(fmt.Sprintf("%s/%s/others=%d", freezer, workload, otherCount), func(b *testing.B) {
 					measureFreeze(b, newTestRunner(b, Config{Freezer: freezer, Slots: 8}), workloads[workload], otherCount)

@@ -135,6 +135,20 @@ func TestThawKeepsSelfStoppedProcessStopped(t *testing.T) {
 	})
 }
 
+// A shell with job control waits with WUNTRACED, and abandons a job that it finds stopped.
+func TestParentDoesNotSeeFrozenChild(t *testing.T) {
+	runForFreezers(t, func(t *testing.T, runner *Runner) {
+		group := runner.NewGroup("build")
+		command := startScript(t, group, `bash -c 'set -m; while :; do sh -c "while :; do :; done"; echo "job returned $?"; done'`)
+		for range 300 {
+			time.Sleep(time.Millisecond)
+			waitForClose(t, group.Freeze(), "the freeze")
+			group.Thaw()
+			require.Empty(t, readStdout(command))
+		}
+	})
+}
+
 func TestPriorityStaysLowAfterFreezes(t *testing.T) {
 	runForFreezers(t, func(t *testing.T, runner *Runner) {
 		group := runner.NewGroup("build")

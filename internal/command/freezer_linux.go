@@ -77,10 +77,18 @@ func (f *signalFreezer) advanceFreeze() (bool, []int, error) {
 }
 
 // stopThreads signals each running thread, because a signal to its process might go to a thread that
-// cannot take it, such as one in vfork.
+// cannot take it, such as one in vfork. It returns no tids only if no thread is running.
+//
+// A process is signalled only once its ancestors have stopped. A parent inside waitpid with WUNTRACED, such
+// as a shell with job control, would otherwise learn of the stop and act on it after the thaw.
 func (f *signalFreezer) stopThreads(threads []threadStatus) (tids []int, err error) {
+	blocksChildren := map[int]bool{}
 	for _, thread := range threads {
-		if thread.isStopped {
+		isDeferred := blocksChildren[thread.parentPID]
+		if isDeferred || thread.state == stateRunning {
+			blocksChildren[thread.pid] = true
+		}
+		if isDeferred || thread.state == stateStopped {
 			continue
 		}
 		if !f.signalledPIDs[thread.pid] {
@@ -94,7 +102,9 @@ func (f *signalFreezer) stopThreads(threads []threadStatus) (tids []int, err err
 		if err := unix.Tgkill(thread.pid, thread.tid, unix.SIGSTOP); err != nil && !isProcessGone(err) {
 			return nil, os.NewSyscallError("tgkill", err)
 		}
-		tids = append(tids, thread.tid)
+		if thread.state == stateRunning {
+			tids = append(tids, thread.tid)
+		}
 	}
 	return tids, nil
 }

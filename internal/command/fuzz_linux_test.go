@@ -13,8 +13,8 @@ func FuzzProcessNameCannotFakeAStop(f *testing.F) {
 	f.Add("a) T 1 (b")
 	f.Fuzz(func(t *testing.T, name string) {
 		require.NoError(t, os.WriteFile(directory+"stat", []byte("7 ("+name+") R 1 7 7\n"), 0o600))
-		isStopped, err := isThreadStopped(directory)
+		state, err := readThreadState(directory)
 		require.NoError(t, err)
-		require.False(t, isStopped)
+		require.Equal(t, stateRunning, state)
 	})
 }

@@ -12,11 +12,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+type threadState int
+
+const (
+	stateRunning threadState = iota
+	// stateInVfork: the thread cannot take a signal, or run, before its child calls exec or exits.
+	stateInVfork
+	// stateStopped: the thread cannot run before a SIGCONT.
+	stateStopped
+)
+
 // threadStatus is what /proc says about one thread.
 type threadStatus struct {
-	pid, tid int
-	// isStopped is true if the thread cannot run before a SIGCONT.
-	isStopped bool
+	pid, tid, parentPID int
+	state               threadState
 }
 
 // checkProcChildren reports whether the kernel lists the children of a thread.
@@ -31,22 +40,22 @@ func checkProcChildren() error {
 // process while others fork or exit, so one that exits during the listing appears as not stopped.
 func listDescendantThreads(rootPID int) ([]threadStatus, error) {
 	var threads []threadStatus
-	for queue := []int{rootPID}; len(queue) > 0; queue = queue[1:] {
-		pid := queue[0]
+	for queue := []threadStatus{{pid: rootPID}}; len(queue) > 0; queue = queue[1:] {
+		pid, parentPID := queue[0].pid, queue[0].parentPID
 		tids, err := listThreadIDs(pid)
 		if err != nil && !isProcessGone(err) {
 			return threads, err
 		}
 		if len(tids) == 0 && pid != rootPID {
-			threads = append(threads, threadStatus{pid: pid, tid: pid})
+			threads = append(threads, threadStatus{pid: pid, tid: pid, parentPID: parentPID})
 		}
 		for _, tid := range tids {
 			path := fmt.Sprintf("/proc/%d/task/%d/", pid, tid)
-			thread := threadStatus{pid: pid, tid: tid}
+			thread := threadStatus{pid: pid, tid: tid, parentPID: parentPID}
 			var children []int
 			// The state is read first: the children of a thread that is already stopped are complete.
 			if pid != rootPID {
-				thread.isStopped, err = isThreadStopped(path)
+				thread.state, err = readThreadState(path)
 			}
 			if err == nil {
 				children, err = readIntegers(path + "children")
@@ -57,7 +66,10 @@ func listDescendantThreads(rootPID int) ([]threadStatus, error) {
 			if pid != rootPID {
 				threads = append(threads, thread)
 			}
-			queue, err = append(queue, children...), nil
+			for _, child := range children {
+				queue = append(queue, threadStatus{pid: child, parentPID: pid})
+			}
+			err = nil
 		}
 	}
 	return threads, nil
@@ -80,29 +92,28 @@ func listThreadIDs(pid int) ([]int, error) {
 	return parseIntegers(names)
 }
 
-// isThreadStopped examines the thread whose /proc directory, with a final slash, is path.
-func isThreadStopped(path string) (bool, error) {
+// readThreadState examines the thread whose /proc directory, with a final slash, is path.
+func readThreadState(path string) (threadState, error) {
 	stat, err := readKernelFile(path + "stat")
 	if err != nil {
-		return false, err
+		return stateRunning, err
 	}
 	// The state follows the name, which is in parentheses and may contain any character.
 	stateIndex := bytes.LastIndexByte(stat, ')') + 2
 	if stateIndex >= len(stat) {
-		return false, fmt.Errorf("%sstat has no state: %q", path, stat)
+		return stateRunning, fmt.Errorf("%sstat has no state: %q", path, stat)
 	}
 	switch stat[stateIndex] {
 	case 'T', 't', 'Z', 'X':
-		return true, nil
+		return stateStopped, nil
 	case 'D':
-		return isWaitingForVfork(path), nil
-	default:
-		return false, nil
+		if isWaitingForVfork(path) {
+			return stateInVfork, nil
+		}
 	}
+	return stateRunning, nil
 }
 
-// isWaitingForVfork is true for a thread that waits for its vfork child to call exec. It cannot take a
-// signal, and cannot run while the child is stopped.
 func isWaitingForVfork(path string) bool {
 	function, _ := readKernelFile(path + "wchan")
 	return slices.Contains([]string{"kernel_clone", "wait_for_vfork_done", "_do_fork"}, string(function))
