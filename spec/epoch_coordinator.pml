@@ -87,7 +87,7 @@ inline directMember(peer) {
 	sendFrame(directives[LINK(peer)], DIRECTIVE)
 }
 
-inline directChanged() {
+inline directChangedMembers() {
 	for (index : 0 .. NODES - 1) {
 		if
 		:: CHOOSE_MODE(index) != M(index).mode -> directMember(index)
@@ -115,7 +115,7 @@ inline openEpoch() {
 		C.stop.isInherited = C.stop.isInherited || M(index).isUnprobed && M(index).isAlive;
 		M(index).isAwaited = false
 	}
-	directChanged()
+	directChangedMembers()
 }
 
 inline clearView() {
@@ -164,7 +164,7 @@ inline beginStep() {
 	stepNodes[stepCount] = node;
 	C.step = stepCount;
 	C.phase = STEPPING;
-	directChanged()
+	directChangedMembers()
 }
 
 /* The hit that ends a cancelled step is stale. */
@@ -237,7 +237,7 @@ inline abandonStop() {
 	closeStop();
 	if
 	:: IS_STEP_UNREACHABLE -> C.stop.isRequired = true; openEpoch()
-	:: C.step != 0 && !IS_STEP_UNREACHABLE && !C.isStepBlocked -> C.phase = STEPPING; directChanged()
+	:: C.step != 0 && !IS_STEP_UNREACHABLE && !C.isStepBlocked -> C.phase = STEPPING; directChangedMembers()
 	:: else -> runAll()
 	fi
 }

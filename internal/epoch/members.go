@@ -194,8 +194,8 @@ func (c *Coordinator) chooseMode(m *member) pb.Mode {
 	return pb.Mode_MODE_UNSPECIFIED
 }
 
-// directChanged directs the members whose mode must change. The others keep their reports.
-func (c *Coordinator) directChanged(now time.Time) {
+// directChangedMembers directs the members whose mode must change. The others keep their reports.
+func (c *Coordinator) directChangedMembers(now time.Time) {
 	c.effects.Directives = slices.Grow(c.effects.Directives, len(c.members))
 	for _, m := range c.members {
 		if c.chooseMode(m) != m.mode {

@@ -59,7 +59,7 @@ func (c *Coordinator) StepThread(epoch uint64, thread uint32, kind pb.StepKind, 
 	c.sequence++
 	id := c.config.Term<<40 | c.sequence
 	c.phase, c.step = PhaseStepping, &step{request: &pb.Step{Id: id, Thread: thread, Kind: kind}, shard: shard, ownership: v.ownerships[shard]}
-	c.directChanged(now)
+	c.directChangedMembers(now)
 	return nil
 }
 

@@ -71,24 +71,7 @@ func (c *Coordinator) HoldStop(user string) {
 	}
 }
 
-// HandleReport notes that the node has stopped.
-func (c *Coordinator) HandleReport(node string, report *snapshot.Report, now time.Time) {
-	m := c.findMember(node)
-	if m == nil || !m.isAlive() || m.mode != pb.Mode_MODE_STOP || report.Sequence < m.modeSequence {
-		return
-	}
-	if m.report != nil && m.report.Sequence >= report.Sequence && m.report.UnconfirmedCount <= report.UnconfirmedCount {
-		return
-	}
-	m.report = report
-	if c.phase == PhaseStopping && m.awaited && report.UnconfirmedCount == 0 {
-		m.awaited = false
-		c.stop.recordReport(node, report, now)
-	}
-	c.publishIfReady(now)
-	c.announceLateReport(m)
-}
-
+// openEpoch directs all nodes to stop. Their answers arrive at HandleReport.
 func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 	s.epoch, s.clock = c.nextEpoch, c.clock
 	s.inherited = s.inherited || slices.ContainsFunc(c.members, func(m *member) bool { return m.unprobed && m.isAlive() })
@@ -106,9 +89,27 @@ func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 	for _, m := range c.members {
 		m.awaited = false
 	}
-	c.directChanged(now)
+	c.directChangedMembers(now)
 	s.coalesce = false
 	c.publishIfReady(now)
+}
+
+// HandleReport notes that the node has stopped.
+func (c *Coordinator) HandleReport(node string, report *snapshot.Report, now time.Time) {
+	m := c.findMember(node)
+	if m == nil || !m.isAlive() || m.mode != pb.Mode_MODE_STOP || report.Sequence < m.modeSequence {
+		return
+	}
+	if m.report != nil && m.report.Sequence >= report.Sequence && m.report.UnconfirmedCount <= report.UnconfirmedCount {
+		return
+	}
+	m.report = report
+	if c.phase == PhaseStopping && m.awaited && report.UnconfirmedCount == 0 {
+		m.awaited = false
+		c.stop.recordReport(node, report, now)
+	}
+	c.publishIfReady(now)
+	c.announceLateReport(m)
 }
 
 func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time) {
@@ -174,7 +175,7 @@ func (c *Coordinator) abandonStop(v *view, now time.Time) {
 		c.openEpoch(&stop{required: true}, now)
 	case c.step != nil && !c.step.blocked:
 		c.phase = PhaseStepping
-		c.directChanged(now)
+		c.directChangedMembers(now)
 	default:
 		c.runAll(now)
 	}

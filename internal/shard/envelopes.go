@@ -3,12 +3,8 @@ package shard
 import (
 	"slices"
 
-	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
-
-// creditThreshold is the received size at which a receiver returns credit to a sender.
-const creditThreshold = limits.MessageWindow / 4
 
 func (s *state) getLink(shard uint32) *pb.LinkImage {
 	for uint32(len(s.links)) <= shard {
@@ -72,12 +68,7 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 			thread.Watchers = append(thread.Watchers, kind.Watch)
 		}
 	case *pb.Envelope_Message:
-		if thread == nil {
-			s.dropMessages(envelope.Thread, kind.Message)
-			return
-		}
-		thread.Mailbox = append(thread.Mailbox, kind.Message)
-		s.changes.woken = envelope.Thread
+		s.deliverMessage(envelope.Thread, kind.Message)
 	case *pb.Envelope_Cancel:
 		if thread != nil {
 			thread.Cancelled = true
@@ -90,73 +81,6 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 			s.changes.woken = envelope.Thread
 		}
 	}
-}
-
-func getMessageSize(value *pb.Value) uint64 {
-	return uint64(value.SizeVT()) + limits.MessageOverhead
-}
-
-func (s *state) sendMessage(thread *pb.ThreadImage, request *pb.SendRequest) {
-	channel := thread.Channels[request.To.Id]
-	if channel == nil {
-		channel = &pb.Channel{}
-		if thread.Channels == nil {
-			thread.Channels = map[uint32]*pb.Channel{}
-		}
-		thread.Channels[request.To.Id] = channel
-	}
-	channel.Sequence++
-	channel.OutstandingSize += getMessageSize(request.Value)
-	message := &pb.ThreadMessage{From: GetAddress(thread), Sequence: channel.Sequence, Value: request.Value}
-	s.enqueueEnvelope(request.To.Shard, &pb.Envelope{Thread: request.To.Id, Kind: &pb.Envelope_Message{Message: message}})
-}
-
-func (s *state) takeMessage(thread *pb.ThreadImage) *pb.ThreadMessage {
-	message := thread.Mailbox[0]
-	thread.Mailbox = dropPrefix(thread.Mailbox, 1)
-	if message.Credited {
-		return message
-	}
-	size := thread.Uncredited[message.From.Id] + getMessageSize(message.Value)
-	if size >= creditThreshold {
-		delete(thread.Uncredited, message.From.Id)
-		s.sendCredit(message.From, thread.Info.Id, size)
-		return message
-	}
-	if thread.Uncredited == nil {
-		thread.Uncredited = map[uint32]uint64{}
-	}
-	thread.Uncredited[message.From.Id] = size
-	return message
-}
-
-// dropMessages counts messages to a thread that has ended, and unblocks their senders.
-func (s *state) dropMessages(receiver uint32, messages ...*pb.ThreadMessage) {
-	s.droppedMessageCount += uint64(len(messages))
-	var senders []*pb.ThreadRef
-	sizes := map[uint32]uint64{}
-	for _, message := range messages {
-		if message.Credited {
-			continue
-		}
-		if sizes[message.From.Id] == 0 {
-			senders = append(senders, message.From)
-		}
-		sizes[message.From.Id] += getMessageSize(message.Value)
-	}
-	for _, sender := range senders {
-		s.sendCredit(sender, receiver, sizes[sender.Id])
-	}
-}
-
-func (s *state) sendCredit(sender *pb.ThreadRef, receiver uint32, size uint64) {
-	credit := &pb.Credit{Receiver: receiver, Size: size}
-	s.enqueueEnvelope(sender.Shard, &pb.Envelope{Thread: sender.Id, Kind: &pb.Envelope_Credit{Credit: credit}})
-}
-
-// HasCredit reports whether flow control lets thread send to receiver.
-func HasCredit(thread *pb.ThreadImage, receiver uint32) bool {
-	return thread.Channels[receiver].GetOutstandingSize() < limits.MessageWindow
 }
 
 // GetAddress returns the handle of thread.

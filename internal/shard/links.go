@@ -47,6 +47,43 @@ func (s *Shard) getPeer(id uint32) *peer {
 	return &s.peers[id]
 }
 
+// transmitEnvelopes sends a peer the released envelopes that fit in the window.
+func (s *Shard) transmitEnvelopes(id uint32) {
+	if !s.open || !s.active || id == s.state.id {
+		return
+	}
+	s.applyAcknowledgement(id)
+	peer, link := &s.peers[id], s.state.getLink(id)
+	for peer.transmitted < peer.released && peer.inFlightSize < linkWindow {
+		envelopes := link.Outbox[peer.transmitted-link.Acknowledged : peer.released-link.Acknowledged]
+		count, size := 0, 0
+		for ; count < len(envelopes) && size < maxBatchSize; count++ {
+			size += envelopes[count].SizeVT()
+		}
+		s.host.SendBatch(s.newBatch(id, envelopes[:count]))
+		peer.transmitted += uint64(count)
+		peer.inFlightSize += size
+		s.needsTick = true
+	}
+	if peer.acknowledgementDue && peer.unacknowledgedSize >= promptAcknowledgementSize {
+		s.host.SendBatch(s.newBatch(id, nil))
+	}
+}
+
+// newBatch returns the next batch for a peer, which the caller must send.
+func (s *Shard) newBatch(id uint32, envelopes []*pb.Envelope) *pb.EnvelopeBatch {
+	peer := &s.peers[id]
+	batch := &pb.EnvelopeBatch{
+		FromShard: s.state.id, ToShard: id,
+		FirstSequence: peer.transmitted + 1, Envelopes: envelopes, Acknowledged: peer.acknowledgeable,
+	}
+	peer.acknowledgementDue = false
+	if peer.acknowledgeable == s.state.getLink(id).Accepted {
+		peer.unacknowledgedSize = 0
+	}
+	return batch
+}
+
 // ReceiveBatch takes a batch from another shard. Batches may be lost, repeated or reordered.
 // A closed shard only buffers the envelopes, so that its report stays true.
 func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) {
@@ -121,43 +158,6 @@ func (s *Shard) applyAcknowledgement(id uint32) {
 	}
 	peer.transmitted, peer.idleTicks = max(peer.transmitted, sequence), 0
 	s.appendRecord(&pb.Record{Kind: &pb.Record_Acknowledge{Acknowledge: &pb.AcknowledgeRecord{ToShard: id, Sequence: sequence}}})
-}
-
-// transmitEnvelopes sends a peer the released envelopes that fit in the window.
-func (s *Shard) transmitEnvelopes(id uint32) {
-	if !s.open || !s.active || id == s.state.id {
-		return
-	}
-	s.applyAcknowledgement(id)
-	peer, link := &s.peers[id], s.state.getLink(id)
-	for peer.transmitted < peer.released && peer.inFlightSize < linkWindow {
-		envelopes := link.Outbox[peer.transmitted-link.Acknowledged : peer.released-link.Acknowledged]
-		count, size := 0, 0
-		for ; count < len(envelopes) && size < maxBatchSize; count++ {
-			size += envelopes[count].SizeVT()
-		}
-		s.host.SendBatch(s.newBatch(id, envelopes[:count]))
-		peer.transmitted += uint64(count)
-		peer.inFlightSize += size
-		s.needsTick = true
-	}
-	if peer.acknowledgementDue && peer.unacknowledgedSize >= promptAcknowledgementSize {
-		s.host.SendBatch(s.newBatch(id, nil))
-	}
-}
-
-// newBatch returns the next batch for a peer, which the caller must send.
-func (s *Shard) newBatch(id uint32, envelopes []*pb.Envelope) *pb.EnvelopeBatch {
-	peer := &s.peers[id]
-	batch := &pb.EnvelopeBatch{
-		FromShard: s.state.id, ToShard: id,
-		FirstSequence: peer.transmitted + 1, Envelopes: envelopes, Acknowledged: peer.acknowledgeable,
-	}
-	peer.acknowledgementDue = false
-	if peer.acknowledgeable == s.state.getLink(id).Accepted {
-		peer.unacknowledgedSize = 0
-	}
-	return batch
 }
 
 // Retransmit sends a peer all unacknowledged envelopes again, as is needed when it has moved.

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"allstop/internal/pb"
+)
+
+// pendingEvent is an event for the coordinator that waits for the record at index.
+type pendingEvent struct {
+	index  uint64
+	events *pb.ShardEvents
+}
+
+// HasUnreleasedLines reports whether log lines wait for a commit.
+func (s *Shard) HasUnreleasedLines() bool {
+	return s.active && slices.ContainsFunc(s.pendingEvents, func(pending pendingEvent) bool { return len(pending.events.Lines) > 0 })
+}
+
+// ResendState sends the coordinator all that it must know about the shard, in place of the pending changes.
+func (s *Shard) ResendState() {
+	events := &pb.ShardEvents{
+		Full:      true,
+		Ended:     slices.Collect(maps.Keys(s.state.ended)),
+		Collected: slices.Collect(maps.Keys(s.state.collected)),
+		Lines:     slices.Clone(s.state.lines),
+	}
+	for _, thread := range s.state.threads {
+		events.Started = append(events.Started, thread.Info)
+	}
+	for _, result := range s.state.results {
+		if s.state.ended[result.Thread] && isReported(result) {
+			events.Results = append(events.Results, result)
+		}
+	}
+	for _, link := range s.state.links {
+		for _, envelope := range link.Outbox {
+			if spawn := envelope.GetSpawn(); spawn != nil {
+				events.Spawned = append(events.Spawned, spawn.Info)
+			}
+		}
+	}
+	s.pendingEvents = nil
+	s.sendAfterCommit(events)
+}
+
+// ReportPassive tells the coordinator that only an envelope can wake a thread of the shard.
+func (s *Shard) ReportPassive() {
+	passive := &pb.PassiveState{ThreadCount: uint32(len(s.state.threads)), Sent: make([]uint64, len(s.state.links))}
+	for id, link := range s.state.links {
+		passive.Sent[id] = getSentCount(link)
+		passive.Accepted += link.Accepted
+	}
+	s.sendAfterCommit(&pb.ShardEvents{Passive: passive})
+}
+
+// WithdrawPassive tells the coordinator that a debugger has woken a thread. That only delays the end
+// of the build, so it needs no commit.
+func (s *Shard) WithdrawPassive() {
+	for _, pending := range s.pendingEvents {
+		pending.events.Passive = nil
+	}
+	s.host.SendEvents(&pb.ShardEvents{Shard: s.state.id, Woken: true, DroppedMessageCount: s.state.droppedMessageCount})
+}
+
+func (s *Shard) sendAfterCommit(events *pb.ShardEvents) {
+	s.pendingEvents = append(s.pendingEvents, pendingEvent{index: s.lastIndex, events: events})
+	if s.lastIndex > s.committedIndex {
+		s.host.FlushLog()
+	}
+	s.releaseEffects()
+}
+
+// releaseEvents ignores the gate: the events describe what happened before it closed, and the
+// coordinator holds log lines back while a stop is published.
+func (s *Shard) releaseEvents() {
+	count := 0
+	var merged *pb.ShardEvents
+	for ; count < len(s.pendingEvents) && s.pendingEvents[count].index <= s.committedIndex; count++ {
+		events := s.pendingEvents[count].events
+		if merged == nil {
+			merged = events
+			continue
+		}
+		merged.Spawned = append(merged.Spawned, events.Spawned...)
+		merged.Started = append(merged.Started, events.Started...)
+		merged.Ended = append(merged.Ended, events.Ended...)
+		merged.Results = append(merged.Results, events.Results...)
+		merged.Collected = append(merged.Collected, events.Collected...)
+		merged.Lines = append(merged.Lines, events.Lines...)
+		if events.Passive != nil {
+			merged.Passive = events.Passive
+		}
+	}
+	if merged == nil {
+		return
+	}
+	s.pendingEvents = dropPrefix(s.pendingEvents, count)
+	merged.Shard, merged.DroppedMessageCount = s.state.id, s.state.droppedMessageCount
+	s.host.SendEvents(merged)
+}
