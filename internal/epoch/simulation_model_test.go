@@ -182,7 +182,7 @@ func (s *simulation) runStatement(shard *simulatedShard, thread *simulatedThread
 		shard.sent[target.id]++
 		shard.unacknowledged = append(shard.unacknowledged, &pb.EnvelopeHeader{
 			ToShard: target.id, LinkSequence: shard.sent[target.id],
-			FromThread: thread.info.Id, ToThread: target.threads[0].info.Id, MessageSequence: shard.sent[target.id],
+			ToThread: target.threads[0].info.Id, MessageSequence: shard.sent[target.id],
 		})
 	}
 }

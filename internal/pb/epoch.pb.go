@@ -939,7 +939,6 @@ type EnvelopeHeader struct {
 	// The envelope is in flight if this is above the receiver's accepted counter.
 	LinkSequence uint64 `protobuf:"varint,2,opt,name=link_sequence,json=linkSequence,proto3" json:"link_sequence,omitempty"`
 	// For a message.
-	FromThread      uint32 `protobuf:"varint,3,opt,name=from_thread,json=fromThread,proto3" json:"from_thread,omitempty"`
 	ToThread        uint32 `protobuf:"varint,4,opt,name=to_thread,json=toThread,proto3" json:"to_thread,omitempty"`
 	MessageSequence uint64 `protobuf:"varint,5,opt,name=message_sequence,json=messageSequence,proto3" json:"message_sequence,omitempty"`
 	// For a spawn. Neither is set for results, cancellations and credit.
@@ -990,13 +989,6 @@ func (x *EnvelopeHeader) GetToShard() uint32 {
 func (x *EnvelopeHeader) GetLinkSequence() uint64 {
 	if x != nil {
 		return x.LinkSequence
-	}
-	return 0
-}
-
-func (x *EnvelopeHeader) GetFromThread() uint32 {
-	if x != nil {
-		return x.FromThread
 	}
 	return 0
 }
@@ -1811,12 +1803,10 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06frames\x18\x05 \x03(\rR\x06frames\x12#\n" +
 	"\rmailbox_count\x18\x06 \x01(\rR\fmailboxCount\x12\x1b\n" +
 	"\twaits_for\x18\a \x03(\rR\bwaitsFor\x12\x18\n" +
-	"\ablocked\x18\b \x01(\bR\ablocked\"\x8c\x02\n" +
+	"\ablocked\x18\b \x01(\bR\ablocked\"\xeb\x01\n" +
 	"\x0eEnvelopeHeader\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12#\n" +
-	"\rlink_sequence\x18\x02 \x01(\x04R\flinkSequence\x12\x1f\n" +
-	"\vfrom_thread\x18\x03 \x01(\rR\n" +
-	"fromThread\x12\x1b\n" +
+	"\rlink_sequence\x18\x02 \x01(\x04R\flinkSequence\x12\x1b\n" +
 	"\tto_thread\x18\x04 \x01(\rR\btoThread\x12)\n" +
 	"\x10message_sequence\x18\x05 \x01(\x04R\x0fmessageSequence\x12,\n" +
 	"\x05spawn\x18\x06 \x01(\v2\x16.allstop.v1.ThreadInfoR\x05spawn\x12#\n" +

@@ -209,7 +209,6 @@ func (m *EnvelopeHeader) CloneVT() *EnvelopeHeader {
 	r := new(EnvelopeHeader)
 	r.ToShard = m.ToShard
 	r.LinkSequence = m.LinkSequence
-	r.FromThread = m.FromThread
 	r.ToThread = m.ToThread
 	r.MessageSequence = m.MessageSequence
 	r.Spawn = m.Spawn.CloneVT()
@@ -762,9 +761,6 @@ func (this *EnvelopeHeader) EqualVT(that *EnvelopeHeader) bool {
 		return false
 	}
 	if this.LinkSequence != that.LinkSequence {
-		return false
-	}
-	if this.FromThread != that.FromThread {
 		return false
 	}
 	if this.ToThread != that.ToThread {
@@ -1830,11 +1826,6 @@ func (m *EnvelopeHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.FromThread != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromThread))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.LinkSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkSequence))
 		i--
@@ -2740,9 +2731,6 @@ func (m *EnvelopeHeader) SizeVT() (n int) {
 	}
 	if m.LinkSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkSequence))
-	}
-	if m.FromThread != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromThread))
 	}
 	if m.ToThread != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToThread))
@@ -4575,25 +4563,6 @@ func (m *EnvelopeHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LinkSequence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FromThread", wireType)
-			}
-			m.FromThread = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FromThread |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -28,13 +28,13 @@ func newTestShards() []Shard {
 			Shard: 0, Threads: []*pb.ThreadReport{newThread(5, 0, 1, 10), newThread(1, 0, 2, 20)}, Sent: []uint64{0, 6, 2},
 			Unacknowledged: []*pb.EnvelopeHeader{
 				{ToShard: 1, LinkSequence: 1, Spawn: &pb.ThreadInfo{Id: 90}}, // accepted, and has ended
-				{ToShard: 1, LinkSequence: 2, FromThread: 1, ToThread: 2, MessageSequence: 1},
-				{ToShard: 1, LinkSequence: 3, FromThread: 1, ToThread: 2, MessageSequence: 2},
-				{ToShard: 1, LinkSequence: 4, FromThread: 1, ToThread: 90, MessageSequence: 1},
+				{ToShard: 1, LinkSequence: 2, ToThread: 2, MessageSequence: 1},
+				{ToShard: 1, LinkSequence: 3, ToThread: 2, MessageSequence: 2},
+				{ToShard: 1, LinkSequence: 4, ToThread: 90, MessageSequence: 1},
 				{ToShard: 1, LinkSequence: 5, Spawn: &pb.ThreadInfo{Id: 6}, MailboxCount: 1},
 				{ToShard: 1, LinkSequence: 6},
 				{ToShard: 2, LinkSequence: 1, Spawn: &pb.ThreadInfo{Id: 7}},
-				{ToShard: 2, LinkSequence: 2, FromThread: 5, ToThread: 3, MessageSequence: 1},
+				{ToShard: 2, LinkSequence: 2, ToThread: 3, MessageSequence: 1},
 			},
 		}),
 		newStoppedShard(&pb.ShardReport{Shard: 1, Threads: []*pb.ThreadReport{newThread(2, 1, 1, 10)}, Accepted: []uint64{2, 0, 40}}),
