@@ -38,8 +38,8 @@ var faults = []fault{
 	{"SIGSTOP of the coordinator", syscall.SIGSTOP, true},
 }
 
-// incident lasts from a fault to the first complete stop that began after it. A fault that somebody
-// else injects is dated to the stop before the first incomplete or late one.
+// incident lasts from a fault to the first complete stop that began after it. A fault that another process
+// injects is dated to the stop before the first incomplete or late one.
 type incident struct {
 	startTime time.Time
 	// faultedProcess is nil unless the benchmark has injected the fault.

@@ -45,7 +45,7 @@ error into the page; only `--json` retried. All forms now repeat the inspection 
 
 ## Decisions and remaining obstacles
 
-- `catch failure root` is not the default, since the interface promises a stop wherever a thread fails. It resumes from the client and
+- `catch failure root` is not the default, since the debugger promises a stop wherever a thread fails. It resumes from the client and
   recognizes a join by its error text, so each skipped wave still costs an epoch, and editors lack it. A test on a real cluster ties it to that text.
 - A plain `run` still prints nothing about collected failures, which was the most misleading output of the trial. The coordinator
   has them, but the build's end record does not.

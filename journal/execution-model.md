@@ -15,7 +15,7 @@ tables give the best and worst of 12 runs. They need repeating on an idle machin
 Read from its source, at the version in `go.mod`:
 
 - `OnMaxSteps` is checked before **every instruction**, not only at calls and loop back edges as the
-  design assumed. That gives a poll every 500 instructions, and exact single-stepping for free.
+  first plan assumed. That gives a poll every 500 instructions, and exact single-stepping for free.
 - A frame's locals are set to nil by a deferred function before the error leaves the call, so no
   hook sees the variables of a failure.
 - `DebugFrame.Local` returns a captured variable as an opaque cell. Reading it takes one `unsafe`
@@ -24,7 +24,7 @@ Read from its source, at the version in `go.mod`:
 
 ## Safe points
 
-The design proposed `if $armed: $trap()` with one predeclared flag for each statement. Flags are
+The first plan proposed `if $armed: $trap()` with one predeclared flag for each statement. Flags are
 shared by all threads, so stepping one thread would arm every statement for all of them, and the
 memory accounting of [runaway-threads.md](runaway-threads.md) needs the thread in each hook. I did not
 build that form. Instead each function begins with `$meter = $enter()`, and hooks are operators on that
@@ -48,7 +48,7 @@ All hooks together, ns for each iteration of a loop with one statement:
 | Building paths and argument lists | 3,968 to 5,130 | 5,186 to 7,151 | 4,475 to 8,913 |
 
 A tight loop takes 2.2 times as long, and code typical of a build 1.3 times. That is far more than
-the 18% of the design's experiment, which had statement guards only: the rest buys the checks on
+the 18% of an early experiment, which had statement guards only: the rest buys the checks on
 operators and the frames of failures. A build spends its time in commands, so I accepted it. A false
 condition costs about 0.5 µs, because it is compiled once into a function of the variables it uses.
 

@@ -73,7 +73,7 @@ With --json, print the whole snapshot. Two inspections of one revision are ident
 	return command
 }
 
-// explainMissingStop adds the commands that help to err, which says that build is not stopped.
+// explainMissingStop adds the commands that help to err, which reports that build is not stopped.
 func explainMissingStop(ctx context.Context, pool *client.Client, build uint64, err error) error {
 	if buildStatus, statusErr := pool.GetBuild(ctx, build); statusErr == nil && buildStatus.End != nil {
 		return fmt.Errorf("%w\n`allstop wait %s` prints its outcome; `allstop debug FILE` runs it again and stops where a thread fails", err, client.FormatBuildID(build))

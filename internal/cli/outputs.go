@@ -39,7 +39,7 @@ func createOutputDirectory(directory string) error {
 	return nil
 }
 
-// saveOutputs writes the artifacts of result to directory or, if that is empty, says how to get them.
+// saveOutputs writes the artifacts of result to directory or, if that is empty, prints how to get them.
 func (app *application) saveOutputs(ctx context.Context, pool *client.Client, result *pb.Value, directory string) error {
 	outputs, err := interpreter.ListOutputs(result)
 	if directory == "" {

@@ -135,7 +135,7 @@ func (p *progressPrinter) refreshStatus(now time.Time) {
 	fmt.Fprint(p.writer, prefix, line, suffix)
 }
 
-// describeCondition says why the build does not proceed, or returns "".
+// describeCondition explains why the build does not proceed, or returns "".
 func describeCondition(status *pb.BuildStatus) string {
 	switch {
 	case status.GetState() == pb.BuildState_BUILD_STATE_STOPPED:

@@ -17,7 +17,7 @@ const (
 	syncNodeCount = 2
 )
 
-// submitBuild is pool.Submit, but says on stderr if the pool has too few nodes for it to finish.
+// submitBuild is pool.Submit, but reports on stderr if the pool has too few nodes for it to finish.
 func (app *application) submitBuild(ctx context.Context, pool *client.Client, build *client.PreparedBuild) (*pb.BuildStatus, error) {
 	var group sync.WaitGroup
 	defer group.Wait()

@@ -3,7 +3,7 @@
 // Any member accepts proposals and reads. A member's commands are applied in the order of their
 // proposal and at most once, whatever is lost or repeated on the way to the leader.
 //
-// Raft assumes that a disk never forgets. A member cannot tell whether its disk was restored from a
+// Raft assumes that a disk never loses a synced write. A member cannot detect whether its disk was restored from a
 // backup, so it distrusts it at every start: recovery.go states the protocol.
 //
 // One goroutine, Node.Run, owns the Raft state, the storage and the state machine's updates.

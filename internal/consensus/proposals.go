@@ -30,7 +30,7 @@ type proposalQueue struct {
 	inFlight []proposal
 	// id belongs to the batch in flight, or else to the last one.
 	id *pb.RaftBatchID
-	// sentTerm and sentTick tell when the batch in flight was last sent. sentTerm is 0 if it never was.
+	// sentTerm and sentTick record when the batch in flight was last sent. sentTerm is 0 if it never was.
 	sentTerm, sentTick uint64
 }
 

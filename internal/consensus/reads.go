@@ -17,7 +17,7 @@ const readIntervalTicks = 4
 // readQueue implements linearizable reads with Raft's ReadIndex. The context of a read is the process
 // id and the time at which it was sent. Times are offsets from origin.
 type readQueue struct {
-	// process is random, and tells this process's reads from those of its predecessor.
+	// process is random, and distinguishes this process's reads from those of its predecessor.
 	process uint64
 	origin  time.Time
 	// waiters is in order of arrival.

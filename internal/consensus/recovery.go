@@ -40,7 +40,7 @@ type recovery struct {
 	// complete is set after step 2.
 	complete  bool
 	watermark logPosition
-	// waitingReason tells why a step cannot complete.
+	// waitingReason explains why a step cannot complete.
 	waitingReason string
 }
 

@@ -17,7 +17,7 @@ const readyTicks = 10
 type Status struct {
 	// Ready means that a quorum has recently confirmed this member's state as current.
 	Ready bool
-	// WaitingReason tells why the member is not ready.
+	// WaitingReason explains why the member is not ready.
 	WaitingReason string
 	// Leader is the name of the leader, or empty.
 	Leader string
@@ -60,7 +60,7 @@ func (n *Node) setStatus(status *Status) {
 	n.statusChanged = make(chan struct{})
 }
 
-// publishStatus tells the application and the peers about the synced state.
+// publishStatus notifies the application and the peers of the synced state.
 func (n *Node) publishStatus() {
 	n.reads.completeReads(n.applied.index)
 	configuration, raftStatus := n.getNewestConfiguration(), n.raft.BasicStatus()

@@ -60,7 +60,7 @@ func (s *buildService) KillBuild(ctx context.Context, request *pb.BuildRequest) 
 		return nil, err
 	}
 	if access.record.End == nil {
-		// Before the call, whose effect outlives a client that gives up.
+		// Before the call, whose effect outlives a client that cancels.
 		c.audit.addRecord(access.user, "kill", request.Build, "")
 	}
 	if access.record.Queued {

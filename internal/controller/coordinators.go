@@ -72,7 +72,7 @@ func (s *coordinatorSet) updateTerms(state *poolstate.State) {
 			term.stopCoordinator()
 			return true
 		}
-		// The coordinator of an ended build returns by itself, once it has told its nodes and clients.
+		// The coordinator of an ended build returns by itself, once it has notified its nodes and clients.
 		return record.End != nil && term.isOver.Load()
 	})
 	var starts []func()

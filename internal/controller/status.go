@@ -9,7 +9,7 @@ import (
 )
 
 // describeBuilds returns a status for each record. That of a running build comes from its coordinator,
-// or says that the coordinator has not answered.
+// or reports that the coordinator has not answered.
 func (c *controller) describeBuilds(ctx context.Context, records ...*pb.BuildRecord) []*pb.BuildStatus {
 	remoteStatuses := c.fetchRemoteStatuses(ctx, records)
 	statuses := make([]*pb.BuildStatus, len(records))

@@ -103,7 +103,7 @@ func New(config Config) *Coordinator {
 		changed:          make(chan struct{}),
 	}
 	if c.record.Term == 1 {
-		// A stop may come before any node has heard of main.
+		// A stop may come before any node has received main.
 		c.threads.placeThread(shard.NewMainInfo(), 0)
 	}
 	c.done, c.stop = context.WithCancel(context.Background())

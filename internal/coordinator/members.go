@@ -53,7 +53,7 @@ func (c *Coordinator) revokeShardsOfOtherNodes() {
 	}
 }
 
-// publishShards adopts a shard table that Raft holds, and tells the nodes and the debug server.
+// publishShards adopts a shard table that Raft holds, and notifies the nodes and the debug server.
 func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	c.mu.Lock()
 	var changed []*pb.Shard

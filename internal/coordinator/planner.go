@@ -34,11 +34,11 @@ type plan struct {
 	shardCounts map[string]int
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
 	recoveryErrors map[uint32]recoveryError
-	// waitingReason says why some shard cannot run, and fatalError why it never will.
+	// waitingReason explains why some shard cannot run, and fatalError why it never will.
 	waitingReason, fatalError string
 }
 
-// recoveryError says why the owner of generation could not read the active log.
+// recoveryError explains why the owner of generation could not read the active log.
 type recoveryError struct {
 	generation uint32
 	text       string
@@ -228,7 +228,7 @@ func (p *plan) placeThreads(selector map[string]string, count int) (placements [
 		}
 	}
 	if len(placements) > 0 {
-		// The round robin goes on with the shards that have had no thread in this round.
+		// The round robin continues with the shards that have had no thread in this round.
 		p.cursors[key] = 0
 	}
 	if usable = append(usable, placements...); len(usable) == 0 {

@@ -22,7 +22,7 @@ type threadTable struct {
 	mainResult *pb.ThreadResult
 
 	// The build is quiescent when every shard has reported a passive state and every shard has
-	// accepted as many envelopes as those states say were sent to it. The states may date from
+	// accepted as many envelopes as those states report as sent to it. The states may date from
 	// different moments: the first shard to wake after its report would have been woken by an
 	// envelope that is counted as sent but not as accepted (Mattern's vector counters).
 	unreportedCount, unbalancedCount int

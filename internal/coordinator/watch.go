@@ -15,10 +15,10 @@ import (
 	"allstop/internal/pb"
 )
 
-// statusInterval is how often a watcher learns of changed thread counts.
+// statusInterval is how often a watcher is notified of changed thread counts.
 const statusInterval = 200 * time.Millisecond
 
-// DescribeBuild returns what record alone says about a build.
+// DescribeBuild returns what record alone reports about a build.
 func DescribeBuild(record *pb.BuildRecord) *pb.BuildStatus {
 	return describeBuild(record, record.End)
 }

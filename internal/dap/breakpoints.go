@@ -28,7 +28,7 @@ type breakpoint struct {
 	requested *pb.Breakpoint
 	// resolved is nil for an unverified breakpoint.
 	resolved *pb.Breakpoint
-	// reply is what the client was last told.
+	// reply is what the client was last sent.
 	reply godap.Breakpoint
 }
 

@@ -133,7 +133,7 @@ func (a *adapter) terminateBuild(ctx context.Context, pool *poolConnection, sess
 	return nil
 }
 
-// endSession tells the client that the session is over although the build may go on.
+// endSession notifies the client that the session is over although the build may continue.
 func (a *adapter) endSession(explanation string) {
 	if !a.hasEnded {
 		a.writeConsole(explanation)

@@ -13,7 +13,7 @@ import (
 // Breakpoints can be verified at once only after one; but some clients configure first.
 const configurationDelay = 100 * time.Millisecond
 
-// profile says how a client must be driven. The zero profile follows the specification strictly.
+// profile specifies how a client must be driven. The zero profile follows the specification strictly.
 type profile struct {
 	// isInteractive adds what only a person reads: marks in thread names, and frames for the spawn
 	// site and for threads that have none.
@@ -40,7 +40,7 @@ var profiles = map[string]profile{
 	"hx":     {isInteractive: true},
 }
 
-// editor is what the initialize request says about the client.
+// editor is what the initialize request reports about the client.
 type editor struct {
 	profile
 	supportsInvalidated bool

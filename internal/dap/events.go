@@ -17,7 +17,7 @@ import (
 // nameRefreshDelay keeps the refresh of thread names out of steps, in which VS Code would race it with the next stop.
 const nameRefreshDelay = 500 * time.Millisecond
 
-// presentation is what the client has been told about the current stop.
+// presentation is what the client has been sent about the current stop.
 type presentation struct {
 	// focusThread is the thread of the last stopped event.
 	focusThread uint32

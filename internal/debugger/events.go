@@ -24,7 +24,7 @@ const (
 	abandonTimeout = time.Second
 )
 
-// EventKind says which fields of an Event are set.
+// EventKind specifies which fields of an Event are set.
 type EventKind int
 
 // EventStopped and EventRunning alternate, starting with EventStopped. EventRevised occurs only
@@ -44,7 +44,7 @@ const (
 	EventNotice
 	// EventEnded carries the build's final Status.
 	EventEnded
-	// EventDisconnected carries the Err for which the session gave up reconnecting.
+	// EventDisconnected carries the Err for which the session stopped reconnecting.
 	EventDisconnected
 )
 
@@ -207,7 +207,7 @@ func (e *eventStream) repeatResume(ctx context.Context, resume *pb.ResumeRequest
 }
 
 // recoverLines fetches the log lines that were published while the session had no connection. An
-// attached session cannot tell those from earlier ones in a shard of which it has seen no line.
+// attached session cannot distinguish those from earlier ones in a shard of which it has seen no line.
 func (e *eventStream) recoverLines(ctx context.Context) {
 	request := &pb.WatchBuildRequest{Build: e.session.GetBuild(), Logs: true, ReceivedLineCounts: maps.Clone(e.lineCounts)}
 	_, err := e.session.pool.WatchBuild(ctx, request, func(progress *pb.BuildProgress) {

@@ -118,7 +118,7 @@ func (s *Server) Refresh(ctx context.Context, _ string, _ *pb.BuildRequest) (*pb
 }
 
 // waitForStopLocked waits while a stop is on its way to publication, or its hold to Raft: a
-// successor would not keep a stop that nobody is known to hold.
+// successor would not keep a stop that no user is known to hold.
 func (s *Server) waitForStopLocked(ctx context.Context) error {
 	return s.waitUntilLocked(ctx, func() bool {
 		phase := s.machine.GetPhase()

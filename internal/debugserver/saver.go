@@ -12,7 +12,7 @@ import (
 
 const (
 	stateFormatVersion = 1
-	// saveDelay keeps a write that nobody waits for away from the stop that caused it, and merges such writes.
+	// saveDelay keeps a write that no request waits for away from the stop that caused it, and merges such writes.
 	saveDelay = 20 * time.Millisecond
 )
 

@@ -75,7 +75,7 @@ type Server struct {
 	changed  chan struct{}
 	timer    *time.Timer
 	deadline time.Time
-	// phase and broadcastDuration describe the last transition whose effects were carried out.
+	// phase and broadcastDuration describe the last transition whose effects were executed.
 	phase             epoch.Phase
 	broadcastDuration time.Duration
 	finalStatus       *pb.BuildStatus
@@ -92,7 +92,7 @@ type Server struct {
 	saver           saver
 }
 
-// New returns a server that carries on from the debug state in config.Record.
+// New returns a server that continues from the debug state in config.Record.
 func New(config Config) *Server {
 	record := config.Record
 	s := &Server{
@@ -236,7 +236,7 @@ func (s *Server) handleTimeout() {
 	})
 }
 
-// applyEvent runs handle, which gives the state machine an event, and carries out the effects.
+// applyEvent runs handle, which gives the state machine an event, and executes the effects.
 func (s *Server) applyEvent(handle func(now time.Time)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -246,7 +246,7 @@ func (s *Server) applyEvent(handle func(now time.Time)) {
 	}
 }
 
-// flushLocked carries out the state machine's effects.
+// flushLocked executes the state machine's effects.
 func (s *Server) flushLocked() {
 	effects := s.machine.TakeEffects()
 	if s.closeError != nil {
@@ -287,7 +287,7 @@ func (s *Server) flushLocked() {
 
 func (s *Server) publishEventLocked(event *pb.DebugEvent) {
 	if stopped := event.GetStopped(); stopped != nil {
-		// Only the first publication of an epoch lacks this duration, and nobody else has the snapshot yet.
+		// Only the first publication of an epoch lacks this duration, and no other goroutine has the snapshot yet.
 		if timing := stopped.Timing; timing.PublishNs == 0 {
 			s.releaseOutputLocked()
 			timing.BroadcastNs, timing.PublishNs = int64(s.broadcastDuration), max(time.Now().UnixNano()-timing.OpenUnixNs, 1)

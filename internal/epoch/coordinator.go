@@ -5,7 +5,7 @@
 // The protocol's invariants:
 //
 //   - A thread is shown as stopped only if its node confirmed that in this term and incarnation, is
-//     in contact, and has not been told to run since.
+//     in contact, and has not been directed to run since.
 //   - A revision is immutable. Another follows only if a node falls silent or loses a shard, or on refresh.
 //   - A hit is consumed when the epoch that published it ends, so it is visible in exactly one epoch.
 //   - Directives are absolute, so repeating the present one repairs any loss.
@@ -175,7 +175,7 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 	}
 }
 
-// GetRequiredEpochLimit returns the limit that Raft should hold. A build that nobody debugs needs none.
+// GetRequiredEpochLimit returns the limit that Raft should hold. A build without a debugger needs none.
 func (c *Coordinator) GetRequiredEpochLimit() uint64 {
 	if c.isDebugged() && c.nextEpoch+ReservationSize/2 > c.epochLimit {
 		return c.nextEpoch - 1 + ReservationSize

@@ -33,7 +33,7 @@ type member struct {
 
 	// unprobed is set while the node may be in a stop that an earlier term published.
 	unprobed bool
-	// report is present only while the node is in contact and has not been told to run since.
+	// report is present only while the node is in contact and has not been directed to run since.
 	report *snapshot.Report
 	// awaited is set while the open epoch waits for the node's full report.
 	awaited bool
@@ -68,7 +68,7 @@ type shardOwnership struct {
 type shardEntry struct {
 	shardOwnership
 	generation uint32
-	// unlisted is set while the thread table may lack the shard's threads, because a successor has not heard of them.
+	// unlisted is set while the thread table may lack the shard's threads, because a successor has not received their events.
 	unlisted bool
 }
 

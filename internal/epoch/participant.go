@@ -2,7 +2,7 @@ package epoch
 
 import "allstop/internal/pb"
 
-// Gate says which threads of a build may run on a node.
+// Gate specifies which threads of a build may run on a node.
 type Gate uint8
 
 // The states of a gate. Only an open gate accepts, acknowledges and releases envelopes.
@@ -37,7 +37,7 @@ type Participant struct {
 type NodeEffects struct {
 	// Applied is false for a stale directive, which has no effect.
 	Applied bool
-	// Consumed lists the hits whose threads may go on once the gate lets them.
+	// Consumed lists the hits whose threads may continue once the gate lets them.
 	Consumed []*pb.Hit
 	// ReportDue asks for a report as soon as the threads and commands have stopped.
 	ReportDue   bool
@@ -77,7 +77,7 @@ func (p *Participant) AdmitTerm(term uint64) bool {
 	return term == p.term
 }
 
-// ApplyDirective moves to the absolute state in directive. hostsStep says whether the stepping
+// ApplyDirective moves to the absolute state in directive. hostsStep reports whether the stepping
 // thread is on this node, and clockNs is the node's build clock.
 func (p *Participant) ApplyDirective(term uint64, directive *pb.Directive, hostsStep bool, clockNs int64) NodeEffects {
 	if !p.AdmitTerm(term) || directive.Sequence < p.sequence {

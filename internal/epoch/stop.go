@@ -165,7 +165,7 @@ func (c *Coordinator) isStopRequired() bool {
 	return c.stop.required || c.heldBy != "" || c.stop.inherited && c.isDebugged()
 }
 
-// abandonStop continues as before the stop. Nobody saw its epoch number, so the next stop takes it.
+// abandonStop continues as before the stop. Its epoch number was not published, so the next stop takes it.
 func (c *Coordinator) abandonStop(v *view, now time.Time) {
 	c.advanceClock(v, now)
 	c.consumeHits(v.hitCursors)

@@ -67,7 +67,7 @@ func NewRouter(ctx context.Context, tree *Tree, build, term uint64, sendFrame fu
 	return &Router{ctx: ctx, tree: tree, build: build, term: term, sendFrame: sendFrame, routes: map[string]*route{}}
 }
 
-// SendDirectives sends the directives of one transition, which nobody may mutate afterwards. It never blocks.
+// SendDirectives sends the directives of one transition, which must not be mutated afterwards. It never blocks.
 func (r *Router) SendDirectives(directives []epoch.NodeDirective) {
 	if len(directives) == 0 {
 		return

@@ -30,7 +30,7 @@ type focus struct {
 	Frames  []debugger.Frame
 	Excerpt []sourceLine
 	Locals  []*pb.Variable
-	// LocalsError says why Locals is absent.
+	// LocalsError explains why Locals is absent.
 	LocalsError string
 }
 

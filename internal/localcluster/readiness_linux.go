@@ -69,7 +69,7 @@ func (s *startup) findAbsentNode(views []poolView, nodes []*member) *blocker {
 	for _, view := range views {
 		for _, node := range nodes {
 			status := view.nodes[node.name]
-			// A controller that has just started presumes nodes alive, but has a load only for those it hears.
+			// A controller that has just started presumes nodes alive, but has a load only for those with a heartbeat.
 			hasHeartbeat := status.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && status.GetLoad() != nil
 			if !hasHeartbeat || s.staleIncarnations[status.GetRecord().GetPeer().GetIncarnation()] {
 				return &blocker{node, "has not reported to " + view.controller.name}

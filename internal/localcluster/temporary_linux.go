@@ -24,7 +24,7 @@ func StartTemporary(ctx context.Context, nodeCount int) (configPath string, stop
 	if err != nil {
 		return "", nil, fmt.Errorf("create cluster directory: %w", err)
 	}
-	// The lock is held until stop, and tells removeAbandonedClusters that the cluster has an owner.
+	// The lock is held until stop, and shows removeAbandonedClusters that the cluster has an owner.
 	lock, err := lockDirectory(ctx, directory)
 	if err != nil {
 		return "", nil, errors.Join(err, os.Remove(directory))

@@ -7,7 +7,7 @@
 // handled before any frame of the new one.
 //
 // Health is one controller's soft state, and safety never depends on it. Silence is counted only
-// while the observer itself runs, so a stalled or newly started process blames nobody.
+// while the observer itself runs, so a stalled or newly started process declares no peer dead.
 //
 // A node follows the pool view of one controller that has a quorum, and never accepts a view whose
 // Raft index is below that of the view it has.

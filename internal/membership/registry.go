@@ -35,7 +35,7 @@ type RegistryConfig struct {
 	HandleNodeChange func()
 }
 
-// Registry is a controller's end of all node sessions. It judges the health of nodes, and sends them
+// Registry is a controller's end of all node sessions. It derives the health of nodes, and sends them
 // the pool view.
 type Registry struct {
 	config RegistryConfig
@@ -73,7 +73,7 @@ func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
 	return r
 }
 
-// MonitorNodes sends heartbeats and views, and judges health, until ctx ends.
+// MonitorNodes sends heartbeats and views, and updates health, until ctx ends.
 func (r *Registry) MonitorNodes(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -82,7 +82,7 @@ func (r *Registry) MonitorNodes(ctx context.Context) {
 	runTicker(ctx, healthInterval, r.updateHealth)
 }
 
-// SetPool replaces the replicated part of the view with pool, a full view that nobody mutates and
+// SetPool replaces the replicated part of the view with pool, a full view that is immutable and
 // whose index is not below the previous one.
 func (r *Registry) SetPool(pool *pb.PoolView) {
 	r.mu.Lock()
@@ -110,7 +110,7 @@ func (r *Registry) SetPool(pool *pb.PoolView) {
 	}
 }
 
-// SetReady tells the nodes whether this controller has a quorum, so that they may follow its view.
+// SetReady informs the nodes whether this controller has a quorum, so that they may follow its view.
 func (r *Registry) SetReady(ready bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -126,7 +126,7 @@ func (r *Registry) SetReady(ready bool) {
 }
 
 // ListNodes returns the registered nodes, sorted by name, with this controller's verdicts and the
-// incarnations that it last heard. Only a node with a session has a load. The caller must not mutate
+// incarnations of their last heartbeats. Only a node with a session has a load. The caller must not mutate
 // the result.
 func (r *Registry) ListNodes() []*pb.NodeStatus {
 	if statuses := r.statuses.Load(); statuses != nil {

@@ -51,7 +51,7 @@ func GetOperation(request *pb.Request) pb.Operation {
 	return pb.Operation_OPERATION_UNSPECIFIED
 }
 
-// applyCall carries out the effect of a call, and appends it to the thread's history.
+// applyCall executes the effect of a call, and appends it to the thread's history.
 func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 	step := &pb.HistoryStep{Operation: call.Operation, Outcome: call.Outcome}
 	if call.Outcome.GetError() == "" {

@@ -45,7 +45,7 @@ func (s *Shard) ResendState() {
 	s.sendAfterCommit(events)
 }
 
-// ReportPassive tells the coordinator that only an envelope can wake a thread of the shard.
+// ReportPassive notifies the coordinator that only an envelope can wake a thread of the shard.
 func (s *Shard) ReportPassive() {
 	passive := &pb.PassiveState{ThreadCount: uint32(len(s.state.threads)), Sent: make([]uint64, len(s.state.links))}
 	for id, link := range s.state.links {
@@ -55,7 +55,7 @@ func (s *Shard) ReportPassive() {
 	s.sendAfterCommit(&pb.ShardEvents{Passive: passive})
 }
 
-// WithdrawPassive tells the coordinator that a debugger has woken a thread. That only delays the end
+// WithdrawPassive notifies the coordinator that a debugger has woken a thread. That only delays the end
 // of the build, so it needs no commit.
 func (s *Shard) WithdrawPassive() {
 	for _, pending := range s.pendingEvents {

@@ -23,9 +23,9 @@ type Host interface {
 	SendEvents(events *pb.ShardEvents)
 	// StartThread runs a thread that has arrived.
 	StartThread(thread *pb.ThreadImage)
-	// WakeThread tells a thread of a message, credit or its cancellation.
+	// WakeThread notifies a thread of a message, credit or its cancellation.
 	WakeThread(id uint32)
-	// WakeJoiners tells the threads that wait for the result of thread id that it is known.
+	// WakeJoiners notifies the threads that wait for the result of thread id that it is known.
 	WakeJoiners(id uint32)
 }
 

@@ -95,7 +95,7 @@ func (w *simulation) chooseRequest(thread *pb.ThreadImage, v variables) *pb.Requ
 	choice, target := v.hash%32, int(v.hash>>8&0xffff)
 	switch {
 	case len(v.receivers) == 0 || choice < 3 && v.depth < maxThreadDepth && len(v.joinable) < 4:
-		// The child learns of its parent and of a sibling, so its envelopes can overtake the sibling's spawn.
+		// The child gets the handles of its parent and of a sibling, so its envelopes can overtake the sibling's spawn.
 		arguments := []byte{byte(v.depth + 1), byte(thread.Info.Id), byte(thread.Info.Shard)}
 		if count := len(v.joinable); count > 0 {
 			arguments = append(arguments, byte(v.joinable[count-1].Id), byte(v.joinable[count-1].Shard))
@@ -124,7 +124,7 @@ func (w *simulation) chooseRequest(thread *pb.ThreadImage, v variables) *pb.Requ
 func (i *instance) runThread(thread *pb.ThreadImage) {
 	w, id := i.simulation, thread.Info.Id
 	v := w.replayThread(thread)
-	// A fenced owner mixes its own history with its successor's, but nobody sees the result.
+	// A fenced owner mixes its own history with its successor's, but the result is never released.
 	assertf(v.orderError == nil || !i.isOwner(), "thread %d %v", id, v.orderError)
 	if thread.Cancelled || v.callCount >= callsPerThread {
 		assertf(thread.Cancelled || len(thread.Redo) == 0, "thread %d ends with %d redo steps", id, len(thread.Redo))

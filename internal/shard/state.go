@@ -6,7 +6,7 @@
 // mailboxes and outboxes at once, and replay only has to rebuild the threads' Starlark stacks.
 //
 // Nothing leaves a shard before the log has committed the record that caused it. Recovery can
-// therefore lose only records that nobody else has seen.
+// therefore lose only records that no other shard or member has seen.
 package shard
 
 import (

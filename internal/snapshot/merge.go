@@ -34,7 +34,7 @@ type Revision struct {
 	// threadIDs and sources are parallel to Snapshot.Threads.
 	threadIDs []uint32
 	sources   []threadSource
-	// holdsMessages says for each shard whether it holds a pending message.
+	// holdsMessages records for each shard whether it holds a pending message.
 	holdsMessages []bool
 }
 

@@ -71,7 +71,7 @@ func listCommands() []command {
 	)
 }
 
-// gdbAlternatives says what replaces the commands of GDB that this debugger lacks.
+// gdbAlternatives lists what replaces the commands of GDB that this debugger lacks.
 var gdbAlternatives = map[string]string{
 	"watch":   "`break LOCATION if CONDITION` stops at a value, and `display EXPRESSION` prints one at every stop",
 	"until":   "use `tbreak LOCATION` and `continue`",

@@ -98,7 +98,7 @@ func RunDebugger(ctx context.Context, options Options) (*pb.BuildStatus, error) 
 }
 
 func (s *shell) openSession(ctx context.Context) error {
-	// Ctrl-C gives up on a build that is queued.
+	// Ctrl-C cancels the wait for a build that is queued.
 	openContext, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {

@@ -24,7 +24,7 @@ const (
 // The route marks one sent frame at a time, and waits for its echo, which normally arrives on an
 // answer of the layer above and so costs nothing. If another frame is sent while the mark is
 // overdue, or there is no link, a monitor runs until the echo arrives (monitor.go). A lost frame
-// that nobody retransmits therefore starts nothing.
+// that is not retransmitted therefore starts nothing.
 type route struct {
 	mesh *Mesh
 

@@ -16,7 +16,7 @@ import (
 
 const manifestVersion = 1
 
-// Index answers a build program's questions about the files of a snapshot.
+// Index answers a build program's queries about the files of a snapshot.
 // It is safe for concurrent use.
 type Index struct {
 	readManifest func() ([]byte, error)

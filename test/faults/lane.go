@@ -29,7 +29,7 @@ type lane struct {
 
 	mu    sync.Mutex
 	build string
-	// All threads were in order at some time after confirmedTime. Somebody waits until that passes requiredTime.
+	// All threads were in order at some time after confirmedTime. A goroutine waits until that passes requiredTime.
 	confirmedTime, requiredTime time.Time
 }
 

@@ -69,7 +69,7 @@ func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3})
 	load := p.startLoad()
 	for index, old := range slices.Clone(p.controllers) {
-		// The first has failed for good; the others are retired while they run.
+		// The first has failed permanently; the others are retired while they run.
 		if index == 0 {
 			old.killProcess()
 			p.runClient("controllers", "remove", old.name)

@@ -70,7 +70,7 @@ func TestLinkFailureBetweenTwoNodesIsBypassed(t *testing.T) {
 	}
 }
 
-// newSocketFilter returns a function that says whether a local TCP address belongs to process pid.
+// newSocketFilter returns a function that reports whether a local TCP address belongs to process pid.
 func newSocketFilter(pid int) func(net.Addr) bool {
 	return func(address net.Addr) bool {
 		const localAddressColumn, inodeColumn = 1, 9

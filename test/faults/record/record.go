@@ -48,7 +48,7 @@ type Entry struct {
 type Header struct {
 	Version int
 	Seed    uint64
-	// IsExternal means that the record lacks the faults, because somebody else injected them.
+	// IsExternal means that the record lacks the faults, because another process injected them.
 	IsExternal bool
 	// MaxClockSkew bounds the difference between the clocks of commands and of the recorder.
 	MaxClockSkew time.Duration
@@ -86,7 +86,7 @@ type Inspection struct {
 	Names map[int]string
 	// Log summarizes each thread's lines. It is nil if the log was not read.
 	Log map[int]LogSummary
-	// Published tells, by thread id, whether the output of a step that a task has not reached was downloadable.
+	// Published records, by thread id, whether the output of a step that a task has not reached was downloadable.
 	Published map[int]bool
 }
 
