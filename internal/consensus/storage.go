@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -53,7 +52,7 @@ type storage struct {
 }
 
 func openStorage(directory string) (*storage, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durablefile.CreateDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
 	path := filepath.Join(directory, storageFileName)

@@ -33,7 +33,7 @@ func readPrivateFile(path string) ([]byte, error) {
 
 // writePrivateFile creates the directory of path, and calls write with mode 0600.
 func writePrivateFile(path string, content []byte, write func(string, []byte, fs.FileMode) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durablefile.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	return write(path, content, 0o600)

@@ -113,7 +113,7 @@ func configureCluster(options Options, ports *portReservation) (*cluster, error)
 	c.ControllerPorts = append(c.ControllerPorts, newPorts[:newControllerCount]...)
 	c.NodePorts = append(c.NodePorts, newPorts[newControllerCount:]...)
 	for _, name := range []string{"data", "logs", "processes"} {
-		if err := os.MkdirAll(filepath.Join(c.directory, name), 0o755); err != nil {
+		if err := durablefile.CreateDirectory(filepath.Join(c.directory, name), 0o755); err != nil {
 			return nil, err
 		}
 	}

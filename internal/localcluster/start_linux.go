@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/durablefile"
 	"allstop/internal/identity"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -27,7 +28,7 @@ func StartCluster(ctx context.Context, options Options) error {
 	if options.Directory == "" {
 		return errors.New("cluster directory is empty, expected a path")
 	}
-	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
+	if err := durablefile.CreateDirectory(options.Directory, 0o755); err != nil {
 		return fmt.Errorf("create cluster directory: %w", err)
 	}
 	lock, err := lockDirectory(ctx, options.Directory)
