@@ -94,8 +94,8 @@ func (a *adapter) sendResponse(request *request, body any, err error) {
 	showUser := request.Command == "launch" || request.Command == "attach"
 	details := &godap.ErrorMessage{Id: 1, Format: err.Error(), ShowUser: showUser}
 	if strings.Contains(details.Format, "{") {
-		// Braces in a format name variables.
-		details.Format, details.Variables = "{_message}", map[string]string{"_message": err.Error()}
+		// Braces in a format name variables. A leading underscore would declare the text safe for telemetry.
+		details.Format, details.Variables = "{message}", map[string]string{"message": err.Error()}
 	}
 	a.writer.writeResponse(request, err.Error(), godap.ErrorResponseBody{Error: details})
 }
