@@ -46,9 +46,14 @@ func wrapSocket(socket net.Conn) net.Conn {
 }
 
 func (t *transfer) callKernel(descriptor uintptr) bool {
-	size, _, errno := unix.RawSyscall6(t.trap, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)), unix.MSG_NOSIGNAL, 0, 0)
-	t.size, t.errno = int(size), errno
-	return errno != unix.EAGAIN
+	for {
+		size, _, errno := unix.RawSyscall6(t.trap, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)), unix.MSG_NOSIGNAL, 0, 0)
+		// Package net also repeats a call that a signal has interrupted.
+		if errno != unix.EINTR {
+			t.size, t.errno = int(size), errno
+			return errno != unix.EAGAIN
+		}
+	}
 }
 
 // runSyscall makes one successful system call on buffer, which is not empty. wait is the RawConn's Read or Write.
