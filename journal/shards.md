@@ -42,7 +42,7 @@ backup died releases nothing for one snapshot transfer and one Raft write.
 Counting spawned against ended threads is wrong when events arrive in any order: a grandchild's end, seen
 before its spawn, cancels out a live parent. Sets of ids work until a failover loses them. Two waves of probes cost a round trip
 to every node. We use vector counters: a passive shard reports what it has sent to each shard and what it has accepted in all, and
-the build is quiescent when they balance. That also solves a case that the interface's own example
+the build is quiescent when they balance. That also solves a case that a typical build
 has: a compile thread fails, and `main` waits for its message for ever. A quiescent build with an uncollected
 failure fails. One without a failure stays, says so in `ps`, and can be debugged.
 
