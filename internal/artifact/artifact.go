@@ -59,6 +59,9 @@ type digest [sha256.Size]byte
 
 func (d digest) String() string { return hex.EncodeToString(d[:]) }
 
+// MarshalText makes a JSON log show d as the name of its file, instead of as an array of numbers.
+func (d digest) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
 func parseDigest(raw []byte) (digest, error) {
 	if len(raw) != sha256.Size {
 		return digest{}, fmt.Errorf("%w: digest has %d bytes, expected %d", errInvalid, len(raw), sha256.Size)
