@@ -107,6 +107,52 @@ where P2 was reported. The command therefore gives a missed mutant up to eight s
 The first edit for "shown as stopped" was a bad mutant. It crashed a controller with a nil report, and was caught only because the
 successor omitted threads. Its replacement, in `snapshot`, shows the threads as stopped and is caught by the rule meant for that.
 
+## On 13 machines
+
+Commit bb50247 ran on 13 virtual machines with 2 cores each: three controllers, nine nodes with `--freezer signal`, and the
+suite in external mode (`--duration 500s --builds 4 --peers 9 --build-timeout 3m`). The median CPU use was 41%. The network
+is tunnelled (2 ms round trip at best), and processors differ by up to a factor of 2. There were 19 faults, one at a time,
+at least 14 s apart. Times in the last column run from the injection to a member's log line, on clocks about 0.1 s apart.
+
+| Fault | Count | Duration | Reaction |
+|---|---|---|---|
+| Power loss of a node, which drops unsynced writes | 4 | Restart after 1 or 7 s | Threads recovered after 1.4 to 1.6 s, or 3.8 to 4.2 s |
+| Power loss of each controller, once as leader | 3 | Restart after 1 or 6 s | New coordinator after 0.8 s |
+| Silent partition of a node | 2 | 9 s | Threads recovered after 3.9 to 4.2 s |
+| Silent partition of a follower, and of the leader | 2 | 9 s | New coordinator after 2.0 s |
+| One-way partition: from a node, to a node, from the leader | 3 | 9 s | Recovered after 3.9 and 4.9 s; new coordinator after 2.1 s |
+| Partition between just two nodes | 1 | 15 s | Relayed after 0.9 s; no recovery |
+| Packet loss: 10% from one node, 2% on all links | 2 | 14 s | No recovery or failover |
+| Disk at 20 operations and 1 MiB a second: a node, the leader | 2 | 14 s | No recovery or failover. With the leader's, requests took up to 3.6 s. |
+
+**No violation and no hang.** All 103 builds had the result of a clean run. They had 703 stops (24 partial), 255 steps and 167
+requests for a restart, one of which timed out on a partitioned node. The checker compared 69,440 links at a cut, 2.8 million
+deliveries, 3,308 stopped commands, 9,928 reads by threads and 537 downloads. 327 pauses took 0.05 s at the median, 0.10 s at
+the 90th percentile and at most 0.87 s, beside the leader's slow disk; the worst from the command line under packet loss took 0.50 s.
+
+**Power loss of all machines.** It came about 1 s after one more build had ended, and while another was running. An
+unsynced control file was empty or missing on all 12 members afterwards. `allstop ps` answered within 0.4 s of the restart.
+
+| Checked after the restart | Result |
+|---|---|
+| Results and logs (35,012 lines) of the 103 builds, against the suite's record | Identical |
+| All 6,560 artifacts that they had synced | Downloaded with the right digest |
+| The build that had just ended | Same result and log; 45 of 45 artifacts |
+| The running build | Failed with "cannot be proved complete"; 45 of 45 synced artifacts. Its log, which had shown 45 lines, was empty. |
+| A new build | Succeeded |
+
+**The rule for dead nodes made no check.** It needs a thread listed on a node that has been dead for 5 s, and the outages ended
+about then. The guess that longer ones would exercise it was wrong: a second run on the same pool (seed 2, 75 s, a node's partition and
+a node's power loss of 22 s each) made none either, as threads move at the verdict and the suite's stops are short. That run had 16 builds,
+134 stops, pauses of at most 0.30 s and no violation. The 5 s bound of P3 is therefore checked only on one machine.
+
+Other observations:
+
+- Nodes discarded 246 empty artifact files over both runs, each on a node that had lost power before. No read was affected.
+- The log printed those files' digests as arrays of 32 numbers. It now prints the file name.
+- As a partitioned controller returned, one sample of `allstop nodes` listed four healthy nodes as dead. That controller had heard
+  from no node for 9 s. No thread was moved.
+
 ## Not covered
 
 - Power loss, partitions and slow disks need other machines and the external mode, which checks P3 only in part.
