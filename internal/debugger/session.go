@@ -45,7 +45,7 @@ type Session struct {
 
 // LaunchBuild submits a build whose main starts only at Start. The session's goroutines call handle
 // with one event at a time, possibly before LaunchBuild returns; no method of Session calls it or waits for it.
-// ctx bounds the call, not the session. LaunchBuild blocks while the build is queued, and first passes announceWait a line that says so.
+// ctx bounds the call, not the session. LaunchBuild blocks while the build is queued, and first passes announceWait a line that reports this.
 func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, handle func(Event), announceWait func(text string)) (*Session, error) {
 	session := &Session{pool: pool, id: rand.Text()}
 	build, err := client.PrepareBuild(ctx, submission)
@@ -68,7 +68,7 @@ func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, h
 }
 
 // AttachToBuild opens a session on a build that has not ended. If the build is stopped, the first event
-// says so. handle and ctx are as for LaunchBuild.
+// reports this. handle and ctx are as for LaunchBuild.
 func AttachToBuild(ctx context.Context, pool Pool, build uint64, handle func(Event)) (*Session, error) {
 	status, err := pool.GetBuild(ctx, build)
 	if err != nil {
@@ -112,7 +112,7 @@ func (s *Session) IsLaunched() bool { return s.workspace != "" }
 // GetStop returns the stop of the latest event, or nil while the build runs.
 func (s *Session) GetStop() *Stop { return s.stop.Load() }
 
-// StartBuild lets a launched build run. It does nothing to an attached one. From then on, notices say
+// StartBuild lets a launched build run. It does nothing to an attached one. From then on, notices report
 // why the build is waiting.
 func (s *Session) StartBuild(ctx context.Context) error {
 	defer s.watchStatus()

@@ -281,7 +281,7 @@ func TestRestartThreadReachesOwner(t *testing.T) {
 	})
 }
 
-func TestSessionThatDoesNotReadDelaysNobody(t *testing.T) {
+func TestSessionThatDoesNotReadDelaysNoOtherSession(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
 		slow, fast := h.attachSession("ada", "slow"), h.attachSession("ada", "fast")
 		text, readCount := make([]byte, 1<<20), 0

@@ -129,7 +129,7 @@ func TestBuildsQueuePastTheRunningLimit(t *testing.T) {
 	p.requireResult(queued, "true")
 }
 
-func TestSubmissionSaysThatItWaitsForNodes(t *testing.T) {
+func TestSubmissionReportsThatItWaitsForNodes(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 1})
 	command := harness.NewCommand(harness.NewContext(t), "run", harness.WriteProgram(t, "def main(): pass"), "--config", p.getPath("operator.credentials"))
 	stderr, err := command.StderrPipe()
