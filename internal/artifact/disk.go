@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 )
 
@@ -35,9 +36,10 @@ func openDisk(directory string) (*disk, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	// An empty version file remains from a crash during creation.
+	// A version that is not a number comes from damage, or a crash during creation. The store is usable
+	// anyway, because digests and checksums cover all its other files.
 	version := strings.TrimSpace(string(content))
-	if version != "" && version != formatVersion {
+	if _, err := strconv.Atoi(version); err == nil && version != formatVersion {
 		return nil, fmt.Errorf("format version is %q, expected %s", version, formatVersion)
 	}
 	if err := os.RemoveAll(d.temporaryDirectory); err != nil {
@@ -48,7 +50,7 @@ func openDisk(directory string) (*disk, error) {
 			return nil, err
 		}
 	}
-	if version == "" {
+	if version != formatVersion {
 		if err := os.WriteFile(versionPath, []byte(formatVersion+"\n"), 0o600); err != nil {
 			return nil, err
 		}
