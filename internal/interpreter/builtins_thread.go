@@ -49,10 +49,15 @@ func checkArgumentCount(function *starlark.Function, count int) error {
 	return nil
 }
 
-// newEntry converts the arguments `function, *args`.
-func (t *Thread) newEntry(arguments starlark.Tuple) (*pb.Entry, error) {
-	if len(arguments) == 0 {
+// newEntry converts the arguments `function, *args`. functionKeyword is nil unless function is given by keyword.
+func (t *Thread) newEntry(functionKeyword starlark.Value, arguments starlark.Tuple) (*pb.Entry, error) {
+	switch {
+	case functionKeyword == nil && len(arguments) == 0:
 		return nil, errors.New("missing argument for function")
+	case functionKeyword != nil && len(arguments) > 0:
+		return nil, errors.New("got multiple values for function")
+	case functionKeyword != nil:
+		arguments = starlark.Tuple{functionKeyword}
 	}
 	function, isFunction := arguments[0].(*starlark.Function)
 	if !isFunction {
@@ -71,10 +76,10 @@ func (t *Thread) newEntry(arguments starlark.Tuple) (*pb.Entry, error) {
 }
 
 func spawnThread(t *Thread, c call) (starlark.Value, error) {
-	var name starlark.Value
+	var function, name starlark.Value
 	var labels *starlark.Dict
 	var retries int
-	if err := c.unpackKeywords("name??", &name, "labels??", &labels, "retries?", &retries); err != nil {
+	if err := c.unpackKeywords("function?", &function, "name??", &name, "labels??", &labels, "retries?", &retries); err != nil {
 		return nil, err
 	}
 	if retries < 0 || retries > math.MaxInt32 {
@@ -82,7 +87,7 @@ func spawnThread(t *Thread, c call) (starlark.Value, error) {
 	}
 	request := &pb.SpawnRequest{Retries: uint32(retries)}
 	var err error
-	if request.Entry, err = t.newEntry(c.arguments); err != nil {
+	if request.Entry, err = t.newEntry(function, c.arguments); err != nil {
 		return nil, err
 	}
 	if name != nil {
@@ -199,10 +204,11 @@ func saveCheckpoint(t *Thread, c call) (starlark.Value, error) {
 }
 
 func continueAs(t *Thread, c call) (starlark.Value, error) {
-	if err := c.unpackKeywords(); err != nil {
+	var function starlark.Value
+	if err := c.unpackKeywords("function?", &function); err != nil {
 		return nil, err
 	}
-	entry, err := t.newEntry(c.arguments)
+	entry, err := t.newEntry(function, c.arguments)
 	if err != nil {
 		return nil, err
 	}
