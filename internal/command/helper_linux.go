@@ -118,7 +118,7 @@ func serveRequests(socket *messageSocket, launcher *launcher) {
 		reaping.Wait()
 		pid, err := launcher.startProcess(request.Start, socket.takeFiles())
 		if err != nil {
-			_ = socket.sendMessage(supervisorReply{StartError: err.Error()})
+			_ = socket.sendMessage(supervisorReply{StartError: err.Error(), ExitCode: getShellExitCode(err)})
 			continue
 		}
 		firstPID.Store(int64(pid))

@@ -124,5 +124,18 @@ func resolveProgram(request *startRequest) (string, error) {
 			return path, nil
 		}
 	}
-	return "", errors.New("executable not found in PATH " + searchPath)
+	return "", fmt.Errorf("%w %s", errNotInPath, searchPath)
+}
+
+var errNotInPath = errors.New("executable not found in PATH")
+
+// getShellExitCode returns the exit code of a shell after startError, or 0 if the program is not its cause.
+func getShellExitCode(startError error) int {
+	switch {
+	case errors.Is(startError, errNotInPath), errors.Is(startError, unix.ENOENT):
+		return 127
+	case errors.Is(startError, unix.EACCES), errors.Is(startError, unix.ENOEXEC):
+		return 126
+	}
+	return 0
 }

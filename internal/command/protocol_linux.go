@@ -29,7 +29,8 @@ type startRequest struct {
 type supervisorReply struct {
 	StartError string
 	PID        int
-	ExitCode   int
+	// ExitCode accompanies StartError if that is a ProgramError.
+	ExitCode int
 }
 
 // messageSocket exchanges gob messages and descriptors over a Unix stream socket. One goroutine may

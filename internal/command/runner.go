@@ -34,6 +34,13 @@ const (
 // ErrKilled is returned by operations on a command that was killed, or whose group or runner was closed.
 var ErrKilled = errors.New("command was killed")
 
+// ProgramError is an error of Start: the program is missing or cannot be executed.
+type ProgramError struct {
+	error
+	// ExitCode is what a shell would return.
+	ExitCode int
+}
+
 // Config configures a Runner.
 type Config struct {
 	// Directory holds the commands' directories. The Runner owns its whole content.

@@ -70,7 +70,11 @@ func (t *supervisedTree) start(argv, env []string) error {
 		return fmt.Errorf("start %q: lost the supervisor: %w", argv[0], err)
 	}
 	if reply.StartError != "" {
-		return fmt.Errorf("start %q: %s", argv[0], reply.StartError)
+		err := fmt.Errorf("start %q: %s", argv[0], reply.StartError)
+		if reply.ExitCode != 0 {
+			return ProgramError{err, reply.ExitCode}
+		}
+		return err
 	}
 	go t.receiveExit(reply.PID)
 	return nil

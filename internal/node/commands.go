@@ -85,6 +85,9 @@ func (b *build) executeCommand(ctx context.Context, run *commandRun) (*pb.Comman
 		return nil, err
 	}
 	if err := process.Start(ctx, request.Argv, request.Env); err != nil {
+		if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {
+			return &pb.CommandResult{Node: b.node.record.Peer.Name, ExitCode: int32(failure.ExitCode), Stderr: fmt.Appendln(nil, err)}, nil
+		}
 		return nil, err
 	}
 	result := b.awaitCommand(ctx, run, process)
