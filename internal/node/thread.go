@@ -122,9 +122,9 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	switch {
 	case t.isInterrupted():
 	case image.StartError != "":
-		return t.newFailure(image.StartError)
+		return t.failWithoutRunning(image.StartError)
 	case image.CrashCount >= maxCrashCount:
-		return t.newFailure(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
+		return t.failWithoutRunning(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
 	default:
 		exit = t.interpret()
 	}
@@ -148,6 +148,20 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 		return nil
 	}
 	return t.newFailure(exit.Error)
+}
+
+// failWithoutRunning stops for a debugger, as any failure does. Retries do not apply. It returns nil
+// if the thread is interrupted during that stop.
+func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
+	if t.build.breakpoints.GetStopOnFailure() {
+		t.recovering = false
+		t.hit = &pb.Hit{Thread: t.getID(), Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason}
+		t.build.addHit(t.hit)
+		if !t.waitUntil(pb.Activity_ACTIVITY_FAILED, condition{}) {
+			return nil
+		}
+	}
+	return t.newFailure(reason)
 }
 
 func (t *thread) interpret() interpreter.Exit {
