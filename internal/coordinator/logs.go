@@ -23,6 +23,8 @@ const (
 	maxSegmentSize  = 8 << 20
 	logSaveInterval = 10 * time.Second
 	logRetryDelay   = 200 * time.Millisecond
+	// tailSaveTimeout keeps the log of a stopped build readable while nothing can be saved.
+	tailSaveTimeout = 2 * time.Second
 	// earlySaveSpacing, times the number of segments, separates the saves that let threads move. The
 	// segments that they add to the build's record thus grow with the square root of its duration.
 	earlySaveSpacing = 10 * time.Millisecond
@@ -87,6 +89,26 @@ func (c *Coordinator) requestEarlySaveLocked(now time.Time) {
 	if len(log.tail) > 0 && now.Sub(log.earlySaveTime) >= time.Duration(len(log.segments))*earlySaveSpacing {
 		log.earlySaveTime = now
 		c.logSignal.NotifyReceiver()
+	}
+}
+
+// awaitSavedTail fixes the order of the lines so far. A successor collects unsaved lines from the shards
+// again, and interleaves them differently.
+func (c *Coordinator) awaitSavedTail(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, tailSaveTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		c.mu.Lock()
+		isSaved, changed := len(c.log.tail) == 0, c.changed
+		c.mu.Unlock()
+		if isSaved {
+			return
+		}
+		c.logSignal.NotifyReceiver()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -157,6 +179,7 @@ func (c *Coordinator) saveSegment(ctx context.Context) (int, error) {
 	for id := range savedCounts {
 		c.acknowledgeLinesLocked(id)
 	}
+	c.notifyWatchersLocked()
 	return count, nil
 }
 

@@ -120,6 +120,9 @@ func (r *logReader) sendLines(lines []*pb.LogLine) error {
 // WatchBuild serves BuildService.WatchBuild. A slow client only falls behind in the log.
 func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, send func(*pb.BuildProgress) error) error {
 	reader := newLogReader(c.record.Id, c.artifacts, request, send)
+	if request.Logs && !request.Follow && c.debug.GetState().Stopped {
+		c.awaitSavedTail(ctx)
+	}
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
 	var sent *pb.BuildStatus
