@@ -110,7 +110,7 @@ func OpenNode(config Config) (*Node, error) {
 	if config.SnapshotEntryCount == 0 {
 		config.SnapshotEntryCount = defaultSnapshotEntryCount
 	}
-	storage, err := openStorage(config.Directory)
+	storage, err := openStorage(config.Directory, len(config.Addresses) > 1)
 	if err != nil {
 		return nil, err
 	}

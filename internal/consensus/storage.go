@@ -1,17 +1,25 @@
 package consensus
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
 	"math"
+	"os"
 	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"syscall"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/bbolt"
-	bbolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -21,9 +29,12 @@ import (
 
 const (
 	storageFileName      = "raft.db"
+	lockFileName         = "raft.lock"
+	damagedSuffix        = ".damaged"
 	storageFormatVersion = "1"
 	// lockTimeout lets the previous process on the directory finish exiting.
-	lockTimeout = 2 * time.Second
+	lockTimeout    = 2 * time.Second
+	lockRetryDelay = 20 * time.Millisecond
 )
 
 var (
@@ -48,52 +59,132 @@ var syncDuration = promauto.NewHistogram(prometheus.HistogramOpts{
 // is one synced transaction.
 type storage struct {
 	*raft.MemoryStorage
+	path     string
+	lock     *flock.Flock
 	database *bbolt.DB
 }
 
-func openStorage(directory string) (*storage, error) {
+// errDamaged means that the file does not hold what was written to it.
+var errDamaged = errors.New("the file is damaged")
+
+// openStorage sets a damaged file aside and starts empty, if hasPeers says that others can replace its content.
+func openStorage(directory string, hasPeers bool) (*storage, error) {
 	if err := durablefile.CreateDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
-	path := filepath.Join(directory, storageFileName)
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, NoFreelistSync: true})
-	if errors.Is(err, bbolterrors.ErrTimeout) {
+	s := &storage{MemoryStorage: raft.NewMemoryStorage(), path: filepath.Join(directory, storageFileName), lock: flock.New(filepath.Join(directory, lockFileName))}
+	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
+	defer cancel()
+	if _, err := s.lock.TryLockContext(ctx, lockRetryDelay); errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("another controller uses the data directory %s", directory)
+	} else if err != nil {
+		return nil, err
+	}
+	err := s.readFile()
+	if errors.Is(err, errDamaged) && hasPeers {
+		slog.Warn("starting with an empty disk", "error", err, "damaged_file", s.path+damagedSuffix)
+		s.MemoryStorage, err = raft.NewMemoryStorage(), os.Rename(s.path, s.path+damagedSuffix)
+	}
+	if err == nil {
+		err = s.replaceFile()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", path, err)
-	}
-	s := &storage{MemoryStorage: raft.NewMemoryStorage(), database: database}
-	if err := errors.Join(database.View(s.loadState), durablefile.SyncDirectory(directory)); err != nil {
 		s.close()
-		return nil, fmt.Errorf("load %s: %w", path, err)
+		return nil, fmt.Errorf("load %s: %w", s.path, err)
 	}
 	return s, nil
 }
 
+// readFile loads the file, if there is one. bbolt reacts to a damaged page with a panic or a memory fault.
+func (s *storage) readFile() (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", errDamaged, cause)
+		}
+	}()
+	if info, err := os.Stat(s.path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil
+	}
+	database, err := bbolt.Open(s.path, 0, &bbolt.Options{ReadOnly: true})
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	defer database.Close()
+	return database.View(s.loadState)
+}
+
+// replaceFile writes the state in memory to a new file. The checksums do not cover the old file's page
+// structure, so writing to that one could crash.
+func (s *storage) replaceFile() error {
+	newPath := s.path + ".new"
+	err := os.RemoveAll(newPath)
+	if err != nil {
+		return err
+	}
+	if s.database, err = bbolt.Open(newPath, 0o600, &bbolt.Options{NoFreelistSync: true}); err != nil {
+		return err
+	}
+	snapshot, err := s.Snapshot()
+	if err != nil {
+		return err
+	}
+	var entries []*raftpb.Entry
+	if previousIndex, lastIndex := snapshot.GetMetadata().GetIndex(), s.getLastPosition().index; lastIndex > previousIndex {
+		if entries, err = s.Entries(previousIndex+1, lastIndex+1, math.MaxUint64); err != nil {
+			return err
+		}
+	}
+	if err := s.writeState(snapshot, entries); err != nil {
+		return err
+	}
+	if err := os.Rename(newPath, s.path); err != nil {
+		return err
+	}
+	return durablefile.SyncDirectory(filepath.Dir(s.path))
+}
+
 func (s *storage) close() {
-	s.database.Close()
+	if s.database != nil {
+		s.database.Close()
+	}
+	s.lock.Close()
 }
 
 func (s *storage) loadState(transaction *bbolt.Tx) error {
 	state := transaction.Bucket(stateBucket)
 	if state == nil {
-		return nil
+		return fmt.Errorf("%w: it has no bucket %s", errDamaged, stateBucket)
 	}
-	if version := string(state.Get(versionKey)); version != storageFormatVersion {
+	version := string(state.Get(versionKey))
+	if _, err := strconv.Atoi(version); err != nil {
+		return fmt.Errorf("%w: format version is %q", errDamaged, version)
+	}
+	if version != storageFormatVersion {
 		return fmt.Errorf("format version is %q, but this program reads version %s", version, storageFormatVersion)
 	}
 	snapshot, hardState := &raftpb.Snapshot{}, &raftpb.HardState{}
 	var entries []*raftpb.Entry
 	if err := errors.Join(
-		proto.Unmarshal(transaction.Bucket(snapshotBucket).Get(snapshotKey), snapshot),
-		proto.Unmarshal(state.Get(hardStateKey), hardState),
+		transaction.Bucket(snapshotBucket).ForEach(func(_, value []byte) error { return decodeMessage(value, snapshot) }),
+		decodeMessage(state.Get(hardStateKey), hardState),
 		transaction.Bucket(entryBucket).ForEach(func(_, value []byte) error {
 			entries = append(entries, &raftpb.Entry{})
-			return proto.Unmarshal(value, entries[len(entries)-1])
+			return decodeMessage(value, entries[len(entries)-1])
 		}),
 	); err != nil {
 		return err
+	}
+	lastIndex := snapshot.GetMetadata().GetIndex()
+	for _, entry := range entries {
+		if lastIndex++; entry.GetIndex() != lastIndex {
+			return fmt.Errorf("%w: entry %d is missing", errDamaged, lastIndex)
+		}
+	}
+	if hardState.GetCommit() > lastIndex {
+		return fmt.Errorf("%w: committed entry %d is missing", errDamaged, hardState.GetCommit())
 	}
 	// A change of only the commit index is not written.
 	hardState.Commit = new(max(hardState.GetCommit(), snapshot.GetMetadata().GetIndex()))
@@ -105,6 +196,10 @@ func (s *storage) saveState(snapshot *raftpb.Snapshot, hardState *raftpb.HardSta
 	if err := s.updateMemory(snapshot, hardState, entries); err != nil || !mustSync && raft.IsEmptySnap(snapshot) {
 		return err
 	}
+	return s.writeState(snapshot, entries)
+}
+
+func (s *storage) writeState(snapshot *raftpb.Snapshot, entries []*raftpb.Entry) error {
 	return s.updateFile(func(snapshots, log *bbolt.Bucket) error {
 		if !raft.IsEmptySnap(snapshot) {
 			if err := errors.Join(putMessage(snapshots, snapshotKey, snapshot), deleteEntries(log, 0, math.MaxUint64)); err != nil {
@@ -177,7 +272,7 @@ func (s *storage) updateFile(update func(snapshots, log *bbolt.Bucket) error) er
 		return errors.Join(state.Put(versionKey, []byte(storageFormatVersion)), putMessage(state, hardStateKey, hardState), update(snapshots, log))
 	})
 	if err != nil {
-		return fmt.Errorf("write %s: %w", s.database.Path(), err)
+		return fmt.Errorf("write %s: %w", s.path, err)
 	}
 	return nil
 }
@@ -187,7 +282,16 @@ func putMessage(bucket *bbolt.Bucket, key []byte, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	return bucket.Put(key, data)
+	return bucket.Put(key, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+}
+
+// decodeMessage verifies the checksum that putMessage appends; bbolt has none for values.
+func decodeMessage(value []byte, message proto.Message) error {
+	size := len(value) - crc32.Size
+	if size < 0 || crc32.ChecksumIEEE(value[:size]) != binary.BigEndian.Uint32(value[size:]) {
+		return fmt.Errorf("%w: a value of %d bytes has a wrong checksum", errDamaged, len(value))
+	}
+	return proto.Unmarshal(value[:size], message)
 }
 
 // deleteEntries deletes the entries from firstIndex to lastIndex, inclusive.
