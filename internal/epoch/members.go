@@ -237,7 +237,7 @@ func (c *Coordinator) sendDirective(m *member, now time.Time) {
 		directive.Epoch = c.stop.epoch
 		m.awaited = c.phase == PhaseStopping && m.isAlive() && (m.report == nil || m.awaited)
 		if c.stop.coalesce {
-			directive.Coalesce, directive.ClockNs = true, c.stop.hitClockNs
+			directive.Coalesce, directive.ClockNs, directive.ReleasedFunction = true, c.stop.request.ClockNs, c.stop.request.ReleasedFunction
 		}
 	}
 }

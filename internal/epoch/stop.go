@@ -25,8 +25,8 @@ type stop struct {
 	// requester is the node whose hit opened the epoch, if any.
 	requester *member
 	// coalesce is set only while the first directives go out.
-	coalesce   bool
-	hitClockNs int64
+	coalesce bool
+	request  *pb.StopRequest
 	// inherited is set if an earlier term may have published this stop; record describes its revision, if known.
 	inherited bool
 	record    *pb.StopRecord
@@ -49,7 +49,7 @@ func (c *Coordinator) HandleStopRequest(node string, request *pb.StopRequest, no
 	if m == nil || !m.isAlive() || !m.mayRun() || request.Sequence < m.modeSequence {
 		return
 	}
-	c.openEpoch(&stop{requester: m, coalesce: c.phase == PhaseRunning, hitClockNs: request.ClockNs}, now)
+	c.openEpoch(&stop{requester: m, coalesce: c.phase == PhaseRunning, request: request}, now)
 }
 
 // PauseBuild opens an epoch unless one is open. It must not be called in PhaseProbing.

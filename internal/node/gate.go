@@ -13,6 +13,8 @@ const (
 	coalescingWindow = 2 * time.Millisecond
 	// minCoalescingWindow applies to a node that learns of the hit late, or whose clock is ahead.
 	minCoalescingWindow = time.Millisecond
+	// broadcastTimeout bounds the extension of the window for the other receivers of a broadcast.
+	broadcastTimeout = 50 * time.Millisecond
 	// drainTimeout bounds the wait for threads that were woken in the window to get their turn.
 	drainTimeout = 50 * time.Millisecond
 	// logCommitTimeout bounds the wait for log lines from before the cut to be committed.
@@ -41,6 +43,8 @@ type gate struct {
 	phase       phase
 	// phaseDeadline ends phaseCoalescing and phaseDraining.
 	phaseDeadline time.Time
+	// broadcast may extend phaseCoalescing.
+	broadcast broadcast
 	// timer fires at timerDeadline, only to make build.unlock call advanceStop.
 	timer         *time.Timer
 	timerDeadline time.Time
@@ -128,6 +132,7 @@ func (b *build) moveGate(directive *pb.Directive, stepper *thread) {
 		case g.phase == phaseOpen || g.phase == phaseStepping:
 			b.setPhase(phaseClosed)
 		}
+		b.awaitBroadcast(directive.ReleasedFunction)
 	}
 }
 
@@ -142,10 +147,15 @@ func (b *build) cancelStaleStep() {
 // addHit asks for an epoch and begins to stop without waiting for it.
 func (b *build) addHit(hit *pb.Hit) {
 	hit.TimeUnixNs = time.Now().UnixNano()
-	b.sendStopRequest(b.gate.participant.AddHit(hit, b.clock.readNs()))
+	request, releasedFunction := b.gate.participant.AddHit(hit, b.clock.readNs()), b.getReleasedFunction(hit)
+	if request != nil {
+		request.ReleasedFunction = releasedFunction
+	}
+	b.sendStopRequest(request)
 	switch b.gate.phase {
 	case phaseOpen:
 		b.beginCoalescing(coalescingWindow)
+		b.awaitBroadcast(releasedFunction)
 	case phaseStepping:
 		b.setPhase(phaseClosed)
 	}
@@ -177,7 +187,7 @@ func (g *gate) admitsEnvelopes() bool {
 func (b *build) setPhase(next phase) {
 	g := &b.gate
 	previous := g.phase
-	g.phase, b.sortedMessages = next, nil
+	g.phase, g.broadcast, b.sortedMessages = next, broadcast{}, nil
 	if previous == phaseClosed && next != phaseClosed {
 		g.halted = make(chan struct{})
 	} else if previous != phaseClosed && next == phaseClosed {
@@ -248,6 +258,10 @@ func (b *build) advanceStop() {
 	}
 	now := time.Now()
 	if g.phase == phaseCoalescing && !now.Before(g.phaseDeadline) {
+		if now.Before(g.broadcast.deadline) && b.isBroadcastPending() {
+			g.setTimer(g.broadcast.deadline)
+			return
+		}
 		b.clock.fireAlarms()
 		g.phaseDeadline = now.Add(drainTimeout)
 		b.setPhase(phaseDraining)

@@ -28,6 +28,7 @@ func (t *thread) Call(request *pb.Request) *pb.Outcome {
 func (t *thread) Yield() {
 	t.build.mu.Lock()
 	defer t.build.unlock()
+	t.wokenByPeer = false
 	t.setFresh(false)
 	t.releaseSlot()
 	t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})

@@ -98,7 +98,7 @@ func (t *thread) activate() {
 }
 
 func (t *thread) deactivate(next runStatus) {
-	t.status = next
+	t.status, t.wokenByPeer = next, false
 	t.build.gate.activeCount--
 	t.setFresh(false)
 	t.releaseSlot()
@@ -134,6 +134,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 			t.noteWait(awaited.needsBuild)
 			t.setBlocked(awaited.blocks)
 			t.park()
+			t.wokenByPeer = t.isWaitingForPeer()
 		case !t.mayRun():
 			t.deferSignal()
 			t.park()

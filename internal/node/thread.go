@@ -33,6 +33,8 @@ type thread struct {
 	// blocked is set while only another thread can wake this one, and needsBuild while it cannot
 	// proceed unless the whole build runs.
 	blocked, needsBuild bool
+	// wokenByPeer is set during the time slice that follows a wait in receive_message or a join.
+	wokenByPeer bool
 	// fresh, deferred and throttled say whether the thread is counted or listed under that name by its gate or shard host.
 	fresh, deferred, throttled bool
 	hasSlot                    bool

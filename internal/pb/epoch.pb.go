@@ -289,9 +289,11 @@ type Directive struct {
 	// Absent if unchanged since the last directive of this node session.
 	Breakpoints *BreakpointSet `protobuf:"bytes,7,opt,name=breakpoints,proto3" json:"breakpoints,omitempty"`
 	// MODE_STOP: a hit at clock_ns opened the epoch, so the node first lets concurrent hits happen.
-	Coalesce      bool `protobuf:"varint,8,opt,name=coalesce,proto3" json:"coalesce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Coalesce bool `protobuf:"varint,8,opt,name=coalesce,proto3" json:"coalesce,omitempty"`
+	// With coalesce: that of the StopRequest.
+	ReleasedFunction *uint32 `protobuf:"varint,9,opt,name=released_function,json=releasedFunction,proto3,oneof" json:"released_function,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -378,6 +380,13 @@ func (x *Directive) GetCoalesce() bool {
 		return x.Coalesce
 	}
 	return false
+}
+
+func (x *Directive) GetReleasedFunction() uint32 {
+	if x != nil && x.ReleasedFunction != nil {
+		return *x.ReleasedFunction
+	}
+	return 0
 }
 
 type Step struct {
@@ -544,9 +553,12 @@ type StopRequest struct {
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The build clock at the first unconsumed hit.
-	ClockNs       int64 `protobuf:"varint,3,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockNs int64 `protobuf:"varint,3,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	// The entry function of the thread that hit, if a message or a join had just woken it. Other
+	// threads of that function may be about to wake from the same broadcast.
+	ReleasedFunction *uint32 `protobuf:"varint,4,opt,name=released_function,json=releasedFunction,proto3,oneof" json:"released_function,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StopRequest) Reset() {
@@ -596,6 +608,13 @@ func (x *StopRequest) GetEpoch() uint64 {
 func (x *StopRequest) GetClockNs() int64 {
 	if x != nil {
 		return x.ClockNs
+	}
+	return 0
+}
+
+func (x *StopRequest) GetReleasedFunction() uint32 {
+	if x != nil && x.ReleasedFunction != nil {
+		return *x.ReleasedFunction
 	}
 	return 0
 }
@@ -1748,7 +1767,7 @@ var File_allstop_v1_epoch_proto protoreflect.FileDescriptor
 const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/epoch.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xa5\x02\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xed\x02\n" +
 	"\tDirective\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x10.allstop.v1.ModeR\x04mode\x12\x14\n" +
@@ -1757,7 +1776,9 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x0fconsumed_hit_id\x18\x05 \x01(\x04R\rconsumedHitId\x12$\n" +
 	"\x04step\x18\x06 \x01(\v2\x10.allstop.v1.StepR\x04step\x12;\n" +
 	"\vbreakpoints\x18\a \x01(\v2\x19.allstop.v1.BreakpointSetR\vbreakpoints\x12\x1a\n" +
-	"\bcoalesce\x18\b \x01(\bR\bcoalesce\"X\n" +
+	"\bcoalesce\x18\b \x01(\bR\bcoalesce\x120\n" +
+	"\x11released_function\x18\t \x01(\rH\x00R\x10releasedFunction\x88\x01\x01B\x14\n" +
+	"\x12_released_function\"X\n" +
 	"\x04Step\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12(\n" +
@@ -1770,11 +1791,13 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\trun_count\x18\x04 \x01(\x04R\brunCount\x12\x19\n" +
 	"\bclock_ns\x18\x05 \x01(\x03R\aclockNs\x12\x19\n" +
 	"\bhas_hits\x18\x06 \x01(\bR\ahasHits\x12\x19\n" +
-	"\bhas_step\x18\a \x01(\bR\ahasStep\"Z\n" +
+	"\bhas_step\x18\a \x01(\bR\ahasStep\"\xa2\x01\n" +
 	"\vStopRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bclock_ns\x18\x03 \x01(\x03R\aclockNs\"&\n" +
+	"\bclock_ns\x18\x03 \x01(\x03R\aclockNs\x120\n" +
+	"\x11released_function\x18\x04 \x01(\rH\x00R\x10releasedFunction\x88\x01\x01B\x14\n" +
+	"\x12_released_function\"&\n" +
 	"\vStepBlocked\x12\x17\n" +
 	"\astep_id\x18\x01 \x01(\x04R\x06stepId\"\xd2\x01\n" +
 	"\x03Hit\x12\x0e\n" +
@@ -1978,6 +2001,8 @@ func file_allstop_v1_epoch_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
+	file_allstop_v1_epoch_proto_msgTypes[0].OneofWrappers = []any{}
+	file_allstop_v1_epoch_proto_msgTypes[3].OneofWrappers = []any{}
 	file_allstop_v1_epoch_proto_msgTypes[12].OneofWrappers = []any{
 		(*NodeRequest_Query)(nil),
 		(*NodeRequest_Messages)(nil),

@@ -32,6 +32,10 @@ func (m *Directive) CloneVT() *Directive {
 	r.Step = m.Step.CloneVT()
 	r.Breakpoints = m.Breakpoints.CloneVT()
 	r.Coalesce = m.Coalesce
+	if rhs := m.ReleasedFunction; rhs != nil {
+		tmpVal := *rhs
+		r.ReleasedFunction = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -93,6 +97,10 @@ func (m *StopRequest) CloneVT() *StopRequest {
 	r.Sequence = m.Sequence
 	r.Epoch = m.Epoch
 	r.ClockNs = m.ClockNs
+	if rhs := m.ReleasedFunction; rhs != nil {
+		tmpVal := *rhs
+		r.ReleasedFunction = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -506,6 +514,9 @@ func (this *Directive) EqualVT(that *Directive) bool {
 	if this.Coalesce != that.Coalesce {
 		return false
 	}
+	if p, q := this.ReleasedFunction, that.ReleasedFunction; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -591,6 +602,9 @@ func (this *StopRequest) EqualVT(that *StopRequest) bool {
 		return false
 	}
 	if this.ClockNs != that.ClockNs {
+		return false
+	}
+	if p, q := this.ReleasedFunction, that.ReleasedFunction; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1238,6 +1252,11 @@ func (m *Directive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedFunction != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReleasedFunction))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Coalesce {
 		i--
 		if m.Coalesce {
@@ -1451,6 +1470,11 @@ func (m *StopRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedFunction != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReleasedFunction))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ClockNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockNs))
@@ -2526,6 +2550,9 @@ func (m *Directive) SizeVT() (n int) {
 	if m.Coalesce {
 		n += 2
 	}
+	if m.ReleasedFunction != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReleasedFunction))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2594,6 +2621,9 @@ func (m *StopRequest) SizeVT() (n int) {
 	}
 	if m.ClockNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockNs))
+	}
+	if m.ReleasedFunction != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReleasedFunction))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3239,6 +3269,26 @@ func (m *Directive) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Coalesce = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFunction", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReleasedFunction = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3641,6 +3691,26 @@ func (m *StopRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFunction", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReleasedFunction = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

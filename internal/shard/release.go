@@ -1,5 +1,7 @@
 package shard
 
+import "slices"
+
 // pendingEnvelope is an envelope for peer, or the acknowledgement of one from peer, that waits for the record at index.
 type pendingEnvelope struct {
 	index             uint64
@@ -81,4 +83,9 @@ func (s *Shard) releaseEnvelopes() {
 		s.peers[id].listed = false
 		s.transmitEnvelopes(id)
 	}
+}
+
+// HasUnreleasedEnvelopes reports whether envelopes wait for a commit or for the gate.
+func (s *Shard) HasUnreleasedEnvelopes() bool {
+	return slices.ContainsFunc(s.pendingEnvelopes, func(pending pendingEnvelope) bool { return !pending.isAcknowledgement })
 }
