@@ -10,9 +10,6 @@ import (
 	"allstop/internal/limits"
 )
 
-// concurrentHashSize is the smallest chunk whose hashing takes longer than waking a goroutine to write it.
-const concurrentHashSize = 128 << 10
-
 var bufferPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 // copyChunks copies source to destination in writes of up to chunkSize bytes.
@@ -45,20 +42,13 @@ func newHashingWriter(destination io.Writer) *hashingWriter {
 	return &hashingWriter{destination: destination, hash: sha256.New()}
 }
 
-func (w *hashingWriter) Write(content []byte) (size int, err error) {
+func (w *hashingWriter) Write(content []byte) (int, error) {
 	w.size += int64(len(content))
 	if err := checkSize(w.size, limits.ArtifactSize); err != nil {
 		return 0, err
 	}
-	if len(content) < concurrentHashSize || w.destination == io.Discard {
-		w.hash.Write(content)
-		return w.destination.Write(content)
-	}
-	var writing sync.WaitGroup
-	writing.Go(func() { size, err = w.destination.Write(content) })
 	w.hash.Write(content)
-	writing.Wait()
-	return size, err
+	return w.destination.Write(content)
 }
 
 func (w *hashingWriter) getID() contentID {
