@@ -89,3 +89,50 @@ With the medians of the runs in `docs/artifacts.md`, and the slowest single step
 
 Small fetches miss the target. The cause of their fixed cost of about 0.6 ms was not profiled; the
 candidates are the goroutine switches of a gRPC stream, and creating, pinning and renaming the file.
+
+## Second round, on an otherwise idle machine
+
+32 virtual cores, eight node processes on one ext4 disk, `bench artifacts --nodes 8 --readers 8 --count 100`.
+Milliseconds, alternately before (b16269c) and after (a06f7cd). The limit is the slower of hashing and one write with `fsync`.
+
+| | Before | After | Limit |
+|---|---|---|---|
+| `read_artifact`, 4 KB | 0.87; 0.95; 0.90 | 0.82; 0.89; 0.89 | 0.003 |
+| `read_artifact`, 300 KB | 9.9; 9.3; 8.7 | 2.0; 2.3; 2.3 | 0.21 |
+| Input of a command, 300 MB | 2,472; 824; 913 | 481; 500; 493 | 205 |
+| Sync, 4 KB | 2.3; 2.9; 3.1 | 2.6; 2.6; 2.7 | 0.3 to 0.4 |
+| Sync, 300 KB | 10.2; 4.8; 4.5 | 5.0; 4.6; 5.3 | 0.6 to 0.7 |
+| Sync, 300 MB | 777; 622; 608 | 494; 512; 532 | 205 |
+
+**`read_artifact` no longer syncs inline.** Content above 64 KiB is not in the event log, so replay must
+be able to read it again. After a fetch from a live producer in another failure domain, two domains have
+it without `fsync`, which is what the event log itself offers. `Retain` then only raises the pin, and
+repair makes the replicas. In every other case it syncs. A bare fetch of 300 KB takes 1.8 ms, so this is
+nearly all of that row's gain.
+
+**A fetch writes to its reader too**, so an input is hashed once instead of twice. It was not timed
+alone; the two other changes to that path explain at most 80 of the 420 ms by which the median fell.
+
+Three changes were each removed from the final code in turn (`BenchmarkSync` and `BenchmarkCopyToFile`, 300 MB):
+
+| Variant | Sync | Input of a command | Verdict |
+|---|---|---|---|
+| All changes | 472; 436; 489 | 428; 502; 443 | |
+| Without writeback during the transfer | 723; 516; 496 | not affected: 564; 451; 453 | Kept: faster in all three pairs, 9% in the median |
+| With gRPC's pool, which clears 1 MiB for each chunk | 449; 447; 446 | 437; 497; 522 | No clear gain in time. Kept, since clearing had 7% of a profile's samples. |
+| Without hashing and writing each chunk concurrently | 659; 505; 418 | 584; 446; 439 | Removed; it is commit 671ef1c. A local copy of 100 MB did not gain either: 141; 122; 112 with it, 122; 131; 146 without. |
+
+The guess that hashing and writing bound a large transfer was wrong. The likely bound is TLS, which makes
+a system call for each record of 16 KiB on both sides; bare TLS took 327 to 377 ms on the busy machine.
+Writing several records in one call is the next thing to try.
+
+**Small fetches stay far from the limit.** In one process, 4 KB take 0.38 to 0.43 ms against 0.024 to 0.036 ms
+for a bare TLS round trip, and 300 KB take 1.8 to 2.0 ms against 0.33 to 0.45 ms. In a profile of 4 KB, creating
+the temporary file takes about half of the reader's CPU time: this ext4 searches past recently deleted inodes
+(`recently_deleted`). Chunks of 64 KiB, to overlap transfer and hashing, were slower for 300 KB on the busy
+machine: 3.6; 4.8; 4.7 against 3.2; 3.9; 4.3.
+
+**The upload of 30,000 files did not improve measurably.** Its profile is file system calls for 90,000
+replicas on one disk: `fsync` 15%, `open` 12%, `rename` 11%. One descriptor for a burst of pins saves two calls
+for each pin, but the busy machine hid any gain: unchanged, 15.3; 3.7; 5.8 s with it and 7.4; 4.2; 14.0 s without.
+Small synced artifacts would need pack files, with one write and one `fsync` for a batch.
