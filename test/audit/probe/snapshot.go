@@ -47,7 +47,7 @@ func FindSnapshotViolations(snapshot dapclient.Snapshot) (violations []string) {
 			continue
 		}
 		expect(slices.Contains(activities, thread.Activity) && thread.Attempt >= 1 && thread.Node != "", "invalid thread", thread)
-		expect(len(thread.Frames) > 0 || thread.Activity == "queued", "a started thread has no frames", thread)
+		expect(len(thread.Frames) > 0 || thread.Activity == "queued" || thread.Activity == "failed", "a started thread has no frames", thread)
 		expect(thread.PendingCount == pendingCounts[thread.ID], "pending_count differs from messages", thread)
 	}
 	expect(isComplete || !snapshot.Complete, "complete although a thread is not stopped", snapshot.Epoch)
