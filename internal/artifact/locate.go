@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"allstop/internal/pb"
 )
 
@@ -13,9 +15,16 @@ const (
 	predictionTimeout = time.Second
 	// locateTimeout bounds one Locate call in a search of all nodes, which then repeats it.
 	locateTimeout = 5 * time.Second
+	// likelyHolderTimeout is how long a search waits for live nodes that should have a copy before it
+	// asks all the others. When the pool is slow, such searches on every node would overwhelm it.
+	likelyHolderTimeout = 8 * time.Second
+	// maxSearchCallCount bounds the Locate calls of one process's searches of all nodes.
+	maxSearchCallCount = 8
 	// lossGracePeriod delays a loss report if the pool view itself is doubtful; see isLossDoubtful.
 	lossGracePeriod = 10 * time.Second
 )
+
+var searchCallSlots = semaphore.NewWeighted(maxSearchCallCount)
 
 // holder is a node that has an acceptable copy.
 type holder struct {
@@ -49,7 +58,20 @@ func (s *search) askPredicted(ctx context.Context) {
 			}
 		}
 	}
-	s.askMembers(ctx, questions, predictionTimeout)
+	s.askMembers(ctx, questions, predictionTimeout, nil)
+}
+
+// askLikely asks the node called hint and those where replicas belong, until the search is complete,
+// each has answered or is dead, or likelyHolderTimeout has passed. The search has one digest.
+func (s *search) askLikely(ctx context.Context, hint string) {
+	view := s.remote.getView()
+	questions := map[*member][]int{}
+	for _, m := range append(view.selectReplicas(s.digests[0], (*member).acceptsReplicas), view.membersByName[hint]) {
+		if m != nil && !m.isDead() {
+			questions[m] = []int{0}
+		}
+	}
+	s.askMembers(ctx, questions, likelyHolderTimeout, nil)
 }
 
 // askAll returns once the search is complete, or at least two nodes and every node that is not
@@ -77,7 +99,7 @@ func (s *search) askAll(ctx context.Context) error {
 				return err
 			}
 		}
-		for _, m := range s.askMembers(ctx, questions, locateTimeout) {
+		for _, m := range s.askMembers(ctx, questions, locateTimeout, searchCallSlots) {
 			answered[computeFingerprint(m)] = true
 		}
 	}
@@ -85,19 +107,29 @@ func (s *search) askAll(ctx context.Context) error {
 }
 
 // askMembers asks each member about the digests with the given indexes, until the search is
-// complete. It returns the members that answered.
-func (s *search) askMembers(ctx context.Context, questions map[*member][]int, timeout time.Duration) (answered []*member) {
+// complete. It returns the members that answered. Each call holds one of slots, unless that is nil,
+// and has timeout from then on.
+func (s *search) askMembers(ctx context.Context, questions map[*member][]int, timeout time.Duration, slots *semaphore.Weighted) (answered []*member) {
 	type answer struct {
 		source   *member
 		response *pb.LocateResponse
 		path     route
 		err      error
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan answer, len(questions))
 	for m, indexes := range questions {
 		go func() {
+			if slots != nil {
+				if err := slots.Acquire(ctx, 1); err != nil {
+					answers <- answer{err: err}
+					return
+				}
+				defer slots.Release(1)
+			}
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
 			digests := make([][]byte, len(indexes))
 			for position, index := range indexes {
 				digests[position] = s.digests[index][:]
@@ -136,6 +168,7 @@ func (r *Remote) findHolder(ctx context.Context, id contentID, hint string) (rou
 	for startTime := time.Now(); ; {
 		s := &search{remote: r, digests: []digest{id.digest}, buildLimit: 1,
 			accept: func(_ int, location *pb.ArtifactLocation) bool { return location.GetSize() == id.size }}
+		s.askLikely(ctx, hint)
 		if err := s.askAll(ctx); err != nil {
 			return route{}, err
 		}

@@ -315,3 +315,17 @@ func TestRepairConvergesAfterEachSingleFailure(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairWaitsWhileManyNodesAreSilent(t *testing.T) {
+	pool := newTestPool(100, 100)
+	pool.placeThreads(nil, 100)
+	for _, node := range pool.nodes[:9] {
+		node.Health = healthDead
+	}
+	plan := pool.repairShards(false)
+	require.Empty(t, plan.changed)
+	require.Equal(t, "waiting for 9 nodes that fell silent together", plan.waitingReason)
+
+	pool.now = pool.now.Add(massSilenceTimeout)
+	require.NotEmpty(t, pool.repairShards(false).changed)
+}

@@ -33,8 +33,9 @@ const (
 	// The bulk link has heartbeats only to detect its own failure. They can queue behind large frames.
 	bulkHeartbeatInterval = 5 * time.Second
 	bulkSilenceTimeout    = 20 * time.Second
-	// handshakeTimeout bounds the dialling of a link, and the wait for its first frame.
-	handshakeTimeout = 3 * time.Second
+	// handshakeTimeout bounds the dialling of a link, and the wait for its first frame. An
+	// overloaded node that gave up sooner would only start the same work again.
+	handshakeTimeout = 8 * time.Second
 )
 
 // silenceTimer measures the time for which a reader has waited for a frame.

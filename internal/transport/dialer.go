@@ -35,6 +35,7 @@ type Dialer struct {
 	credentials *identity.Credentials
 	connections *connectionSet
 	dialSocket  func(ctx context.Context, network, address string) (net.Conn, error)
+	dialSlots   chan struct{}
 
 	mutex   sync.Mutex
 	clients map[Target]*grpc.ClientConn // Nil once closed.
@@ -46,6 +47,7 @@ func NewDialer(credentials *identity.Credentials) *Dialer {
 		credentials: credentials,
 		connections: newConnectionSet(credentials),
 		dialSocket:  (&net.Dialer{Timeout: connectTimeout, KeepAliveConfig: tcpKeepAlive}).DialContext,
+		dialSlots:   make(chan struct{}, maxDialCount),
 		clients:     map[Target]*grpc.ClientConn{},
 	}
 }
@@ -73,6 +75,13 @@ func (d *Dialer) dialService(ctx context.Context, target Target, service string)
 }
 
 func (d *Dialer) dialProtocol(ctx context.Context, target Target, protocol string) (*connection, error) {
+	if !isUrgent(protocol) {
+		release, err := d.acquireDialSlot(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("wait to dial %s: %w", target.Address, err)
+		}
+		defer release()
+	}
 	socket, err := d.dialSocket(ctx, "tcp", target.Address)
 	if err != nil {
 		return nil, err

@@ -212,6 +212,10 @@ func (m *Mesh) deliverFrame(from *pb.Peer, protocol Protocol, payload []byte) {
 func (m *Mesh) probeRelays(to *pb.Peer) {
 	var linked, others []*pb.Peer
 	relays := m.listRelays()
+	if !slices.ContainsFunc(relays, func(live *pb.Peer) bool { return live.Name == to.Name }) {
+		// The controllers do not hear the node either.
+		return
+	}
 	for _, index := range rand.Perm(len(relays)) {
 		relay := relays[index]
 		if relay.Name == to.Name || relay.Name == m.self.Name {

@@ -1,0 +1,36 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Hundreds of handshakes at once keep a small node from its heartbeats. It is then declared dead,
+// and the recovery causes more handshakes everywhere. journal/overload.md describes that collapse.
+const (
+	// maxDialCount bounds the handshakes in progress, other than those of node sessions and Raft.
+	maxDialCount = 16
+	// dialSlotTimeout frees the slot of a dial to a silent peer, which uses no processor time.
+	dialSlotTimeout = 500 * time.Millisecond
+)
+
+// isUrgent reports whether dials of protocol bypass the limit, because liveness depends on them.
+func isUrgent(protocol string) bool {
+	return protocol != formatProtocol(ProtocolVersion, grpcService) && protocol != formatProtocol(ProtocolVersion, LanePeer.String())
+}
+
+// acquireDialSlot waits, in order of arrival, until a handshake may start.
+func (d *Dialer) acquireDialSlot(ctx context.Context) (release func(), err error) {
+	select {
+	case d.dialSlots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	free := sync.OnceFunc(func() { <-d.dialSlots })
+	timer := time.AfterFunc(dialSlotTimeout, free)
+	return func() {
+		timer.Stop()
+		free()
+	}, nil
+}
