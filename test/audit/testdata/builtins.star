@@ -56,6 +56,7 @@ def return_range():
 def spawn_nested():
     def nested():
         pass
+
     spawn_thread(nested)
 
 def append_one(values):
