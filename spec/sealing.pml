@@ -64,7 +64,7 @@ inline openLog(state) {
 	host.isActive = false
 }
 
-/* shardHost.surrender. */
+/* shardHost.releaseOwnership. */
 inline closeHost() {
 	if
 	:: host.source == 0 ->
@@ -168,7 +168,7 @@ inline applyShard() {
 #define REQUIRED_SEAL_COUNT BACKUPS
 #endif
 
-/* Service.Recover. The backups are symmetric, so the model seals them in a fixed order. */
+/* Service.RecoverLog. The backups are symmetric, so the model seals them in a fixed order. */
 #define sourceCopy logs[host.source].copies[host.sealedCount]
 inline sealCopy() {
 	sourceCopy.isSealed = true;
@@ -176,7 +176,7 @@ inline sealCopy() {
 	host.sealedCount++
 }
 
-/* shardHost.recover. */
+/* shardHost.recoverState. */
 inline restoreShard() {
 	host.obsoleteLogs = BIT(host.source);
 	openLog(host.longest);

@@ -16,7 +16,6 @@
 package artifact
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -111,15 +110,6 @@ func (id contentID) checkMatch(actual contentID) error {
 func estimateTransferTime(size int64) time.Duration {
 	const bytesPerMillisecond = 50_000
 	return time.Duration(size/bytesPerMillisecond) * time.Millisecond
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func newLostError(name digest) error {

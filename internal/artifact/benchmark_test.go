@@ -52,14 +52,14 @@ func benchmarkOperation(b *testing.B, c *testCluster, content []byte, operation 
 func BenchmarkSync(b *testing.B) {
 	benchmarkSizes(b, func(b *testing.B, content []byte) {
 		c := startCluster(b, 3)
-		benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error { return c.nodes[0].Sync(c.ctx, testBuild, ref) })
+		benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error { return c.nodes[0].SyncArtifact(c.ctx, testBuild, ref) })
 	})
 }
 
 func BenchmarkFetch(b *testing.B) {
 	benchmarkSizes(b, func(b *testing.B, content []byte) {
 		c := startCluster(b, 3)
-		benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error { return c.nodes[1].Fetch(c.ctx, testBuild, ref) })
+		benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error { return c.nodes[1].FetchArtifact(c.ctx, testBuild, ref) })
 	})
 }
 
@@ -78,7 +78,7 @@ func BenchmarkFetchBy300Readers(b *testing.B) {
 	benchmarkOperation(b, c, content, func(ref *pb.ArtifactRef) error {
 		var group errgroup.Group
 		for _, n := range c.nodes[1:] {
-			group.Go(func() error { return n.Fetch(c.ctx, testBuild, ref) })
+			group.Go(func() error { return n.FetchArtifact(c.ctx, testBuild, ref) })
 		}
 		return group.Wait()
 	})

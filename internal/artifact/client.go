@@ -30,10 +30,10 @@ const (
 	reuseSize = 32 << 10
 )
 
-// Download writes the artifact with digest to path, through a gateway, and creates the parent
+// DownloadFile writes the artifact with digest to path, through a gateway, and creates the parent
 // directories. The file appears atomically, after verification. The error has the gRPC code
 // NOT_FOUND if no build that the user may read has the artifact.
-func Download(ctx context.Context, connection grpc.ClientConnInterface, digest []byte, path string, executable bool) error {
+func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, digest []byte, path string, executable bool) error {
 	expected, err := parseDigest(digest)
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func Download(ctx context.Context, connection grpc.ClientConnInterface, digest [
 	return nil
 }
 
-// Source is content for Upload.
+// Source is content for UploadSources.
 type Source struct {
 	// Name identifies the source in errors.
 	Name     string
@@ -76,10 +76,10 @@ type Source struct {
 	Open     func() (io.ReadCloser, error)
 }
 
-// Upload syncs sources, through a gateway, for the build that uploadID reserves. It sends only
+// UploadSources syncs sources, through a gateway, for the build that uploadID reserves. It sends only
 // what the pool lacks, so it may be repeated after the gRPC code UNAVAILABLE. It returns ErrCorrupt
 // if the content of a source does not match its reference.
-func Upload(ctx context.Context, connection grpc.ClientConnInterface, uploadID string, sources []Source) error {
+func UploadSources(ctx context.Context, connection grpc.ClientConnInterface, uploadID string, sources []Source) error {
 	u := &uploader{pb.NewArtifactGatewayServiceClient(connection), uploadID}
 	var distinct []Source
 	var totalSize int64

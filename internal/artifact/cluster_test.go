@@ -131,7 +131,7 @@ func (n *testNode) syncFile(file *os.File) error {
 func (n *testNode) startMaintenance() {
 	ctx, cancel := context.WithCancel(n.cluster.ctx)
 	var running sync.WaitGroup
-	running.Go(func() { n.Run(ctx) })
+	running.Go(func() { n.RunMaintenance(ctx) })
 	stopServer := n.stop
 	n.stop = func() { cancel(); stopServer(); running.Wait() }
 	n.cluster.t.Cleanup(n.stop)
@@ -212,20 +212,20 @@ func generateContent(seed uint64, size int) []byte {
 }
 
 func (n *testNode) putContent(content []byte) *pb.ArtifactRef {
-	ref, err := n.Put(testBuild, bytes.NewReader(content), false)
+	ref, err := n.PutContent(testBuild, bytes.NewReader(content), false)
 	require.NoError(n.cluster.t, err)
 	return ref
 }
 
 func (n *testNode) syncContent(content []byte) *pb.ArtifactRef {
 	ref := n.putContent(content)
-	require.NoError(n.cluster.t, n.Sync(n.cluster.ctx, testBuild, ref))
+	require.NoError(n.cluster.t, n.SyncArtifact(n.cluster.ctx, testBuild, ref))
 	return ref
 }
 
 func (n *testNode) requireContent(ref *pb.ArtifactRef, expected []byte) {
 	n.cluster.t.Helper()
-	content, err := n.Read(n.cluster.ctx, testBuild, ref)
+	content, err := n.ReadArtifact(n.cluster.ctx, testBuild, ref)
 	require.NoError(n.cluster.t, err)
 	require.True(n.cluster.t, bytes.Equal(expected, content), "content differs")
 }
@@ -239,7 +239,7 @@ func (n *testNode) hasIntactFile(ref *pb.ArtifactRef) bool {
 	return err == nil && computeID(content).digest == digest(ref.GetDigest())
 }
 
-// hasDurableFile judges by the files and the recorded fsync calls, not by the store's index.
+// hasDurableFile checks the files and the recorded fsync calls, not by the store's index.
 func (n *testNode) hasDurableFile(ref *pb.ArtifactRef, build uint64) bool {
 	pinPath := newPinLog(n.store.disk, build).path
 	for _, path := range []string{n.getPath(ref), filepath.Dir(n.getPath(ref)), pinPath, filepath.Dir(pinPath)} {

@@ -59,7 +59,7 @@ func TestLossIsReportedOnlyAfterEveryLiveNodeAnswered(t *testing.T) {
 	c := startCluster(t, 4)
 	ref := c.nodes[0].putContent(generateContent(1, 100))
 	c.nodes[0].stop()
-	result := requireBlocked(t, 2*time.Second, func() error { return c.nodes[1].Fetch(c.ctx, testBuild, ref) })
+	result := requireBlocked(t, 2*time.Second, func() error { return c.nodes[1].FetchArtifact(c.ctx, testBuild, ref) })
 	c.nodes[0].declareDead()
 	require.ErrorIs(t, <-result, ErrLost)
 }
@@ -69,7 +69,7 @@ func TestWrongDeathVerdictLosesNothing(t *testing.T) {
 	c := startCluster(t, 3)
 	content := generateContent(1, 100)
 	ref := c.nodes[0].putContent(content)
-	require.NoError(t, c.nodes[1].Fetch(c.ctx, testBuild, c.nodes[0].putContent(nil)))
+	require.NoError(t, c.nodes[1].FetchArtifact(c.ctx, testBuild, c.nodes[0].putContent(nil)))
 	c.nodes[0].declareDead()
 	c.nodes[1].requireContent(ref, content)
 }
@@ -78,7 +78,7 @@ func TestFetchWaitsForRestartingPool(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5)
 	content := generateContent(1, 100<<10)
-	ref, err := c.newRemote().Write(c.ctx, testBuild, content)
+	ref, err := c.newRemote().WriteArtifact(c.ctx, testBuild, content)
 	require.NoError(t, err)
 	holder := c.listHolders(ref, testBuild)[0]
 	var reader *testNode
@@ -90,7 +90,7 @@ func TestFetchWaitsForRestartingPool(t *testing.T) {
 			reader = n
 		}
 	}
-	result := requireBlocked(t, time.Second, func() error { return reader.Fetch(c.ctx, testBuild, ref) })
+	result := requireBlocked(t, time.Second, func() error { return reader.FetchArtifact(c.ctx, testBuild, ref) })
 	holder.restartNode(holder.directory)
 	require.NoError(t, <-result)
 }
@@ -104,7 +104,7 @@ func TestFetchContinuesThroughThirdNodeAfterLinkGoesSilent(t *testing.T) {
 			c.limitLink(c.nodes[1].name, c.nodes[0], byteLimit)
 			content := generateContent(1, 3<<20)
 			c.nodes[1].requireContent(c.nodes[0].putContent(content), content)
-			_, err := c.nodes[1].Read(c.ctx, testBuild, computeID([]byte("never stored")).newRef(""))
+			_, err := c.nodes[1].ReadArtifact(c.ctx, testBuild, computeID([]byte("never stored")).newRef(""))
 			require.ErrorIs(t, err, ErrLost)
 		})
 	}
@@ -117,7 +117,7 @@ func TestConcurrentFetchesAreMerged(t *testing.T) {
 	c.nodes[1].freeSize.Store(ref.GetSize() + 4096)
 	var group errgroup.Group
 	for build := range uint64(20) {
-		group.Go(func() error { return c.nodes[1].Fetch(c.ctx, build, ref) })
+		group.Go(func() error { return c.nodes[1].FetchArtifact(c.ctx, build, ref) })
 	}
 	require.NoError(t, group.Wait())
 	c.nodes[1].store.visitObject(digest(ref.GetDigest()), func(o *object) { require.Len(t, o.pins, 20) })
@@ -129,8 +129,8 @@ func TestCancelledFetchDoesNotFailMergedOne(t *testing.T) {
 	ref := c.nodes[0].putContent(generateContent(1, 100))
 	c.nodes[0].stop()
 	ctx, cancel := context.WithCancel(c.ctx)
-	first := requireBlocked(t, 200*time.Millisecond, func() error { return c.nodes[1].Fetch(ctx, testBuild, ref) })
-	second := requireBlocked(t, 200*time.Millisecond, func() error { return c.nodes[1].Fetch(c.ctx, testBuild, ref) })
+	first := requireBlocked(t, 200*time.Millisecond, func() error { return c.nodes[1].FetchArtifact(ctx, testBuild, ref) })
+	second := requireBlocked(t, 200*time.Millisecond, func() error { return c.nodes[1].FetchArtifact(c.ctx, testBuild, ref) })
 	cancel()
 	require.ErrorIs(t, <-first, context.Canceled)
 	c.nodes[0].restartNode(c.nodes[0].directory)
@@ -142,13 +142,13 @@ func TestReadersOfOneArtifactFormTree(t *testing.T) {
 	c := startCluster(t, 16)
 	ref := c.nodes[0].putContent(generateContent(1, 1<<20))
 	for _, n := range c.nodes[1 : 1+fanOut] {
-		require.NoError(t, n.Fetch(c.ctx, testBuild, ref))
+		require.NoError(t, n.FetchArtifact(c.ctx, testBuild, ref))
 	}
 	// A reader that is served by the producer from now on makes it discard this copy.
 	c.nodes[0].corruptFile(ref)
 	var group errgroup.Group
 	for _, n := range c.nodes[1+fanOut:] {
-		group.Go(func() error { return n.Fetch(c.ctx, testBuild, ref) })
+		group.Go(func() error { return n.FetchArtifact(c.ctx, testBuild, ref) })
 	}
 	require.NoError(t, group.Wait())
 	require.FileExists(t, c.nodes[0].getPath(ref))
@@ -169,7 +169,7 @@ func TestRedirectToFailedReaderFallsBack(t *testing.T) {
 func TestExecutableRunsWhileOtherGoroutinesFork(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	ref, err := c.nodes[0].Put(testBuild, bytes.NewReader([]byte("#!/bin/sh\n")), true)
+	ref, err := c.nodes[0].PutContent(testBuild, bytes.NewReader([]byte("#!/bin/sh\n")), true)
 	require.NoError(t, err)
 	directory := t.TempDir()
 	var group errgroup.Group
@@ -191,10 +191,10 @@ func TestInvalidReferencesAreRefused(t *testing.T) {
 	c := startCluster(t, 3)
 	n := c.nodes[0]
 	ref := n.putContent([]byte("abc"))
-	require.ErrorContains(t, n.Fetch(c.ctx, testBuild, &pb.ArtifactRef{Digest: []byte("short")}), "digest has 5 bytes, expected 32")
-	require.ErrorContains(t, n.Sync(c.ctx, testBuild, &pb.ArtifactRef{Digest: ref.GetDigest(), Size: -1}), "size is -1 bytes")
-	_, err := n.Read(c.ctx, testBuild, &pb.ArtifactRef{Digest: ref.GetDigest(), Size: limits.ReadSize + 1})
+	require.ErrorContains(t, n.FetchArtifact(c.ctx, testBuild, &pb.ArtifactRef{Digest: []byte("short")}), "digest has 5 bytes, expected 32")
+	require.ErrorContains(t, n.SyncArtifact(c.ctx, testBuild, &pb.ArtifactRef{Digest: ref.GetDigest(), Size: -1}), "size is -1 bytes")
+	_, err := n.ReadArtifact(c.ctx, testBuild, &pb.ArtifactRef{Digest: ref.GetDigest(), Size: limits.ReadSize + 1})
 	require.ErrorContains(t, err, "the limit is 67108864")
-	require.ErrorIs(t, n.Fetch(c.ctx, testBuild, &pb.ArtifactRef{Digest: ref.GetDigest(), Size: 2}), ErrLost)
+	require.ErrorIs(t, n.FetchArtifact(c.ctx, testBuild, &pb.ArtifactRef{Digest: ref.GetDigest(), Size: 2}), ErrLost)
 	require.True(t, n.hasIntactFile(ref))
 }

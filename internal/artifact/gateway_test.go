@@ -65,7 +65,7 @@ func TestUploadIsSyncedIncrementalAndPrivate(t *testing.T) {
 		sources = append(sources, newSource(generateContent(1, size), &openCount))
 	}
 	requireUpload := func(connection *grpc.ClientConn, build uint64, expectedOpenCount int) {
-		require.NoError(t, Upload(c.ctx, connection, strconv.FormatUint(build, 10), slices.Concat(sources, sources)))
+		require.NoError(t, UploadSources(c.ctx, connection, strconv.FormatUint(build, 10), slices.Concat(sources, sources)))
 		require.EqualValues(t, expectedOpenCount, openCount.Swap(0))
 		for _, source := range sources {
 			require.GreaterOrEqual(t, len(c.listHolders(source.Artifact, build)), 2)
@@ -76,8 +76,8 @@ func TestUploadIsSyncedIncrementalAndPrivate(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "directory", "output")
 	for _, source := range sources {
-		require.Equal(t, codes.NotFound, status.Code(Download(c.ctx, bob, source.Artifact.GetDigest(), path, false)))
-		require.NoError(t, Download(c.ctx, alice, source.Artifact.GetDigest(), path, true))
+		require.Equal(t, codes.NotFound, status.Code(DownloadFile(c.ctx, bob, source.Artifact.GetDigest(), path, false)))
+		require.NoError(t, DownloadFile(c.ctx, alice, source.Artifact.GetDigest(), path, true))
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, source.Artifact.GetDigest(), computeID(content).newRef("").GetDigest())
@@ -105,10 +105,10 @@ func TestDigestAloneGrantsNoAccess(t *testing.T) {
 	encoded, err := (&pb.WorkspaceManifest{Files: []*pb.WorkspaceFile{{Path: "a", Artifact: private}}}).MarshalVT()
 	require.NoError(t, err)
 	manifest := newSource(encoded, new(atomic.Int32))
-	require.NoError(t, Upload(c.ctx, bob, "100", []Source{manifest}))
+	require.NoError(t, UploadSources(c.ctx, bob, "100", []Source{manifest}))
 	remote := c.newRemote()
 	require.ErrorContains(t, remote.CheckWorkspace(c.ctx, 100, manifest.Artifact), "was not uploaded for this build")
-	require.NoError(t, Upload(c.ctx, bob, "100", []Source{newSource([]byte("private"), new(atomic.Int32))}))
+	require.NoError(t, UploadSources(c.ctx, bob, "100", []Source{newSource([]byte("private"), new(atomic.Int32))}))
 	require.NoError(t, remote.CheckWorkspace(c.ctx, 100, manifest.Artifact))
 }
 
@@ -135,8 +135,8 @@ func TestRepeatedUploadAvoidsFailedNode(t *testing.T) {
 		}
 	}
 	alice := c.connectAs(identity.RoleUser, "alice", c.startGateway())
-	require.Equal(t, codes.Unavailable, status.Code(Upload(c.ctx, alice, "1", []Source{source})))
-	require.NoError(t, Upload(c.ctx, alice, "1", []Source{source}))
+	require.Equal(t, codes.Unavailable, status.Code(UploadSources(c.ctx, alice, "1", []Source{source})))
+	require.NoError(t, UploadSources(c.ctx, alice, "1", []Source{source}))
 }
 
 func TestEveryMethodChecksRole(t *testing.T) {

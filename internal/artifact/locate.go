@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	likelyHolderTimeout = 8 * time.Second
 	// maxSearchCallCount bounds the Locate calls of one process's searches of all nodes.
 	maxSearchCallCount = 8
-	// lossGracePeriod delays a loss report if the pool view itself is doubtful; see isLossDoubtful.
+	// lossGracePeriod delays a loss report if the pool view itself is uncertain; see isLossUncertain.
 	lossGracePeriod = 10 * time.Second
 )
 
@@ -50,28 +51,28 @@ func (s *search) isComplete() bool { return len(s.holders) == len(s.digests) }
 // askPredicted asks the nodes where replicas belong, for at most predictionTimeout.
 func (s *search) askPredicted(ctx context.Context) {
 	view := s.remote.getView()
-	questions := map[*member][]int{}
+	queries := map[*member][]int{}
 	for index, name := range s.digests {
 		for _, m := range view.selectReplicas(name, (*member).acceptsReplicas) {
 			if s.remote.isResponsive(m) {
-				questions[m] = append(questions[m], index)
+				queries[m] = append(queries[m], index)
 			}
 		}
 	}
-	s.askMembers(ctx, questions, predictionTimeout, nil)
+	s.queryMembers(ctx, queries, predictionTimeout, nil)
 }
 
 // askLikely asks the node called hint and those where replicas belong, until the search is complete,
 // each has answered or is dead, or likelyHolderTimeout has passed. The search has one digest.
 func (s *search) askLikely(ctx context.Context, hint string) {
 	view := s.remote.getView()
-	questions := map[*member][]int{}
+	queries := map[*member][]int{}
 	for _, m := range append(view.selectReplicas(s.digests[0], (*member).acceptsReplicas), view.membersByName[hint]) {
 		if m != nil && !m.isDead() {
-			questions[m] = []int{0}
+			queries[m] = []int{0}
 		}
 	}
-	s.askMembers(ctx, questions, likelyHolderTimeout, nil)
+	s.queryMembers(ctx, queries, likelyHolderTimeout, nil)
 }
 
 // askAll returns once the search is complete, or at least two nodes and every node that is not
@@ -85,31 +86,31 @@ func (s *search) askAll(ctx context.Context) error {
 				indexes = append(indexes, index)
 			}
 		}
-		questions := map[*member][]int{}
+		queries := map[*member][]int{}
 		for _, m := range s.remote.getView().members {
 			if !answered[computeFingerprint(m)] && (isFirstRound || !m.isDead()) {
-				questions[m] = indexes
+				queries[m] = indexes
 			}
 		}
-		if len(questions) == 0 && len(answered) >= 2 {
+		if len(queries) == 0 && len(answered) >= 2 {
 			return nil
 		}
 		if !isFirstRound {
-			if err := sleepContext(ctx, retryInterval); err != nil {
-				return err
+			if !wakeup.SleepFor(ctx, retryInterval) {
+				return ctx.Err()
 			}
 		}
-		for _, m := range s.askMembers(ctx, questions, locateTimeout, searchCallSlots) {
+		for _, m := range s.queryMembers(ctx, queries, locateTimeout, searchCallSlots) {
 			answered[computeFingerprint(m)] = true
 		}
 	}
 	return nil
 }
 
-// askMembers asks each member about the digests with the given indexes, until the search is
+// queryMembers asks each member about the digests with the given indexes, until the search is
 // complete. It returns the members that answered. Each call holds one of slots, unless that is nil,
 // and has timeout from then on.
-func (s *search) askMembers(ctx context.Context, questions map[*member][]int, timeout time.Duration, slots *semaphore.Weighted) (answered []*member) {
+func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, timeout time.Duration, slots *semaphore.Weighted) (answered []*member) {
 	type answer struct {
 		source   *member
 		response *pb.LocateResponse
@@ -118,8 +119,8 @@ func (s *search) askMembers(ctx context.Context, questions map[*member][]int, ti
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan answer, len(questions))
-	for m, indexes := range questions {
+	answers := make(chan answer, len(queries))
+	for m, indexes := range queries {
 		go func() {
 			if slots != nil {
 				if err := slots.Acquire(ctx, 1); err != nil {
@@ -144,13 +145,13 @@ func (s *search) askMembers(ctx context.Context, questions map[*member][]int, ti
 	if s.holders == nil {
 		s.holders = map[int]holder{}
 	}
-	for range questions {
+	for range queries {
 		next := <-answers
 		if next.err != nil {
 			continue
 		}
 		answered = append(answered, next.source)
-		indexes := questions[next.source]
+		indexes := queries[next.source]
 		for _, location := range next.response.GetLocations() {
 			if position := int(location.GetIndex()); position < len(indexes) && s.accept(indexes[position], location) {
 				s.holders[indexes[position]] = holder{next.path, location.GetSize()}
@@ -175,19 +176,19 @@ func (r *Remote) findHolder(ctx context.Context, id contentID, hint string) (rou
 		if s.isComplete() {
 			return s.holders[0].path, nil
 		}
-		if !isLossDoubtful(r.getView(), id.digest, hint) || time.Since(startTime) > lossGracePeriod {
+		if !isLossUncertain(r.getView(), id.digest, hint) || time.Since(startTime) > lossGracePeriod {
 			lostArtifacts.Inc()
 			return route{}, newLostError(id.digest)
 		}
-		if err := sleepContext(ctx, 10*retryInterval); err != nil {
-			return route{}, err
+		if !wakeup.SleepFor(ctx, 10*retryInterval) {
+			return route{}, ctx.Err()
 		}
 	}
 }
 
-// isLossDoubtful reports whether the producing node may be newer than view, or two likely holders
+// isLossUncertain reports whether the producing node may be newer than view, or two likely holders
 // are dead at once, as while a whole pool restarts.
-func isLossDoubtful(view *poolView, name digest, hint string) bool {
+func isLossUncertain(view *poolView, name digest, hint string) bool {
 	likely := view.selectReplicas(name, func(*member) bool { return true })
 	if hint != "" {
 		producer := view.membersByName[hint]

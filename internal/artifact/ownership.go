@@ -14,7 +14,7 @@ func (r *Remote) CheckWorkspace(ctx context.Context, build uint64, manifest *pb.
 	if err := r.checkPinned(ctx, build, manifest); err != nil {
 		return convertToStatus(err)
 	}
-	encoded, err := r.Read(ctx, build, manifest)
+	encoded, err := r.ReadArtifact(ctx, build, manifest)
 	if err != nil {
 		return convertToStatus(err)
 	}

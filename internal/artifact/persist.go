@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -79,7 +80,7 @@ func (s *Service) obtainCopy(ctx context.Context, id contentID, replica *pb.Arti
 		if id.size > inlineSize {
 			defer s.startWriteback(id)()
 		}
-		return s.Fetch(ctx, build, replica.GetArtifact())
+		return s.FetchArtifact(ctx, build, replica.GetArtifact())
 	}
 	err := s.verifyLocalCopy(id, build)
 	if errors.Is(err, errAbsent) {
@@ -94,7 +95,7 @@ func (s *Service) startWriteback(id contentID) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		requestWriteback(s.store.disk.getObjectPath(id.digest))
-		for sleepContext(ctx, writebackInterval) == nil {
+		for wakeup.SleepFor(ctx, writebackInterval) {
 			if temporary := s.fetches.findTemporary(id); temporary != nil {
 				requestWriteback(temporary.file.Name())
 			}

@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// pinKind says why a build pins a copy. A pin only changes to a higher kind.
+// pinKind explains why a build pins a copy. A pin only changes to a higher kind.
 type pinKind uint8
 
 const (

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -61,8 +62,8 @@ func (r *Remote) readContent(ctx context.Context, id contentID, options readOpti
 			return path.target, read.writeError
 		}
 		read.stallTimeout = min(2*read.stallTimeout, maxStallTimeout)
-		if err := sleepContext(ctx, retryInterval); err != nil {
-			return nil, err
+		if !wakeup.SleepFor(ctx, retryInterval) {
+			return nil, ctx.Err()
 		}
 	}
 }

@@ -29,8 +29,8 @@ func NewRemote(dialer *transport.Dialer, pool Pool) *Remote {
 	return &Remote{dialer: dialer, pool: pool}
 }
 
-// Write stores content, of up to limits.ReadSize bytes, and syncs it for build.
-func (r *Remote) Write(ctx context.Context, build uint64, content []byte) (*pb.ArtifactRef, error) {
+// WriteArtifact stores content, of up to limits.ReadSize bytes, and syncs it for build.
+func (r *Remote) WriteArtifact(ctx context.Context, build uint64, content []byte) (*pb.ArtifactRef, error) {
 	if err := checkSize(int64(len(content)), limits.ReadSize); err != nil {
 		return nil, err
 	}
@@ -41,8 +41,8 @@ func (r *Remote) Write(ctx context.Context, build uint64, content []byte) (*pb.A
 	return ref, nil
 }
 
-// Read returns the verified content of ref, of up to limits.ReadSize bytes. It adds no pin.
-func (r *Remote) Read(ctx context.Context, _ uint64, ref *pb.ArtifactRef) ([]byte, error) {
+// ReadArtifact returns the verified content of ref, of up to limits.ReadSize bytes. It adds no pin.
+func (r *Remote) ReadArtifact(ctx context.Context, _ uint64, ref *pb.ArtifactRef) ([]byte, error) {
 	id, buffer, err := prepareRead(ref)
 	if err != nil {
 		return nil, err
@@ -68,8 +68,8 @@ func prepareRead(ref *pb.ArtifactRef) (contentID, *bytes.Buffer, error) {
 	return id, bytes.NewBuffer(make([]byte, 0, id.size)), nil
 }
 
-// Sync returns once two failure domains hold ref durably for build. It is cheap when repeated.
-func (r *Remote) Sync(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+// SyncArtifact returns once two failure domains hold ref durably for build. It is cheap when repeated.
+func (r *Remote) SyncArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
 	if err != nil {
 		return err

@@ -80,7 +80,7 @@ func TestDrainingMovesFlushedArtifacts(t *testing.T) {
 	}
 }
 
-func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
+func TestScrubFindsDamageInUnreadFiles(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.startMaintenance()
@@ -107,8 +107,8 @@ func TestCollectionTakesOnlyWhatNoBuildPins(t *testing.T) {
 	c := startCluster(t, 3)
 	c.startMaintenance()
 	refs := syncMany(c.nodes[0], 3)
-	require.NoError(t, c.nodes[1].Sync(c.ctx, otherBuild, refs[1]))
-	require.NoError(t, c.nodes[2].Fetch(c.ctx, otherBuild, refs[2]))
+	require.NoError(t, c.nodes[1].SyncArtifact(c.ctx, otherBuild, refs[1]))
+	require.NoError(t, c.nodes[2].FetchArtifact(c.ctx, otherBuild, refs[2]))
 	c.waitForReplicas(refs...)
 	countFiles := func(ref *pb.ArtifactRef) int {
 		return len(slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return !n.hasIntactFile(ref) }))

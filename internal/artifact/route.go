@@ -72,7 +72,7 @@ func (r *Remote) selectRelay(target *member) *member {
 }
 
 // callNode runs an idempotent call on target. If the direct call fails or is slower than
-// relayDelay plus expectedDuration, it races with calls through relays. callNode gives up when all
+// relayDelay plus expectedDuration, it races with calls through relays. callNode aborts when all
 // calls have failed, or when the pool view shows that target is gone.
 func callNode[T any](ctx context.Context, r *Remote, target *member, expectedDuration time.Duration,
 	call func(ctx context.Context, client pb.ArtifactStoreServiceClient, forwardTo string) (T, error),

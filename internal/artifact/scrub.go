@@ -21,7 +21,7 @@ const (
 	scrubStatCount = 20_000
 )
 
-// scrubber finds damaged replicas that nobody reads. It verifies at once a file whose size or
+// scrubber finds damaged replicas that no thread reads. It verifies at once a file whose size or
 // modification time has changed, and all others in rotation, at a bounded rate.
 type scrubber struct {
 	store  *store

@@ -173,7 +173,7 @@ func (s *storeServer) serveOrRedirect(id contentID, request *pb.ReadArtifactRequ
 	return serve()
 }
 
-// newKeepaliveWriter discards content, and tells the reader that verification makes progress.
+// newKeepaliveWriter discards content, and notifies the reader that verification makes progress.
 func newKeepaliveWriter(stream chunkStream) io.Writer {
 	lastTime := time.Now()
 	return writerFunc(func([]byte) error {

@@ -13,6 +13,7 @@ import (
 
 	"allstop/internal/pb"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -57,12 +58,12 @@ func NewService(config ServiceConfig) (*Service, error) {
 	return s, nil
 }
 
-// Run repairs, scrubs and collects garbage until ctx ends.
-func (s *Service) Run(ctx context.Context) {
+// RunMaintenance repairs, scrubs and collects garbage until ctx ends.
+func (s *Service) RunMaintenance(ctx context.Context) {
 	var group sync.WaitGroup
 	startTask := func(interval time.Duration, task func()) {
 		group.Go(func() {
-			for sleepContext(ctx, interval) == nil {
+			for wakeup.SleepFor(ctx, interval) {
 				task()
 			}
 		})
@@ -81,8 +82,8 @@ func (s *Service) IsDrained() bool {
 	return s.repairer.isDrained.Load()
 }
 
-// Put stores content on this node, without fsync.
-func (s *Service) Put(build uint64, content io.Reader, executable bool) (*pb.ArtifactRef, error) {
+// PutContent stores content on this node, without fsync.
+func (s *Service) PutContent(build uint64, content io.Reader, executable bool) (*pb.ArtifactRef, error) {
 	id, err := s.store.writeCopy(content, nil, build, pinProduced)
 	if err != nil {
 		return nil, fmt.Errorf("store artifact on %s: %w", s.name, err)
@@ -92,8 +93,8 @@ func (s *Service) Put(build uint64, content io.Reader, executable bool) (*pb.Art
 	return ref, nil
 }
 
-// Fetch ensures that this node has an intact copy of ref.
-func (s *Service) Fetch(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+// FetchArtifact ensures that this node has an intact copy of ref.
+func (s *Service) FetchArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
 	if err != nil {
 		return err
@@ -108,8 +109,8 @@ func (s *Service) verifyLocalCopy(id contentID, build uint64) error {
 	return s.store.readCopy(id, io.Discard)
 }
 
-// Read returns the verified content of ref, of up to limits.ReadSize bytes.
-func (s *Service) Read(ctx context.Context, build uint64, ref *pb.ArtifactRef) ([]byte, error) {
+// ReadArtifact returns the verified content of ref, of up to limits.ReadSize bytes.
+func (s *Service) ReadArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) ([]byte, error) {
 	id, buffer, err := prepareRead(ref)
 	if err != nil {
 		return nil, err
@@ -164,16 +165,16 @@ func (s *Service) useContent(ctx context.Context, id contentID, build uint64, hi
 	}
 }
 
-// Sync returns once two failure domains hold ref durably for build. It is cheap when repeated, and
+// SyncArtifact returns once two failure domains hold ref durably for build. It is cheap when repeated, and
 // does not copy the artifact to this node unless this node is chosen as a replica.
-func (s *Service) Sync(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
-	return s.remote.Sync(ctx, build, ref)
+func (s *Service) SyncArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+	return s.remote.SyncArtifact(ctx, build, ref)
 }
 
-// Retain returns once ref survives the failure of any one failure domain, and lets repair sync it
+// RetainArtifact returns once ref survives the failure of any one failure domain, and lets repair sync it
 // later. That is at once if this node has fetched it from its producer in another, live domain;
-// otherwise Retain is Sync. Unlike Sync, it does not protect against a power loss of both nodes.
-func (s *Service) Retain(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
+// otherwise RetainArtifact is SyncArtifact. Unlike SyncArtifact, it does not protect against a power loss of both nodes.
+func (s *Service) RetainArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error {
 	id, err := parseRef(ref)
 	if err != nil {
 		return err
@@ -181,7 +182,7 @@ func (s *Service) Retain(ctx context.Context, build uint64, ref *pb.ArtifactRef)
 	if s.hasCopyFromProducer(id, ref.GetNode()) && s.store.pinCopy(id, build, pinSynced) == nil {
 		return nil
 	}
-	return s.Sync(ctx, build, ref)
+	return s.SyncArtifact(ctx, build, ref)
 }
 
 // hasCopyFromProducer reports whether the local copy of id came from the present incarnation of the

@@ -23,10 +23,10 @@ func TestFullDiskFailsWriteAndAllowsRewrite(t *testing.T) {
 	// The disk fills within the content, and then within the pin record.
 	for _, freeSize := range []int64{chunkSize + 5, ref.GetSize() + 5} {
 		n.freeSize.Store(freeSize)
-		_, err := n.Put(testBuild, bytes.NewReader(content), false)
+		_, err := n.PutContent(testBuild, bytes.NewReader(content), false)
 		require.ErrorIs(t, err, syscall.ENOSPC)
 		n.freeSize.Store(freeSize)
-		require.ErrorIs(t, n.Fetch(c.ctx, testBuild, ref), syscall.ENOSPC)
+		require.ErrorIs(t, n.FetchArtifact(c.ctx, testBuild, ref), syscall.ENOSPC)
 		for _, directory := range []string{n.store.disk.objectDirectory, n.store.disk.temporaryDirectory} {
 			entries, err := os.ReadDir(directory)
 			require.NoError(t, err)
@@ -54,7 +54,7 @@ func TestStoreRecoversFromPowerLoss(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(n.store.disk.temporaryDirectory, "partial"))
 	n.store.collectGarbage(func(uint64) bool { return true }, false)
 	n.requireContent(intact, []byte("intact"))
-	require.ErrorIs(t, n.Fetch(c.ctx, testBuild, truncated), ErrLost)
+	require.ErrorIs(t, n.FetchArtifact(c.ctx, testBuild, truncated), ErrLost)
 	n.requireContent(n.putContent([]byte("truncated")), []byte("truncated"))
 	n.store.collectGarbage(func(uint64) bool { return false }, true)
 	require.NoFileExists(t, n.getPath(orphan))

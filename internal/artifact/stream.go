@@ -25,7 +25,7 @@ func receiveChunks(stream grpc.ServerStreamingClient[pb.ArtifactChunk], handle f
 	}
 }
 
-// sendArtifact sends header and content, and waits for the receiver's verdict.
+// sendArtifact sends header and content, and waits for the receiver's result.
 func sendArtifact(stream grpc.ClientStreamingClient[pb.WriteArtifactRequest, pb.Empty], header *pb.WriteArtifactRequest, content io.Reader) error {
 	err := stream.Send(header)
 	if err == nil {

@@ -60,7 +60,7 @@ func (t *syncTask) listTargets(states ...attemptState) (targets []*member) {
 	return targets
 }
 
-// isSynced first forgets the answers of nodes that have since died or restarted.
+// isSynced first discards the answers of nodes that have since died or restarted.
 func (t *syncTask) isSynced(view *poolView) bool {
 	t.attempts = slices.DeleteFunc(t.attempts, func(a *attempt) bool { return !view.isCurrent(a.target) })
 	confirmed := t.listTargets(attemptConfirmed)

@@ -43,7 +43,7 @@ func TestSyncPinsAndFlushesCopiesThatAlreadyExist(t *testing.T) {
 	ref = c.nodes[0].putContent(content)
 	require.Empty(t, c.listHolders(ref, testBuild))
 	for _, build := range []uint64{testBuild, testBuild + 1} {
-		require.NoError(t, c.nodes[0].Sync(c.ctx, build, ref))
+		require.NoError(t, c.nodes[0].SyncArtifact(c.ctx, build, ref))
 		require.GreaterOrEqual(t, len(c.listHolders(ref, build)), 2)
 	}
 }
@@ -56,7 +56,7 @@ func TestSyncWaitsForSecondZone(t *testing.T) {
 	}
 	ref := c.nodes[0].putContent(generateContent(1, 100))
 	c.nodes[3].syncGate.Lock()
-	result := requireBlocked(t, time.Second, func() error { return c.nodes[0].Sync(c.ctx, testBuild, ref) })
+	result := requireBlocked(t, time.Second, func() error { return c.nodes[0].SyncArtifact(c.ctx, testBuild, ref) })
 	c.nodes[3].syncGate.Unlock()
 	require.NoError(t, <-result)
 	require.True(t, c.nodes[3].hasDurableFile(ref, testBuild))
@@ -104,7 +104,7 @@ func TestSyncWaitsWhileTooFewNodesAreAlive(t *testing.T) {
 	c.nodes[1].crashNode()
 	c.nodes[2].crashNode()
 	// The earlier sync no longer counts.
-	result := requireBlocked(t, time.Second, func() error { return c.nodes[0].Sync(c.ctx, testBuild, ref) })
+	result := requireBlocked(t, time.Second, func() error { return c.nodes[0].SyncArtifact(c.ctx, testBuild, ref) })
 	c.nodes[1].restartNode(t.TempDir())
 	require.NoError(t, <-result)
 	require.Equal(t, c.nodes[:2], c.listHolders(ref, testBuild))
@@ -116,7 +116,7 @@ func TestRepeatedSyncSendsNothing(t *testing.T) {
 	ref := c.nodes[0].syncContent(generateContent(1, 100))
 	c.nodes[1].stop()
 	c.nodes[2].stop()
-	require.NoError(t, c.nodes[0].Sync(c.ctx, testBuild, ref))
+	require.NoError(t, c.nodes[0].SyncArtifact(c.ctx, testBuild, ref))
 }
 
 func TestSyncFailsCleanlyOnFullDisks(t *testing.T) {
@@ -127,9 +127,9 @@ func TestSyncFailsCleanlyOnFullDisks(t *testing.T) {
 		for _, n := range c.nodes[1:] {
 			n.freeSize.Store(1000)
 		}
-		require.ErrorContains(t, c.nodes[0].Sync(c.ctx, testBuild, ref), syscall.ENOSPC.Error(), fmt.Sprint("size ", size))
+		require.ErrorContains(t, c.nodes[0].SyncArtifact(c.ctx, testBuild, ref), syscall.ENOSPC.Error(), fmt.Sprint("size ", size))
 		c.nodes[2].freeSize.Store(1 << 30)
-		require.NoError(t, c.nodes[0].Sync(c.ctx, testBuild, ref))
+		require.NoError(t, c.nodes[0].SyncArtifact(c.ctx, testBuild, ref))
 		require.True(t, c.nodes[2].hasDurableFile(ref, testBuild))
 	}
 }
@@ -139,8 +139,8 @@ func TestSyncReportsLoss(t *testing.T) {
 	c := startCluster(t, 4)
 	ref := c.nodes[0].putContent(generateContent(1, 100))
 	c.nodes[0].corruptFile(ref)
-	require.ErrorIs(t, c.nodes[0].Sync(c.ctx, testBuild, ref), ErrLost)
-	require.ErrorIs(t, c.newRemote().Sync(c.ctx, testBuild, ref), ErrLost)
+	require.ErrorIs(t, c.nodes[0].SyncArtifact(c.ctx, testBuild, ref), ErrLost)
+	require.ErrorIs(t, c.newRemote().SyncArtifact(c.ctx, testBuild, ref), ErrLost)
 }
 
 func TestRemoteWritesSyncsAndReads(t *testing.T) {
@@ -149,7 +149,7 @@ func TestRemoteWritesSyncsAndReads(t *testing.T) {
 	remote := c.newRemote()
 	for _, size := range testSizes {
 		content := generateContent(1, size)
-		written, err := remote.Write(c.ctx, testBuild, content)
+		written, err := remote.WriteArtifact(c.ctx, testBuild, content)
 		require.NoError(t, err)
 		holders := c.listHolders(written, testBuild)
 		require.GreaterOrEqual(t, len(holders), 2)
@@ -157,12 +157,12 @@ func TestRemoteWritesSyncsAndReads(t *testing.T) {
 			holders[0].corruptFile(written)
 			written.Node = holders[0].name
 		}
-		actual, err := remote.Read(c.ctx, testBuild, written)
+		actual, err := remote.ReadArtifact(c.ctx, testBuild, written)
 		require.NoError(t, err)
 		require.Equal(t, content, actual)
 
 		flushed := c.nodes[0].putContent(generateContent(2, size))
-		require.NoError(t, remote.Sync(c.ctx, testBuild, flushed))
+		require.NoError(t, remote.SyncArtifact(c.ctx, testBuild, flushed))
 		require.GreaterOrEqual(t, len(c.listHolders(flushed, testBuild)), 2)
 	}
 }
@@ -172,7 +172,7 @@ func TestRetainLeavesFetchedArtifactToRepair(t *testing.T) {
 	content := generateContent(1, 100_000)
 	ref, reader := c.nodes[0].putContent(content), c.nodes[1]
 	reader.requireContent(ref, content)
-	require.NoError(t, reader.Retain(c.ctx, testBuild, ref))
+	require.NoError(t, reader.RetainArtifact(c.ctx, testBuild, ref))
 	require.Empty(t, c.listHolders(ref, testBuild))
 
 	c.nodes[0].crashNode()
@@ -199,7 +199,7 @@ func TestRetainSyncsWithoutSecondFailureDomain(t *testing.T) {
 			content := generateContent(1, 100_000)
 			ref := c.nodes[0].putContent(content)
 			c.nodes[1].requireContent(ref, content)
-			require.NoError(t, selectRetainer(c).Retain(c.ctx, testBuild, ref))
+			require.NoError(t, selectRetainer(c).RetainArtifact(c.ctx, testBuild, ref))
 			require.GreaterOrEqual(t, len(c.listHolders(ref, testBuild)), 2)
 		})
 	}

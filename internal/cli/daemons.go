@@ -111,7 +111,7 @@ func (app *application) newNodeCommand() *cobra.Command {
 			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
 			config.DataDirectory, config.CredentialsFile, config.Controllers = flags.dataDirectory, flags.credentialsFile, flags.controllers
 			setHeapFloor(nodeHeapFloor)
-			return app.runDaemon(ctx, &flags, config.Controllers, func() error { return node.Run(ctx, config) })
+			return app.runDaemon(ctx, &flags, config.Controllers, func() error { return node.RunDaemon(ctx, config) })
 		}),
 	}
 	flags.registerFlags(command, "the controllers, as `HOST:PORT,...`")

@@ -155,6 +155,6 @@ func selectNewLines(lines []*pb.LogLine, lineCounts map[uint32]uint64) []*pb.Log
 // DownloadArtifact verifies the synced artifact with digest and atomically writes it to path.
 func (c *Client) DownloadArtifact(ctx context.Context, digest []byte, path string, executable bool) error {
 	return c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-		return artifact.Download(ctx, connection, digest, path, executable)
+		return artifact.DownloadFile(ctx, connection, digest, path, executable)
 	})
 }

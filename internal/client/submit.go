@@ -53,16 +53,16 @@ func compileSubmission(ctx context.Context, submission Submission) (*PreparedBui
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := workspace.Scan(directory)
+	snapshot, err := workspace.ScanDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	program, err := interpreter.Compile(mainFile, snapshot.ReadFile)
+	program, err := interpreter.CompileProgram(mainFile, snapshot.ReadFile)
 	if err != nil {
 		return nil, err
 	}
 	program.Params = submission.Params
-	if _, err := interpreter.Load(ctx, program, snapshot.GetIndex()); err != nil {
+	if _, err := interpreter.LoadProgram(ctx, program, snapshot.GetIndex()); err != nil {
 		return nil, err
 	}
 	options := submission.Options.CloneVT()

@@ -16,7 +16,7 @@ import (
 // group. Run it on one core: GOMAXPROCS=2 taskset -c 0 go test -bench Freeze -benchtime 1000x.
 // In the "short" workload each command lasts about 30 ms, so freezes often meet starts and exits.
 // In the "deep" workload the busy process has five ancestors.
-// The wake figures say how late the agent wakes from a timer while the commands run.
+// The wake figures show how late the agent wakes from a timer while the commands run.
 func BenchmarkFreeze(b *testing.B) {
 	workloads := map[string]string{
 		"long":  `sh -c 'while :; do :; done'; :`,

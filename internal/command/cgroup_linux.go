@@ -47,7 +47,7 @@ func newCgroupFactory(config Config) (*cgroupFactory, error) {
 	}
 	stale, err := factory.listCgroups()
 	for _, child := range stale {
-		err = errors.Join(err, child.destroy())
+		err = errors.Join(err, child.removeTree())
 	}
 	if err != nil {
 		return nil, err
@@ -128,8 +128,8 @@ func (c cgroup) writeFile(name, value string) error {
 	return nil
 }
 
-// destroy kills the processes of the cgroup, and removes it with any cgroups that they created.
-func (c cgroup) destroy() error {
+// removeTree kills the processes of the cgroup, and removes it with any cgroups that they created.
+func (c cgroup) removeTree() error {
 	err := retryWhile(unix.EBUSY, staleRemovalTimeout, func() error {
 		if err := c.writeFile("cgroup.kill", "1"); err != nil {
 			return err

@@ -19,7 +19,7 @@ const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bi
 type Command struct {
 	group     *Group
 	directory commandDirectory
-	// freezeRequested tells controlTree that Group.freeze may have been set.
+	// freezeRequested notifies controlTree that Group.freeze may have been set.
 	freezeRequested wakeup.Signal
 	killed          chan struct{}
 	done            chan struct{}
@@ -87,7 +87,7 @@ func (c *Command) Start(ctx context.Context, argv, env []string) error {
 	}
 	tree, err := c.startTree(ctx, argv, env)
 	if err != nil {
-		c.finish(-1)
+		c.recordExit(-1)
 		return err
 	}
 	c.group.runner.mutex.Lock()
@@ -96,7 +96,7 @@ func (c *Command) Start(ctx context.Context, argv, env []string) error {
 	go func() {
 		exitCode := c.controlTree(tree)
 		tree.release()
-		c.finish(exitCode)
+		c.recordExit(exitCode)
 	}()
 	return nil
 }
@@ -183,7 +183,7 @@ func (c *Command) holdFrozen(tree processTree, request *freezeRequest) (exitCode
 	}
 }
 
-func (c *Command) finish(exitCode int) {
+func (c *Command) recordExit(exitCode int) {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
 	c.finishLocked(exitCode)

@@ -40,7 +40,7 @@ func RunHelperIfRequested() {
 // runSupervisor runs commands, one at a time, until the agent closes the socket or dies.
 func runSupervisor(commandCgroup cgroup) (err error) {
 	if commandCgroup != "" {
-		defer func() { err = errors.Join(err, commandCgroup.destroy()) }()
+		defer func() { err = errors.Join(err, commandCgroup.removeTree()) }()
 	}
 	socket, err := newMessageSocket(os.NewFile(supervisorSocketDescriptor, "agent socket"))
 	if err != nil {

@@ -22,7 +22,7 @@ const (
 	stateStopped
 )
 
-// threadStatus is what /proc says about one thread.
+// threadStatus is what /proc reports about one thread.
 type threadStatus struct {
 	pid, tid, parentPID int
 	state               threadState

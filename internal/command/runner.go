@@ -45,7 +45,7 @@ type ProgramError struct {
 type Config struct {
 	// Directory holds the commands' directories. The Runner owns its whole content.
 	Directory string
-	// AgentName tells apart agents that share a cgroup and have the same Directory in different mount namespaces.
+	// AgentName distinguishes agents that share a cgroup and have the same Directory in different mount namespaces.
 	AgentName string
 	// Freezer is FreezerAuto (also if empty), FreezerCgroup or FreezerSignal.
 	Freezer string

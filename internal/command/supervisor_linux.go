@@ -77,7 +77,7 @@ func (s *supervisor) destroyCgroup() error {
 	if s.cgroup == "" {
 		return nil
 	}
-	return s.cgroup.destroy()
+	return s.cgroup.removeTree()
 }
 
 // close ends the supervisor and waits for it. If it was killed, close cleans up in its stead.

@@ -13,7 +13,7 @@ const (
 	// minimumPollInterval and maximumPollInterval bound the time between two checks of a freeze.
 	minimumPollInterval = 100 * time.Microsecond
 	maximumPollInterval = 10 * time.Millisecond
-	// boostCompletionTimeout is how long a freeze that has raised priorities goes on despite a thaw.
+	// boostCompletionTimeout is how long a freeze that has raised priorities continues despite a thaw.
 	// Only in a frozen tree is no fork under way whose child would keep the raised priority.
 	boostCompletionTimeout = 50 * time.Millisecond
 )

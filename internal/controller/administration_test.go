@@ -121,7 +121,7 @@ func BenchmarkRegistration(b *testing.B) {
 		}
 		b.StartTimer()
 		for _, node := range nodes {
-			node.stop = runInBackground(b, node.Run)
+			node.stop = runInBackground(b, node.MaintainSessions)
 		}
 		waitUntil(b, func() bool {
 			return !slices.ContainsFunc(nodes, func(node *testNode) bool { return len(node.ListNodes()) < nodeCount })

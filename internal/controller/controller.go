@@ -117,7 +117,7 @@ func serveRequests(ctx context.Context, config Config, credentials *identity.Cre
 	group.Go(func() error { return c.raft.Run(ctx) })
 	group.Go(func() error { return server.Serve(ctx) })
 	group.Go(func() error {
-		return metrics.Serve(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime))
+		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})
 	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runTree, c.audit.runSaver, c.runGauges} {
 		group.Go(func() error {

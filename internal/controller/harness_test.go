@@ -176,7 +176,7 @@ func (p *testPool) startNodes(count int) []*testNode {
 		nodes[index] = p.newNode(fmt.Sprint("node-", index))
 	}
 	for _, node := range nodes {
-		node.stop = runInBackground(p.t, node.Run)
+		node.stop = runInBackground(p.t, node.MaintainSessions)
 	}
 	for _, c := range p.controllers {
 		c.waitForNodeCount(count)

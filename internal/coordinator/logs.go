@@ -158,7 +158,7 @@ func (c *Coordinator) saveSegment(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	ref, err := c.artifacts.Write(ctx, c.record.Id, content)
+	ref, err := c.artifacts.WriteArtifact(ctx, c.record.Id, content)
 	if err != nil {
 		return 0, err
 	}
@@ -192,7 +192,7 @@ func (c *Coordinator) acknowledgeLinesLocked(shardID uint32) {
 }
 
 func readSegment(ctx context.Context, artifacts *artifact.Remote, build uint64, ref *pb.ArtifactRef) ([]*pb.LogLine, error) {
-	content, err := artifacts.Read(ctx, build, ref)
+	content, err := artifacts.ReadArtifact(ctx, build, ref)
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func (c *Coordinator) HandleSessionStart(node string) {
 
 // revokeShards stops a node that was fenced while it was out of contact from running its old shards.
 func (c *Coordinator) revokeShards(node string) {
-	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Dismiss: true}}})
+	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{RevokeShards: true}}})
 }
 
 func (c *Coordinator) revokeShardsOfOtherNodes() {

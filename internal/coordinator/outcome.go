@@ -25,7 +25,7 @@ func storeOutcome(ctx context.Context, artifacts *artifact.Remote, build uint64,
 		return nil, err
 	}
 	stored := end.CloneVT()
-	if stored.StoredOutcome, err = artifacts.Write(ctx, build, content); err != nil {
+	if stored.StoredOutcome, err = artifacts.WriteArtifact(ctx, build, content); err != nil {
 		return nil, err
 	}
 	stored.Result = nil
@@ -40,7 +40,7 @@ func loadOutcome(ctx context.Context, artifacts *artifact.Remote, build uint64, 
 	if stored.StoredOutcome == nil {
 		return stored, nil
 	}
-	content, err := artifacts.Read(ctx, build, stored.StoredOutcome)
+	content, err := artifacts.ReadArtifact(ctx, build, stored.StoredOutcome)
 	if err != nil {
 		return nil, err
 	}

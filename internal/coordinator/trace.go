@@ -106,7 +106,7 @@ func (c *Coordinator) writeTraceTail(ctx context.Context) (*pb.TraceSegment, *pb
 	}
 	content, err := tail.MarshalVT()
 	if err == nil {
-		update.TraceSegment, err = c.artifacts.Write(ctx, c.record.Id, content)
+		update.TraceSegment, err = c.artifacts.WriteArtifact(ctx, c.record.Id, content)
 	}
 	return tail, update, err
 }
@@ -140,7 +140,7 @@ func (c *Coordinator) SendTrace(ctx context.Context, send func(*pb.TraceSegment)
 func SendSavedTrace(ctx context.Context, build uint64, segments []*pb.ArtifactRef, artifacts *artifact.Remote, send func(*pb.TraceSegment) error) error {
 	for index, ref := range segments {
 		var segment *pb.TraceSegment
-		content, err := artifacts.Read(ctx, build, ref)
+		content, err := artifacts.ReadArtifact(ctx, build, ref)
 		if err == nil {
 			segment, err = trace.DecodeSegment(content)
 		}

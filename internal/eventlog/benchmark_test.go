@@ -38,7 +38,7 @@ func countFrames(w *Writer) func() float64 {
 
 func compactIfDue(w *testWriter) {
 	if w.ShouldCompact() {
-		w.Compact(randomContent[:10_000])
+		w.CompactLog(randomContent[:10_000])
 	}
 }
 
@@ -93,8 +93,8 @@ func BenchmarkGroupCommit(b *testing.B) {
 	w.commitEntries(benchmarkEntry)
 	getFrameCount := countFrames(w.Writer)
 	for b.Loop() {
-		index := w.Append(rawEntry(benchmarkEntry))
-		w.Flush()
+		index := w.AppendEntry(rawEntry(benchmarkEntry))
+		w.FlushEntries()
 		if index%1000 == 0 {
 			w.waitForCommit(index - 1000)
 			compactIfDue(w)

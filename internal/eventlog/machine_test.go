@@ -34,7 +34,7 @@ func newWriterFixture() *writerFixture {
 func (f *writerFixture) appendAndFlush(size int) (deadline time.Duration) {
 	f.appendEntry(f.now, rawEntry(randomContent[:size]))
 	f.flushEntries()
-	return f.advance(f.now)
+	return f.advanceTime(f.now)
 }
 
 // deliverFrames runs the exchange with one backup until it ends.
@@ -43,7 +43,7 @@ func (f *writerFixture) deliverFrames(name string) (frameCount int) {
 		write := f.sent[name][0]
 		f.sent[name] = f.sent[name][1:]
 		f.handleAcknowledgement(f.now, &pb.Peer{Name: name}, f.backups[name].handleWrite(write))
-		f.advance(f.now)
+		f.advanceTime(f.now)
 	}
 	return frameCount
 }
@@ -53,7 +53,7 @@ func TestFlushCostsOneFrameAndLeavesNoTimer(t *testing.T) {
 	f.appendAndFlush(100)
 	require.Equal(t, 1, f.deliverFrames("a"))
 	require.EqualValues(t, 1, f.commitIndex)
-	require.Equal(t, never, f.advance(time.Hour))
+	require.Equal(t, never, f.advanceTime(time.Hour))
 	require.Empty(t, f.sent["b"])
 }
 
@@ -69,9 +69,9 @@ func TestFlushesShareFramesWhileWindowIsFull(t *testing.T) {
 func TestUnflushedEntryIsSentAfterLazyDelay(t *testing.T) {
 	f := newWriterFixture()
 	f.appendEntry(0, rawEntry("entry"))
-	require.Equal(t, lazyDelay, f.advance(0))
+	require.Equal(t, lazyDelay, f.advanceTime(0))
 	require.Empty(t, f.sent)
-	f.advance(lazyDelay)
+	f.advanceTime(lazyDelay)
 	require.Len(t, f.sent["a"], 1)
 }
 
@@ -79,7 +79,7 @@ func TestHedgeCommitsAndChangesPrimary(t *testing.T) {
 	f := newWriterFixture()
 	f.now = f.appendAndFlush(100)
 	require.LessOrEqual(t, f.now, maxHedgeDelay)
-	f.advance(f.now)
+	f.advanceTime(f.now)
 	require.Equal(t, 1, f.deliverFrames("b"))
 	require.EqualValues(t, 1, f.commitIndex)
 
@@ -103,7 +103,7 @@ func TestDeadBackupBoundsMemoryAndCatchesUp(t *testing.T) {
 		require.Less(t, f.buffer.Cap(), 4*compactionFloor)
 	}
 	f.now += time.Minute
-	f.advance(f.now)
+	f.advanceTime(f.now)
 	f.deliverFrames("b")
 	require.Equal(t, f.getEndOffset(), f.backups["b"].copies[testID].entries.end)
 	require.Nil(t, f.snapshotContent)

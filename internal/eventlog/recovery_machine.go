@@ -39,7 +39,7 @@ func (m *recoveryMachine) isDone() bool {
 	return m.err != nil || m.source >= 0 && len(m.content) == cap(m.content)
 }
 
-func (m *recoveryMachine) advance(now time.Duration) time.Duration {
+func (m *recoveryMachine) advanceTime(now time.Duration) time.Duration {
 	if m.isDone() {
 		return never
 	}

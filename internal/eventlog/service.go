@@ -184,13 +184,13 @@ func (s *Service) runSealAnswers() {
 	}
 }
 
-// Recover seals the log on all backups, of which one may be this node, and returns the longest
+// RecoverLog seals the log on all backups, of which one may be this node, and returns the longest
 // copy: its snapshot, or nil, and the entries after it. It retries until ctx ends.
 //
 // A backup that never saw the log seals it as empty. For a log with a WriterConfig.Snapshot, the
 // result is therefore meaningful only after OnReady or OnCommit. Every successful call for one log
 // returns the same result.
-func (s *Service) Recover(ctx context.Context, id ID, backups []*pb.Peer) (snapshot []byte, entries [][]byte, err error) {
+func (s *Service) RecoverLog(ctx context.Context, id ID, backups []*pb.Peer) (snapshot []byte, entries [][]byte, err error) {
 	machine := newRecoveryMachine(id, rand.Uint64(), backups, s.sendFrame)
 	responses := make(chan sealResponse, 4*windowFrameCount)
 	s.recoveries.Store(machine.recoveryID, responses)
@@ -198,7 +198,7 @@ func (s *Service) Recover(ctx context.Context, id ID, backups []*pb.Peer) (snaps
 	for !machine.isDone() {
 		now := s.getTime()
 		select {
-		case <-time.After(machine.advance(now) - now):
+		case <-time.After(machine.advanceTime(now) - now):
 		case received := <-responses:
 			machine.handleResponse(s.getTime(), received.from, received.response)
 		case <-ctx.Done():
@@ -210,9 +210,9 @@ func (s *Service) Recover(ctx context.Context, id ID, backups []*pb.Peer) (snaps
 	return machine.getResult()
 }
 
-// Drop asks backups to discard a log that a later generation has replaced. It does not wait: a
+// DropLog asks backups to discard a log that a later generation has replaced. It does not wait: a
 // backup that misses the request keeps its copy until RetainBuilds drops the build.
-func (s *Service) Drop(id ID, backups []*pb.Peer) {
+func (s *Service) DropLog(id ID, backups []*pb.Peer) {
 	for _, backup := range backups {
 		s.sendFrame(backup, &pb.EventLogFrame{Kind: &pb.EventLogFrame_Drop{Drop: newAddress(id, backup)}})
 	}

@@ -97,8 +97,8 @@ func (w *testWriter) waitForCommit(index uint64) {
 func (w *testWriter) commitEntries(entries ...[]byte) {
 	var index uint64
 	for _, entry := range entries {
-		index = w.Append(rawEntry(entry))
-		w.Flush()
+		index = w.AppendEntry(rawEntry(entry))
+		w.FlushEntries()
 	}
 	w.waitForCommit(index)
 }
@@ -107,7 +107,7 @@ func (c *cluster) requireRecovery(node *testNode, expectedSnapshot []byte, expec
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
-	snapshot, entries, err := node.service.Recover(ctx, testID, c.backups)
+	snapshot, entries, err := node.service.RecoverLog(ctx, testID, c.backups)
 	require.NoError(c.t, err)
 	require.Equal(c.t, expectedSnapshot == nil, snapshot == nil)
 	require.True(c.t, bytes.Equal(expectedSnapshot, snapshot), "snapshot differs")
@@ -116,7 +116,7 @@ func (c *cluster) requireRecovery(node *testNode, expectedSnapshot []byte, expec
 
 func (c *cluster) requireIncomplete(node *testNode, expectedReason string) {
 	c.t.Helper()
-	_, _, err := node.service.Recover(c.t.Context(), testID, c.backups)
+	_, _, err := node.service.RecoverLog(c.t.Context(), testID, c.backups)
 	require.ErrorIs(c.t, err, ErrIncomplete)
 	require.ErrorContains(c.t, err, expectedReason)
 }
@@ -132,12 +132,12 @@ func TestRecoveryFencesWriter(t *testing.T) {
 	w := c.openWriter(testID, []byte("state"))
 	<-w.ready
 	w.commitEntries([]byte("flushed"), nil)
-	w.waitForCommit(w.Append(rawEntry("lazy")))
+	w.waitForCommit(w.AppendEntry(rawEntry("lazy")))
 	require.Zero(t, w.GetBacklogSize())
 	c.requireRecovery(c.first, []byte("state"), []byte("flushed"), nil, []byte("lazy"))
 
-	w.Append(rawEntry("fenced"))
-	w.Flush()
+	w.AppendEntry(rawEntry("fenced"))
+	w.FlushEntries()
 	require.Never(t, func() bool { return w.getCommitIndex() > 3 }, 300*time.Millisecond, 10*time.Millisecond)
 	c.requireRecovery(c.second, []byte("state"), []byte("flushed"), nil, []byte("lazy"))
 }
@@ -171,7 +171,7 @@ func TestLargeEntrySpillsRecoversAndIsDropped(t *testing.T) {
 	require.Eventually(t, func() bool { return countFiles() > 50 }, testTimeout, 10*time.Millisecond)
 	c.requireRecovery(c.owner, snapshot, entry, []byte("last"))
 
-	c.second.service.Drop(testID, c.backups)
+	c.second.service.DropLog(testID, c.backups)
 	require.Eventually(t, func() bool { return countFiles() == 0 }, testTimeout, 10*time.Millisecond)
 	c.requireIncomplete(c.owner, "has dropped the log")
 }
@@ -181,7 +181,7 @@ func TestCompactionReplacesEntries(t *testing.T) {
 	c.backups = c.backups[:1] // One link keeps the snapshot ahead of the later entry.
 	w := c.openWriter(testID, nil)
 	w.commitEntries(randomContent, randomContent)
-	w.Compact([]byte("state"))
+	w.CompactLog([]byte("state"))
 	require.False(t, w.ShouldCompact())
 	w.commitEntries([]byte("later"))
 	c.requireRecovery(c.owner, []byte("state"), []byte("later"))
@@ -196,7 +196,7 @@ func TestDeadBackupDelaysRecoveryButNotCommits(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	_, _, err := c.second.service.Recover(ctx, testID, c.backups)
+	_, _, err := c.second.service.RecoverLog(ctx, testID, c.backups)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	c.startNode("first", c.first.Peer.Address)

@@ -184,9 +184,9 @@ func (s *simulation) advanceNode(index int) {
 	}
 	var deadline time.Duration
 	if index == writerNode {
-		deadline = s.writer.advance(s.now)
+		deadline = s.writer.advanceTime(s.now)
 	} else {
-		deadline = node.recovery.advance(s.now)
+		deadline = node.recovery.advanceTime(s.now)
 	}
 	if deadline <= s.now {
 		panic(fmt.Sprintf("node %d returned the deadline %v at %v", index, deadline, s.now))
@@ -284,7 +284,7 @@ func (s *simulation) runSchedule() (err error) {
 func (s *simulation) checkWriterLiveness() error {
 	s.healFaults()
 	s.runFor(3 * time.Second)
-	if s.writer.commitIndex != uint64(len(s.entries)) || !s.writer.isReady() || s.writer.advance(s.now) != never {
+	if s.writer.commitIndex != uint64(len(s.entries)) || !s.writer.isReady() || s.writer.advanceTime(s.now) != never {
 		return fmt.Errorf("writer is not idle on a healthy network: it has committed %d of %d entries", s.writer.commitIndex, len(s.entries))
 	}
 	for index := range s.backups {

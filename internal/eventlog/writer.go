@@ -62,9 +62,9 @@ func (s *Service) OpenWriter(config WriterConfig) *Writer {
 	return w
 }
 
-// Append encodes entry and returns its index, which counts from 1. Without a Flush, the entry is
+// AppendEntry encodes entry and returns its index, which counts from 1. Without a FlushEntries, the entry is
 // sent after about 50 ms.
-func (w *Writer) Append(entry transport.Message) uint64 {
+func (w *Writer) AppendEntry(entry transport.Message) uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := w.service.getTime()
@@ -73,9 +73,9 @@ func (w *Writer) Append(entry transport.Message) uint64 {
 	return index
 }
 
-// Flush sends the appended entries to the faster backup now, and to the other within milliseconds
+// FlushEntries sends the appended entries to the faster backup now, and to the other within milliseconds
 // unless they are committed by then.
-func (w *Writer) Flush() {
+func (w *Writer) FlushEntries() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.machine.flushEntries()
@@ -98,9 +98,9 @@ func (w *Writer) ShouldCompact() bool {
 	return w.machine.shouldCompact()
 }
 
-// Compact replaces all appended entries by snapshot, which must not be changed later.
+// CompactLog replaces all appended entries by snapshot, which must not be changed later.
 // Commits go on while the backups receive it.
-func (w *Writer) Compact(snapshot []byte) {
+func (w *Writer) CompactLog(snapshot []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.machine.compactLog(snapshot)
@@ -143,7 +143,7 @@ func (w *Writer) advanceLocked(now time.Duration) {
 		return
 	}
 	// A timer that fires early is harmless, so a later deadline does not move it.
-	if deadline := w.machine.advance(now); deadline < w.timerTime {
+	if deadline := w.machine.advanceTime(now); deadline < w.timerTime {
 		w.timer.Reset(deadline - now)
 		w.timerTime = deadline
 	} else if deadline == never && w.timerTime != never {

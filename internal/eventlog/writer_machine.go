@@ -165,8 +165,8 @@ func (m *writerMachine) trimBuffer() {
 	}
 }
 
-// advance sends whatever is due at now, and returns the next deadline.
-func (m *writerMachine) advance(now time.Duration) time.Duration {
+// advanceTime sends whatever is due at now, and returns the next deadline.
+func (m *writerMachine) advanceTime(now time.Duration) time.Duration {
 	if now >= m.lazyDeadline || m.getEndOffset() >= m.dueOffset+lazySize {
 		m.flushEntries()
 	}

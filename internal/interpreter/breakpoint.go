@@ -95,7 +95,7 @@ func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 	} else if trap.BreakpointIDs == nil {
 		return t.checkAborted()
 	}
-	return t.trap(trap)
+	return t.trapToHost(trap)
 }
 
 // applyBreakpoint reports whether b stops the thread, or the error of its condition.
@@ -125,11 +125,11 @@ func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
 
 // callBreakpoint implements breakpoint().
 func callBreakpoint(t *Thread, c call) (starlark.Value, error) {
-	if err := c.unpack(); err != nil {
+	if err := c.unpackArguments(); err != nil {
 		return nil, err
 	}
 	if !t.program.breakpointSet.Load().GetAttached() || t.host.IsReplaying() {
 		return starlark.None, nil
 	}
-	return starlark.None, t.trap(Trap{Reason: pb.HitReason_HIT_REASON_BUILTIN})
+	return starlark.None, t.trapToHost(Trap{Reason: pb.HitReason_HIT_REASON_BUILTIN})
 }

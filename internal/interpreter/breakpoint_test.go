@@ -78,7 +78,7 @@ func TestBreakpointHits(t *testing.T) {
 		var values []string
 		f.onTrap = func(trap Trap) {
 			require.Equal(t, Trap{Reason: pb.HitReason_HIT_REASON_BREAKPOINT, BreakpointIDs: []uint32{1}}, trap)
-			values = append(values, f.evaluate(test.expression))
+			values = append(values, f.evaluateExpression(test.expression))
 		}
 		require.Equal(t, "1", f.runToResult())
 		require.Equal(t, test.expected, strings.Join(values, " "), test.breakpoint.String())

@@ -98,8 +98,8 @@ func (c call) newImpurityError() error {
 	return errors.New("not allowed in a debugger's expression, which must be pure and cannot change the build")
 }
 
-// unpack is starlark.UnpackArgs.
-func (c call) unpack(parameters ...any) error {
+// unpackArguments is starlark.UnpackArgs.
+func (c call) unpackArguments(parameters ...any) error {
 	return starlark.UnpackArgs(c.name, c.arguments, c.keywords, parameters...)
 }
 
@@ -128,7 +128,7 @@ func measureTexts(c call) int {
 }
 
 func newTypeError(parameter string, actual starlark.Value, expectedType string) error {
-	return fmt.Errorf("%s is %s, of type %s; expected %s", parameter, value.Summarize(actual), actual.Type(), expectedType)
+	return fmt.Errorf("%s is %s, of type %s; expected %s", parameter, value.SummarizeValue(actual), actual.Type(), expectedType)
 }
 
 // convertString returns a string that protocol messages and the operating system can carry.
@@ -138,7 +138,7 @@ func convertString(parameter string, v starlark.Value) (string, error) {
 		return "", newTypeError(parameter, v, "a string")
 	}
 	if !utf8.ValidString(string(text)) || strings.ContainsRune(string(text), 0) {
-		return "", fmt.Errorf("%s is %s; expected UTF-8 text without NUL", parameter, value.Summarize(v))
+		return "", fmt.Errorf("%s is %s; expected UTF-8 text without NUL", parameter, value.SummarizeValue(v))
 	}
 	return string(text), nil
 }
@@ -174,7 +174,7 @@ func convertEntries[T any](parameter string, dict *starlark.Dict, convert func(p
 			return nil, fmt.Errorf("a key of %s%w", parameter, err)
 		}
 		if entries[name], err = convert("", element); err != nil {
-			return nil, fmt.Errorf("%s[%s]%w", parameter, value.Summarize(key), err)
+			return nil, fmt.Errorf("%s[%s]%w", parameter, value.SummarizeValue(key), err)
 		}
 	}
 	return entries, nil
@@ -189,7 +189,7 @@ func convertDuration(parameter string, v starlark.Value) (int64, error) {
 		return 0, newTypeError(parameter, v, "a number of milliseconds")
 	}
 	if milliseconds < 0 || math.IsNaN(milliseconds) {
-		return 0, fmt.Errorf("%s is %s; expected at least 0", parameter, value.Summarize(v))
+		return 0, fmt.Errorf("%s is %s; expected at least 0", parameter, value.SummarizeValue(v))
 	}
 	return int64(math.Round(min(milliseconds, maximumMilliseconds) * 1e6)), nil
 }
@@ -215,7 +215,7 @@ func newStruct(thread *starlark.Thread, builtin *starlark.Builtin, arguments sta
 			return nil, fmt.Errorf("struct: field %s is given twice", name)
 		}
 	}
-	return record, guard.GetMeter(thread).Charge(value.GetShallowSize(record))
+	return record, guard.GetMeter(thread).ChargeBytes(value.GetShallowSize(record))
 }
 
 func newRecord(fields starlark.StringDict) starlark.Value {

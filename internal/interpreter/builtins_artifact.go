@@ -24,7 +24,7 @@ func writeArtifact(t *Thread, c call) (starlark.Value, error) {
 
 func flushArtifact(t *Thread, c call) (starlark.Value, error) {
 	var artifact value.Artifact
-	if err := c.unpack("artifact", &artifact); err != nil {
+	if err := c.unpackArguments("artifact", &artifact); err != nil {
 		return nil, err
 	}
 	_, err := t.callHost(&pb.Request{Kind: &pb.Request_FlushArtifact{FlushArtifact: artifact.Ref}})
@@ -33,7 +33,7 @@ func flushArtifact(t *Thread, c call) (starlark.Value, error) {
 
 func syncArtifact(t *Thread, c call) (starlark.Value, error) {
 	var artifact value.Artifact
-	if err := c.unpack("artifact", &artifact); err != nil {
+	if err := c.unpackArguments("artifact", &artifact); err != nil {
 		return nil, err
 	}
 	_, err := t.callHost(&pb.Request{Kind: &pb.Request_SyncArtifact{SyncArtifact: artifact.Ref}})
@@ -43,7 +43,7 @@ func syncArtifact(t *Thread, c call) (starlark.Value, error) {
 func readArtifact(t *Thread, c call) (starlark.Value, error) {
 	var artifact value.Artifact
 	check := true
-	if err := c.unpack("artifact", &artifact, "check?", &check); err != nil {
+	if err := c.unpackArguments("artifact", &artifact, "check?", &check); err != nil {
 		return nil, err
 	}
 	if size := artifact.Ref.GetSize(); size > limits.ReadSize {
@@ -56,5 +56,5 @@ func readArtifact(t *Thread, c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	return starlark.String(outcome.GetContent()), t.meter.Charge(len(outcome.GetContent()))
+	return starlark.String(outcome.GetContent()), t.meter.ChargeBytes(len(outcome.GetContent()))
 }

@@ -40,14 +40,14 @@ func runCommand(t *Thread, c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	return result, t.meter.Charge(outcome.SizeVT())
+	return result, t.meter.ChargeBytes(outcome.SizeVT())
 }
 
 func newCommand(c call) (*command, error) {
 	var argv, outputs, timeout starlark.Value
 	var inputs, env *starlark.Dict
 	cpuCount, check := 1, true
-	err := c.unpack("argv", &argv, "inputs??", &inputs, "outputs??", &outputs, "env??", &env,
+	err := c.unpackArguments("argv", &argv, "inputs??", &inputs, "outputs??", &outputs, "env??", &env,
 		"cpus?", &cpuCount, "timeout_ms??", &timeout, "check?", &check)
 	if err != nil {
 		return nil, err

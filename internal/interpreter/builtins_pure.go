@@ -18,7 +18,7 @@ import (
 func getParam(c call) (starlark.Value, error) {
 	var name string
 	var defaultValue starlark.Value = starlark.None
-	if err := c.unpack("name", &name, "default?", &defaultValue); err != nil {
+	if err := c.unpackArguments("name", &name, "default?", &defaultValue); err != nil {
 		return nil, err
 	}
 	text, isSet := c.getProgram().params[name]
@@ -63,7 +63,7 @@ func convertPath(parameter string, v starlark.Value) (string, error) {
 
 func getSource(c call) (starlark.Value, error) {
 	var text string
-	if err := c.unpack("path", &text); err != nil {
+	if err := c.unpackArguments("path", &text); err != nil {
 		return nil, err
 	}
 	path, err := source.CleanPath(text)
@@ -90,12 +90,12 @@ func globSources(c call) (starlark.Value, error) {
 	for index, path := range paths {
 		elements[index] = starlark.String(path)
 	}
-	return starlark.NewList(elements), c.meter.Charge(len(paths) * value.EntrySize)
+	return starlark.NewList(elements), c.meter.ChargeBytes(len(paths) * value.EntrySize)
 }
 
 func unpackContent(c call) (string, error) {
 	var content starlark.Value
-	if err := c.unpack("content", &content); err != nil {
+	if err := c.unpackArguments("content", &content); err != nil {
 		return "", err
 	}
 	text, isText := value.GetText(content)
@@ -113,7 +113,7 @@ func computeSHA256(c call) (starlark.Value, error) {
 	for content != "" && err == nil {
 		size := copy(chunk, content)
 		hash.Write(chunk[:size])
-		content, err = content[size:], c.meter.Charge(size)
+		content, err = content[size:], c.meter.ChargeBytes(size)
 	}
 	return starlark.String(hex.EncodeToString(hash.Sum(nil))), err
 }
@@ -126,7 +126,7 @@ func getCurrentThread(c call) (starlark.Value, error) {
 	if t == nil {
 		return nil, c.newImpurityError()
 	}
-	return t.self, c.unpack()
+	return t.self, c.unpackArguments()
 }
 
 // formatLine returns the text of print or fail.

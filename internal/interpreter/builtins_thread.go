@@ -15,8 +15,8 @@ import (
 	"allstop/internal/pb"
 )
 
-// perform makes a request that has no result.
-func (t *Thread) perform(request *pb.Request) (starlark.Value, error) {
+// performRequest makes a request that has no result.
+func (t *Thread) performRequest(request *pb.Request) (starlark.Value, error) {
 	_, err := t.callHost(request)
 	return starlark.None, err
 }
@@ -70,7 +70,7 @@ func (t *Thread) newEntry(functionKeyword starlark.Value, arguments starlark.Tup
 	entry := &pb.Entry{Function: index}
 	err := checkArgumentCount(function, len(arguments)-1)
 	if err == nil && len(arguments) > 1 {
-		entry.Arguments, err = t.program.newCodec(t.meter).Encode(arguments[1:])
+		entry.Arguments, err = t.program.newCodec(t.meter).EncodeValue(arguments[1:])
 	}
 	return entry, err
 }
@@ -115,7 +115,7 @@ func spawnThread(t *Thread, c call) (starlark.Value, error) {
 func joinThread(t *Thread, c call) (starlark.Value, error) {
 	var thread value.Thread
 	check := true
-	if err := c.unpack("thread", &thread, "check?", &check); err != nil {
+	if err := c.unpackArguments("thread", &thread, "check?", &check); err != nil {
 		return nil, err
 	}
 	if thread == t.self {
@@ -130,9 +130,9 @@ func joinThread(t *Thread, c call) (starlark.Value, error) {
 			// The indentation separates the stack of the joined thread from the one that follows.
 			return nil, errors.New(strings.ReplaceAll(failure, "\n", "\n    "))
 		}
-		return newRecord(starlark.StringDict{"value": starlark.None, "error": starlark.String(failure)}), t.meter.Charge(len(failure))
+		return newRecord(starlark.StringDict{"value": starlark.None, "error": starlark.String(failure)}), t.meter.ChargeBytes(len(failure))
 	}
-	result, err := t.program.newCodec(t.meter).Decode(outcome.GetValue())
+	result, err := t.program.newCodec(t.meter).DecodeValue(outcome.GetValue())
 	if err != nil || check {
 		return result, err
 	}
@@ -141,7 +141,7 @@ func joinThread(t *Thread, c call) (starlark.Value, error) {
 
 func waitAnyThread(t *Thread, c call) (starlark.Value, error) {
 	var threads starlark.Value
-	if err := c.unpack("threads", &threads); err != nil {
+	if err := c.unpackArguments("threads", &threads); err != nil {
 		return nil, err
 	}
 	if dict, isDict := threads.(*starlark.Dict); isDict {
@@ -160,29 +160,29 @@ func waitAnyThread(t *Thread, c call) (starlark.Value, error) {
 
 func cancelThread(t *Thread, c call) (starlark.Value, error) {
 	var thread value.Thread
-	if err := c.unpack("thread", &thread); err != nil {
+	if err := c.unpackArguments("thread", &thread); err != nil {
 		return nil, err
 	}
-	return t.perform(&pb.Request{Kind: &pb.Request_Cancel{Cancel: thread.GetRef()}})
+	return t.performRequest(&pb.Request{Kind: &pb.Request_Cancel{Cancel: thread.GetRef()}})
 }
 
 func sendMessage(t *Thread, c call) (starlark.Value, error) {
 	var thread value.Thread
 	var message starlark.Value
-	if err := c.unpack("thread", &thread, "value", &message); err != nil {
+	if err := c.unpackArguments("thread", &thread, "value", &message); err != nil {
 		return nil, err
 	}
-	encoded, err := t.program.newCodec(t.meter).Encode(message)
+	encoded, err := t.program.newCodec(t.meter).EncodeValue(message)
 	if err != nil {
 		return nil, err
 	}
-	return t.perform(&pb.Request{Kind: &pb.Request_Send{Send: &pb.SendRequest{To: thread.GetRef(), Value: encoded}}})
+	return t.performRequest(&pb.Request{Kind: &pb.Request_Send{Send: &pb.SendRequest{To: thread.GetRef(), Value: encoded}}})
 }
 
 func receiveMessage(t *Thread, c call) (starlark.Value, error) {
 	var timeout starlark.Value
 	var defaultValue starlark.Value = starlark.None
-	if err := c.unpack("timeout_ms??", &timeout, "default?", &defaultValue); err != nil {
+	if err := c.unpackArguments("timeout_ms??", &timeout, "default?", &defaultValue); err != nil {
 		return nil, err
 	}
 	timeoutNanoseconds, err := convertTimeout(timeout)
@@ -193,14 +193,14 @@ func receiveMessage(t *Thread, c call) (starlark.Value, error) {
 	if outcome.GetValue() == nil || err != nil {
 		return defaultValue, err
 	}
-	return t.program.newCodec(t.meter).Decode(outcome.GetValue())
+	return t.program.newCodec(t.meter).DecodeValue(outcome.GetValue())
 }
 
 func saveCheckpoint(t *Thread, c call) (starlark.Value, error) {
-	if err := c.unpack(); err != nil {
+	if err := c.unpackArguments(); err != nil {
 		return nil, err
 	}
-	return t.perform(&pb.Request{Kind: &pb.Request_SaveCheckpoint{SaveCheckpoint: true}})
+	return t.performRequest(&pb.Request{Kind: &pb.Request_SaveCheckpoint{SaveCheckpoint: true}})
 }
 
 func continueAs(t *Thread, c call) (starlark.Value, error) {
@@ -224,7 +224,7 @@ func sleepThread(t *Thread, c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.perform(&pb.Request{Kind: &pb.Request_SleepNs{SleepNs: nanoseconds}})
+	return t.performRequest(&pb.Request{Kind: &pb.Request_SleepNs{SleepNs: nanoseconds}})
 }
 
 func sleepThreadUntil(t *Thread, c call) (starlark.Value, error) {
@@ -232,20 +232,20 @@ func sleepThreadUntil(t *Thread, c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.perform(&pb.Request{Kind: &pb.Request_SleepUntilNs{SleepUntilNs: nanoseconds}})
+	return t.performRequest(&pb.Request{Kind: &pb.Request_SleepUntilNs{SleepUntilNs: nanoseconds}})
 }
 
 // unpackDuration returns the only argument of c, which is called name, in nanoseconds.
 func unpackDuration(c call, name string) (int64, error) {
 	var milliseconds starlark.Value
-	if err := c.unpack(name, &milliseconds); err != nil {
+	if err := c.unpackArguments(name, &milliseconds); err != nil {
 		return 0, err
 	}
 	return convertDuration(name, milliseconds)
 }
 
 func getTime(t *Thread, c call) (starlark.Value, error) {
-	if err := c.unpack(); err != nil {
+	if err := c.unpackArguments(); err != nil {
 		return nil, err
 	}
 	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_GetTime{GetTime: true}})
@@ -253,7 +253,7 @@ func getTime(t *Thread, c call) (starlark.Value, error) {
 }
 
 func getNode(t *Thread, c call) (starlark.Value, error) {
-	if err := c.unpack(); err != nil {
+	if err := c.unpackArguments(); err != nil {
 		return nil, err
 	}
 	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_GetNode{GetNode: true}})
@@ -278,5 +278,5 @@ func printLine(t *Thread, c call) (starlark.Value, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return t.perform(&pb.Request{Kind: &pb.Request_Print{Print: []byte(text)}})
+	return t.performRequest(&pb.Request{Kind: &pb.Request_Print{Print: []byte(text)}})
 }

@@ -15,7 +15,7 @@ import (
 // The functions of this file display encoded values without loading the program.
 
 func decodeForDisplay(encoded *pb.Value, functions []*pb.Function) (starlark.Value, error) {
-	return value.Codec{Functions: value.FunctionNames(functions)}.Decode(encoded)
+	return value.Codec{Functions: value.FunctionNames(functions)}.DecodeValue(encoded)
 }
 
 // FormatValue returns the Starlark repr of a value.
@@ -24,7 +24,7 @@ func FormatValue(encoded *pb.Value, functions []*pb.Function) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return value.Format(decoded, math.MaxInt, nil)
+	return value.FormatValue(decoded, math.MaxInt, nil)
 }
 
 // QueryValue answers the path, start and count of query for a value.
@@ -33,7 +33,7 @@ func QueryValue(encoded *pb.Value, functions []*pb.Function, query *pb.Query) *p
 	if err != nil {
 		return &pb.QueryResult{Error: err.Error()}
 	}
-	return value.Inspect(value.Variable{Value: decoded}, query)
+	return value.InspectVariable(value.Variable{Value: decoded}, query)
 }
 
 // ConvertToJSON returns the JSON form of a build's result.

@@ -62,7 +62,7 @@ func (t *Thread) evaluateAtSite(e *siteExpression) (starlark.Value, error) {
 	if e.err != nil {
 		return nil, e.err
 	}
-	return t.evaluate(e.compiled, frame)
+	return t.evaluateExpression(e.compiled, frame)
 }
 
 func (p *Program) compileExpression(text string, frame guard.Frame) (*expression, error) {
@@ -85,7 +85,7 @@ func (p *Program) compileExpression(text string, frame guard.Frame) (*expression
 		definition.Params = append(definition.Params, &syntax.Ident{Name: v.name})
 	}
 	file := &syntax.File{Path: source.ExpressionFile, Stmts: []syntax.Stmt{definition}, Options: source.Options}
-	guard.Rewrite(file)
+	guard.RewriteFile(file)
 	scope := p.getModule(frame).scope
 	compiled, err := starlark.FileProgram(file, scope.Has)
 	if err != nil {
@@ -98,7 +98,7 @@ func (p *Program) compileExpression(text string, frame guard.Frame) (*expression
 	return &expression{function: globals[functionName].(*starlark.Function), variables: variables}, nil
 }
 
-func (t *Thread) evaluate(compiled *expression, frame guard.Frame) (starlark.Value, error) {
+func (t *Thread) evaluateExpression(compiled *expression, frame guard.Frame) (starlark.Value, error) {
 	if t.evaluator == nil {
 		t.evaluator = &evaluator{thread: t}
 		t.evaluator.meter = guard.NewMeter(t.evaluator)
@@ -110,7 +110,7 @@ func (t *Thread) evaluate(compiled *expression, frame guard.Frame) (starlark.Val
 		e.arguments = append(e.arguments, v.getValue(frame))
 	}
 	defer clear(e.arguments)
-	e.meter.Protect(e.arguments)
+	e.meter.ProtectValues(e.arguments)
 	return e.meter.Run(func() (starlark.Value, error) {
 		return starlark.Call(&e.meter.Thread, compiled.function, e.arguments, nil)
 	})

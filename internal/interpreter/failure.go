@@ -44,7 +44,7 @@ func (t *Thread) reportFailure(err error) Exit {
 		})
 	}
 	defer func() { t.failedFrames = nil }()
-	if t.trap(Trap{Reason: pb.HitReason_HIT_REASON_FAILURE, Text: text}) != nil {
+	if t.trapToHost(Trap{Reason: pb.HitReason_HIT_REASON_FAILURE, Text: text}) != nil {
 		return Exit{Aborted: true}
 	}
 	return Exit{Error: text}

@@ -34,7 +34,7 @@ func compileFiles(text string, otherFiles ...string) (*pb.Program, error) {
 	for index := 0; index < len(otherFiles); index += 2 {
 		files[otherFiles[index]] = otherFiles[index+1]
 	}
-	return Compile("build.star", func(path string) ([]byte, error) {
+	return CompileProgram("build.star", func(path string) ([]byte, error) {
 		if text, found := files[path]; found {
 			return []byte(text), nil
 		}
@@ -63,7 +63,7 @@ func newFixture(t testing.TB, text string, otherFiles ...string) *fixture {
 	compiled, err := compileFiles(text, otherFiles...)
 	require.NoError(t, err)
 	compiled.Params = map[string]string{"count": "12", "verbose": "true", "text": "abc"}
-	program, err := Load(context.Background(), compiled, fakeWorkspace{})
+	program, err := LoadProgram(context.Background(), compiled, fakeWorkspace{})
 	require.NoError(t, err)
 	f := &fixture{t: t, compiled: compiled, program: program}
 	f.resetThread(program.GetMainEntry())
@@ -126,7 +126,7 @@ func (f *fixture) listChildren(query *pb.Query) []string {
 	if query.Count == 0 {
 		query.Count = 100
 	}
-	result := f.thread.Query(query)
+	result := f.thread.AnswerQuery(query)
 	require.Empty(f.t, result.Error)
 	var descriptions []string
 	for _, child := range result.Children {
@@ -139,9 +139,9 @@ func (f *fixture) listLocals(frame uint32) []string {
 	return f.listChildren(&pb.Query{Frame: frame, Root: &pb.Query_Locals{Locals: true}})
 }
 
-// evaluate returns the repr of an expression in the innermost frame, or "error: " and the error.
-func (f *fixture) evaluate(expression string) string {
-	result := f.thread.Query(&pb.Query{Root: &pb.Query_Expression{Expression: expression}})
+// evaluateExpression returns the repr of an expression in the innermost frame, or "error: " and the error.
+func (f *fixture) evaluateExpression(expression string) string {
+	result := f.thread.AnswerQuery(&pb.Query{Root: &pb.Query_Expression{Expression: expression}})
 	if result.Error != "" {
 		return "error: " + result.Error
 	}

@@ -77,9 +77,9 @@ func (t functionTable) GetFunction(index uint32) starlark.Value { return t.funct
 // SetDefaultMemoryLimit bounds the garbage of a process that runs threads, unless GOMEMLIMIT does.
 func SetDefaultMemoryLimit() { guard.SetDefaultMemoryLimit() }
 
-// Compile parses and resolves mainFile and all that it loads. Paths are relative to the workspace.
+// CompileProgram parses and resolves mainFile and all that it loads. Paths are relative to the workspace.
 // It fills the fields main_file, modules and functions. Errors begin with file:line:column.
-func Compile(mainFile string, readFile func(path string) ([]byte, error)) (*pb.Program, error) {
+func CompileProgram(mainFile string, readFile func(path string) ([]byte, error)) (*pb.Program, error) {
 	mainFile, err := source.CleanPath(mainFile)
 	if err != nil {
 		return nil, err
@@ -95,8 +95,8 @@ func Compile(mainFile string, readFile func(path string) ([]byte, error)) (*pb.P
 	return &pb.Program{MainFile: mainFile, Modules: modules, Functions: index.ListFunctions()}, nil
 }
 
-// Load compiles a program, runs and freezes its top-level code, and checks its main function.
-func Load(ctx context.Context, program *pb.Program, workspace Workspace) (*Program, error) {
+// LoadProgram compiles a program, runs and freezes its top-level code, and checks its main function.
+func LoadProgram(ctx context.Context, program *pb.Program, workspace Workspace) (*Program, error) {
 	index, err := source.NewIndex(program.GetModules())
 	if err != nil {
 		return nil, err
@@ -194,7 +194,7 @@ func (l *loader) loadModule(path string) (*module, error) {
 	}
 	predeclared := maps.Clone(getBuiltins())
 	predeclared[guard.MeterName] = l.meter
-	guard.Rewrite(file)
+	guard.RewriteFile(file)
 	_, err := l.meter.Run(func() (starlark.Value, error) {
 		compiled, err := starlark.FileProgram(file, predeclared.Has)
 		if err != nil {

@@ -36,7 +36,7 @@ func TestInvalidProgramsAreRefused(t *testing.T) {
 		program, err := compileFiles(files[0], files[1:]...)
 		if err == nil {
 			program.Params = map[string]string{"text": "abc"}
-			_, err = Load(context.Background(), program, fakeWorkspace{})
+			_, err = LoadProgram(context.Background(), program, fakeWorkspace{})
 		}
 		require.ErrorContains(t, err, expected)
 	}
@@ -47,7 +47,7 @@ func TestLoadEndsWithItsContext(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	_, err = Load(ctx, program, fakeWorkspace{})
+	_, err = LoadProgram(ctx, program, fakeWorkspace{})
 	require.ErrorIs(t, err, context.Canceled)
 }
 

@@ -16,15 +16,15 @@ import (
 	"allstop/internal/pb"
 )
 
-// Query reads values of the thread, for every root but command. It cannot change the build, takes
+// AnswerQuery reads values of the thread, for every root but command. It cannot change the build, takes
 // bounded time, and gives the same answer to the same query until the thread runs again.
-func (t *Thread) Query(query *pb.Query) *pb.QueryResult {
+func (t *Thread) AnswerQuery(query *pb.Query) *pb.QueryResult {
 	t.meter.WaitForOperation()
 	root, err := t.findRoot(query)
 	if err != nil {
 		return &pb.QueryResult{Error: formatEvaluationError(err)}
 	}
-	return value.Inspect(root, query)
+	return value.InspectVariable(root, query)
 }
 
 func (t *Thread) findRoot(query *pb.Query) (value.Variable, error) {
@@ -59,7 +59,7 @@ func (t *Thread) evaluateText(text string, frame guard.Frame) (starlark.Value, e
 	if err != nil {
 		return nil, err
 	}
-	return t.evaluate(compiled, frame)
+	return t.evaluateExpression(compiled, frame)
 }
 
 func (t *Thread) listLocals(frame guard.Frame) []value.Variable {

@@ -54,13 +54,13 @@ func TestQueryListsScopesAndPages(t *testing.T) {
 
 		page := &pb.Query{Root: &pb.Query_Locals{Locals: true}, Path: []uint32{4}, Start: 99998, Count: 5}
 		require.Equal(t, []string{"[99998]=99998", "[99999]=99999"}, f.listChildren(page))
-		require.EqualValues(t, 100000, f.thread.Query(page).Variable.ChildCount)
+		require.EqualValues(t, 100000, f.thread.AnswerQuery(page).Variable.ChildCount)
 		require.Equal(t, []string{"[0]=5", "[1]=6"}, f.listChildren(newExpressionQuery("table", 0, 0)))
-		require.Equal(t, `table["key"].source.size`, f.thread.Query(newExpressionQuery("table", 0, 1, 2)).Variable.Expression)
-		require.Equal(t, "(items + items)[3]", f.thread.Query(newExpressionQuery("items + items", 3)).Variable.Expression)
-		require.Equal(t, "cycle[0].parent[0]", f.thread.Query(newExpressionQuery("cycle", 0, 0, 0)).Variable.Expression)
-		require.Contains(t, f.thread.Query(newExpressionQuery("items", 3)).Error, "index 3 is out of range")
-		require.Contains(t, f.thread.Query(&pb.Query{Frame: 1}).Error, "frame 1 is out of range")
+		require.Equal(t, `table["key"].source.size`, f.thread.AnswerQuery(newExpressionQuery("table", 0, 1, 2)).Variable.Expression)
+		require.Equal(t, "(items + items)[3]", f.thread.AnswerQuery(newExpressionQuery("items + items", 3)).Variable.Expression)
+		require.Equal(t, "cycle[0].parent[0]", f.thread.AnswerQuery(newExpressionQuery("cycle", 0, 0, 0)).Variable.Expression)
+		require.Contains(t, f.thread.AnswerQuery(newExpressionQuery("items", 3)).Error, "index 3 is out of range")
+		require.Contains(t, f.thread.AnswerQuery(&pb.Query{Frame: 1}).Error, "frame 1 is out of range")
 
 		artifacts := f.listChildren(&pb.Query{Root: &pb.Query_Artifacts{Artifacts: true}})
 		require.Len(t, artifacts, 1)
@@ -85,17 +85,17 @@ func TestEvaluationCannotChangeTheThread(t *testing.T) {
 			"[a for a, b in [items]]":                "error: too many values to unpack (got 3, want 2)",
 			"spin()":                                 "error: the expression exceeds the limit of 5000000 steps",
 		} {
-			require.Equal(t, expected, f.evaluate(expression))
+			require.Equal(t, expected, f.evaluateExpression(expression))
 		}
 		for _, expression := range []string{
 			"items.append(1)", "add(1)", "getattr(items, 'clear')()", "items.pop()", "items.insert(0, 1)", "items.remove(0)",
 			"extend(items)", "assign(items, 0)", "assign(table, 'a')", "table.update(a = 1)", "table.setdefault('a')", "table.popitem()",
 			"table['key'].members.add(1)", "table['key'].members.discard(5)", "sorted([1], key = add)", "cycle[0].parent.clear()",
 		} {
-			require.Contains(t, f.evaluate(expression), "cannot mutate", expression)
+			require.Contains(t, f.evaluateExpression(expression), "cannot mutate", expression)
 		}
 		for _, expression := range []string{"print(1)", "receive_message()", "breakpoint()", "main()", "items = 1"} {
-			require.Contains(t, f.evaluate(expression), "cannot change the build", expression)
+			require.Contains(t, f.evaluateExpression(expression), "cannot change the build", expression)
 		}
 	})
 	result, err := FormatValue(exit.Value, nil)
@@ -118,7 +118,7 @@ func TestCompletions(t *testing.T) {
 			"collect(items).it":     nil,
 		} {
 			var names []string
-			for _, child := range f.thread.Query(&pb.Query{Root: &pb.Query_Complete{Complete: text}, Count: 100}).Children {
+			for _, child := range f.thread.AnswerQuery(&pb.Query{Root: &pb.Query_Complete{Complete: text}, Count: 100}).Children {
 				names = append(names, child.Name)
 			}
 			require.Equal(t, expected, names, text)

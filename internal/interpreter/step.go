@@ -54,5 +54,5 @@ func (t *Thread) trapAfterReturn() error {
 		return nil
 	}
 	t.endStep()
-	return t.trap(Trap{Reason: pb.HitReason_HIT_REASON_STEP, CompletesStep: true})
+	return t.trapToHost(Trap{Reason: pb.HitReason_HIT_REASON_STEP, CompletesStep: true})
 }

@@ -26,7 +26,7 @@ type Host interface {
 	// it comes after the statement's Trap. It never comes inside a statement of less than about
 	// 16,000 instructions or 1 MiB of data.
 	Yield()
-	// Trap reports a hit, and returns when the thread may go on.
+	// Trap reports a hit, and returns when the thread may continue.
 	Trap(trap Trap)
 	// IsReplaying reports whether breakpoints, steps, logpoints and breakpoint() are to be ignored.
 	IsReplaying() bool
@@ -60,7 +60,7 @@ var (
 	errContinued = errors.New("the thread continues as another function")
 )
 
-// Thread is one run of a thread. SetStep, AppendFrames and Query are valid before Run and while the
+// Thread is one run of a thread. SetStep, AppendFrames and AnswerQuery are valid before Run and while the
 // thread is inside a method of its Host, from any goroutine but one at a time.
 type Thread struct {
 	program *Program
@@ -120,7 +120,7 @@ func (t *Thread) callEntry() (*pb.Value, error) {
 		return nil, fmt.Errorf("entry function %d is not a top-level function", t.entry.GetFunction())
 	}
 	codec := t.program.newCodec(t.meter)
-	decoded, err := codec.Decode(t.entry.GetArguments())
+	decoded, err := codec.DecodeValue(t.entry.GetArguments())
 	if err != nil {
 		return nil, fmt.Errorf("cannot decode the arguments of %s: %w", function.Name(), err)
 	}
@@ -129,7 +129,7 @@ func (t *Thread) callEntry() (*pb.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := codec.Encode(result)
+	encoded, err := codec.EncodeValue(result)
 	if err != nil {
 		return nil, &resultError{function: function, cause: err}
 	}
@@ -166,7 +166,7 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 	return outcome, nil
 }
 
-func (t *Thread) yield() error {
+func (t *Thread) yieldToHost() error {
 	t.isYieldDue = false
 	if !t.isAborted.Load() {
 		t.host.Yield()
@@ -175,7 +175,7 @@ func (t *Thread) yield() error {
 	return t.checkAborted()
 }
 
-func (t *Thread) trap(trap Trap) error {
+func (t *Thread) trapToHost(trap Trap) error {
 	if !t.isAborted.Load() {
 		t.host.Trap(trap)
 	}
@@ -195,7 +195,7 @@ func (t threadObserver) ReachSite(site int) error {
 		}
 	}
 	if t.isYieldDue || t.program.isStopRequested.Load() {
-		return t.yield()
+		return t.yieldToHost()
 	}
 	return nil
 }
@@ -203,7 +203,7 @@ func (t threadObserver) ReachSite(site int) error {
 func (t threadObserver) Poll() error {
 	t.isYieldDue = t.isYieldDue || t.program.isStopRequested.Load() || time.Since(t.sliceStart) >= timeSlice
 	if t.isYieldDue && t.meter.CanSuspend() {
-		return t.yield()
+		return t.yieldToHost()
 	}
 	return t.checkAborted()
 }

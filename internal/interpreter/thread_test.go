@@ -82,7 +82,7 @@ func TestThreadYieldsAndAnswersQueriesDuringALongOperation(t *testing.T) {
 			for yieldCount++; yieldCount == expectedYieldCount && heldCount > 0; heldCount-- {
 				<-slots
 			}
-			require.Equal(t, "0", f.evaluate("[x for x in data[:1]][0] + max(zip(data, [0]))[0]"))
+			require.Equal(t, "0", f.evaluateExpression("[x for x in data[:1]][0] + max(zip(data, [0]))[0]"))
 		}
 		f.program.SetStopRequested(true)
 		require.Equal(t, expected, f.runToResult())
@@ -100,7 +100,7 @@ def main():
 	f.onCall = func(*pb.Request) *pb.Outcome { return &pb.Outcome{Value: message} }
 	f.onYield = func() {
 		if len(f.requests) > 0 {
-			require.Equal(t, fmt.Sprint(len(f.requests)), f.evaluate("len(received)"))
+			require.Equal(t, fmt.Sprint(len(f.requests)), f.evaluateExpression("len(received)"))
 		}
 	}
 	f.program.SetStopRequested(true)
@@ -143,7 +143,7 @@ def main():
 			require.Equal(t, []string{"look_up:8", "main:11"}, f.listFrames(), statement)
 			require.Equal(t, []string{`table={"a": 1}`, `key="a2"`, `captured="a2a2"`, "get=<function lambda>", "index=2"}, f.listLocals(0))
 			require.Equal(t, []string{`table={"a": 1}`}, f.listLocals(1))
-			require.Equal(t, `"a2a2!"`, f.evaluate(`get() + "!"`))
+			require.Equal(t, `"a2a2!"`, f.evaluateExpression(`get() + "!"`))
 		})
 		require.Contains(t, text, expected)
 		require.Equal(t, text, exit.Error)
@@ -174,7 +174,7 @@ def main():
 	plain.runToResult()
 	debugged.setBreakpoints(&pb.Breakpoint{Line: 6, Condition: "table.clear()"})
 	debugged.onTrap = func(Trap) {
-		debugged.evaluate("table.popitem()")
+		debugged.evaluateExpression("table.popitem()")
 		debugged.listLocals(0)
 		debugged.thread.SetStep(pb.StepKind_STEP_KIND_IN)
 	}

@@ -90,8 +90,8 @@ func (a *Agent) CheckHealth() error {
 	return nil
 }
 
-// Run keeps the sessions until ctx ends. No handler runs after it has returned.
-func (a *Agent) Run(ctx context.Context) {
+// MaintainSessions keeps the sessions until ctx ends. No handler runs after it has returned.
+func (a *Agent) MaintainSessions(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { runTicker(ctx, heartbeatInterval, a.tickSessions) })

@@ -110,7 +110,7 @@ func startAgent(t *testing.T, pool *transporttest.Pool, record *pb.NodeRecord, a
 			}
 		},
 	})
-	return agent, runInBackground(t, agent.Run)
+	return agent, runInBackground(t, agent.MaintainSessions)
 }
 
 func startSession(t *testing.T) (*transporttest.Pool, *testController, *Agent) {

@@ -19,10 +19,10 @@ import (
 // requestTimeout bounds how long a client can hold a connection without making progress.
 const requestTimeout = 30 * time.Second
 
-// Serve answers /metrics and /healthz on address until ctx ends, and then returns nil. With an empty
+// ServeMetrics answers /metrics and /healthz on address until ctx ends, and then returns nil. With an empty
 // address it returns nil at once. /healthz answers 503 with the error text if checkHealth fails.
 // /metrics has the default Prometheus registry and collectors.
-func Serve(ctx context.Context, address string, checkHealth func() error, collectors ...prometheus.Collector) error {
+func ServeMetrics(ctx context.Context, address string, checkHealth func() error, collectors ...prometheus.Collector) error {
 	if address == "" {
 		return nil
 	}

@@ -40,7 +40,7 @@ func TestServeReportsHealthAndMetrics(t *testing.T) {
 	healthy.Store(true)
 	checkResponse("/healthz", http.StatusOK, "ok")
 	checkResponse("/metrics", http.StatusOK, "go_goroutines")
-	require.ErrorContains(t, Serve(ctx, listener.Addr().String(), nil), "listen for metrics")
+	require.ErrorContains(t, ServeMetrics(ctx, listener.Addr().String(), nil), "listen for metrics")
 
 	cancel()
 	require.NoError(t, <-result)

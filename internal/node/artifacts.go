@@ -31,7 +31,7 @@ func (t *thread) writeArtifact(content []byte) *pb.Outcome {
 	}
 	t.releaseSlot()
 	b.unlock()
-	ref, err := b.node.artifacts.Put(b.id, bytes.NewReader(content), false)
+	ref, err := b.node.artifacts.PutContent(b.id, bytes.NewReader(content), false)
 	b.mu.Lock()
 	if !t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{}) {
 		return nil
@@ -56,8 +56,8 @@ func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 		outcome := &pb.Outcome{}
 		err := b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) (err error) {
-			if outcome.Content, err = b.node.artifacts.Read(ctx, b.id, ref); err == nil && ref.Size > maxInlineSize {
-				err = b.node.artifacts.Retain(ctx, b.id, ref)
+			if outcome.Content, err = b.node.artifacts.ReadArtifact(ctx, b.id, ref); err == nil && ref.Size > maxInlineSize {
+				err = b.node.artifacts.RetainArtifact(ctx, b.id, ref)
 			}
 			return err
 		})
@@ -78,7 +78,7 @@ func (t *thread) syncArtifacts(refs []*pb.ArtifactRef) *pb.Outcome {
 	}
 	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 		err := forEachInParallel(ctx, refs, func(ctx context.Context, ref *pb.ArtifactRef) error {
-			return b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) error { return b.node.artifacts.Sync(ctx, b.id, ref) })
+			return b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) error { return b.node.artifacts.SyncArtifact(ctx, b.id, ref) })
 		})
 		if err != nil {
 			return t.newErrorOutcome(err)

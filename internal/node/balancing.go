@@ -16,13 +16,13 @@ const (
 )
 
 // balancer is the node's part in moving threads that wait for a CPU slot to idle nodes. A thread is
-// placed at its spawn, when nobody knows how long its commands will take.
+// placed at its spawn, when the duration of its commands is unknown.
 type balancer struct {
 	// waiting lists, by ascending rank, the threads that could move when they began their command.
 	waiting []waitingThread
 	timer   *time.Timer
 	armed   bool
-	// sent is the last status that the coordinator got.
+	// sent is the last status that the coordinator received.
 	sent *pb.SlotStatus
 }
 
@@ -31,7 +31,7 @@ type waitingThread struct {
 	run    *commandRun
 }
 
-// isPinning says whether request ties a thread to its node. A thread that has seen its node's name
+// isPinning reports whether request ties a thread to its node. A thread that has seen its node's name
 // stays, and so does one that exchanges messages: its variables would lag behind them during its replay.
 func isPinning(request *pb.Request) bool {
 	return request.GetGetNode() || request.GetSend() != nil || request.GetReceive() != nil
@@ -84,14 +84,14 @@ func (b *build) applyMove(order *pb.MoveOrder) {
 	for _, waiting := range b.balancer.waiting {
 		if t := waiting.thread; t.host.id == order.FromShard && !waiting.isStale() && t.mayRun() && t.host.shard.CanMove(t.image) {
 			t.move = order
-			t.signal()
+			t.wakeIfRunnable()
 			return
 		}
 	}
 }
 
-// depart hands the thread to another shard, where it replays its history and calls run_command again.
-func (t *thread) depart() {
+// moveToShard hands the thread to another shard, where it replays its history and calls run_command again.
+func (t *thread) moveToShard() {
 	t.close()
 	// The thread has passed the breakpoints before its command once already.
 	t.host.shard.RecordTrap(t.getID())

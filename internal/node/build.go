@@ -20,9 +20,6 @@ import (
 	"allstop/internal/workspace"
 )
 
-// maxEarlyBatchSize bounds the batches kept for shards that are not open yet. Their senders retransmit the others.
-const maxEarlyBatchSize = 32 << 20
-
 // build is the part of one build that runs on this node.
 type build struct {
 	node     *node
@@ -99,7 +96,7 @@ func newBuild(n *node, id uint64) *build {
 	}
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
 	b.trace = b.newTraceRecorder(firstSequence)
-	b.tickTimer = b.newTimer(b.tick)
+	b.tickTimer = b.newTimer(b.handleTick)
 	b.balancer.timer = b.newTimer(b.sendSlotStatus)
 	b.gate.timer = b.newTimer(func() {})
 	b.relay.timer = b.newTimer(b.repeatStopRequest)
@@ -148,10 +145,10 @@ func (b *build) unlock() {
 	b.advanceStop()
 }
 
-func (b *build) tick() {
+func (b *build) handleTick() {
 	b.tickArmed = false
 	for _, host := range b.shards {
-		host.tick()
+		host.handleTick()
 	}
 }
 
@@ -164,7 +161,7 @@ func (b *build) close() {
 		}
 		b.tickTimer.Stop()
 		b.gate.timer.Stop()
-		b.clock.stop()
+		b.clock.stopClock()
 	})
 	b.cancel()
 	b.commands.Close()
@@ -227,17 +224,17 @@ func (b *build) sendEvents(events *pb.BuildEvents) {
 	}
 }
 
-// fail asks the coordinator to fail the whole build.
-func (b *build) fail(err error) {
+// failBuild asks the coordinator to fail the whole build.
+func (b *build) failBuild(err error) {
 	slog.Error("build cannot continue", "build", b.id, "error", err)
 	b.fatalError = fmt.Sprintf("on %s: %v", b.node.record.Peer.Name, err)
 	b.sendEvents(&pb.BuildEvents{FatalError: b.fatalError})
 }
 
 func (b *build) applyAssignment(assignment *pb.Assignment) {
-	if assignment.Dismiss {
+	if assignment.RevokeShards {
 		for len(b.shards) > 0 {
-			b.shards[0].surrender()
+			b.shards[0].releaseOwnership()
 		}
 		return
 	}
@@ -277,19 +274,19 @@ func (b *build) resendState() {
 }
 
 func (b *build) loadProgram() {
-	index := workspace.NewIndex(func() ([]byte, error) { return b.node.artifacts.Read(b.ctx, b.id, b.source.Workspace) })
-	program, err := interpreter.Load(b.ctx, b.source, index)
+	index := workspace.NewIndex(func() ([]byte, error) { return b.node.artifacts.ReadArtifact(b.ctx, b.id, b.source.Workspace) })
+	program, err := interpreter.LoadProgram(b.ctx, b.source, index)
 	b.runLocked(func() {
 		if err != nil {
 			if b.ctx.Err() == nil {
-				b.fail(fmt.Errorf("load program: %w", err))
+				b.failBuild(fmt.Errorf("load program: %w", err))
 			}
 			return
 		}
 		b.program = program
 		b.configureProgram()
 		for _, t := range b.threads {
-			t.signal()
+			t.wakeIfRunnable()
 		}
 	})
 }
@@ -302,25 +299,4 @@ func (b *build) configureProgram() {
 		}
 		b.program.SetStopRequested(b.gate.phase == phaseClosed)
 	}
-}
-
-func (b *build) receiveBatch(batch *pb.EnvelopeBatch) {
-	host := b.findRunningShard(batch.ToShard)
-	if host == nil {
-		// A spawn often overtakes the assignment of its shard.
-		if b.earlyBatchSize < maxEarlyBatchSize {
-			b.earlyBatches = append(b.earlyBatches, batch)
-			b.earlyBatchSize += batch.SizeVT()
-		}
-		return
-	}
-	if b.gate.phase == phaseOpen && batch.ClockNs-b.clock.readNs() < int64(maxClockSkew) {
-		b.clock.advance(batch.ClockNs)
-	}
-	host.shard.ReceiveBatch(batch)
-}
-
-func (b *build) receiveEarlyBatches() {
-	b.localBatches = append(b.localBatches, b.earlyBatches...)
-	b.earlyBatches, b.earlyBatchSize = nil, 0
 }

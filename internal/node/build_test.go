@@ -31,6 +31,6 @@ func TestNewGenerationWakesThreadsThatWaitedForThePreviousLog(t *testing.T) {
 	waiter := &thread{build: b, host: host, throttled: true}
 	host.throttled = []*thread{waiter}
 
-	host.activate()
+	host.activateLog()
 	require.Equal(t, []*thread{waiter}, b.gate.deferred, "the thread runs once the gate opens")
 }

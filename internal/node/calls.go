@@ -9,10 +9,27 @@ import (
 	"allstop/internal/shard"
 )
 
-// performCall carries out a builtin and records it. It returns nil if the thread is interrupted or rewound.
+// interruptedOutcome answers a call of a thread whose interpreter has been aborted. Nothing records it.
+var interruptedOutcome = &pb.Outcome{Error: "the thread was interrupted"}
+
+func (t *thread) Call(request *pb.Request) *pb.Outcome {
+	t.build.mu.Lock()
+	defer t.build.unlock()
+	t.pinned = t.pinned || isPinning(request)
+	outcome, replayed := t.replayCall(request)
+	if !replayed {
+		outcome = t.performCall(request)
+	}
+	if outcome == nil {
+		return interruptedOutcome
+	}
+	return outcome
+}
+
+// performCall executes a builtin and records it. It returns nil if the thread is interrupted or rewound.
 func (t *thread) performCall(request *pb.Request) *pb.Outcome {
 	h, operation := t.host, shard.GetOperation(request)
-	if h.writer.GetBacklogSize() > maxLogBacklog && !t.throttle(func() bool { return h.writer.GetBacklogSize() <= maxLogBacklog }) {
+	if h.writer.GetBacklogSize() > maxLogBacklog && !t.waitForCapacity(func() bool { return h.writer.GetBacklogSize() <= maxLogBacklog }) {
 		return nil
 	}
 	if expected, matches := shard.MatchRedo(t.image, request); expected != nil {
@@ -44,9 +61,9 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 	switch kind := request.Kind.(type) {
 	case *pb.Request_Send:
 		call.Request = request
-		return t.sendMessage(kind.Send)
+		return t.waitToSend(kind.Send)
 	case *pb.Request_Receive:
-		return t.receiveMessage(kind.Receive.TimeoutNs, call)
+		return t.waitToReceive(kind.Receive.TimeoutNs, call)
 	case *pb.Request_Spawn:
 		call.Request = request
 		return t.placeChild(kind.Spawn, call)
@@ -101,8 +118,8 @@ func (t *thread) passGate() bool {
 	return t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
 }
 
-// throttle passes the gate once hasCapacity is true. The shard host signals the thread when that may have changed.
-func (t *thread) throttle(hasCapacity func() bool) bool {
+// waitForCapacity passes the gate once hasCapacity is true. The shard host signals the thread when that may have changed.
+func (t *thread) waitForCapacity(hasCapacity func() bool) bool {
 	return t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: func() bool {
 		if hasCapacity() {
 			return true
@@ -115,38 +132,11 @@ func (t *thread) throttle(hasCapacity func() bool) bool {
 	}})
 }
 
-func (t *thread) sendMessage(request *pb.SendRequest) bool {
-	sentMessageCount.Inc()
-	if shard.HasCredit(t.image, request.To.Id) {
-		return t.passGate()
-	}
-	return t.waitUntil(pb.Activity_ACTIVITY_SEND, condition{
-		isMet:      func() bool { return shard.HasCredit(t.image, request.To.Id) },
-		needsBuild: true, blocks: true, threads: []*pb.ThreadRef{request.To},
-	})
-}
-
-func (t *thread) receiveMessage(timeoutNs int64, call *pb.CallRecord) bool {
-	var timeout *alarm
-	if timeoutNs > 0 && len(t.image.Mailbox) == 0 {
-		timeout = t.build.clock.setAlarm(timeoutNs, t.signal)
-		defer t.build.clock.cancelAlarm(timeout)
-	}
-	passed := t.waitUntil(pb.Activity_ACTIVITY_RECEIVE, condition{
-		isMet:      func() bool { return len(t.image.Mailbox) > 0 || timeoutNs == 0 || timeout != nil && timeout.hasFired() },
-		needsBuild: true, blocks: timeoutNs < 0,
-	})
-	if call.TakesMessage = len(t.image.Mailbox) > 0; passed && call.TakesMessage {
-		receivedMessageCount.Inc()
-	}
-	return passed
-}
-
 func (t *thread) sleepUntil(deadlineNs int64) bool {
 	if deadlineNs <= t.build.clock.readNs() {
 		return t.passGate()
 	}
-	timeout := t.build.clock.setAlarmAt(deadlineNs, t.signal)
+	timeout := t.build.clock.setAlarmAt(deadlineNs, t.wakeIfRunnable)
 	defer t.build.clock.cancelAlarm(timeout)
 	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.hasFired, needsBuild: true})
 }
@@ -189,7 +179,7 @@ func (t *thread) stopJoining(threads []*pb.ThreadRef) {
 }
 
 func (t *thread) printLine(text []byte, call *pb.CallRecord) bool {
-	if !t.throttle(func() bool { return t.host.shard.GetUnsavedLogSize() < maxUnsavedLogSize }) {
+	if !t.waitForCapacity(func() bool { return t.host.shard.GetUnsavedLogSize() < maxUnsavedLogSize }) {
 		return false
 	}
 	if size := t.image.LogSize + uint64(shard.GetLineSize(text)); size > limits.ThreadLogSize {

@@ -36,23 +36,23 @@ func (c *clock) readNs() int64 {
 	return c.baseNs + int64(max(time.Since(c.startTime), 0))
 }
 
-// start resumes the clock from the build's reading. A clock that is ahead of that, because its node
+// startAt resumes the clock from the build's reading. A clock that is ahead of that, because its node
 // stopped late, stands still until the others have caught up.
-func (c *clock) start(readingNs int64) {
+func (c *clock) startAt(readingNs int64) {
 	if c.startTime.IsZero() {
 		c.startTime = time.Now().Add(time.Duration(max(c.baseNs-readingNs, 0)))
 		c.fireAlarms()
 	}
-	c.advance(readingNs)
+	c.advanceTo(readingNs)
 }
 
-func (c *clock) stop() {
+func (c *clock) stopClock() {
 	c.baseNs, c.startTime = c.readNs(), time.Time{}
 	c.timer.Stop()
 }
 
-// advance moves the clock forward to readingNs, if it is behind.
-func (c *clock) advance(readingNs int64) {
+// advanceTo moves the clock forward to readingNs, if it is behind.
+func (c *clock) advanceTo(readingNs int64) {
 	if lagNs := readingNs - c.readNs(); lagNs > 0 {
 		c.baseNs += lagNs
 		c.fireAlarms()

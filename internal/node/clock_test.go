@@ -29,7 +29,7 @@ func runClockTest(t *testing.T, test func(*testing.T, *lockedClock)) {
 			c.clock.fireAlarms()
 		})
 		c.clock.timer.Stop()
-		defer c.clock.stop()
+		defer c.clock.stopClock()
 		test(t, c)
 	})
 }
@@ -49,14 +49,14 @@ func (c *lockedClock) readTime() time.Duration { return time.Duration(c.clock.re
 
 func TestClockExcludesStops(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.clock.start(0)
+		c.clock.startAt(0)
 		c.setAlarm("timeout", 3*time.Second)
 		c.passTime(2 * time.Second)
-		c.clock.stop()
+		c.clock.stopClock()
 		c.passTime(time.Hour)
 		require.Equal(t, 2*time.Second, c.readTime())
 
-		c.clock.start(int64(2 * time.Second))
+		c.clock.startAt(int64(2 * time.Second))
 		c.passTime(time.Second - 1)
 		require.Empty(t, c.fired)
 		c.passTime(1)
@@ -66,12 +66,12 @@ func TestClockExcludesStops(t *testing.T) {
 
 func TestClockThatStoppedLateWaitsForTheBuild(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.clock.start(0)
+		c.clock.startAt(0)
 		c.setAlarm("timeout", 6*time.Second)
 		c.passTime(5 * time.Second)
-		c.clock.stop()
+		c.clock.stopClock()
 
-		c.clock.start(int64(time.Second))
+		c.clock.startAt(int64(time.Second))
 		c.passTime(4 * time.Second)
 		require.Equal(t, 5*time.Second, c.readTime())
 		c.passTime(time.Second - 1)
@@ -83,14 +83,14 @@ func TestClockThatStoppedLateWaitsForTheBuild(t *testing.T) {
 
 func TestClockAdvancesOnlyForwards(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.clock.start(int64(time.Second))
+		c.clock.startAt(int64(time.Second))
 		c.setAlarm("second", 2*time.Second)
 		c.setAlarm("third", 3*time.Second)
 		c.setAlarm("first", time.Second)
-		c.clock.advance(0)
+		c.clock.advanceTo(0)
 		require.Equal(t, time.Second, c.readTime())
 
-		c.clock.advance(int64(3 * time.Second))
+		c.clock.advanceTo(int64(3 * time.Second))
 		require.Equal(t, []string{"first", "second"}, c.fired)
 		c.passTime(time.Second)
 		require.Equal(t, []string{"first", "second", "third"}, c.fired)
@@ -100,17 +100,17 @@ func TestClockAdvancesOnlyForwards(t *testing.T) {
 func TestStoppedClockFiresNoAlarm(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
 		c.setAlarm("timeout", time.Second)
-		c.clock.advance(int64(time.Minute))
+		c.clock.advanceTo(int64(time.Minute))
 		c.passTime(time.Hour)
 		require.Empty(t, c.fired)
-		c.clock.start(int64(time.Minute))
+		c.clock.startAt(int64(time.Minute))
 		require.Equal(t, []string{"timeout"}, c.fired)
 	})
 }
 
 func TestCancelledAndUnboundedAlarmsDoNotFire(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.clock.start(int64(time.Second))
+		c.clock.startAt(int64(time.Second))
 		c.setAlarm("unbounded", math.MaxInt64)
 		kept := c.setAlarm("kept", 2*time.Second)
 		c.clock.cancelAlarm(c.setAlarm("cancelled", time.Second))

@@ -175,5 +175,5 @@ func (b *build) storeOutput(process *command.Command, path string) (*pb.Artifact
 	if err != nil {
 		return nil, err
 	}
-	return b.node.artifacts.Put(b.id, file, info.Mode()&0o100 != 0)
+	return b.node.artifacts.PutContent(b.id, file, info.Mode()&0o100 != 0)
 }

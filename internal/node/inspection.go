@@ -21,7 +21,7 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 	case *pb.NodeRequest_RestartThread:
 		if t := b.threads[kind.RestartThread]; t != nil {
 			t.restartRequested = true
-			t.signal()
+			t.wakeIfRunnable()
 			// This precedes the response on the same link, and therefore any resume that follows the restart.
 			t.host.shard.WithdrawPassive()
 		} else {
@@ -99,7 +99,7 @@ func selectPage(messages []*pb.PendingMessage, filter *pb.MessageFilter) (page [
 // answerQuery evaluates without the lock, so that a slow expression holds up only its own thread.
 func (t *thread) answerQuery(query *pb.Query, response *pb.NodeResponse) {
 	t.queryMutex.Lock()
-	response.Query = t.interpreter.Query(query)
+	response.Query = t.interpreter.AnswerQuery(query)
 	t.queryMutex.Unlock()
 
 	t.build.mu.Lock()
@@ -107,7 +107,7 @@ func (t *thread) answerQuery(query *pb.Query, response *pb.NodeResponse) {
 	t.queryCount--
 	t.build.sendResponse(response)
 	if t.deferred {
-		t.signal()
+		t.wakeIfRunnable()
 	}
 }
 

@@ -85,7 +85,7 @@ func (b *build) applyLease(granted *pb.Lease) {
 		waiters := l.waiters
 		l.waiters = nil
 		for _, t := range waiters {
-			t.signal()
+			t.wakeIfRunnable()
 		}
 	}
 }

@@ -3,9 +3,7 @@
 // Each build on the node has one lock, which guards its gate, its shards and its threads. A thread
 // takes that lock for every builtin with an effect, so nothing has an effect behind a closed gate.
 //
-// A breakpoint travels from thread.Trap (host.go) through build.addHit and build.advanceStop
-// (gate.go) to build.sendReport (report.go). A message travels from thread.sendMessage (calls.go)
-// through the shard package and shardHost.SendBatch to build.receiveBatch and thread.receiveMessage.
+// stop.go follows a breakpoint through the node, and messages.go a message.
 package node
 
 import (
@@ -69,8 +67,8 @@ type node struct {
 	builds map[uint64]*build
 }
 
-// Run serves until ctx ends, then kills all commands.
-func Run(ctx context.Context, config Config) error {
+// RunDaemon serves until ctx ends, then kills all commands.
+func RunDaemon(ctx context.Context, config Config) error {
 	if config.Slots == 0 {
 		config.Slots = runtime.NumCPU()
 	}
@@ -141,10 +139,10 @@ func Run(ctx context.Context, config Config) error {
 
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
 	group.Go(func() error { return n.server.Serve(ctx) })
-	group.Go(func() error { n.agent.Run(ctx); return nil })
-	group.Go(func() error { n.artifacts.Run(ctx); return nil })
+	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
+	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
-	group.Go(func() error { return metrics.Serve(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
+	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
 	err = group.Wait()
 	// Closing the builds first keeps the deaths of their commands out of the event logs.
 	for _, b := range n.listBuilds() {
@@ -187,7 +185,7 @@ func (n *node) findBuild(id uint64) *build {
 }
 
 // openBuild returns the build with id, or nil if it has ended. A directive, an assignment or an
-// envelope may each be the first news of a build.
+// envelope may each be the first message about a build.
 func (n *node) openBuild(id uint64) *build {
 	if b := n.findBuild(id); b != nil || n.agent.HasBuildEnded(id) {
 		return b
@@ -234,23 +232,10 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 		if b := n.findBuild(frame.Build); b != nil {
 			b.handleRelayedDirective(session, frame)
 		}
-	case frame.GetAssignment().GetDismiss() && n.findBuild(frame.Build) == nil:
+	case frame.GetAssignment().GetRevokeShards() && n.findBuild(frame.Build) == nil:
 	default:
 		if b := n.openBuild(frame.Build); b != nil {
 			b.handleFrame(session, frame)
 		}
-	}
-}
-
-func (n *node) handleBatch(from *pb.Peer, frame []byte) {
-	batch := &pb.EnvelopeBatch{}
-	if err := batch.UnmarshalVT(frame); err != nil {
-		slog.Warn("discarded a malformed envelope batch", "from", from.Name, "error", err)
-		return
-	}
-	if b := n.openBuild(batch.Build); b != nil {
-		b.mu.Lock()
-		defer b.unlock()
-		b.receiveBatch(batch)
 	}
 }

@@ -27,7 +27,7 @@ const (
 	regenerationCallTimeout = 3 * time.Second
 )
 
-// regenerationError says that ref is lost, and that its recipe did not produce it again.
+// regenerationError reports that ref is lost, and that its recipe did not produce it again.
 type regenerationError struct {
 	ref     *pb.ArtifactRef
 	lostErr error
@@ -137,7 +137,7 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	if host == nil {
 		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
 	}
-	// The regeneration belongs to the build, so it outlives a caller that gives up.
+	// The regeneration belongs to the build, so it outlives a caller that cancels.
 	// The key has the shard, because one shard's recipe may need the same digest from another.
 	regenerated, err, _ := b.regenerations.Do(fmt.Sprintf("%d/%x", shardID, ref.Digest), func() (any, error) { return b.followRecipe(recipe, ref) })
 	if b.ctx.Err() != nil {
@@ -152,11 +152,11 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 // followRecipe runs a command in the build's group, so that it stops and resumes with the build. recipe may be nil.
 func (b *build) followRecipe(recipe *pb.Request, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
 	if content, isWrite := recipe.GetKind().(*pb.Request_WriteArtifact); isWrite {
-		return b.node.artifacts.Put(b.id, bytes.NewReader(content.WriteArtifact), false)
+		return b.node.artifacts.PutContent(b.id, bytes.NewReader(content.WriteArtifact), false)
 	}
 	// Since the caller searched, the command may have run again: for another of its outputs, or in a
 	// restarted thread, which may even have synced the artifact and so discarded the recipe.
-	if b.node.artifacts.Fetch(b.ctx, b.id, ref) == nil {
+	if b.node.artifacts.FetchArtifact(b.ctx, b.id, ref) == nil {
 		return &pb.ArtifactRef{Node: b.node.record.Peer.Name}, nil
 	}
 	if recipe == nil {

@@ -72,7 +72,7 @@ func (t *thread) checkOutputs(outputs []*pb.CommandFile) *pb.Outcome {
 	b := t.build
 	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 		for _, output := range outputs {
-			if err := b.node.artifacts.Fetch(ctx, b.id, output.Artifact); errors.Is(err, artifact.ErrLost) {
+			if err := b.node.artifacts.FetchArtifact(ctx, b.id, output.Artifact); errors.Is(err, artifact.ErrLost) {
 				return &pb.Outcome{Lost: true}
 			}
 		}

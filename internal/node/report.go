@@ -35,7 +35,7 @@ func (b *build) sendReport(pending *pendingReport) {
 	}
 	report.ParkNs, report.FreezeNs, report.TotalNs = measure(pending.parkTime), measure(pending.freezeTime), measure(now)
 	if pending.partial {
-		// A relayed report ends the coordinator's repetitions, so a relay could lose the second report for good.
+		// A relayed report ends the coordinator's repetitions, so a relay could permanently lose the second report.
 		b.relay.current = nil
 	}
 	b.sendAnswer(&pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report}})

@@ -24,7 +24,7 @@ type outputState struct {
 	rewindCounts map[uint64]int
 }
 
-// noteLoss records the artifact that err reports as lost for good, if any.
+// noteLoss records the artifact that err reports as permanently lost, if any.
 func (o *outputState) noteLoss(err error) {
 	if failure, found := errors.AsType[*regenerationError](err); found {
 		o.lost = failure.ref
@@ -56,7 +56,7 @@ func (t *thread) verifyOutputs(refs []*pb.ArtifactRef) bool {
 		delete(o.unverified, string(ref.Digest))
 		outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 			// Any other error is for the thread that uses the artifact to report.
-			o.noteLoss(b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) error { return b.node.artifacts.Fetch(ctx, b.id, ref) }))
+			o.noteLoss(b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) error { return b.node.artifacts.FetchArtifact(ctx, b.id, ref) }))
 			return &pb.Outcome{}
 		})
 		if outcome == nil || t.rewindToLostOutput() {

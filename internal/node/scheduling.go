@@ -57,9 +57,9 @@ func (t *thread) mayRun() bool {
 	return false
 }
 
-// signal makes the thread active if it has a reason to run, now or as soon as the gate lets it.
+// wakeIfRunnable makes the thread active if it has a reason to run, now or as soon as the gate lets it.
 // A spurious signal is harmless.
-func (t *thread) signal() {
+func (t *thread) wakeIfRunnable() {
 	if t.status == statusActive || t.status == statusEnded || !t.hasReasonToRun() {
 		return
 	}
@@ -74,11 +74,11 @@ func (t *thread) signal() {
 	case t.status == statusOperation:
 		t.cancelOperation()
 	case t.wake == nil:
-		t.activate()
+		t.markActive()
 		t.wake = make(chan struct{}, 1)
-		go t.run()
+		go t.runGoroutine()
 	default:
-		t.activate()
+		t.markActive()
 		t.wake <- struct{}{}
 	}
 }
@@ -90,14 +90,14 @@ func (t *thread) deferSignal() {
 	}
 }
 
-func (t *thread) activate() {
+func (t *thread) markActive() {
 	g := &t.build.gate
 	t.status = statusActive
 	g.activeCount++
 	t.setFresh(g.admitsEnvelopes())
 }
 
-func (t *thread) deactivate(next runStatus) {
+func (t *thread) markInactive(next runStatus) {
 	t.status, t.wokenByPeer = next, false
 	t.build.gate.activeCount--
 	t.setFresh(false)
@@ -133,11 +133,11 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 		case !t.hasReasonToRun():
 			t.noteWait(awaited.needsBuild)
 			t.setBlocked(awaited.blocks)
-			t.park()
+			t.parkGoroutine()
 			t.wokenByPeer = t.isWaitingForPeer()
 		case !t.mayRun():
 			t.deferSignal()
-			t.park()
+			t.parkGoroutine()
 		case t.isInterrupted():
 			t.beginStep()
 			if t.interpreter != nil {
@@ -165,8 +165,8 @@ func (t *thread) noteWait(needsBuild bool) {
 	}
 }
 
-func (t *thread) park() {
-	t.deactivate(statusParked)
+func (t *thread) parkGoroutine() {
+	t.markInactive(statusParked)
 	t.build.unlock()
 	<-t.wake
 	t.build.mu.Lock()
@@ -179,14 +179,14 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
 	t.activity, t.cancelOperation = activity, cancel
-	t.deactivate(statusOperation)
+	t.markInactive(statusOperation)
 	t.noteWait(true)
-	t.signal()
+	t.wakeIfRunnable()
 	b.unlock()
 	outcome := operation(ctx)
 	b.mu.Lock()
 	t.needsBuild = false
-	t.activate()
+	t.markActive()
 	// While the node shuts down, its operations fail for reasons that are not the thread's.
 	if !t.waitUntil(activity, condition{isMet: func() bool { return b.ctx.Err() == nil }}) {
 		return nil
@@ -194,7 +194,7 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 	return outcome
 }
 
-// acquireSlot takes an interpreter slot, or gives up when the gate closes. It releases the lock while it waits.
+// acquireSlot takes an interpreter slot, or aborts when the gate closes. It releases the lock while it waits.
 func (t *thread) acquireSlot() {
 	b := t.build
 	select {
@@ -243,4 +243,13 @@ func (t *thread) releaseSlot() {
 			t.endArrival()
 		}
 	}
+}
+
+func (t *thread) Yield() {
+	t.build.mu.Lock()
+	defer t.build.unlock()
+	t.wokenByPeer = false
+	t.setFresh(false)
+	t.releaseSlot()
+	t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
 }

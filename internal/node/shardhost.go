@@ -6,7 +6,6 @@ import (
 	"allstop/internal/eventlog"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
-	"allstop/internal/transport"
 )
 
 const (
@@ -59,40 +58,14 @@ func (b *build) findRunningShard(id uint32) *shardHost {
 	return nil
 }
 
-// getOwner returns the node that has shard id, or nil if that is not known.
-func (b *build) getOwner(id uint32) *pb.Peer {
-	if int(id) >= len(b.table) {
-		return nil
-	}
-	return b.table[id].GetCurrent().GetOwner()
-}
-
 func (h *shardHost) AppendRecord(record *pb.Record) uint64 {
 	if record.GetAcknowledge() == nil {
 		h.changeCount++
 	}
-	return h.writer.Append(record)
+	return h.writer.AppendEntry(record)
 }
 
-func (h *shardHost) FlushLog() { h.writer.Flush() }
-
-func (h *shardHost) SendBatch(batch *pb.EnvelopeBatch) { h.routeBatch(batch, h.build.node.mesh.Send) }
-
-func (h *shardHost) SendBatchLazily(batch *pb.EnvelopeBatch) {
-	h.routeBatch(batch, h.build.node.mesh.SendLazily)
-}
-
-func (h *shardHost) routeBatch(batch *pb.EnvelopeBatch, send func(*pb.Peer, transport.Protocol, transport.Message)) {
-	b := h.build
-	batch.Build, batch.ClockNs = b.id, b.clock.readNs()
-	switch owner := b.getOwner(batch.ToShard); {
-	case owner == nil:
-	case owner.Name == b.node.record.Peer.Name:
-		b.localBatches = append(b.localBatches, batch.CloneVT())
-	default:
-		send(owner, transport.ProtocolEnvelopes, batch)
-	}
-}
+func (h *shardHost) FlushLog() { h.writer.FlushEntries() }
 
 func (h *shardHost) SendEvents(events *pb.ShardEvents) {
 	if events.Passive != nil || len(events.Results) > 0 {
@@ -105,11 +78,9 @@ func (h *shardHost) SendEvents(events *pb.ShardEvents) {
 
 func (h *shardHost) StartThread(image *pb.ThreadImage) { h.addThread(image, false) }
 
-func (h *shardHost) WakeThread(id uint32) { h.threads[id].signal() }
-
 func (h *shardHost) WakeJoiners(id uint32) {
 	for _, t := range h.joiners[id] {
-		t.signal()
+		t.wakeIfRunnable()
 	}
 	delete(h.joiners, id)
 }
@@ -119,7 +90,7 @@ func (h *shardHost) wakeThrottledThreads() {
 	h.throttled = nil
 	for _, t := range throttled {
 		t.throttled = false
-		t.signal()
+		t.wakeIfRunnable()
 	}
 }
 
@@ -152,11 +123,11 @@ func (h *shardHost) needsTick() bool {
 	return h.active && (h.shard.NeedsTick() || h.isPassiveReportDue())
 }
 
-func (h *shardHost) tick() {
+func (h *shardHost) handleTick() {
 	if !h.active {
 		return
 	}
-	h.shard.Tick()
+	h.shard.HandleTick()
 	// Threads are blocked between any two messages, so only a whole tick without a change is worth a report.
 	if h.tickChangeCount == h.changeCount {
 		h.reportPassive()

@@ -39,11 +39,11 @@ func (b *build) applyShard(record *pb.Shard) {
 	host := b.findShard(record.Id)
 	isOwner := self.EqualVT(current.GetOwner())
 	if host != nil && (!isOwner || host.configuration.Generation != current.Generation) {
-		// The state in memory holds every released effect if nobody else has had the shard since.
+		// The state in memory holds every released effect if no other node has had the shard since.
 		if isOwner && host.running && self.EqualVT(active.Owner) && active.Generation <= host.configuration.Generation {
 			host.openLog(current, host.shard.SwitchLog())
 		} else {
-			host.surrender()
+			host.releaseOwnership()
 			host = nil
 		}
 	}
@@ -54,12 +54,12 @@ func (b *build) applyShard(record *pb.Shard) {
 		host = b.openShard(record)
 	}
 	if host != nil && host.shard != nil && !host.active && active.Generation == current.Generation {
-		host.activate()
+		host.activateLog()
 	}
 	if !previousOwner.EqualVT(current.GetOwner()) {
 		for _, other := range b.shards {
 			if other.running {
-				other.shard.Retransmit(record.Id)
+				other.shard.RetransmitEnvelopes(record.Id)
 			}
 		}
 	}
@@ -79,7 +79,7 @@ func (b *build) openShard(record *pb.Shard) *shardHost {
 		return host
 	}
 	if retained, found := b.retainedStates[record.Id]; found && b.node.record.Peer.EqualVT(record.Active.Owner) {
-		if restored, err := shard.Restore(record.Id, host, retained.snapshot, nil); err == nil {
+		if restored, err := shard.RestoreShard(record.Id, host, retained.snapshot, nil); err == nil {
 			slog.Info("took a shard back", "build", b.id, "shard", record.Id)
 			host.adoptState(restored, record.Active)
 			return host
@@ -87,18 +87,18 @@ func (b *build) openShard(record *pb.Shard) *shardHost {
 	}
 	var ctx context.Context
 	ctx, host.cancelRecovery = context.WithTimeout(b.ctx, recoveryTimeout)
-	go host.recover(ctx, record.Active)
+	go host.recoverState(ctx, record.Active)
 	return host
 }
 
-// recover seals the log of the shard's previous owner, which fences that node, and restores the state.
-func (h *shardHost) recover(ctx context.Context, source *pb.LogConfiguration) {
+// recoverState seals the log of the shard's previous owner, which fences that node, and restores the state.
+func (h *shardHost) recoverState(ctx context.Context, source *pb.LogConfiguration) {
 	b := h.build
 	defer h.cancelRecovery()
-	snapshot, entries, err := b.node.logs.Recover(ctx, h.getLogID(source), source.Backups)
+	snapshot, entries, err := b.node.logs.RecoverLog(ctx, h.getLogID(source), source.Backups)
 	var restored *shard.Shard
 	if err == nil {
-		restored, err = shard.Restore(h.id, h, snapshot, entries)
+		restored, err = shard.RestoreShard(h.id, h, snapshot, entries)
 	}
 	b.runLocked(func() {
 		switch {
@@ -153,7 +153,7 @@ func (h *shardHost) openLog(configuration *pb.LogConfiguration, snapshot []byte)
 	h.writer = h.build.node.logs.OpenWriter(eventlog.WriterConfig{
 		ID: h.getLogID(configuration), Backups: configuration.Backups, Snapshot: snapshot,
 		OnReady:  func() { runIfCurrent(func() { h.ready = true; h.reportReady() }) },
-		OnCommit: func(index uint64) { runIfCurrent(func() { h.commit(index) }) },
+		OnCommit: func(index uint64) { runIfCurrent(func() { h.handleCommit(index) }) },
 	})
 }
 
@@ -163,19 +163,19 @@ func (h *shardHost) reportReady() {
 	}
 }
 
-func (h *shardHost) commit(index uint64) {
-	h.shard.Commit(index)
+func (h *shardHost) handleCommit(index uint64) {
+	h.shard.CommitRecords(index)
 	if h.writer.ShouldCompact() {
-		h.writer.Compact(h.shard.EncodeSnapshot())
+		h.writer.CompactLog(h.shard.EncodeSnapshot())
 	}
 	h.wakeThrottledThreads()
 }
 
-func (h *shardHost) activate() {
+func (h *shardHost) activateLog() {
 	b := h.build
 	h.active = true
 	for _, obsolete := range h.obsoleteLogs {
-		b.node.logs.Drop(h.getLogID(obsolete), obsolete.Backups)
+		b.node.logs.DropLog(h.getLogID(obsolete), obsolete.Backups)
 	}
 	h.obsoleteLogs = nil
 	if !h.running {
@@ -190,13 +190,13 @@ func (h *shardHost) activate() {
 		b.receiveEarlyBatches()
 	}
 	h.changeCount++
-	h.shard.Activate()
+	h.shard.ActivateLog()
 	// The backlog ended with the previous log, and no commit of this one may follow.
 	h.wakeThrottledThreads()
 }
 
-// surrender closes a shard that another generation has now, and retains its state.
-func (h *shardHost) surrender() {
+// releaseOwnership closes a shard that another generation has now, and retains its state.
+func (h *shardHost) releaseOwnership() {
 	if h.shard != nil {
 		h.build.retainedStates[h.id] = retainedState{generation: h.configuration.Generation, snapshot: h.shard.EncodeSnapshot()}
 	}

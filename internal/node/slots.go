@@ -56,7 +56,7 @@ func (p *slotPool) tryAcquireSlot() (grant slotGrant, acquired bool) {
 	}
 }
 
-// waitForSlot gives up when cancelled is closed.
+// waitForSlot aborts when cancelled is closed.
 func (p *slotPool) waitForSlot(cancelled <-chan struct{}) (grant slotGrant, acquired bool) {
 	p.waiterCount.Add(1)
 	defer p.waiterCount.Add(-1)

@@ -35,7 +35,7 @@ type thread struct {
 	blocked, needsBuild bool
 	// wokenByPeer is set during the time slice that follows a wait in receive_message or a join.
 	wokenByPeer bool
-	// fresh, deferred and throttled say whether the thread is counted or listed under that name by its gate or shard host.
+	// fresh, deferred and throttled record whether the thread is counted or listed under that name by its gate or shard host.
 	fresh, deferred, throttled bool
 	hasSlot                    bool
 	slotGrant                  slotGrant
@@ -75,7 +75,7 @@ func (h *shardHost) addThread(image *pb.ThreadImage, recovering bool) {
 	h.build.threadCount.Add(1)
 	liveThreadCount.Inc()
 	t.span = h.build.trace.StartSpan(pb.SpanKind_SPAN_KIND_THREAD, t.getID(), image.Info.Name)
-	t.signal()
+	t.wakeIfRunnable()
 }
 
 func (t *thread) getID() uint32 { return t.image.Info.Id }
@@ -98,20 +98,20 @@ func (t *thread) close() {
 	liveThreadCount.Dec()
 	t.build.trace.EndSpan(t.span, "left the node")
 	if t.wake != nil {
-		t.signal()
+		t.wakeIfRunnable()
 	}
 }
 
-// run is the thread's goroutine.
-func (t *thread) run() {
+// runGoroutine is the thread's goroutine.
+func (t *thread) runGoroutine() {
 	b := t.build
 	b.mu.Lock()
 	defer b.unlock()
-	defer t.deactivate(statusEnded)
+	defer t.markInactive(statusEnded)
 	t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
 	for !t.closed {
 		if result := t.runAttempt(); result != nil {
-			t.end(result)
+			t.endWithResult(result)
 		}
 	}
 }
@@ -128,25 +128,25 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case image.CrashCount >= maxCrashCount:
 		return t.failWithoutRunning(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
 	default:
-		exit = t.interpret()
+		exit = t.runInterpreter()
 	}
 	switch {
 	case t.closed:
 		return nil
 	case image.Cancelled:
-		return &pb.ThreadResult{Thread: t.getID(), Cancelled: true, Error: t.describe() + " was cancelled"}
+		return &pb.ThreadResult{Thread: t.getID(), Cancelled: true, Error: t.describeThread() + " was cancelled"}
 	case t.restartRequested:
-		t.restart(false)
+		t.restartAttempt(false)
 		return nil
 	case t.move != nil:
-		t.depart()
+		t.moveToShard()
 		return nil
 	case exit.Continued || exit.Aborted:
 		return nil
 	case exit.Error == "":
 		return &pb.ThreadResult{Thread: t.getID(), Value: exit.Value}
 	case image.RetriesLeft > 0:
-		t.restart(true)
+		t.restartAttempt(true)
 		return nil
 	}
 	return t.newFailure(exit.Error)
@@ -166,7 +166,7 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 	return t.newFailure(reason)
 }
 
-func (t *thread) interpret() interpreter.Exit {
+func (t *thread) runInterpreter() interpreter.Exit {
 	b := t.build
 	isFirstRun := t.interpreter == nil && len(t.image.History) == 0 && !t.image.Trapped
 	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
@@ -198,7 +198,7 @@ func (t *thread) interpret() interpreter.Exit {
 	return exit
 }
 
-func (t *thread) restart(usesRetry bool) {
+func (t *thread) restartAttempt(usesRetry bool) {
 	t.restartRequested, t.move = false, nil
 	t.host.shard.RewindThread(t.getID(), &pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: usesRetry})
 	if !t.hasSlot {
@@ -206,7 +206,7 @@ func (t *thread) restart(usesRetry bool) {
 	}
 }
 
-func (t *thread) end(result *pb.ThreadResult) {
+func (t *thread) endWithResult(result *pb.ThreadResult) {
 	g := &t.build.gate
 	t.build.trace.EndSpan(t.span, describeResult(result))
 	t.close()
@@ -217,7 +217,7 @@ func (t *thread) end(result *pb.ThreadResult) {
 	}
 }
 
-func (t *thread) describe() string {
+func (t *thread) describeThread() string {
 	return fmt.Sprintf("thread %d (%s) on %s", t.getID(), t.image.Info.Name, t.build.node.record.Peer.Name)
 }
 
@@ -226,5 +226,5 @@ func (t *thread) newFailure(reason string) *pb.ThreadResult {
 	if t.image.Attempt > 1 {
 		attempt = fmt.Sprintf(" in attempt %d", t.image.Attempt)
 	}
-	return &pb.ThreadResult{Thread: t.getID(), Error: fmt.Sprintf("%s failed%s: %s", t.describe(), attempt, reason)}
+	return &pb.ThreadResult{Thread: t.getID(), Error: fmt.Sprintf("%s failed%s: %s", t.describeThread(), attempt, reason)}
 }

@@ -611,7 +611,7 @@ type Assignment struct {
 	Program *Program `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
 	Shards  []*Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Instead of a table: the node owns no shard, and closes any that it still runs.
-	Dismiss       bool `protobuf:"varint,3,opt,name=dismiss,proto3" json:"dismiss,omitempty"`
+	RevokeShards  bool `protobuf:"varint,3,opt,name=revoke_shards,json=revokeShards,proto3" json:"revoke_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,9 +660,9 @@ func (x *Assignment) GetShards() []*Shard {
 	return nil
 }
 
-func (x *Assignment) GetDismiss() bool {
+func (x *Assignment) GetRevokeShards() bool {
 	if x != nil {
-		return x.Dismiss
+		return x.RevokeShards
 	}
 	return false
 }
@@ -1367,12 +1367,12 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x10RelayedDirective\x123\n" +
 	"\tdirective\x18\x01 \x01(\v2\x15.allstop.v1.DirectiveR\tdirective\x12'\n" +
 	"\x0fdirect_sequence\x18\x02 \x01(\x04R\x0edirectSequence\x12\x16\n" +
-	"\x06origin\x18\x03 \x01(\tR\x06origin\"\x80\x01\n" +
+	"\x06origin\x18\x03 \x01(\tR\x06origin\"\x8b\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
-	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\x12\x18\n" +
-	"\adismiss\x18\x03 \x01(\bR\adismiss\"\xb5\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\x12#\n" +
+	"\rrevoke_shards\x18\x03 \x01(\bR\frevokeShards\"\xb5\x01\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12B\n" +
 	"\bselector\x18\x02 \x03(\v2&.allstop.v1.LeaseRequest.SelectorEntryR\bselector\x12\x14\n" +

@@ -294,7 +294,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	}
 	r := new(Assignment)
 	r.Program = m.Program.CloneVT()
-	r.Dismiss = m.Dismiss
+	r.RevokeShards = m.RevokeShards
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*Shard, len(rhs))
 		for k, v := range rhs {
@@ -1216,7 +1216,7 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 			}
 		}
 	}
-	if this.Dismiss != that.Dismiss {
+	if this.RevokeShards != that.RevokeShards {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2224,9 +2224,9 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Dismiss {
+	if m.RevokeShards {
 		i--
-		if m.Dismiss {
+		if m.RevokeShards {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3251,7 +3251,7 @@ func (m *Assignment) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Dismiss {
+	if m.RevokeShards {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4819,7 +4819,7 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dismiss", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokeShards", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4836,7 +4836,7 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Dismiss = bool(v != 0)
+			m.RevokeShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

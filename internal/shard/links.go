@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// TickInterval is the period at which the host calls Tick while NeedsTick is true.
+	// TickInterval is the period at which the host calls HandleTick while NeedsTick is true.
 	TickInterval = 100 * time.Millisecond
 	// retransmissionTicks is how long a sender waits for an acknowledgement. It covers the lazy
 	// commit and the delayed acknowledgement of the receiver.
@@ -160,8 +160,8 @@ func (s *Shard) applyAcknowledgement(id uint32) {
 	s.appendRecord(&pb.Record{Kind: &pb.Record_Acknowledge{Acknowledge: &pb.AcknowledgeRecord{ToShard: id, Sequence: sequence}}})
 }
 
-// Retransmit sends a peer all unacknowledged envelopes again, as is needed when it has moved.
-func (s *Shard) Retransmit(id uint32) {
+// RetransmitEnvelopes sends a peer all unacknowledged envelopes again, as is needed when it has moved.
+func (s *Shard) RetransmitEnvelopes(id uint32) {
 	if int(id) >= len(s.peers) {
 		return
 	}
@@ -173,8 +173,8 @@ func (s *Shard) Retransmit(id uint32) {
 // NeedsTick reports whether an acknowledgement is due or awaited.
 func (s *Shard) NeedsTick() bool { return s.needsTick }
 
-// Tick sends the delayed acknowledgements, and retransmits to peers that have not acknowledged in time.
-func (s *Shard) Tick() {
+// HandleTick sends the delayed acknowledgements, and retransmits to peers that have not acknowledged in time.
+func (s *Shard) HandleTick() {
 	if !s.open || !s.active {
 		return
 	}
@@ -184,7 +184,7 @@ func (s *Shard) Tick() {
 		if id != s.state.id && peer.transmitted > s.state.getLink(id).Acknowledged {
 			s.needsTick = true
 			if peer.idleTicks++; peer.idleTicks >= retransmissionTicks {
-				s.Retransmit(id)
+				s.RetransmitEnvelopes(id)
 			}
 		}
 		if peer.acknowledgementDue {

@@ -24,7 +24,7 @@ func (s *Shard) SetOpen(open bool) {
 	}
 }
 
-// SwitchLog starts a new event log and returns its snapshot. The shard releases nothing until Activate.
+// SwitchLog starts a new event log and returns its snapshot. The shard releases nothing until ActivateLog.
 func (s *Shard) SwitchLog() []byte {
 	s.active, s.lastIndex, s.committedIndex = false, 0, 0
 	for index := range s.pendingEnvelopes {
@@ -36,8 +36,8 @@ func (s *Shard) SwitchLog() []byte {
 	return s.EncodeSnapshot()
 }
 
-// Activate declares that recovery will read the present event log.
-func (s *Shard) Activate() {
+// ActivateLog declares that recovery will read the present event log.
+func (s *Shard) ActivateLog() {
 	s.active = true
 	s.ResendState()
 	for id := range s.peers {
@@ -45,8 +45,8 @@ func (s *Shard) Activate() {
 	}
 }
 
-// Commit declares that a backup holds the records up to index, and releases their effects.
-func (s *Shard) Commit(index uint64) {
+// CommitRecords declares that a backup holds the records up to index, and releases their effects.
+func (s *Shard) CommitRecords(index uint64) {
 	s.committedIndex = max(s.committedIndex, index)
 	s.releaseEffects()
 }

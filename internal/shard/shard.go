@@ -57,8 +57,8 @@ func New(id uint32, host Host) *Shard {
 	return &Shard{host: host, state: newState(id)}
 }
 
-// Restore returns the shard that an event log describes, closed and inactive. The host starts its threads.
-func Restore(id uint32, host Host, snapshot []byte, entries [][]byte) (*Shard, error) {
+// RestoreShard returns the shard that an event log describes, closed and inactive. The host starts its threads.
+func RestoreShard(id uint32, host Host, snapshot []byte, entries [][]byte) (*Shard, error) {
 	restored, err := decodeState(id, snapshot, entries)
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func Restore(id uint32, host Host, snapshot []byte, entries [][]byte) (*Shard, e
 }
 
 // CountCrash counts the failure of the previous owner against every thread. It appends no record,
-// so it is valid only between Restore and SwitchLog.
+// so it is valid only between RestoreShard and SwitchLog.
 func (s *Shard) CountCrash() {
 	s.state.applyRecord(&pb.Record{Kind: &pb.Record_Recover{Recover: true}})
 }

@@ -18,7 +18,7 @@ func TestCrashesCountUntilTheThreadProgresses(t *testing.T) {
 		require.Equal(t, expected, getCrashCount())
 	}
 
-	restored, err := Restore(0, w.owners[0], w.owners[0].shard.EncodeSnapshot(), nil)
+	restored, err := RestoreShard(0, w.owners[0], w.owners[0].shard.EncodeSnapshot(), nil)
 	require.NoError(t, err)
 	require.EqualValues(t, 3, restored.state.threads[MainThreadID].CrashCount, "a recovery during a stop is not counted")
 
@@ -29,7 +29,7 @@ func TestCrashesCountUntilTheThreadProgresses(t *testing.T) {
 func TestRestoreRefusesAnotherFormatVersion(t *testing.T) {
 	snapshot, err := (&pb.ShardImage{FormatVersion: imageFormatVersion + 1}).MarshalVT()
 	require.NoError(t, err)
-	_, err = Restore(7, nil, snapshot, nil)
+	_, err = RestoreShard(7, nil, snapshot, nil)
 	require.EqualError(t, err, "shard 7 has format version 2, expected 1")
 }
 
@@ -80,7 +80,7 @@ func (r *eventRecorder) SendEvents(events *pb.ShardEvents) { r.events = append(r
 func TestWithdrawalIsImmediateAndCoversAnUncommittedPassiveState(t *testing.T) {
 	host := &eventRecorder{}
 	shard := New(0, host)
-	shard.Activate()
+	shard.ActivateLog()
 	shard.StartMain()
 	shard.ReportPassive()
 	host.events = nil
@@ -88,7 +88,7 @@ func TestWithdrawalIsImmediateAndCoversAnUncommittedPassiveState(t *testing.T) {
 	shard.WithdrawPassive()
 	require.Len(t, host.events, 1)
 	require.True(t, host.events[0].Woken)
-	shard.Commit(host.recordCount)
+	shard.CommitRecords(host.recordCount)
 	require.Len(t, host.events[1].Started, 1)
 	require.Nil(t, host.events[1].Passive)
 }

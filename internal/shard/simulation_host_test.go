@@ -103,7 +103,7 @@ func (i *instance) commitRecords(count int) {
 		limit = i.log.sealedCount
 	}
 	i.log.committedCount = min(i.log.committedCount+count, limit)
-	i.shard.Commit(uint64(i.log.committedCount))
+	i.shard.CommitRecords(uint64(i.log.committedCount))
 }
 
 // switchLog starts a new generation. The coordinator ignores the events of the previous one.
@@ -123,13 +123,13 @@ func (i *instance) activateLog() {
 		}
 		i.shard.SetOpen(!i.simulation.isStopping)
 	}
-	i.shard.Activate()
+	i.shard.ActivateLog()
 }
 
 func (i *instance) updateRoute(id uint32) {
 	if owner := i.simulation.owners[id]; i.routes[id] != owner {
 		i.routes[id] = owner
-		i.shard.Retransmit(id)
+		i.shard.RetransmitEnvelopes(id)
 	}
 }
 
@@ -147,7 +147,7 @@ func (w *simulation) recoverShard(id uint32, hasCrashed bool) {
 	i := w.addInstance(id)
 	snapshot, records := log.readPrefix(log.sealedCount)
 	var err error
-	i.shard, err = Restore(id, i, snapshot, records)
+	i.shard, err = RestoreShard(id, i, snapshot, records)
 	assertf(err == nil, "restore shard %d: %v", id, err)
 	i.shard.CountCrash()
 	i.switchLog()

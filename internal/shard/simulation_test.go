@@ -110,7 +110,7 @@ func (w *simulation) listActions() []action {
 		{60, func(i *instance) { i.withThread(i.runThread) }},
 		{30, func(i *instance) { i.commitRecords(1 + w.random.IntN(8)) }},
 		{30, func(*instance) { w.forwardPacket() }},
-		{30, func(i *instance) { i.shard.Tick() }},
+		{30, func(i *instance) { i.shard.HandleTick() }},
 		{10, (*instance).deliverEvents},
 		{10, (*instance).activateLog},
 		{10, (*instance).advanceStop},
@@ -217,7 +217,7 @@ func (w *simulation) drainBuild() {
 			i.withThread(i.runThread)
 			i.commitRecords(math.MaxInt32)
 			if i.shard.NeedsTick() {
-				i.shard.Tick()
+				i.shard.HandleTick()
 			}
 			i.deliverEvents()
 		}

@@ -32,8 +32,8 @@ type Snapshot struct {
 	regularFiles    []*pb.WorkspaceFile // the files of manifest whose path has no link
 }
 
-// Scan lists and hashes the files below directory. It checks the limits before it hashes.
-func Scan(directory string) (*Snapshot, error) {
+// ScanDirectory lists and hashes the files below directory. It checks the limits before it hashes.
+func ScanDirectory(directory string) (*Snapshot, error) {
 	snapshot, err := scanDirectory(directory, scanLimits{limits.WorkspaceFileCount, limits.WorkspaceSize})
 	if err != nil {
 		return nil, fmt.Errorf("scan workspace %s: %w", directory, err)
@@ -100,7 +100,7 @@ func (s *Snapshot) Upload(ctx context.Context, connection grpc.ClientConnInterfa
 			},
 		})
 	}
-	if err := artifact.Upload(ctx, connection, uploadID, sources); err != nil {
+	if err := artifact.UploadSources(ctx, connection, uploadID, sources); err != nil {
 		return nil, err
 	}
 	return manifest, nil

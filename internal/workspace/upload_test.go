@@ -72,11 +72,11 @@ func TestUploadedSnapshotIsIndependentOfLaterEdits(t *testing.T) {
 	require.NoError(t, remote.CheckWorkspace(t.Context(), 1, manifest))
 
 	writeFiles(t, directory, generateFiles(10, 1))
-	index := NewIndex(func() ([]byte, error) { return remote.Read(t.Context(), 1, manifest) })
+	index := NewIndex(func() ([]byte, error) { return remote.ReadArtifact(t.Context(), 1, manifest) })
 	for path, expected := range contents {
 		ref, err := index.GetSource(path)
 		require.NoError(t, err)
-		content, err := remote.Read(t.Context(), 1, ref)
+		content, err := remote.ReadArtifact(t.Context(), 1, ref)
 		require.NoError(t, err)
 		require.True(t, expected == string(content), path)
 	}
@@ -113,7 +113,7 @@ func BenchmarkUpload(b *testing.B) {
 				writeFiles(b, directory, generateFiles(fileCount, iteration))
 				var snapshot *Snapshot
 				var manifest *pb.ArtifactRef
-				measureStep("scan", func() (err error) { snapshot, err = Scan(directory); return err })
+				measureStep("scan", func() (err error) { snapshot, err = ScanDirectory(directory); return err })
 				for offset, name := range []string{"new", "unchanged"} {
 					measureStep(name, func() (err error) {
 						manifest, err = snapshot.Upload(b.Context(), connection, strconv.Itoa(2*iteration+offset+1))

@@ -30,7 +30,7 @@ func writeFiles(t testing.TB, directory string, contents map[string]string) stri
 }
 
 func scanPaths(t *testing.T, directory string) (*Snapshot, []string) {
-	snapshot, err := Scan(directory)
+	snapshot, err := ScanDirectory(directory)
 	require.NoError(t, err)
 	paths, err := snapshot.GetIndex().GlobSources([]string{"**"})
 	require.NoError(t, err)
@@ -118,7 +118,7 @@ func TestLimitsAreRefusedBeforeHashing(t *testing.T) {
 	_, err := scanDirectory(directory, scanLimits{fileCount: 2})
 	require.ErrorContains(t, err, `"huge" is file number 3, the limit is 2 files`)
 	require.NoError(t, os.Truncate(filepath.Join(directory, "huge"), limits.WorkspaceSize+1))
-	_, err = Scan(directory)
+	_, err = ScanDirectory(directory)
 	require.ErrorContains(t, err, `"huge" brings the total size to 17179869185 bytes, the limit is 17179869184`)
 }
 
@@ -181,7 +181,7 @@ func TestIndexRetriesFailedRead(t *testing.T) {
 }
 
 func FuzzManifestListsOnlyFilesThatItFinds(f *testing.F) {
-	snapshot, err := Scan(writeFiles(f, f.TempDir(), map[string]string{"a": "", "b/c": ""}))
+	snapshot, err := ScanDirectory(writeFiles(f, f.TempDir(), map[string]string{"a": "", "b/c": ""}))
 	require.NoError(f, err)
 	f.Add(snapshot.encodedManifest, "**")
 	f.Fuzz(func(t *testing.T, encoded []byte, pattern string) {

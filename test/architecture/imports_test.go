@@ -50,12 +50,16 @@ func loadPackages(t *testing.T) map[string]*build.Package {
 	return packages
 }
 
-// readLayers maps each package in the table of docs/architecture.md to its layer.
-func readLayers(t *testing.T) map[string]string {
+func readPage(t *testing.T) string {
 	page, err := os.ReadFile("../../docs/architecture.md")
 	require.NoError(t, err)
+	return string(page)
+}
+
+// readLayers maps each package in the table of docs/architecture.md to its layer.
+func readLayers(t *testing.T) map[string]string {
 	layers := map[string]string{}
-	for _, row := range regexp.MustCompile("(?m)^\\| ([a-z ]+) \\| (`[^|]+`) \\|").FindAllStringSubmatch(string(page), -1) {
+	for _, row := range regexp.MustCompile("(?m)^\\| ([a-z ]+) \\| (`[^|]+`) \\|").FindAllStringSubmatch(readPage(t), -1) {
 		require.Contains(t, allowedLayers, row[1])
 		for name := range strings.SplitSeq(row[2], ", ") {
 			layers[strings.Trim(name, "`")] = row[1]

@@ -79,7 +79,7 @@ func newIterationCheck(elementSize int) argumentCheck {
 			return nil
 		}
 		arguments[0] = m.wrapIterable(arguments[0])
-		return m.reserve(multiplySizes(starlark.Len(arguments[0]), elementSize))
+		return m.reserveMemory(multiplySizes(starlark.Len(arguments[0]), elementSize))
 	}
 }
 
@@ -88,7 +88,7 @@ func checkHashTableConstructor(m *Meter, arguments starlark.Tuple, _ []starlark.
 		return nil
 	}
 	arguments[0] = m.wrapKeys(arguments[0])
-	return m.reserve(multiplySizes(starlark.Len(arguments[0]), value.EntrySize))
+	return m.reserveMemory(multiplySizes(starlark.Len(arguments[0]), value.EntrySize))
 }
 
 func checkZip(m *Meter, arguments starlark.Tuple, _ []starlark.Tuple) error {
@@ -100,7 +100,7 @@ func checkZip(m *Meter, arguments starlark.Tuple, _ []starlark.Tuple) error {
 	if len(arguments) == 0 {
 		return nil
 	}
-	return m.reserve(multiplySizes(rowCount, (len(arguments)+2)*value.ElementSize))
+	return m.reserveMemory(multiplySizes(rowCount, (len(arguments)+2)*value.ElementSize))
 }
 
 func checkIntConversion(_ *Meter, arguments starlark.Tuple, keywords []starlark.Tuple) error {
@@ -115,9 +115,9 @@ func checkIntConversion(_ *Meter, arguments starlark.Tuple, keywords []starlark.
 // checkComparable prepares for comparing v.
 func (m *Meter) checkComparable(v starlark.Value) error {
 	if !value.IsContainer(v) {
-		return m.Charge(value.GetShallowSize(v))
+		return m.ChargeBytes(value.GetShallowSize(v))
 	}
-	_, _, err := m.measure(v)
+	_, _, err := m.measureValue(v)
 	return err
 }
 
@@ -158,7 +158,7 @@ func sortElements(thread *starlark.Thread, builtin *starlark.Builtin, arguments 
 		return nil, err
 	}
 	m := GetMeter(thread)
-	if err := m.reserve(multiplySizes(starlark.Len(iterable), value.ElementSize)); err != nil {
+	if err := m.reserveMemory(multiplySizes(starlark.Len(iterable), value.ElementSize)); err != nil {
 		return nil, fmt.Errorf("sorted: %w", err)
 	}
 	elements := slices.Collect(starlark.Elements(m.wrapIterable(iterable).(starlark.Iterable)))
@@ -171,7 +171,7 @@ func sortElements(thread *starlark.Thread, builtin *starlark.Builtin, arguments 
 			err = m.memory.addElement(sortKey)
 		}
 		if err == nil {
-			err = m.Charge(stepSize)
+			err = m.ChargeBytes(stepSize)
 		}
 		if err != nil {
 			return nil, err
@@ -216,7 +216,7 @@ func (m *Meter) sortEntries(entries []sortEntry, isReversed bool) error {
 			}
 			takesRight, err := starlark.Compare(syntax.LT, lower, upper)
 			if err == nil {
-				err = m.Charge(stepSize + value.GetShallowSize(lower))
+				err = m.ChargeBytes(stepSize + value.GetShallowSize(lower))
 			}
 			if err != nil {
 				return err
@@ -238,7 +238,7 @@ func convertToText(thread *starlark.Thread, builtin *starlark.Builtin, arguments
 	if len(arguments) != 1 || len(keywords) != 0 || builtin.Name() == "str" && !value.IsContainer(arguments[0]) {
 		return starlark.Universe[builtin.Name()].(starlark.Callable).CallInternal(thread, arguments, keywords)
 	}
-	text, err := value.Format(arguments[0], limits.ObjectSize, GetMeter(thread))
+	text, err := value.FormatValue(arguments[0], limits.ObjectSize, GetMeter(thread))
 	if errors.Is(err, value.ErrTruncated) {
 		err = checkObjectSize(len(text) + 1)
 	}
@@ -259,7 +259,7 @@ func (m *Meter) FormatArguments(arguments starlark.Tuple, separator string, size
 		text, isText := value.GetText(argument)
 		var err error
 		if !isText {
-			text, err = value.Format(argument, sizeLimit, m)
+			text, err = value.FormatValue(argument, sizeLimit, m)
 		}
 		line.WriteString(text[:min(len(text), sizeLimit+1)])
 		if line.Len() > sizeLimit {

@@ -18,7 +18,7 @@ const copyChunkSize = 256 << 10
 
 // computeLongBinary is computeBinary, but concatenates and repeats long sequences in chunks.
 func computeLongBinary(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
-	if operator == syntax.STAR && is[starlark.Int](left) {
+	if operator == syntax.STAR && hasType[starlark.Int](left) {
 		left, right = right, left
 	}
 	var parts starlark.Tuple
@@ -98,7 +98,7 @@ func (m *Meter) reserveElements(list *starlark.List, count int) error {
 	if isMutable := list.SetIndex(0, list.Index(0)) == nil; hasCapacity || !isMutable {
 		return nil
 	}
-	if err := m.Charge(value.GetShallowSize(list)); err != nil {
+	if err := m.ChargeBytes(value.GetShallowSize(list)); err != nil {
 		return err
 	}
 	grown, err := m.runLongOperation(func() (starlark.Value, error) {
@@ -137,11 +137,11 @@ func (s longSequence) Slice(start, end, step int) starlark.Value {
 		elementSize = 1
 	}
 	// The interpreter copies nothing for a contiguous part of an immutable sequence.
-	if step == 1 && !is[*starlark.List](s.Sliceable) || count*elementSize < longOperationSize {
+	if step == 1 && !hasType[*starlark.List](s.Sliceable) || count*elementSize < longOperationSize {
 		return s.Sliceable.Slice(start, end, step)
 	}
 	var result starlark.Value
-	err := s.meter.Charge(count * elementSize)
+	err := s.meter.ChargeBytes(count * elementSize)
 	if err == nil {
 		result, err = s.meter.runLongOperation(func() (starlark.Value, error) { return copySlice(s.Sliceable, start, count, step), nil })
 	}
@@ -159,7 +159,7 @@ func copySlice(sequence starlark.Sliceable, start, count, step int) starlark.Val
 		for index := range count {
 			result.WriteByte(text[start+index*step])
 		}
-		if is[starlark.Bytes](sequence) {
+		if hasType[starlark.Bytes](sequence) {
 			return starlark.Bytes(result.String())
 		}
 		return starlark.String(result.String())
@@ -168,7 +168,7 @@ func copySlice(sequence starlark.Sliceable, start, count, step int) starlark.Val
 	for index := range elements {
 		elements[index] = sequence.Index(start + index*step)
 	}
-	if is[*starlark.List](sequence) {
+	if hasType[*starlark.List](sequence) {
 		return starlark.NewList(elements)
 	}
 	return elements

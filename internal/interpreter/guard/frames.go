@@ -89,7 +89,7 @@ func (m *Meter) ListFailedFrames(err error, isEntry func(syntax.Position) bool) 
 		if call.Pos.Line == 0 || isEntry(call.Pos) {
 			continue
 		}
-		if frame := m.retainedFrames[index].restore(call.Pos); frame.Function != nil {
+		if frame := m.retainedFrames[index].restoreFrame(call.Pos); frame.Function != nil {
 			frames = append(frames, frame)
 		}
 	}
@@ -98,10 +98,10 @@ func (m *Meter) ListFailedFrames(err error, isEntry func(syntax.Position) bool) 
 
 // GetOutermostFrame returns the frame of the function that the execution began with, after it has returned.
 func (m *Meter) GetOutermostFrame(position syntax.Position) Frame {
-	return m.retainedFrames[0].restore(position)
+	return m.retainedFrames[0].restoreFrame(position)
 }
 
-func (r retainedFrame) restore(position syntax.Position) Frame {
+func (r retainedFrame) restoreFrame(position syntax.Position) Frame {
 	locals := r.copy.Addr().Interface().(starlark.DebugFrame)
 	function, _ := locals.Callable().(*starlark.Function)
 	return Frame{Function: function, Position: position, locals: locals}

@@ -17,8 +17,8 @@ type idleObserver struct{}
 func (idleObserver) ReachSite(int) error { return nil }
 func (idleObserver) Poll() error         { return nil }
 
-// execute runs a module and returns the repr of what its function main returns.
-func execute(text string, m *Meter) (string, error) {
+// executeSource runs a module and returns the repr of what its function main returns.
+func executeSource(text string, m *Meter) (string, error) {
 	file, err := (&syntax.FileOptions{Set: true, While: true, Recursion: true}).Parse("test.star", text, 0)
 	if err != nil {
 		return "", err
@@ -27,7 +27,7 @@ func execute(text string, m *Meter) (string, error) {
 	if m != nil {
 		thread, predeclared, m.OperationSlots = &m.Thread, NewBuiltins(), NewOperationSlots()
 		predeclared[MeterName] = m
-		Rewrite(file)
+		RewriteFile(file)
 	}
 	predeclared["struct"] = starlark.NewBuiltin("struct", starlarkstruct.Make)
 	predeclared["measure"] = starlark.NewBuiltin("measure", func(*starlark.Thread, *starlark.Builtin, starlark.Tuple, []starlark.Tuple) (starlark.Value, error) {
@@ -51,8 +51,8 @@ func execute(text string, m *Meter) (string, error) {
 
 func requireSameBehavior(t *testing.T, text string) {
 	t.Helper()
-	expected, expectedErr := execute(text, nil)
-	actual, actualErr := execute(text, NewMeter(idleObserver{}))
+	expected, expectedErr := executeSource(text, nil)
+	actual, actualErr := executeSource(text, NewMeter(idleObserver{}))
 	require.Equal(t, expectedErr != nil, actualErr != nil, "%s: expected error %v, got %v", text, expectedErr, actualErr)
 	require.Equal(t, expected, actual, text)
 }
@@ -111,7 +111,7 @@ func TestExpressionsBehaveAsWithoutHooks(t *testing.T) {
 		"'abcdef'[1 + 1:-1][::-1], struct(index = 3).index, type([].append), str([].append)",
 	} {
 		text := "top = " + expression + "\ndef main(): return top, " + expression
-		_, err := execute(text, nil)
+		_, err := executeSource(text, nil)
 		require.NoError(t, err)
 		requireSameBehavior(t, text)
 	}
@@ -131,7 +131,7 @@ func TestLongOperationsBehaveAsWithoutHooks(t *testing.T) {
 }
 
 func TestAuditCountsSharedAndUnfinishedValues(t *testing.T) {
-	result, err := execute(`
+	result, err := executeSource(`
 def main():
   text = "a" * (1 << 20)
   shared = [text, (text, text[10:])] * 100

@@ -59,9 +59,9 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 	case "sliced":
 		return m.wrapSliceable(v), nil
 	case "allocated":
-		return v, m.Charge(value.GetShallowSize(v))
+		return v, m.ChargeBytes(value.GetShallowSize(v))
 	case "expand":
-		return m.wrapIterable(v), m.reserve(multiplySizes(starlark.Len(v), value.ElementSize))
+		return m.wrapIterable(v), m.reserveMemory(multiplySizes(starlark.Len(v), value.ElementSize))
 	case "begin":
 		m.memory.beginComprehension()
 		return v, nil
@@ -81,27 +81,27 @@ func (o *operand) Binary(_ syntax.Token, left starlark.Value, _ starlark.Side) (
 	m.beginOperation()
 	switch o.hook {
 	case "add":
-		return m.combine(syntax.PLUS, left, right)
+		return m.combineOperands(syntax.PLUS, left, right)
 	case "union":
-		return m.combine(syntax.PIPE, left, right)
+		return m.combineOperands(syntax.PIPE, left, right)
 	case "subtract":
-		return m.combine(syntax.MINUS, left, right)
+		return m.combineOperands(syntax.MINUS, left, right)
 	case "and":
-		return m.combine(syntax.AMP, left, right)
+		return m.combineOperands(syntax.AMP, left, right)
 	case "xor":
-		return m.combine(syntax.CIRCUMFLEX, left, right)
+		return m.combineOperands(syntax.CIRCUMFLEX, left, right)
 	case "add_in_place":
-		if list, isList := left.(*starlark.List); isList && is[starlark.Iterable](right) {
+		if list, isList := left.(*starlark.List); isList && hasType[starlark.Iterable](right) {
 			return left, m.callMethod(list, "extend", right)
 		}
-		return m.combine(syntax.PLUS, left, right)
+		return m.combineOperands(syntax.PLUS, left, right)
 	case "union_in_place":
-		if dict, isDict := left.(*starlark.Dict); isDict && is[*starlark.Dict](right) {
+		if dict, isDict := left.(*starlark.Dict); isDict && hasType[*starlark.Dict](right) {
 			return left, m.callMethod(dict, "update", right)
 		}
-		return m.combine(syntax.PIPE, left, right)
+		return m.combineOperands(syntax.PIPE, left, right)
 	case "multiply":
-		return m.multiply(left, right)
+		return m.multiplyOperands(left, right)
 	case "modulo":
 		return m.applyModulo(left, right)
 	case "in":
@@ -109,17 +109,17 @@ func (o *operand) Binary(_ syntax.Token, left starlark.Value, _ starlark.Side) (
 	case "not_in":
 		return m.testMembership(syntax.NOT_IN, left, right)
 	case "eq":
-		return m.compare(syntax.EQL, left, right)
+		return m.compareOperands(syntax.EQL, left, right)
 	case "ne":
-		return m.compare(syntax.NEQ, left, right)
+		return m.compareOperands(syntax.NEQ, left, right)
 	case "lt":
-		return m.compare(syntax.LT, left, right)
+		return m.compareOperands(syntax.LT, left, right)
 	case "le":
-		return m.compare(syntax.LE, left, right)
+		return m.compareOperands(syntax.LE, left, right)
 	case "gt":
-		return m.compare(syntax.GT, left, right)
+		return m.compareOperands(syntax.GT, left, right)
 	case "ge":
-		return m.compare(syntax.GE, left, right)
+		return m.compareOperands(syntax.GE, left, right)
 	case "unpack":
 		depth, _ := left.(starlark.Int).Int64()
 		return m.protectFromUnpacking(right, int(depth))
@@ -127,7 +127,7 @@ func (o *operand) Binary(_ syntax.Token, left starlark.Value, _ starlark.Side) (
 	panic("unknown hook " + o.hook)
 }
 
-func is[T any](v starlark.Value) bool {
+func hasType[T any](v starlark.Value) bool {
 	_, matches := v.(T)
 	return matches
 }
@@ -144,19 +144,19 @@ func multiplySizes(count, size int) int {
 	return count * size
 }
 
-// combine applies an operator whose result is no larger than both operands together.
-func (m *Meter) combine(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
-	if !is[starlark.Int](left) {
-		if err := m.reserve(value.GetShallowSize(left) + value.GetShallowSize(right)); err != nil {
+// combineOperands applies an operator whose result is no larger than both operands together.
+func (m *Meter) combineOperands(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
+	if !hasType[starlark.Int](left) {
+		if err := m.reserveMemory(value.GetShallowSize(left) + value.GetShallowSize(right)); err != nil {
 			return nil, err
 		}
 	}
 	return m.applyOperator(operator, left, right)
 }
 
-func (m *Meter) multiply(left, right starlark.Value) (starlark.Value, error) {
+func (m *Meter) multiplyOperands(left, right starlark.Value) (starlark.Value, error) {
 	factor, count := left, right
-	if !is[starlark.Int](count) {
+	if !hasType[starlark.Int](count) {
 		factor, count = right, left
 	}
 	if count, isInt := count.(starlark.Int); isInt {
@@ -174,7 +174,7 @@ func (m *Meter) multiply(left, right starlark.Value) (starlark.Value, error) {
 		case starlark.Tuple, *starlark.List:
 			size = multiplySizes(int(repetitions), starlark.Len(factor)*value.ElementSize)
 		}
-		if err := m.reserve(size); err != nil {
+		if err := m.reserveMemory(size); err != nil {
 			return nil, err
 		}
 	}
@@ -201,13 +201,13 @@ func (m *Meter) applyModulo(left, right starlark.Value) (starlark.Value, error) 
 func (m *Meter) reserveInterpolation(templateSize int, arguments starlark.Tuple, repetitions int) error {
 	totalSize, largestSize := 0, 0
 	for _, argument := range arguments {
-		size, _, err := m.measure(argument)
+		size, _, err := m.measureValue(argument)
 		if err != nil {
 			return err
 		}
 		totalSize, largestSize = totalSize+size, max(largestSize, size)
 	}
-	return m.reserve(templateSize + max(totalSize, multiplySizes(repetitions, largestSize)))
+	return m.reserveMemory(templateSize + max(totalSize, multiplySizes(repetitions, largestSize)))
 }
 
 func (m *Meter) testMembership(operator syntax.Token, element, container starlark.Value) (starlark.Value, error) {
@@ -229,7 +229,7 @@ func (m *Meter) checkSearch(element, container starlark.Value) error {
 	size := value.GetShallowSize(element)
 	if value.IsContainer(element) {
 		var err error
-		if size, _, err = m.measure(element); err != nil {
+		if size, _, err = m.measureValue(element); err != nil {
 			return err
 		}
 	}
@@ -240,7 +240,7 @@ func (m *Meter) checkSearch(element, container starlark.Value) error {
 			if starlark.Len(candidate) == length {
 				candidateCount++
 			}
-			return m.Charge(value.ElementSize)
+			return m.ChargeBytes(value.ElementSize)
 		})
 		if err == nil {
 			err = m.chargeProduct(candidateCount, size)
@@ -249,21 +249,21 @@ func (m *Meter) checkSearch(element, container starlark.Value) error {
 			return err
 		}
 	}
-	return m.Charge(value.GetShallowSize(container))
+	return m.ChargeBytes(value.GetShallowSize(container))
 }
 
-func (m *Meter) compare(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
+func (m *Meter) compareOperands(operator syntax.Token, left, right starlark.Value) (starlark.Value, error) {
 	if value.IsContainer(left) && value.IsContainer(right) {
 		// The cost of a comparison is bounded by either operand, and is constant for the equality
 		// of containers of different lengths.
 		isEquality := operator == syntax.EQL || operator == syntax.NEQ
 		if !isEquality || starlark.Len(left) == starlark.Len(right) {
-			if _, _, err := m.measure(right); err != nil {
+			if _, _, err := m.measureValue(right); err != nil {
 				return nil, err
 			}
 		}
 	} else if text, isText := value.GetText(right); isText {
-		if err := m.Charge(len(text)); err != nil {
+		if err := m.ChargeBytes(len(text)); err != nil {
 			return nil, err
 		}
 	}

@@ -37,7 +37,7 @@ func (i *meteredIterator) Next(element *starlark.Value) bool {
 	}
 	i.count++
 	m := i.iterable.meter
-	err := m.Charge(stepSize)
+	err := m.ChargeBytes(stepSize)
 	if err == nil && i.iterable.Len() < 0 {
 		err = checkObjectSize(i.count * value.ElementSize)
 	}
@@ -61,7 +61,7 @@ func (m *Meter) wrapIterable(v starlark.Value) starlark.Value {
 // first element is. The keys of a dict have been checked before.
 func (m *Meter) wrapKeys(v starlark.Value) starlark.Value {
 	iterable, isIterable := v.(starlark.Iterable)
-	if !isIterable || is[*starlark.Dict](v) {
+	if !isIterable || hasType[*starlark.Dict](v) {
 		return v
 	}
 	return meteredIterable{Iterable: iterable, meter: m, checkElement: func(element starlark.Value) error {

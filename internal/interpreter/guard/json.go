@@ -31,7 +31,7 @@ func (m *Meter) scanJSON(text string) (jsonShape, error) {
 	for index := 0; index < len(text); index++ {
 		if index >= chargedSize+chargeInterval {
 			chargedSize = index
-			if err := m.Charge(chargeInterval); err != nil {
+			if err := m.ChargeBytes(chargeInterval); err != nil {
 				return shape, err
 			}
 		}
@@ -71,7 +71,7 @@ func checkJSONDecoding(m *Meter, arguments starlark.Tuple, _ []starlark.Tuple) e
 	if err != nil {
 		return err
 	}
-	return m.reserve(shape.elementCount*2*value.ElementSize + shape.objectCount*value.GetShallowSize(new(starlark.Dict)))
+	return m.reserveMemory(shape.elementCount*2*value.ElementSize + shape.objectCount*value.GetShallowSize(new(starlark.Dict)))
 }
 
 // measureIndentation bounds the text that the options prefix and indent add to a line at depth.
@@ -89,7 +89,7 @@ func checkJSONIndentation(m *Meter, arguments starlark.Tuple, keywords []starlar
 	if err != nil {
 		return err
 	}
-	return m.reserve(len(text) + multiplySizes(shape.elementCount, shape.depth+measureIndentation(keywords, shape.depth)))
+	return m.reserveMemory(len(text) + multiplySizes(shape.elementCount, shape.depth+measureIndentation(keywords, shape.depth)))
 }
 
 func checkJSONEncoding(m *Meter, arguments starlark.Tuple, keywords []starlark.Tuple) error {
@@ -97,7 +97,7 @@ func checkJSONEncoding(m *Meter, arguments starlark.Tuple, keywords []starlark.T
 	lineCount := 0
 	e := expansion{meter: m, shouldEnter: func(v starlark.Value) bool {
 		isContainer := value.IsContainer(v)
-		if lineCount++; !isContainer && is[starlark.Iterable](v) {
+		if lineCount++; !isContainer && hasType[starlark.Iterable](v) {
 			lineCount += min(max(starlark.Len(v), 0), maximumLength)
 		}
 		return isContainer
@@ -105,5 +105,5 @@ func checkJSONEncoding(m *Meter, arguments starlark.Tuple, keywords []starlark.T
 	if err := e.visitValue(getArgument(arguments, 0)); err != nil {
 		return err
 	}
-	return m.reserve(max(e.size, multiplySizes(lineCount, value.ElementSize+measureIndentation(keywords, e.maximumDepth))))
+	return m.reserveMemory(max(e.size, multiplySizes(lineCount, value.ElementSize+measureIndentation(keywords, e.maximumDepth))))
 }

@@ -30,7 +30,7 @@ func (e *expansion) visitValue(v starlark.Value) error {
 	if e.size += size; e.size > limits.ObjectSize {
 		return fmt.Errorf("the value expands to more than the limit of %d bytes", limits.ObjectSize)
 	}
-	if err := e.meter.Charge(size); err != nil || !shouldEnter {
+	if err := e.meter.ChargeBytes(size); err != nil || !shouldEnter {
 		return err
 	}
 	if e.depth == limits.NestingDepth {
@@ -43,8 +43,8 @@ func (e *expansion) visitValue(v starlark.Value) error {
 	return err
 }
 
-// measure returns the expanded size and the depth of a value that is to be compared or converted to text.
-func (m *Meter) measure(v starlark.Value) (size, depth int, err error) {
+// measureValue returns the expanded size and the depth of a value that is to be compared or converted to text.
+func (m *Meter) measureValue(v starlark.Value) (size, depth int, err error) {
 	e := expansion{meter: m, shouldEnter: value.IsContainer}
 	err = e.visitValue(v)
 	return e.size, e.maximumDepth, err
@@ -52,13 +52,13 @@ func (m *Meter) measure(v starlark.Value) (size, depth int, err error) {
 
 // isHashedRecursively reports whether the hash of v is computed from those of its elements.
 func isHashedRecursively(v starlark.Value) bool {
-	return is[starlark.Tuple](v) || is[*starlarkstruct.Struct](v)
+	return hasType[starlark.Tuple](v) || hasType[*starlarkstruct.Struct](v)
 }
 
 // checkKey prepares for hashing v.
 func (m *Meter) checkKey(v starlark.Value) error {
 	if text, isString := v.(starlark.String); isString {
-		return m.Charge(len(text))
+		return m.ChargeBytes(len(text))
 	}
 	if !isHashedRecursively(v) {
 		return nil
@@ -126,7 +126,7 @@ func VisitReachable(roots []starlark.Value, visit func(v starlark.Value, isRepea
 		visitedCount := len(visitedTuples) + len(visitedValues)
 		if tuple, isTuple := v.(starlark.Tuple); isTuple && len(tuple) > 0 {
 			visitedTuples[tupleIdentity{&tuple[0], len(tuple)}] = struct{}{}
-		} else if !isTuple && (value.IsContainer(v) || is[*starlark.Function](v) || is[method](v)) {
+		} else if !isTuple && (value.IsContainer(v) || hasType[*starlark.Function](v) || hasType[method](v)) {
 			visitedValues[v] = struct{}{}
 		} else {
 			return visit(v, false)

@@ -1,7 +1,7 @@
 // Package guard runs unmodified go.starlark.net so that a program can be suspended, inspected and
 // bounded: no program overflows the Go stack, allocates without limit or runs long without a safe point.
 //
-// Rewrite adds hooks to a syntax tree. Each function begins with `$meter = $enter()`, which puts
+// RewriteFile adds hooks to a syntax tree. Each function begins with `$meter = $enter()`, which puts
 // the Meter of the executing thread into a hidden local variable; the hooks are operators on that
 // variable, and so need neither a call nor an allocation. The interpreter's builtins and methods
 // are replaced by wrappers that check their arguments first. journal/runaway-threads.md has the reasons.
@@ -82,7 +82,7 @@ func NewMeter(observer Observer) *Meter {
 			m.cancelOnError(m.onInstruction())
 		}
 		if m.Thread.Steps >= m.polledSteps+pollSteps {
-			m.cancelOnError(m.poll())
+			m.cancelOnError(m.pollObserver())
 		}
 	}
 	return m
@@ -140,20 +140,20 @@ func (m *Meter) schedulePoll() {
 	}
 }
 
-// Charge accounts for size bytes that were allocated or scanned, and polls if that is due.
-func (m *Meter) Charge(size int) error {
+// ChargeBytes accounts for size bytes that were allocated or scanned, and polls if that is due.
+func (m *Meter) ChargeBytes(size int) error {
 	if m.chargedSize += size; m.chargedSize < pollSteps*stepSize {
 		return nil
 	}
-	return m.poll()
+	return m.pollObserver()
 }
 
-// reserve charges for a new object, or refuses it.
-func (m *Meter) reserve(size int) error {
+// reserveMemory charges for a new object, or refuses it.
+func (m *Meter) reserveMemory(size int) error {
 	if err := checkObjectSize(size); err != nil {
 		return err
 	}
-	return m.Charge(size)
+	return m.ChargeBytes(size)
 }
 
 func checkObjectSize(size int) error {
@@ -163,7 +163,7 @@ func checkObjectSize(size int) error {
 	return nil
 }
 
-func (m *Meter) poll() error {
+func (m *Meter) pollObserver() error {
 	m.Thread.Steps += uint64(m.chargedSize / stepSize)
 	estimatedSize := int(m.Thread.Steps-m.polledSteps) * stepSize
 	m.chargedSize, m.polledSteps = 0, m.Thread.Steps

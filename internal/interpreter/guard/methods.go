@@ -78,7 +78,7 @@ func (m *Meter) checkListMethod(list *starlark.List, name string, arguments star
 		return m.reserveElements(list, 1)
 	case "extend":
 		// A list is copied in one step, which also lets it extend itself.
-		if len(arguments) > 0 && !is[*starlark.List](first) {
+		if len(arguments) > 0 && !hasType[*starlark.List](first) {
 			arguments[0] = m.wrapIterable(first)
 		}
 		return m.reserveElements(list, starlark.Len(first))
@@ -90,7 +90,7 @@ func (m *Meter) checkListMethod(list *starlark.List, name string, arguments star
 		}
 	case "insert", "pop":
 		if len(arguments) > 0 {
-			if err := m.Charge(list.Len()); err != nil {
+			if err := m.ChargeBytes(list.Len()); err != nil {
 				return err
 			}
 		}
@@ -123,16 +123,16 @@ func (m *Meter) checkHashTableMethod(table starlark.Value, name string, argument
 	case "update":
 		return m.checkInsertion(table, addedCount)
 	case "union", "symmetric_difference":
-		return m.reserve(value.GetShallowSize(table) + addedCount*value.EntrySize)
+		return m.reserveMemory(value.GetShallowSize(table) + addedCount*value.EntrySize)
 	}
-	return m.Charge(value.GetShallowSize(table))
+	return m.ChargeBytes(value.GetShallowSize(table))
 }
 
 func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, keywords []starlark.Tuple) error {
 	first, hasFirst := starlark.AsString(getArgument(arguments, 0))
 	switch name {
 	case "startswith", "endswith", "removeprefix", "removesuffix":
-		_, _, err := m.measure(getArgument(arguments, 0))
+		_, _, err := m.measureValue(getArgument(arguments, 0))
 		return err
 	case "strip", "lstrip", "rstrip":
 		if len(first) > smallOperandSize {
@@ -147,7 +147,7 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 				if err := checkObjectSize(size); err != nil {
 					return err
 				}
-				return m.Charge(elementSize)
+				return m.ChargeBytes(elementSize)
 			}}
 		}
 		return nil
@@ -157,7 +157,7 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 			count = min(count, limit)
 		}
 		replacement, _ := starlark.AsString(getArgument(arguments, 1))
-		return m.reserve(len(text) + multiplySizes(count, len(replacement)-len(first)))
+		return m.reserveMemory(len(text) + multiplySizes(count, len(replacement)-len(first)))
 	case "format":
 		fields := arguments[:len(arguments):len(arguments)]
 		for _, keyword := range keywords {
@@ -176,9 +176,9 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 		for _, separator := range separators {
 			count += strings.Count(text, separator)
 		}
-		if err := m.reserve(count * value.ElementSize); err != nil {
+		if err := m.reserveMemory(count * value.ElementSize); err != nil {
 			return err
 		}
 	}
-	return m.Charge(len(text))
+	return m.ChargeBytes(len(text))
 }

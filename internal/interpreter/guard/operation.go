@@ -45,7 +45,7 @@ func (m *Meter) chargeProduct(count, size int) error {
 	if total > limits.SearchSize {
 		return fmt.Errorf("the search may compare %d bytes, which exceeds the limit of %d", total, limits.SearchSize)
 	}
-	return m.Charge(total)
+	return m.ChargeBytes(total)
 }
 
 // applyOperator ends an operation that is a binary operator.
@@ -76,12 +76,12 @@ func (m *Meter) callBuiltin(builtin *starlark.Builtin, arguments starlark.Tuple,
 // canUseMeter reports whether a builtin may poll through its arguments, and so must stay on the thread's goroutine.
 func canUseMeter(arguments starlark.Tuple, keywords []starlark.Tuple) bool {
 	for _, argument := range arguments {
-		if is[meteredIterable](argument) {
+		if hasType[meteredIterable](argument) {
 			return true
 		}
 	}
 	for _, keyword := range keywords {
-		if is[starlark.Callable](keyword[1]) {
+		if hasType[starlark.Callable](keyword[1]) {
 			return true
 		}
 	}

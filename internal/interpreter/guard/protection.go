@@ -16,9 +16,9 @@ type protection struct {
 	containers map[starlark.Value]bool
 }
 
-// Protect resets the Meter for a new execution, in which it is an error to mutate a value that can
+// ProtectValues resets the Meter for a new execution, in which it is an error to mutate a value that can
 // be reached from roots. The values that the execution creates stay mutable.
-func (m *Meter) Protect(roots []starlark.Value) {
+func (m *Meter) ProtectValues(roots []starlark.Value) {
 	if m.protection == nil {
 		m.protection = new(protection)
 	}
@@ -33,7 +33,7 @@ func (m *Meter) Protect(roots []starlark.Value) {
 }
 
 func isMutable(v starlark.Value) bool {
-	return is[*starlark.List](v) || is[*starlark.Dict](v) || is[*starlark.Set](v)
+	return hasType[*starlark.List](v) || hasType[*starlark.Dict](v) || hasType[*starlark.Set](v)
 }
 
 func (m *Meter) checkMutation(container starlark.Value) error {
@@ -47,7 +47,7 @@ func (m *Meter) checkMutation(container starlark.Value) error {
 			if isMutable(v) {
 				p.containers[v] = true
 			}
-			return m.Charge(stepSize)
+			return m.ChargeBytes(stepSize)
 		})
 		if err != nil {
 			return err
@@ -65,24 +65,24 @@ func (m *Meter) checkInsertion(container starlark.Value, count int) error {
 		return err
 	}
 	elementSize := value.EntrySize
-	if is[*starlark.List](container) {
+	if hasType[*starlark.List](container) {
 		elementSize = value.ElementSize
 	}
 	size := multiplySizes(count, elementSize)
 	if err := checkObjectSize(value.GetShallowSize(container) + size); err != nil {
 		return err
 	}
-	return m.Charge(size)
+	return m.ChargeBytes(size)
 }
 
 // protectFromUnpacking returns v, copied to depth levels if values are protected. When the
 // interpreter finds too many values to unpack it does not release its iterator, which would leave
 // the container locked against mutation for the rest of the thread.
 func (m *Meter) protectFromUnpacking(v starlark.Value, depth int) (starlark.Value, error) {
-	if m.protection == nil || depth == 0 || !value.IsContainer(v) || !is[starlark.Iterable](v) {
+	if m.protection == nil || depth == 0 || !value.IsContainer(v) || !hasType[starlark.Iterable](v) {
 		return v, nil
 	}
-	if err := m.Charge(value.GetShallowSize(v)); err != nil {
+	if err := m.ChargeBytes(value.GetShallowSize(v)); err != nil {
 		return nil, err
 	}
 	switch v := v.(type) {
@@ -99,7 +99,7 @@ func (m *Meter) protectFromUnpacking(v starlark.Value, depth int) (starlark.Valu
 		}
 		elements = append(elements, element)
 	}
-	if is[*starlark.List](v) {
+	if hasType[*starlark.List](v) {
 		return starlark.NewList(elements), nil
 	}
 	return elements, nil

@@ -30,14 +30,14 @@ var operatorHooks = map[syntax.Token]string{
 
 // rewriter rewrites the code of one function.
 type rewriter struct {
-	// nowhere is a position without a line, so that a hook adds no entry to the line table.
-	nowhere  syntax.Position
-	isLambda bool
+	// noPosition is a position without a line, so that a hook adds no entry to the line table.
+	noPosition syntax.Position
+	isLambda   bool
 }
 
-// Rewrite adds the hooks to a file that has not been resolved.
-func Rewrite(file *syntax.File) {
-	rewriter{nowhere: syntax.MakePosition(&file.Path, 0, 0)}.rewriteStatements(file.Stmts)
+// RewriteFile adds the hooks to a file that has not been resolved.
+func RewriteFile(file *syntax.File) {
+	rewriter{noPosition: syntax.MakePosition(&file.Path, 0, 0)}.rewriteStatements(file.Stmts)
 }
 
 // NewSiteHook returns an expression that calls Observer.ReachSite and is true. It is valid inside a def.
@@ -51,9 +51,9 @@ func newCall(name string, position syntax.Position) syntax.Expr {
 
 // newHook returns `$meter[operand].name`.
 func (r rewriter) newHook(name string, operand syntax.Expr, position syntax.Position) syntax.Expr {
-	var meter syntax.Expr = &syntax.Ident{Name: MeterName, NamePos: r.nowhere}
+	var meter syntax.Expr = &syntax.Ident{Name: MeterName, NamePos: r.noPosition}
 	if r.isLambda {
-		meter = newCall(getMeterName, r.nowhere) // A lambda has no statement that could assign $meter.
+		meter = newCall(getMeterName, r.noPosition) // A lambda has no statement that could assign $meter.
 	}
 	return &syntax.DotExpr{X: &syntax.IndexExpr{X: meter, Y: operand}, Dot: position, Name: &syntax.Ident{Name: name}}
 }
@@ -194,7 +194,7 @@ func (r rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 		}
 	case *syntax.LambdaExpr:
 		r.rewriteArguments(e.Params, false)
-		body := rewriter{nowhere: r.nowhere, isLambda: true}.rewriteExpression(e.Body)
+		body := rewriter{noPosition: r.noPosition, isLambda: true}.rewriteExpression(e.Body)
 		e.Body = &syntax.BinaryExpr{X: newCall(enterName, e.Lambda), Op: syntax.AND, Y: body}
 	case *syntax.Comprehension:
 		return r.rewriteComprehension(e)
@@ -243,7 +243,7 @@ func (r rewriter) rewriteComprehension(e *syntax.Comprehension) syntax.Expr {
 	if entry, isEntry := e.Body.(*syntax.DictEntry); isEntry {
 		entry.Key, entry.Value = r.newHook("element", entry.Key, entry.Colon), r.newHook("element", entry.Value, entry.Colon)
 	} else {
-		e.Body = r.newHook("element", e.Body, r.nowhere)
+		e.Body = r.newHook("element", e.Body, r.noPosition)
 	}
 	return r.newHook("end", e, e.Lbrack)
 }

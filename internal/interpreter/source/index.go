@@ -19,7 +19,7 @@ type Function struct {
 	entrySite int
 }
 
-// SiteKind says which debugger operations stop at a site.
+// SiteKind specifies which debugger operations stop at a site.
 type SiteKind uint8
 
 const (
@@ -59,7 +59,7 @@ func NewIndex(modules []*pb.Module) (*Index, error) {
 		comprehensions:  map[syntax.Position][2]syntax.Position{},
 	}
 	for _, module := range modules {
-		file, err := Parse(module)
+		file, err := ParseModule(module)
 		if err != nil {
 			return nil, err
 		}

@@ -34,8 +34,8 @@ func CleanPath(text string) (string, error) {
 	return cleaned, nil
 }
 
-// Parse returns the syntax tree of a module.
-func Parse(module *pb.Module) (*syntax.File, error) {
+// ParseModule returns the syntax tree of a module.
+func ParseModule(module *pb.Module) (*syntax.File, error) {
 	if size := len(module.GetSource()); size > limits.SourceSize {
 		return nil, fmt.Errorf("%s: the file has %d bytes, which exceeds the limit of %d", module.GetPath(), size, limits.SourceSize)
 	}
@@ -93,7 +93,7 @@ func ReadModules(mainFile string, readFile func(path string) ([]byte, error), is
 }
 
 func (r *reader) addModule(module *pb.Module) error {
-	file, err := Parse(module)
+	file, err := ParseModule(module)
 	if err != nil {
 		return err
 	}

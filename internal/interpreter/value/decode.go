@@ -14,7 +14,7 @@ import (
 	"allstop/internal/pb"
 )
 
-// ErrMalformed reports data that Encode did not produce.
+// ErrMalformed reports data that EncodeValue did not produce.
 var ErrMalformed = errors.New("malformed encoded value")
 
 // decoder keeps its first error; from then on it returns zero values and consumes nothing.
@@ -31,8 +31,8 @@ type decoder struct {
 	err           error
 }
 
-// Decode returns a new, unfrozen copy of an encoded value. An absent value is None.
-func (c Codec) Decode(encoded *pb.Value) (starlark.Value, error) {
+// DecodeValue returns a new, unfrozen copy of an encoded value. An absent value is None.
+func (c Codec) DecodeValue(encoded *pb.Value) (starlark.Value, error) {
 	data := encoded.GetData()
 	if len(data) == 0 {
 		return starlark.None, nil
@@ -48,14 +48,14 @@ func (c Codec) Decode(encoded *pb.Value) (starlark.Value, error) {
 		elementBudget: len(data),
 	}
 	v := d.decodeValue()
-	if !d.check(len(d.data) == 0, "trailing bytes") {
+	if !d.checkCondition(len(d.data) == 0, "trailing bytes") {
 		return nil, d.err
 	}
 	return v, nil
 }
 
-// check records problem unless condition holds, and reports whether decoding can go on.
-func (d *decoder) check(condition bool, problem string) bool {
+// checkCondition records problem unless condition holds, and reports whether decoding can go on.
+func (d *decoder) checkCondition(condition bool, problem string) bool {
 	if d.err == nil && !condition {
 		d.err = fmt.Errorf("%w: %s", ErrMalformed, problem)
 	}
@@ -63,7 +63,7 @@ func (d *decoder) check(condition bool, problem string) bool {
 }
 
 func (d *decoder) readBytes(count int) []byte {
-	if !d.check(count <= len(d.data), "truncated data") {
+	if !d.checkCondition(count <= len(d.data), "truncated data") {
 		return nil
 	}
 	content := d.data[:count]
@@ -74,7 +74,7 @@ func (d *decoder) readBytes(count int) []byte {
 func (d *decoder) readNumber(maximum uint64) uint64 {
 	number, size := binary.Uvarint(d.data)
 	isMinimal := size == 1 || size > 1 && d.data[size-1] != 0
-	if !d.check(isMinimal && number <= maximum, "invalid number") {
+	if !d.checkCondition(isMinimal && number <= maximum, "invalid number") {
 		return 0
 	}
 	d.data = d.data[size:]
@@ -111,14 +111,14 @@ func (d *decoder) decodeFields(tag byte) starlark.Value {
 		if tag == tagNegativeInt {
 			number.Neg(number)
 		}
-		d.check(!number.IsInt64() && magnitude[0] != 0, "integer of excess length")
+		d.checkCondition(!number.IsInt64() && magnitude[0] != 0, "integer of excess length")
 		return starlark.MakeBigInt(number)
 	case tagFloat:
 		var field [8]byte
 		copy(field[:], d.readBytes(len(field)))
 		bits := binary.LittleEndian.Uint64(field[:])
 		number := math.Float64frombits(bits)
-		d.check(!math.IsNaN(number) || bits == canonicalNaN, "NaN with a payload")
+		d.checkCondition(!math.IsNaN(number) || bits == canonicalNaN, "NaN with a payload")
 		return starlark.Float(number)
 	case tagString:
 		return starlark.String(d.readText())
@@ -130,23 +130,23 @@ func (d *decoder) decodeFields(tag byte) starlark.Value {
 		return Thread{ID: uint32(d.readNumber(math.MaxUint32)), Shard: uint32(d.readNumber(math.MaxUint32))}
 	case tagArtifact:
 		index := int(d.readNumber(uint64(d.usedArtifactCount)))
-		if !d.check(index < len(d.artifacts), "artifact index out of range") {
+		if !d.checkCondition(index < len(d.artifacts), "artifact index out of range") {
 			return nil
 		}
 		d.usedArtifactCount = max(d.usedArtifactCount, index+1)
 		return Artifact{d.artifacts[index]}
 	case tagFunction:
 		function := d.functions.GetFunction(uint32(d.readNumber(math.MaxUint32)))
-		d.check(function != nil, "unknown function")
+		d.checkCondition(function != nil, "unknown function")
 		return function
 	}
-	d.check(false, "unknown tag")
+	d.checkCondition(false, "unknown tag")
 	return nil
 }
 
 func (d *decoder) decodeContainer(tag byte) starlark.Value {
 	count := int(d.readNumber(uint64(d.elementBudget)))
-	if !d.check(d.depth < limits.ValueDepth, "excess nesting") {
+	if !d.checkCondition(d.depth < limits.ValueDepth, "excess nesting") {
 		return nil
 	}
 	d.elementBudget -= count
@@ -160,13 +160,13 @@ func (d *decoder) decodeContainer(tag byte) starlark.Value {
 	case tagSet:
 		set := new(starlark.Set)
 		for index := 0; index < count && d.err == nil; index++ {
-			d.check(set.Insert(d.decodeValue()) == nil && set.Len() > index, "invalid set element")
+			d.checkCondition(set.Insert(d.decodeValue()) == nil && set.Len() > index, "invalid set element")
 		}
 		return set
 	case tagDict:
 		dict := new(starlark.Dict)
 		for index := 0; index < count && d.err == nil; index++ {
-			d.check(dict.SetKey(d.decodeValue(), d.decodeValue()) == nil && dict.Len() > index, "invalid dict key")
+			d.checkCondition(dict.SetKey(d.decodeValue(), d.decodeValue()) == nil && dict.Len() > index, "invalid dict key")
 		}
 		return dict
 	default:
@@ -174,7 +174,7 @@ func (d *decoder) decodeContainer(tag byte) starlark.Value {
 		previousName := ""
 		for index := 0; index < count && d.err == nil; index++ {
 			name := string(d.readText())
-			d.check(index == 0 || name > previousName, "unsorted struct fields")
+			d.checkCondition(index == 0 || name > previousName, "unsorted struct fields")
 			fields[name], previousName = d.decodeValue(), name
 		}
 		return starlarkstruct.FromStringDict(starlarkstruct.Default, fields)

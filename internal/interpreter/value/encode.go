@@ -49,11 +49,11 @@ type FunctionTable interface {
 
 // Meter accounts for the work of a long operation, and may suspend or end it.
 type Meter interface {
-	Charge(size int) error
+	ChargeBytes(size int) error
 }
 
 // Codec copies values between threads. The encoding is canonical: values that a program cannot
-// tell apart have the same encoding, and Decode accepts no other.
+// distinguish have the same encoding, and DecodeValue accepts no other.
 type Codec struct {
 	Functions FunctionTable
 	// Meter may be nil.
@@ -75,7 +75,7 @@ func (f *footprint) addValue(v starlark.Value) error {
 	if f.meter == nil {
 		return nil
 	}
-	return f.meter.Charge(size + ElementSize)
+	return f.meter.ChargeBytes(size + ElementSize)
 }
 
 type encoder struct {
@@ -87,8 +87,8 @@ type encoder struct {
 	depth           int
 }
 
-// Encode returns a copy of v, or an error that names the part that cannot cross threads.
-func (c Codec) Encode(v starlark.Value) (*pb.Value, error) {
+// EncodeValue returns a copy of v, or an error that names the part that cannot cross threads.
+func (c Codec) EncodeValue(v starlark.Value) (*pb.Value, error) {
 	e := encoder{footprint: footprint{meter: c.Meter}, functions: c.Functions}
 	e.data = append(make([]byte, 0, 32), formatVersion)
 	if err := e.encodeValue(v); err != nil {
@@ -170,7 +170,7 @@ func (e *encoder) encodeValue(v starlark.Value) error {
 		}
 		e.appendHeader(tagFunction, int(index))
 	default:
-		return fmt.Errorf("%s, of type %s, cannot cross threads", Summarize(v), v.Type())
+		return fmt.Errorf("%s, of type %s, cannot cross threads", SummarizeValue(v), v.Type())
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 	"allstop/internal/limits"
 )
 
-// ErrTruncated reports that Format reached its size limit.
+// ErrTruncated reports that FormatValue reached its size limit.
 var ErrTruncated = errors.New("the text is too long")
 
 type formatter struct {
@@ -26,25 +26,25 @@ type formatter struct {
 	depth     int
 }
 
-// Format returns the Starlark repr of v. Beyond sizeLimit bytes, or the nesting limit, it returns a
+// FormatValue returns the Starlark repr of v. Beyond sizeLimit bytes, or the nesting limit, it returns a
 // prefix of it and an error. meter may be nil.
-func Format(v starlark.Value, sizeLimit int, meter Meter) (string, error) {
+func FormatValue(v starlark.Value, sizeLimit int, meter Meter) (string, error) {
 	f := formatter{sizeLimit: sizeLimit, meter: meter}
 	err := f.formatValue(v)
 	return f.text.String(), err
 }
 
-// Abbreviate returns the Starlark repr of v, or about sizeLimit bytes of it and an ellipsis.
-func Abbreviate(v starlark.Value, sizeLimit int) string {
-	text, err := Format(v, sizeLimit, nil)
+// abbreviateValue returns the Starlark repr of v, or about sizeLimit bytes of it and an ellipsis.
+func abbreviateValue(v starlark.Value, sizeLimit int) string {
+	text, err := FormatValue(v, sizeLimit, nil)
 	if err != nil {
 		text += "..."
 	}
 	return strings.ToValidUTF8(text, "")
 }
 
-// Summarize abbreviates v for an error message.
-func Summarize(v starlark.Value) string { return Abbreviate(v, 120) }
+// SummarizeValue abbreviates v for an error message.
+func SummarizeValue(v starlark.Value) string { return abbreviateValue(v, 120) }
 
 func (f *formatter) writeText(text string) error {
 	if remainingSize := max(f.sizeLimit-f.text.Len(), 0); len(text) > remainingSize {
@@ -55,7 +55,7 @@ func (f *formatter) writeText(text string) error {
 	if f.meter == nil {
 		return nil
 	}
-	return f.meter.Charge(len(text) + ElementSize)
+	return f.meter.ChargeBytes(len(text) + ElementSize)
 }
 
 // writeQuoted quotes a long text in chunks, so that the meter can poll between them.

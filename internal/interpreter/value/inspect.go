@@ -30,8 +30,8 @@ type Variable struct {
 	Members []Variable
 }
 
-// Inspect answers the path, start and count of query, beginning at root.
-func Inspect(root Variable, query *pb.Query) *pb.QueryResult {
+// InspectVariable answers the path, start and count of query, beginning at root.
+func InspectVariable(root Variable, query *pb.Query) *pb.QueryResult {
 	for _, index := range query.GetPath() {
 		if count, _ := root.countChildren(); int(index) >= count {
 			return &pb.QueryResult{Error: fmt.Sprintf("child index %d is out of range: the value has %d children", index, count)}
@@ -41,18 +41,18 @@ func Inspect(root Variable, query *pb.Query) *pb.QueryResult {
 			break
 		}
 	}
-	result := &pb.QueryResult{Variable: root.describe(rootTextSize)}
+	result := &pb.QueryResult{Variable: root.describeVariable(rootTextSize)}
 	count := int(min(query.GetCount(), pageSize))
 	for child := range root.listChildren(int(query.GetStart())) {
 		if len(result.Children) == count {
 			break
 		}
-		result.Children = append(result.Children, child.describe(childTextSize))
+		result.Children = append(result.Children, child.describeVariable(childTextSize))
 	}
 	return result
 }
 
-func (v Variable) describe(textSize int) *pb.Variable {
+func (v Variable) describeVariable(textSize int) *pb.Variable {
 	count, isIndexed := v.countChildren()
 	description := &pb.Variable{
 		Name:       strings.ToValidUTF8(v.Name, "\uFFFD"),
@@ -61,7 +61,7 @@ func (v Variable) describe(textSize int) *pb.Variable {
 		Indexed:    isIndexed,
 	}
 	if v.Value != nil {
-		description.Value, description.Type = Abbreviate(v.Value, textSize), v.Value.Type()
+		description.Value, description.Type = abbreviateValue(v.Value, textSize), v.Value.Type()
 	}
 	return description
 }
@@ -101,7 +101,7 @@ func (v Variable) listChildren(start int) iter.Seq[Variable] {
 		case *starlark.Dict:
 			index := 0
 			for key, element := range container.Entries() {
-				if index++; index > start && !yield(v.newChild(Summarize(key), formatSubscript(key), element)) {
+				if index++; index > start && !yield(v.newChild(SummarizeValue(key), formatSubscript(key), element)) {
 					return
 				}
 			}
@@ -134,7 +134,7 @@ func (v Variable) newChild(name, selector string, element starlark.Value) Variab
 func formatSubscript(key starlark.Value) string {
 	switch key.(type) {
 	case starlark.String, starlark.Bytes, starlark.Int, starlark.Bool, starlark.NoneType:
-		if text, err := Format(key, childTextSize, nil); err == nil {
+		if text, err := FormatValue(key, childTextSize, nil); err == nil {
 			return "[" + text + "]"
 		}
 	}

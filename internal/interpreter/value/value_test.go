@@ -56,11 +56,11 @@ func TestValuesSurviveEncodingAndFormatAsInStarlark(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
 		original := generateValue(random, 4)
-		encoded, err := testCodec.Encode(original)
+		encoded, err := testCodec.EncodeValue(original)
 		require.NoError(t, err)
-		decoded, err := testCodec.Decode(encoded)
+		decoded, err := testCodec.DecodeValue(encoded)
 		require.NoError(t, err, original.String())
-		text, err := Format(decoded, math.MaxInt, nil)
+		text, err := FormatValue(decoded, math.MaxInt, nil)
 		require.NoError(t, err)
 		require.Equal(t, original.String(), text)
 		require.True(t, json.Valid(AppendJSON(nil, decoded)), text)
@@ -78,9 +78,9 @@ func TestArtifactIdentityIgnoresHints(t *testing.T) {
 	require.NoError(t, set.InsertAll(append(original, relocated...).Iterate()))
 	require.Equal(t, len(testArtifacts), set.Len())
 
-	expected, err := testCodec.Encode(starlark.Tuple{original, original})
+	expected, err := testCodec.EncodeValue(starlark.Tuple{original, original})
 	require.NoError(t, err)
-	actual, err := testCodec.Encode(starlark.Tuple{original, relocated})
+	actual, err := testCodec.EncodeValue(starlark.Tuple{original, relocated})
 	require.NoError(t, err)
 	require.True(t, expected.EqualVT(actual))
 	require.Len(t, actual.Artifacts, len(testArtifacts))
@@ -91,18 +91,18 @@ func TestEncodingLimits(t *testing.T) {
 	for range limits.ValueDepth {
 		nested = starlark.Tuple{nested}
 	}
-	encoded, err := testCodec.Encode(nested)
+	encoded, err := testCodec.EncodeValue(nested)
 	require.NoError(t, err)
-	_, err = testCodec.Decode(encoded)
+	_, err = testCodec.DecodeValue(encoded)
 	require.NoError(t, err)
-	_, err = testCodec.Encode(starlark.Tuple{nested})
+	_, err = testCodec.EncodeValue(starlark.Tuple{nested})
 	require.ErrorContains(t, err, "limit of 200 levels")
 
 	var amplified starlark.Value = new(starlark.Dict)
 	for range 40 {
 		amplified = starlark.Tuple{amplified, amplified}
 	}
-	_, err = testCodec.Encode(amplified)
+	_, err = testCodec.EncodeValue(amplified)
 	require.ErrorContains(t, err, "bytes of memory")
 }
 
@@ -120,28 +120,28 @@ func TestMalformedDataIsRefused(t *testing.T) {
 		"unknown tag":              {0xff},
 		"excess nesting":           bytes.Repeat([]byte{tagList, 1}, 1000),
 	} {
-		_, err := testCodec.Decode(&pb.Value{Data: append([]byte{formatVersion}, data...)})
+		_, err := testCodec.DecodeValue(&pb.Value{Data: append([]byte{formatVersion}, data...)})
 		require.ErrorIs(t, err, ErrMalformed)
 		require.ErrorContains(t, err, problem)
 	}
-	_, err := testCodec.Decode(&pb.Value{Data: []byte{2, tagNone}})
+	_, err := testCodec.DecodeValue(&pb.Value{Data: []byte{2, tagNone}})
 	require.ErrorContains(t, err, "format version 2, expected 1")
 }
 
-// FuzzDecode checks that Decode accepts only canonical encodings.
+// FuzzDecode checks that DecodeValue accepts only canonical encodings.
 func FuzzDecode(f *testing.F) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 30 {
-		encoded, err := testCodec.Encode(generateValue(random, 2))
+		encoded, err := testCodec.EncodeValue(generateValue(random, 2))
 		require.NoError(f, err)
 		f.Add(encoded.Data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := testCodec.Decode(&pb.Value{Data: data, Artifacts: testArtifacts})
+		decoded, err := testCodec.DecodeValue(&pb.Value{Data: data, Artifacts: testArtifacts})
 		if err != nil || len(data) == 0 {
 			return
 		}
-		encoded, err := testCodec.Encode(decoded)
+		encoded, err := testCodec.EncodeValue(decoded)
 		require.NoError(t, err)
 		require.Equal(t, data, encoded.Data)
 		require.True(t, json.Valid(AppendJSON(nil, decoded)))
