@@ -1,0 +1,51 @@
+# Design review
+
+## Problem
+
+The packages were written in parallel, so each could be consistent in itself and still repeat another, use other words, or
+import the wrong way. **A model made this review**, without having written the code. It read the package comments, the import
+graph, the list of all identifiers and the paths of a breakpoint and a message; it did not read every file. Its tools were
+`deadcode`, `go fix -diff`, a search for runs of six equal lines, and a search for schema fields that nothing reads.
+
+## Findings that led to a change
+
+| Finding | Change |
+|---|---|
+| No import went the wrong way, but no test checked that, and the package table omitted 12 packages. | `test/architecture` reads the layers from the table in `docs/architecture.md`. An import of `transport` added to `dap` makes it fail. |
+| `shard` was documented as pure, but only `epoch` and `snapshot` were checked. | The purity test covers all three. |
+| A breakpoint began in `node/host.go`, among steps and logpoints, and went up and down `gate.go`. The page skipped `debugserver` and `debugger`, so the reader could not get from the node to `epoch`, or from there to `dap`. | `node/stop.go` has a node's part in order. `step.go` and `breakpoints.go` have the rest. The page lists every hop, and a test checks that the functions exist. |
+| A message passed four files of `node`. `sendMessage` and `receiveMessage` there only waited, and delivery was a case in a switch. | `node/messages.go` and `shard/messages.go`, both in order; `waitToSend`, `waitToReceive`, `deliverMessage`. |
+| `shard/release.go` handled both envelopes and the coordinator's events. | `shard/events.go`. |
+| Seven packages had their own one-slot signal channel, and nine their own cancellable sleep. | `wakeup`. |
+| Two copies of the `fsync` of a directory, and two synced atomic writes. That of `cluster.json` did not sync its directory. | `durablefile`. |
+| About 200 functions had a name of one word (`finish`, `advance`, `release`). Some names were metaphors (`victim`, `surrender`, `dismiss`, `judgeNodes`, `world`, `dealer`), and `verdict` had three meanings. Comments had code "say", "tell" and "give up". | Renamed. `verdict` now means only the failure detector's decision, as in the manual and its metric. |
+| `EnvelopeHeader.from_thread` went into every report and was never read. | Removed. |
+
+`deadcode -test` found nothing. Without `-test` it lists only test support.
+
+## Other failures in a build's error
+
+A failure collected with `check = False` is often why `main` fails later, and the error did not mention it
+([debugging-trial.md](debugging-trial.md)). The coordinator now appends the count and the first of the failures that the error
+does not quote. A separate field would have needed code in each front end; a suffix reaches them all.
+`--report-on-failure` selects its page by searching the error, and with the suffix it would have selected the collected failure. So
+`BuildEnd.other_failures_size` marks where the suffix begins.
+
+The count can be too low: the coordinator decides when `main`'s result arrives, and another shard's event may still be in flight.
+Waiting for it would delay every failed build behind its slowest node.
+
+## Left as it is
+
+| What | Why |
+|---|---|
+| One-word methods of an external interface or an RPC (`Read`, `Pause`), `Close`, `New`, and some whose receiver is their noun (`Link.Send`, `Group.Freeze`, `Thread.Run`) | The first are fixed by the interface. The last are a remaining deviation from the verb-and-noun rule, as are those of `test/harness` and `test/dapclient`. |
+| "got 0 arguments, want 1" in `guard` | It must equal Starlark's own message. |
+| "deposed", "witness", "ballast", "linger" | Established terms of consensus, of Go's collector and of sockets. |
+| Three formats of labels | They are a flag's syntax, a debugger variable and a Starlark dict. Merging them changes output. |
+| `b-%d` in the messages of four packages that run on members | `client.FormatBuildID` is in a layer that they must not import, and a package for one format is more code than the copies. |
+| Two `cleanPath` functions | One accepts the root, for globs; the other must refuse it. |
+| `artifact`'s own `fsync` calls and temporary files | They batch syncs, and tests inject failures there. |
+| Test helpers of a few lines in several packages (`waitUntil`, `requireCode`, `readFile`, `runInBackground`), and those of `test/faults` | Most wrap one testify call. The fault suite must not import the product. |
+| Own DAP framing | `go-dap`'s reader cannot answer an oversized or malformed request and continue. |
+| Own ignore rules on top of `doublestar` | They also decide whether a credential may be uploaded. |
+| Own atomic write | It must also work on Windows, and create a file without replacing one. |
