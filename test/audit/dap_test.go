@@ -257,7 +257,7 @@ func checkAttach(t *testing.T, cluster *harness.Cluster) {
 func TestStorms(t *testing.T) {
 	const threadCount, roundCount = 200, 5
 	cluster := harness.StartCluster(t, 12)
-	for name, wait := range map[string]string{"message": "receive_message()", "deadline": "sleep_ms(max(0, receive_message() - get_time_ms()))"} {
+	for name, wait := range map[string]string{"message": "receive_message()", "deadline": "sleep_until_ms(receive_message())"} {
 		d := launchProgram(t, cluster, fmt.Sprintf(`
 def work(parent):
     for round in range(%[2]d):
