@@ -1,6 +1,7 @@
 //go:build linux
 
-package operations_test
+// Package installation_test checks the installed binary, the release archive and the systemd units.
+package installation_test
 
 import (
 	"debug/elf"
@@ -16,6 +17,8 @@ import (
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
+
+func TestMain(m *testing.M) { harness.Main(m) }
 
 // runScript runs a Bash script in directory, with arguments as $0, $1 and so on, and returns its output.
 func runScript(t *testing.T, directory, script string, arguments ...string) string {
@@ -44,20 +47,15 @@ func TestInstalledBinaryRunsAnExample(t *testing.T) {
 
 func TestReleaseArchiveRunsAnExample(t *testing.T) {
 	directory, script := t.TempDir(), harness.GetRepositoryPath("packaging", "release")
-	requireRefusal(t, harness.RunCommand(t, exec.Command(script, "latest")), 2, "expected one like v1.2.3")
+	refusal := harness.RunCommand(t, exec.Command(script, "latest"))
+	require.Equal(t, 2, refusal.ExitCode, refusal.Stderr)
+	require.Contains(t, refusal.Stderr, "expected one like v1.2.3")
 	runScript(t, directory, `"$0" v1.2.3 . "$1"; sha256sum --check SHA256SUMS; tar -xf allstop-*.tar.gz`, script, "linux/"+runtime.GOARCH)
 	directory = filepath.Join(directory, "allstop-v1.2.3-linux-"+runtime.GOARCH)
 	requireWorkingInstallation(t, directory)
 	require.Contains(t, runScript(t, directory, "./allstop version"), "allstop v1.2.3 ")
 	require.Contains(t, runScript(t, directory, "source completions/allstop.bash; complete -p allstop"), "__start_allstop")
 	require.FileExists(t, filepath.Join(directory, "systemd", "allstop-node.service"))
-}
-
-func TestCompletionOffersCommandsAndBuilds(t *testing.T) {
-	p := startPool(t, poolOptions{nodeCount: 2})
-	build := p.submitProgram("def main(): pass")
-	require.Contains(t, harness.Run(t, "__complete", "tr").RequireSuccess(t), "trace\t")
-	require.Contains(t, harness.Run(t, "__complete", "trace", "--config", p.getPath("operator.credentials"), "").RequireSuccess(t), build)
 }
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
