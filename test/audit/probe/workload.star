@@ -41,8 +41,10 @@ def run_worker(index, parent):
         receive_next(state, None)
     start_ms, peers = state["start"]
     for round in range(1, ROUND_COUNT + 1):
-        is_storm = round % ROUNDS_PER_STORM == 0 and (index + round * 61) % WORKER_COUNT < STORM_SIZE
-        sleep_ms(max(0, start_ms + round * ROUND_MS + (0 if is_storm else index * 37 % ROUND_MS) - get_time_ms()))
+        # A worker that is late skips the storm, since its hit would be a stop of its own.
+        round_ms = start_ms + round * ROUND_MS
+        is_storm = round % ROUNDS_PER_STORM == 0 and (index + round * 61) % WORKER_COUNT < STORM_SIZE and get_time_ms() < round_ms
+        sleep_until_ms(round_ms + (0 if is_storm else index * 37 % ROUND_MS))
         if is_storm:
             is_storm = False  # breakpoint
         payload = compile_unit("%d-%d" % (index, round)) if (index + round) % ROUNDS_PER_COMMAND == 0 else None
