@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"strings"
 	"time"
 
 	"allstop/test/dapclient"
@@ -203,6 +204,10 @@ func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) 
 	}
 	err := showStop(ctx, r.client, stopped)
 	r.hitToShown.addSample(time.Since(hitTime))
+	if err != nil && strings.Contains(err.Error(), "revision was replaced") {
+		// A node fell silent meanwhile. The sample keeps the time that this took.
+		return nil
+	}
 	return err
 }
 
