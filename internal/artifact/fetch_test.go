@@ -78,14 +78,15 @@ func TestFetchWaitsForRestartingPool(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5)
 	content := generateContent(1, 100<<10)
-	ref, err := c.newRemote().WriteArtifact(c.ctx, testBuild, content)
-	require.NoError(t, err)
-	holder := c.listHolders(ref, testBuild)[0]
-	var reader *testNode
-	replicas := holder.remote.getView().selectReplicas(digest(ref.GetDigest()), (*member).acceptsReplicas)
+	ref := computeID(content).newRef("")
+	// A sync would also put a copy on another node whenever a predicted replica is slow.
+	replicas := c.newRemote().getView().selectReplicas(digest(ref.GetDigest()), (*member).acceptsReplicas)
+	var holder, reader *testNode
 	for _, n := range c.nodes {
 		if slices.ContainsFunc(replicas, n.remote.isSelf) {
-			n.crashNode()
+			holder = n
+			holder.putContent(content)
+			holder.crashNode()
 		} else {
 			reader = n
 		}
@@ -137,8 +138,8 @@ func TestCancelledFetchDoesNotFailMergedOne(t *testing.T) {
 	require.NoError(t, <-second)
 }
 
+// The test is not parallel, because a reader that stalls for initialStallTimeout falls back to the producer.
 func TestReadersOfOneArtifactFormTree(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 16)
 	ref := c.nodes[0].putContent(generateContent(1, 1<<20))
 	for _, n := range c.nodes[1 : 1+fanOut] {
