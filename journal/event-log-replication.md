@@ -78,3 +78,34 @@ schedules take about a second; 30,000 found no violation. Eight seeded defects t
 
 The last one loses nothing, but leaves the second backup unable to catch up, which shows only when the first
 fails. The simulation now requires a commit from each backup alone after the faults have healed, and catches it.
+
+## What replication costs a build
+
+To measure the cost from end to end, a copy of be9db40 was patched so that a log commits without a backup. The
+patch is not committed, because it loses a shard with its node. `writerMachine.advance` moves the commit offset to
+`dueOffset`, drops those bytes and returns before it sends anything; `isReady` is always true; and
+`Writer.advanceLocked` calls `OnCommit` in a new goroutine. Entries are still encoded, effects still wait for that
+callback, and snapshots are still built, so the difference is the cost of replication and not of the whole log.
+The `baseline` tag already includes the event log, so a comparison with it does not show this cost.
+
+The variants ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine, with 300
+node processes and TLS over loopback. Each command had a fresh cluster, and every answer was right.
+
+    bench storms --allstop BINARY --storms 60 --listings 0 --warmup-ms 4000
+    bench messages --allstop BINARY --repeats 1
+
+| Measure | Replicated | Not replicated |
+|---|---|---|
+| Delivery at 20,000 messages a second, p50, whole ms | 1, 1, 1 | 0, 0, 0 |
+| The same, p99 | 7, 6, 6 | 3, 3, 2 |
+| The same, maximum | 33, 24, 20 | 22, 16, 16 |
+| Hit to `stopped`, p50, ms | 18.7, 18.6, 18.8 | 19.4, 18.8, 18.9 |
+| The same, maximum of 62 to 65 stops | 33.7, 31.0, 29.7 | 30.6, 29.7, 27.8 |
+| `continue` to `stopped`, p50, ms | 19.2, 19.0, 18.6 | 17.7, 17.1, 16.4 |
+| Step, p50, ms | 4.2, 4.8, 4.6 | 5.8, 4.3, 4.0 |
+| 4,000 threads running, ms | 296, 304, 263 | 276, 275, 263 |
+| Peak, thousands of messages a second | 310, 398, 365 | 378, 242, 344 |
+
+Replication adds 3 to 4 ms to the p99 of a delivery, and about 2 ms from `continue` to `stopped`. It does not slow
+the median stop. Any cost in peak throughput is smaller than the variation between runs. On a real network a
+delivery also pays one round trip to a backup, which loopback hides.
