@@ -45,7 +45,10 @@ func (s *Stop) MarshalSnapshot(ctx context.Context) ([]byte, error) {
 	for index, thread := range threads {
 		entry := threadDocument{ID: thread.ID, Name: thread.Name, Node: thread.Node, State: FormatState(thread.State), Frames: []Frame{}}
 		if thread.IsStopped() {
-			entry.Activity, entry.Hit, entry.Attempt = FormatActivity(thread.Activity), &thread.Hit, &thread.Attempt
+			entry.Activity, entry.Attempt = FormatActivity(thread.Activity), &thread.Attempt
+		}
+		if thread.IsStopped() || thread.Hit {
+			entry.Hit = &thread.Hit
 		}
 		if thread.IsStopped() || thread.PendingCount > 0 {
 			entry.PendingCount = &thread.PendingCount

@@ -247,3 +247,12 @@ func TestMarshalSnapshotOmitsWhatIsUnknown(t *testing.T) {
 		 "pending_count": 0, "frames": [{"function": "main", "file": "build.star", "line": 9}]},
 		{"id": 4, "name": "src/4.c", "node": "node-0", "state": "unreachable", "frames": []}]}`, string(document))
 }
+
+func TestMarshalSnapshotKeepsTheHitOfAnUnreachableThread(t *testing.T) {
+	snapshot := newPartialSnapshot()
+	snapshot.Threads = []*pb.SnapshotThread{snapshot.Threads[3]}
+	snapshot.Threads[0].Hit = true
+	document, err := NewStop(newFakePool(t), testProgram, snapshot).MarshalSnapshot(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, string(document), `"state":"unreachable","hit":true`)
+}
