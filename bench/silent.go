@@ -106,6 +106,10 @@ func (r *silentRun) observeStops(ctx context.Context) error {
 			return err
 		}
 		snapshot, err := getCheckedSnapshot(ctx, r.client, stopped, r.threadCount)
+		if err != nil && strings.Contains(err.Error(), "is not open") {
+			// A successor has opened a new epoch, whose stopped event is next.
+			continue
+		}
 		if err != nil {
 			return err
 		}
