@@ -87,4 +87,16 @@ nodes its own relay and fails each pair in turn. It hangs without the repetition
 
 ## Measurements on real machines
 
-The tree has not been measured on real machines, so flat is the default.
+300 one-core machines with two commands each and three 8-core controllers, at b218a56, `bench storms --storms 100 --compilers 600`.
+One run of each row, in this order, so they do not alternate, and the first also paid for the machines' first contacts.
+
+| Run | Median report, p50 ms | Last report, p50 | Hit to stopped, p50 / p99 | Continue to stopped, p50 / p99 |
+|---|---|---|---|---|
+| Flat, signal freezer | 16.8 | 42.0 | 50.8 / 252 | 49.6 / 260 |
+| Tree, signal freezer | 13.4 | 36.4 | 51.6 / 123 | 46.6 / 77 |
+| Tree, cgroup freezer | 14.0 | 41.0 | 51.8 / 128 | 46.5 / 102 |
+
+The tree brings the median report forward by 3 ms, and the stop not at all, because a stop waits for the slowest of 300
+machines (stop-latency.md). Its premise had also weakened: once heartbeats no longer came in bursts, the flat median report was 17 ms, not 25.
+Flat stays the default, since it has one failure mode fewer. The tree is for pools where the coordinator's interface is the limit. The comparison
+at 1,000 nodes is not done (overload.md).

@@ -2,7 +2,7 @@ package cli
 
 // The heap floors of the processes on the path of a stop. Their live heaps are a few megabytes,
 // and one stop of a large build allocates about as much, so Go's collector would otherwise run
-// during most stops. journal/stop-latency.md has the figures.
+// during most stops. See journal/stop-latency.md.
 const (
 	controllerHeapFloor = 32 << 20
 	adapterHeapFloor    = 32 << 20

@@ -7,7 +7,7 @@ import (
 )
 
 // A packet costs a busy node far more than its bytes do, so frames that can wait share packets.
-// journal/packets.md has the figures.
+// See journal/packets.md.
 const (
 	// MaxLazyDelay bounds the time for which SendLazily holds a frame.
 	MaxLazyDelay = 2 * lazyPeriod

@@ -8,7 +8,7 @@ const { test } = require("node:test");
 const { DebugClient } = require("@vscode/debugadapter-testsupport");
 const { Fixture, TIMEOUT_MS, findLine, runProgram } = require("./support/harness");
 
-const NODE_COUNT = 8;
+const CLUSTER_SIZE = 8;
 const PARAMS = { name: "lua", exclude: "src/luac.c", cflags: "-O2 -DLUA_USE_LINUX", ldflags: "-lm -ldl" };
 
 /** Returns the variables of one scope of a frame, by name. */
@@ -37,7 +37,7 @@ test("DebugClient stops and inspects a Lua build, whose result then runs", async
   fs.cpSync(path.join(sourceDirectory, "src"), path.join(path.dirname(program), "src"), { recursive: true });
   const sourcePaths = fs.readdirSync(path.join(sourceDirectory, "src")).map((name) => `src/${name}`)
     .filter((sourcePath) => sourcePath.endsWith(".c") && sourcePath !== PARAMS.exclude).sort();
-  const cluster = await fixture.startCluster(NODE_COUNT);
+  const cluster = await fixture.startCluster(CLUSTER_SIZE);
 
   // DebugClient runs `RUNTIME EXECUTABLE`.
   const client = new DebugClient("allstop", "dap", "allstop");
@@ -87,7 +87,7 @@ test("DebugClient stops and inspects a Lua build, whose result then runs", async
     }
   }
   assert.deepEqual(hitPaths.sort(), sourcePaths);
-  assert.equal(nodes.size, NODE_COUNT);
+  assert.equal(nodes.size, CLUSTER_SIZE);
 
   assert.deepEqual((await client.threadsRequest()).body.threads, [{ id: stop.threadId, name: "main" }]);
   const [mainFrame] = await getFrames(client, stop.threadId);
