@@ -251,5 +251,10 @@ func (t *thread) Yield() {
 	t.wokenByPeer = false
 	t.setFresh(false)
 	t.releaseSlot()
+	if t.replay.offset < t.replay.end && !t.recovering && !t.isInterrupted() {
+		// A restarted thread on its way to its checkpoint has a stack from its past, which a stop must
+		// not show. Replay has no effects, so it goes on, and the stop waits for it.
+		return
+	}
 	t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
 }

@@ -5,9 +5,11 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
 
@@ -76,4 +78,29 @@ func TestRestartFromCheckpoint(t *testing.T) {
 		build := shared.WithTest(t).RunProgram(flakyProgram, "directory="+t.TempDir(), "retries=1", "diverge=true")
 		requireFailure(t, build, "diverged", `earlier: send_message(thread 1, "1\n")`, `send_message(thread 1, "2\n")`)
 	})
+}
+
+func TestRestartedThreadIsNotShownBeforeItsCheckpoint(t *testing.T) {
+	const source = `
+def main():
+    for index in range(5000000):
+        pass
+    save_checkpoint()
+    print("saved")
+    receive_message()
+`
+	cluster := harness.StartCluster(t, 3)
+	build := cluster.SubmitProgram(source)
+	cluster.WaitForLog(build, "saved")
+	cluster.Run("restart", build, "1").RequireSuccess(t)
+	// The replay takes several times as long.
+	time.Sleep(100 * time.Millisecond)
+	cluster.Run("pause", build).RequireSuccess(t)
+	var snapshot dapclient.Snapshot
+	harness.WaitUntil(t, "the stop is complete", func() bool {
+		snapshot = harness.Decode[dapclient.Snapshot](t, cluster.Run("refresh", build, "--json").RequireSuccess(t))
+		return snapshot.Complete
+	})
+	require.Equal(t, 2, snapshot.Threads[0].Attempt)
+	require.Greater(t, snapshot.Threads[0].Frames[0].Line, dapclient.FindLine(source, "save_checkpoint"))
 }
