@@ -1,0 +1,37 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed.
+Figures here date from their entry; [Performance](../docs/performance.md) has the current ones.
+
+| Entry | Subject |
+|---|---|
+| [shards](shards.md) | Why threads are addressed and recovered in groups; end detection; placement |
+| [execution-model](execution-model.md) | Safe points, frames and evaluation without a fork of Starlark |
+| [interpreter-isolation](interpreter-isolation.md) | The interpreter in the node, against one process for each build |
+| [runaway-threads](runaway-threads.md) | How a runaway thread fails alone |
+| [epoch-protocol](epoch-protocol.md) | The all-stop protocol |
+| [freeze-confirmation](freeze-confirmation.md) | Confirming that commands are frozen |
+| [stop-latency](stop-latency.md) | The roofline of a stop, and the `baseline` figures |
+| [fan-out](fan-out.md) | Flat against tree fan-out |
+| [wakeups](wakeups.md) | The cost of a mostly idle node |
+| [packets](packets.md) | The cost of a message on a busy node |
+| [overload](overload.md) | The collapse on 600 machines |
+| [link-transport](link-transport.md) | Framed TLS against gRPC streams |
+| [event-log-replication](event-log-replication.md) | The replicated log and its cost |
+| [controller-replication](controller-replication.md) | Raft, and controllers with empty or old disks |
+| [failure-detection](failure-detection.md) | Heartbeats and verdicts |
+| [client-failover](client-failover.md) | How a client leaves a silent coordinator |
+| [artifact-store](artifact-store.md) | Replication, repair and transfer speed |
+| [build-time](build-time.md) | The order of commands, and which threads move |
+| [debug-adapter](debug-adapter.md) | The DAP adapter |
+| [real-clients](real-clients.md) | What real editors revealed |
+| [debugging-trial](debugging-trial.md) | A newcomer debugs a broken build |
+| [security-model](security-model.md) | Identity, authorization and limits |
+| [deployment](deployment.md) | Following the deployment page |
+| [trace](trace.md) | The timeline of a build |
+| [model-checking](model-checking.md) | Simulations and Promela models |
+| [fault-suite](fault-suite.md) | The independent fault suite, its mutants and its runs |
+| [black-box-audit](black-box-audit.md) | The independent check of the interface |
+| [outside-assumptions](outside-assumptions.md) | The code against the documents that it relies on |
+| [design-review](design-review.md) | The review of structure and vocabulary |
+| [test-reliability](test-reliability.md) | Intermittent test failures and their causes |

@@ -1,0 +1,54 @@
+# The latency of a stop
+
+## The baseline
+
+The tag `baseline` is commit 9aba816, the first with the whole main job. It already has the event log and three controllers.
+`bench storms --storms 1000 --warmup-ms 5000 --steps 50`, 300 nodes on one otherwise idle 32-core machine, alternating with b553578:
+
+| ms | `baseline` | b553578 |
+|---|---|---|
+| Hit to stopped, p50 / p99 / max | 29.0 / 46.4 / 60.5; 28.3 / 42.3 / 69.2 | 19.2 / 28.8 / 33.2; 19.2 / 29.7 / 33.3; 18.8 / 28.7 / 48.4 |
+| Continue to stopped, p99 | 72.3; 68.0 | 27.5; 27.6; 28.1 |
+| Split storms of 1,000 | 235; 220 | 0; 0; 0 |
+| 4,000 stacks, sequential, p50 | 671; 693 | 218; 247; 253 |
+| Message delivery, p99 | 19; 22 | 6; 7; 6 |
+
+The first of the baseline's three runs timed out at 420 s without output, while the machine's host was contended; the cause is unknown. The other five
+had the right result and no incomplete stop. Each commit ran its own benchmark, so the split storms and the sequential listing
+partly measure changes to that (below).
+
+## Roofline
+
+| Phase | Least | Host, p50 | Fleet, p50 (b218a56; b553578) |
+|---|---|---|---|
+| Hit to the coordinator | Half a round trip | 0.6 | 0.5; 1.2 |
+| To the median report | A round trip, 1 to 2 ms of coalescing, and half of 1,200 packets at the coordinator | | 17; 40 |
+| To the last report | The slowest of 300 wake-ups | 13 | 42; 75 |
+| To the published snapshot | 1.5 ms of merging | | 43; 82 |
+| To the client's `stopped` | 160 KB encoded, sent and decoded | 17 | 50; 90 |
+
+A bare barrier without any product code took 44 to 48 ms at the median on two of the fleets, and 110 to 282 ms at p99. So at b218a56 the product was within
+7 ms of the barrier's median on an earlier fleet. The run of record at b553578 was twice as slow, and **I do not know how much of that is the product**. That fleet was slower for other things too
+(the client needed 2.2 s for a purely local listing that had taken 0.5 to 0.7 s), and 60 storms in a new build just afterwards had p50 64 and p99 151. But lazy
+acknowledgements, which came in between, put more unacknowledged envelopes into each report, and the run was ten times as long, so histories were larger.
+Alternating the two commits on one fleet is the next measurement.
+
+## What was tried
+
+| Change | Gain | Kept |
+|---|---|---|
+| Raw socket calls and answered heartbeats (wakeups.md) | Host p50 31 to 22 ms, p99 69 to 30 | Yes |
+| A heap floor for controller, adapter and node | Not measured by itself. It is probably most of the controllers' 98 MB for one build. | Yes, to be measured |
+| Tree fan-out (fan-out.md) | 3 ms of the median report, nothing of the stop | Behind `--fan-out tree` |
+| cgroup freezer instead of signals, on Fleet | Last node's freeze 7.2 to 5.9 ms at p50; nothing of the stop | Already the default |
+| The agent at nice -12, on Fleet | Last node's own time 6.6 to 1.8 ms and the stop 52 to 48 at p50, p99 no better. Message delivery p99 went from 46 to 132 ms, with the agent above the machine's tunnel. | No |
+| A packed encoding of the snapshot's threads (c4313a1, reverted by 618c5a2) | Encoding and decoding 1.7–2.1 to 1.0–1.3 ms | No: too little for a second encoding |
+
+With the agent at high priority the slowest node answered 1.8 ms after it got the directive, yet its report arrived after 35 ms. The same few
+machines were slowest again and again, and one of them had lost 46 s to its hypervisor for 100 s of work. That tail is outside the guest.
+
+## Split storms
+
+The first benchmark slept for `deadline - get_time_ms()`. A thread that is descheduled between those two calls wakes late, and
+its hit is then not concurrent. I first suspected the coalescing window. `sleep_until_ms` removed all splits on Host. On Fleet 45 of 1,000 storms still split.
+A node that misses a stop's deadline must split one, but only 18 stops were incomplete, so there is another cause that I have not found.
