@@ -153,6 +153,15 @@ Other observations:
 - As a partitioned controller returned, one sample of `allstop nodes` listed four healthy nodes as dead. That controller had heard
   from no node for 9 s. No thread was moved.
 
+## The last two runs of 500 faults
+
+`--seed 3 --faults 500` on b553578 had one violation of P1, "stopped thread publishes no artifact". A restarted thread was shown as
+`stopped` while it still replayed towards its checkpoint, so its old variables stood beside artifacts that it had produced later.
+The defect was in the product: a852f24 makes the replay up to the checkpoint no safe point, and
+`TestRestartedThreadIsNotShownBeforeItsCheckpoint` fails on the earlier binary.
+
+The run on a852f24, with unchanged checks and `--parallel 12`: 500 faults, 396 builds, 3,276 stops, no violation.
+
 ## Not covered
 
 - Power loss, partitions and slow disks need other machines and the external mode, which checks P3 only in part.
