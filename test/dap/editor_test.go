@@ -210,16 +210,15 @@ func (e *editor) evaluateInteger(thread int, expression string) int {
 }
 
 // pauseUntil pauses the build repeatedly until its snapshot satisfies condition.
-func (e *editor) pauseUntil(description string, condition func(dapclient.Snapshot) bool) (stopped dapclient.Stopped) {
+func (e *editor) pauseUntil(description string, condition func(dapclient.Snapshot) bool) {
 	e.t.Helper()
 	harness.WaitUntil(e.t, description, func() bool {
 		e.sendRequest("pause", object{"threadId": 0})
-		stopped = e.waitForStop()
+		stopped := e.waitForStop()
 		if stopped.Complete && condition(e.getSnapshot()) {
 			return true
 		}
 		e.sendRequest("continue", nil)
 		return false
 	})
-	return stopped
 }

@@ -117,7 +117,7 @@ func (m *Meter) checkComparable(v starlark.Value) error {
 	if !value.IsContainer(v) {
 		return m.ChargeBytes(value.GetShallowSize(v))
 	}
-	_, _, err := m.measureValue(v)
+	_, err := m.measureValue(v)
 	return err
 }
 

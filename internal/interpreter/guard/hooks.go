@@ -201,7 +201,7 @@ func (m *Meter) applyModulo(left, right starlark.Value) (starlark.Value, error) 
 func (m *Meter) reserveInterpolation(templateSize int, arguments starlark.Tuple, repetitions int) error {
 	totalSize, largestSize := 0, 0
 	for _, argument := range arguments {
-		size, _, err := m.measureValue(argument)
+		size, err := m.measureValue(argument)
 		if err != nil {
 			return err
 		}
@@ -229,7 +229,7 @@ func (m *Meter) checkSearch(element, container starlark.Value) error {
 	size := value.GetShallowSize(element)
 	if value.IsContainer(element) {
 		var err error
-		if size, _, err = m.measureValue(element); err != nil {
+		if size, err = m.measureValue(element); err != nil {
 			return err
 		}
 	}
@@ -258,7 +258,7 @@ func (m *Meter) compareOperands(operator syntax.Token, left, right starlark.Valu
 		// of containers of different lengths.
 		isEquality := operator == syntax.EQL || operator == syntax.NEQ
 		if !isEquality || starlark.Len(left) == starlark.Len(right) {
-			if _, _, err := m.measureValue(right); err != nil {
+			if _, err := m.measureValue(right); err != nil {
 				return nil, err
 			}
 		}

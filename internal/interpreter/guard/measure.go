@@ -43,11 +43,11 @@ func (e *expansion) visitValue(v starlark.Value) error {
 	return err
 }
 
-// measureValue returns the expanded size and the depth of a value that is to be compared or converted to text.
-func (m *Meter) measureValue(v starlark.Value) (size, depth int, err error) {
+// measureValue returns the expanded size of a value that is to be compared or converted to text.
+func (m *Meter) measureValue(v starlark.Value) (size int, err error) {
 	e := expansion{meter: m, shouldEnter: value.IsContainer}
 	err = e.visitValue(v)
-	return e.size, e.maximumDepth, err
+	return e.size, err
 }
 
 // isHashedRecursively reports whether the hash of v is computed from those of its elements.

@@ -132,7 +132,7 @@ func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, k
 	first, hasFirst := starlark.AsString(getArgument(arguments, 0))
 	switch name {
 	case "startswith", "endswith", "removeprefix", "removesuffix":
-		_, _, err := m.measureValue(getArgument(arguments, 0))
+		_, err := m.measureValue(getArgument(arguments, 0))
 		return err
 	case "strip", "lstrip", "rstrip":
 		if len(first) > smallOperandSize {
