@@ -23,20 +23,24 @@ func writeArtifact(t *Thread, c call) (starlark.Value, error) {
 }
 
 func flushArtifact(t *Thread, c call) (starlark.Value, error) {
-	var artifact value.Artifact
-	if err := c.unpackArguments("artifact", &artifact); err != nil {
-		return nil, err
-	}
-	_, err := t.callHost(&pb.Request{Kind: &pb.Request_FlushArtifact{FlushArtifact: artifact.Ref}})
-	return artifact, err
+	return publishArtifact(t, c, func(ref *pb.ArtifactRef) *pb.Request {
+		return &pb.Request{Kind: &pb.Request_FlushArtifact{FlushArtifact: ref}}
+	})
 }
 
 func syncArtifact(t *Thread, c call) (starlark.Value, error) {
+	return publishArtifact(t, c, func(ref *pb.ArtifactRef) *pb.Request {
+		return &pb.Request{Kind: &pb.Request_SyncArtifact{SyncArtifact: ref}}
+	})
+}
+
+// publishArtifact performs the result of newRequest for the only argument of c, and returns that argument.
+func publishArtifact(t *Thread, c call, newRequest func(*pb.ArtifactRef) *pb.Request) (starlark.Value, error) {
 	var artifact value.Artifact
 	if err := c.unpackArguments("artifact", &artifact); err != nil {
 		return nil, err
 	}
-	_, err := t.callHost(&pb.Request{Kind: &pb.Request_SyncArtifact{SyncArtifact: artifact.Ref}})
+	_, err := t.callHost(newRequest(artifact.Ref))
 	return artifact, err
 }
 
