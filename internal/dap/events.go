@@ -26,7 +26,9 @@ type presentation struct {
 	needsCorrection bool
 	// pendingResume is answered when the epoch ends.
 	pendingResume *request
-	threadFilter  debugger.Filter
+	// isRestarting is set from the resume of a restartFrame request to the next resume.
+	isRestarting bool
+	threadFilter debugger.Filter
 	// listedThreads is the last answer to threads, for a client that caches it.
 	listedThreads []godap.Thread
 	// nameRefresh is the pending timer of scheduleNameRefresh, or nil.
@@ -69,6 +71,7 @@ func (a *adapter) applyEvent(event debugger.Event) {
 		a.stop, a.needsCorrection = nil, false
 		a.frames.expireHandles()
 		a.variables.expireHandles()
+		a.isRestarting = a.pendingResume != nil && !a.pendingResume.isAnswered && a.pendingResume.Command == "restartFrame"
 		a.respondToResume(nil)
 		if a.isStarted {
 			a.writer.writeEvent("continued", continuedBody{ThreadID: a.focusThread, AllThreadsContinued: true})
@@ -198,6 +201,9 @@ func (a *adapter) writeStopped(allThreadsStopped bool) {
 		if breakpoint.Function != "" && body.Reason == "breakpoint" {
 			body.Reason = "function breakpoint"
 		}
+	}
+	if a.isRestarting && hit.GetStepId() != 0 && hit.Reason != pb.HitReason_HIT_REASON_FAILURE {
+		body.Reason = "restart"
 	}
 	a.writer.writeEvent("stopped", body)
 }

@@ -62,7 +62,7 @@ func (a *adapter) handleStep(request *request, arguments threadArguments) (any, 
 }
 
 // handleRestartFrame restarts the frame's thread from its checkpoint, whichever of its frames is
-// named, and resumes the build.
+// named, and steps to the first statement after that checkpoint.
 func (a *adapter) handleRestartFrame(request *request, arguments godap.RestartFrameArguments) (any, error) {
 	frame, err := a.getFrame(arguments.FrameId)
 	if err != nil {
@@ -72,7 +72,7 @@ func (a *adapter) handleRestartFrame(request *request, arguments godap.RestartFr
 		if err := session.RestartThread(ctx, frame.thread); err != nil {
 			return err
 		}
-		return session.ResumeBuild(ctx, stop)
+		return session.StepThread(ctx, stop, frame.thread, pb.StepKind_STEP_KIND_IN)
 	})
 }
 

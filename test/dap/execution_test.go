@@ -143,10 +143,48 @@ def main():
 	e.sendRequest("restartFrame", object{"frameId": e.getStack(stopped.ThreadId)[0].Id})
 
 	stopped = e.waitForStop()
+	require.Equal(t, "restart", stopped.Reason)
+	require.Equal(t, 5, e.getStack(stopped.ThreadId)[0].Line)
+	e.sendRequest("continue", object{"threadId": stopped.ThreadId})
+
+	stopped = e.waitForStop()
 	require.Equal(t, "exception", stopped.Reason)
 	require.Equal(t, 2, e.getSnapshot().Threads[1].Attempt)
 	require.Contains(t, e.evaluateInThread(stopped.ThreadId, ":restart"), "when the build continues")
 	e.expectResult(`"before\n"`)
+}
+
+func TestRestartFrameStopsAWaitingThreadAtItsEntry(t *testing.T) {
+	cluster := startCluster(t)
+	for name, statement := range map[string]string{"receive": "receive_message()", "command": `run_command(["sleep", "600"])`} {
+		t.Run(name, func(t *testing.T) {
+			e, _ := launchProgram(t, cluster, `
+def wait_forever(parent):
+    send_message(parent, "started")
+    `+statement+`
+
+def main():
+    child = spawn_thread(wait_forever, get_current_thread())
+    receive_message()
+    sleep_ms(200)
+    breakpoint()
+    cancel_thread(child)
+    return receive_message(timeout_ms = 0)
+`)
+			e.waitForStop()
+			child := e.getSnapshot().Threads[1].ID
+			e.sendRequest("restartFrame", object{"frameId": e.getStack(child)[0].Id})
+			stopped := e.waitForStop()
+			require.Equal(t, "restart", stopped.Reason)
+			require.Equal(t, child, stopped.ThreadId)
+			require.Equal(t, 3, e.getStack(child)[0].Line)
+			require.Equal(t, 10, e.getStack(1)[0].Line, "main has not run")
+
+			e.sendRequest("next", object{"threadId": child})
+			require.Equal(t, "step", e.waitForStop().Reason)
+			e.expectResult("null")
+		})
+	}
 }
 
 func TestLogLinesPrecedeTheirStop(t *testing.T) {
