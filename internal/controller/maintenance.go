@@ -91,15 +91,13 @@ func (c *controller) planFailovers(status *consensus.Status) []*pb.PoolCommand {
 // controller that is cut off from the nodes, but not from its peers, would otherwise hold them forever.
 func (c *controller) planHandovers(ctx context.Context) []*pb.PoolCommand {
 	nodes := c.ListNodes()
-	aliveCount := countNodes(nodes, func(node *pb.NodeStatus) bool { return node.Health == pb.NodeHealth_NODE_HEALTH_ALIVE })
+	aliveCount := countNodes(nodes, isAlive)
 	if 2*aliveCount >= len(nodes) {
 		return nil
 	}
 	var successors []string
-	for name, sessions := range callPeers(ctx, c, func(ctx context.Context, _ string, client pb.ControllerServiceClient) (*pb.NodeSessionCount, error) {
-		return client.CountNodeSessions(ctx, &pb.Empty{})
-	}) {
-		if int(sessions.Count) > 2*aliveCount {
+	for name, sessions := range c.fetchPeerSessions(ctx) {
+		if len(sessions.Nodes) > 2*aliveCount {
 			successors = append(successors, name)
 		}
 	}

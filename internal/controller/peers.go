@@ -70,20 +70,15 @@ func (s *controllerService) ListCoordinatedBuilds(ctx context.Context, request *
 	return list, nil
 }
 
-func (s *controllerService) CountNodeSessions(ctx context.Context, _ *pb.Empty) (*pb.NodeSessionCount, error) {
+func (s *controllerService) ListNodeSessions(ctx context.Context, _ *pb.Empty) (*pb.NodeSessionList, error) {
 	if _, err := transport.RequireRole(ctx, identity.RoleController); err != nil {
 		return nil, err
 	}
-	count := countNodes(s.controller.ListNodes(), func(node *pb.NodeStatus) bool { return node.Load != nil })
-	return &pb.NodeSessionCount{Count: uint32(count)}, nil
-}
-
-func countNodes(nodes []*pb.NodeStatus, matches func(*pb.NodeStatus) bool) int {
-	count := 0
-	for _, node := range nodes {
-		if matches(node) {
-			count++
+	list := &pb.NodeSessionList{}
+	for _, node := range s.controller.ListNodes() {
+		if node.Load != nil {
+			list.Nodes = append(list.Nodes, node.Record.Peer.Name)
 		}
 	}
-	return count
+	return list, nil
 }

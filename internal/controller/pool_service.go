@@ -93,7 +93,7 @@ func (s *poolService) ListNodes(ctx context.Context, _ *pb.Empty) (*pb.NodeList,
 	if _, err := s.controller.synchronizeForUser(ctx); err != nil {
 		return nil, err
 	}
-	return &pb.NodeList{Nodes: s.controller.ListNodes()}, nil
+	return &pb.NodeList{Nodes: s.controller.describeNodes(ctx)}, nil
 }
 
 func (s *poolService) ListControllers(ctx context.Context, _ *pb.Empty) (*pb.ControllerList, error) {

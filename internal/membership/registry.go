@@ -60,6 +60,8 @@ type nodeEntry struct {
 	registered, announced *pb.NodeRecord
 	health                pb.NodeHealth
 	session               *nodeSession
+	// wasDeadWithQuorum is set if the present silence had made the node dead before the controller lost its quorum.
+	wasDeadWithQuorum bool
 	// silence covers the control links of all sessions.
 	silence silenceTimer
 }
@@ -111,18 +113,34 @@ func (r *Registry) SetPool(pool *pb.PoolView) {
 }
 
 // SetReady informs the nodes whether this controller has a quorum, so that they may follow its view.
+// A controller that regains its quorum may have been isolated, so it discards the silence of that time.
 func (r *Registry) SetReady(ready bool) {
+	for _, name := range r.updateReadiness(ready) {
+		reportHealthChange(name, pb.NodeHealth_NODE_HEALTH_ALIVE)
+	}
+}
+
+// updateReadiness returns the nodes whose verdicts it has reset.
+func (r *Registry) updateReadiness(ready bool) (resetNodes []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ready == ready {
-		return
+		return nil
 	}
 	r.ready = ready
-	for _, entry := range r.nodes {
+	for name, entry := range r.nodes {
+		if !ready {
+			entry.wasDeadWithQuorum = entry.health == pb.NodeHealth_NODE_HEALTH_DEAD
+		} else if !entry.wasDeadWithQuorum && entry.health != pb.NodeHealth_NODE_HEALTH_ALIVE {
+			entry.silence.resetSilence()
+			entry.health, resetNodes = pb.NodeHealth_NODE_HEALTH_ALIVE, append(resetNodes, name)
+			r.invalidateLocked()
+		}
 		if session := entry.session; session != nil && session.bulk != nil {
 			session.control.Send(r.buildHeartbeatLocked())
 		}
 	}
+	return resetNodes
 }
 
 // ListNodes returns the registered nodes, sorted by name, with this controller's verdicts and the
@@ -240,6 +258,7 @@ func (r *Registry) updateHealth(elapsed time.Duration) {
 		case silence >= UnreachableTimeout:
 			health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 		}
+		entry.wasDeadWithQuorum = entry.wasDeadWithQuorum && health == pb.NodeHealth_NODE_HEALTH_DEAD
 		if health == entry.health {
 			continue
 		}

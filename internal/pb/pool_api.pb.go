@@ -23,27 +23,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type NodeSessionCount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+type NodeSessionList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names of the nodes that have a session with the controller.
+	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *NodeSessionCount) Reset() {
-	*x = NodeSessionCount{}
+func (x *NodeSessionList) Reset() {
+	*x = NodeSessionList{}
 	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *NodeSessionCount) String() string {
+func (x *NodeSessionList) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*NodeSessionCount) ProtoMessage() {}
+func (*NodeSessionList) ProtoMessage() {}
 
-func (x *NodeSessionCount) ProtoReflect() protoreflect.Message {
+func (x *NodeSessionList) ProtoReflect() protoreflect.Message {
 	mi := &file_allstop_v1_pool_api_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -55,16 +56,16 @@ func (x *NodeSessionCount) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use NodeSessionCount.ProtoReflect.Descriptor instead.
-func (*NodeSessionCount) Descriptor() ([]byte, []int) {
+// Deprecated: Use NodeSessionList.ProtoReflect.Descriptor instead.
+func (*NodeSessionList) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *NodeSessionCount) GetCount() uint32 {
+func (x *NodeSessionList) GetNodes() []string {
 	if x != nil {
-		return x.Count
+		return x.Nodes
 	}
-	return 0
+	return nil
 }
 
 type CoordinatedBuildsRequest struct {
@@ -870,9 +871,9 @@ var File_allstop_v1_pool_api_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/pool_api.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"(\n" +
-	"\x10NodeSessionCount\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\"2\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"'\n" +
+	"\x0fNodeSessionList\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"2\n" +
 	"\x18CoordinatedBuildsRequest\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\"\x94\x01\n" +
 	"\x12SubmitBuildRequest\x12\x1b\n" +
@@ -939,10 +940,10 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
 	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
-	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xaf\x01\n" +
+	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xad\x01\n" +
 	"\x11ControllerService\x12T\n" +
-	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12D\n" +
-	"\x11CountNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1c.allstop.v1.NodeSessionCountB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12B\n" +
+	"\x10ListNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1b.allstop.v1.NodeSessionListB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_pool_api_proto_rawDescOnce sync.Once
@@ -958,7 +959,7 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 
 var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
-	(*NodeSessionCount)(nil),         // 0: allstop.v1.NodeSessionCount
+	(*NodeSessionList)(nil),          // 0: allstop.v1.NodeSessionList
 	(*CoordinatedBuildsRequest)(nil), // 1: allstop.v1.CoordinatedBuildsRequest
 	(*SubmitBuildRequest)(nil),       // 2: allstop.v1.SubmitBuildRequest
 	(*BuildList)(nil),                // 3: allstop.v1.BuildList
@@ -1002,7 +1003,7 @@ var file_allstop_v1_pool_api_proto_depIdxs = []int32{
 	14, // 16: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
 	15, // 17: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
 	1,  // 18: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	21, // 19: allstop.v1.ControllerService.CountNodeSessions:input_type -> allstop.v1.Empty
+	21, // 19: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
 	18, // 20: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
 	18, // 21: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
 	3,  // 22: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
@@ -1016,7 +1017,7 @@ var file_allstop_v1_pool_api_proto_depIdxs = []int32{
 	5,  // 30: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
 	5,  // 31: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
 	3,  // 32: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	0,  // 33: allstop.v1.ControllerService.CountNodeSessions:output_type -> allstop.v1.NodeSessionCount
+	0,  // 33: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
 	20, // [20:34] is the sub-list for method output_type
 	6,  // [6:20] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name

@@ -630,7 +630,7 @@ var AdministrationService_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	ControllerService_ListCoordinatedBuilds_FullMethodName = "/allstop.v1.ControllerService/ListCoordinatedBuilds"
-	ControllerService_CountNodeSessions_FullMethodName     = "/allstop.v1.ControllerService/CountNodeSessions"
+	ControllerService_ListNodeSessions_FullMethodName      = "/allstop.v1.ControllerService/ListNodeSessions"
 )
 
 // ControllerServiceClient is the client API for ControllerService service.
@@ -641,7 +641,7 @@ const (
 type ControllerServiceClient interface {
 	// Omits the builds that have not ended and whose coordinator does not run on this controller.
 	ListCoordinatedBuilds(ctx context.Context, in *CoordinatedBuildsRequest, opts ...grpc.CallOption) (*BuildList, error)
-	CountNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionCount, error)
+	ListNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionList, error)
 }
 
 type controllerServiceClient struct {
@@ -662,10 +662,10 @@ func (c *controllerServiceClient) ListCoordinatedBuilds(ctx context.Context, in 
 	return out, nil
 }
 
-func (c *controllerServiceClient) CountNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionCount, error) {
+func (c *controllerServiceClient) ListNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(NodeSessionCount)
-	err := c.cc.Invoke(ctx, ControllerService_CountNodeSessions_FullMethodName, in, out, cOpts...)
+	out := new(NodeSessionList)
+	err := c.cc.Invoke(ctx, ControllerService_ListNodeSessions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -680,7 +680,7 @@ func (c *controllerServiceClient) CountNodeSessions(ctx context.Context, in *Emp
 type ControllerServiceServer interface {
 	// Omits the builds that have not ended and whose coordinator does not run on this controller.
 	ListCoordinatedBuilds(context.Context, *CoordinatedBuildsRequest) (*BuildList, error)
-	CountNodeSessions(context.Context, *Empty) (*NodeSessionCount, error)
+	ListNodeSessions(context.Context, *Empty) (*NodeSessionList, error)
 	mustEmbedUnimplementedControllerServiceServer()
 }
 
@@ -694,8 +694,8 @@ type UnimplementedControllerServiceServer struct{}
 func (UnimplementedControllerServiceServer) ListCoordinatedBuilds(context.Context, *CoordinatedBuildsRequest) (*BuildList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCoordinatedBuilds not implemented")
 }
-func (UnimplementedControllerServiceServer) CountNodeSessions(context.Context, *Empty) (*NodeSessionCount, error) {
-	return nil, status.Error(codes.Unimplemented, "method CountNodeSessions not implemented")
+func (UnimplementedControllerServiceServer) ListNodeSessions(context.Context, *Empty) (*NodeSessionList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListNodeSessions not implemented")
 }
 func (UnimplementedControllerServiceServer) mustEmbedUnimplementedControllerServiceServer() {}
 func (UnimplementedControllerServiceServer) testEmbeddedByValue()                           {}
@@ -736,20 +736,20 @@ func _ControllerService_ListCoordinatedBuilds_Handler(srv interface{}, ctx conte
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ControllerService_CountNodeSessions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ControllerService_ListNodeSessions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ControllerServiceServer).CountNodeSessions(ctx, in)
+		return srv.(ControllerServiceServer).ListNodeSessions(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ControllerService_CountNodeSessions_FullMethodName,
+		FullMethod: ControllerService_ListNodeSessions_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControllerServiceServer).CountNodeSessions(ctx, req.(*Empty))
+		return srv.(ControllerServiceServer).ListNodeSessions(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -766,8 +766,8 @@ var ControllerService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _ControllerService_ListCoordinatedBuilds_Handler,
 		},
 		{
-			MethodName: "CountNodeSessions",
-			Handler:    _ControllerService_CountNodeSessions_Handler,
+			MethodName: "ListNodeSessions",
+			Handler:    _ControllerService_ListNodeSessions_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -19,12 +19,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *NodeSessionCount) CloneVT() *NodeSessionCount {
+func (m *NodeSessionList) CloneVT() *NodeSessionList {
 	if m == nil {
-		return (*NodeSessionCount)(nil)
+		return (*NodeSessionList)(nil)
 	}
-	r := new(NodeSessionCount)
-	r.Count = m.Count
+	r := new(NodeSessionList)
+	if rhs := m.Nodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Nodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -32,7 +36,7 @@ func (m *NodeSessionCount) CloneVT() *NodeSessionCount {
 	return r
 }
 
-func (m *NodeSessionCount) CloneMessageVT() proto.Message {
+func (m *NodeSessionList) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -351,20 +355,26 @@ func (m *RemoveControllerRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *NodeSessionCount) EqualVT(that *NodeSessionCount) bool {
+func (this *NodeSessionList) EqualVT(that *NodeSessionList) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Count != that.Count {
+	if len(this.Nodes) != len(that.Nodes) {
 		return false
+	}
+	for i, vx := range this.Nodes {
+		vy := that.Nodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *NodeSessionCount) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*NodeSessionCount)
+func (this *NodeSessionList) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NodeSessionList)
 	if !ok {
 		return false
 	}
@@ -789,7 +799,7 @@ func (this *RemoveControllerRequest) EqualMessageVT(thatMsg proto.Message) bool 
 	}
 	return this.EqualVT(that)
 }
-func (m *NodeSessionCount) MarshalVT() (dAtA []byte, err error) {
+func (m *NodeSessionList) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -802,12 +812,12 @@ func (m *NodeSessionCount) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *NodeSessionCount) MarshalToVT(dAtA []byte) (int, error) {
+func (m *NodeSessionList) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *NodeSessionCount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *NodeSessionList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -819,10 +829,14 @@ func (m *NodeSessionCount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Count != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
-		i--
-		dAtA[i] = 0x8
+	if len(m.Nodes) > 0 {
+		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Nodes[iNdEx])
+			copy(dAtA[i:], m.Nodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Nodes[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -1604,14 +1618,17 @@ func (m *RemoveControllerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	return len(dAtA) - i, nil
 }
 
-func (m *NodeSessionCount) SizeVT() (n int) {
+func (m *NodeSessionList) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Count != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
+	if len(m.Nodes) > 0 {
+		for _, s := range m.Nodes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1902,7 +1919,7 @@ func (m *RemoveControllerRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *NodeSessionCount) UnmarshalVT(dAtA []byte) error {
+func (m *NodeSessionList) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1925,17 +1942,17 @@ func (m *NodeSessionCount) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: NodeSessionCount: wiretype end group for non-group")
+			return fmt.Errorf("proto: NodeSessionList: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: NodeSessionCount: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: NodeSessionList: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Count", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
 			}
-			m.Count = 0
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1945,11 +1962,24 @@ func (m *NodeSessionCount) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Count |= uint32(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nodes = append(m.Nodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

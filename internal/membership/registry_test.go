@@ -1,0 +1,34 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/identity"
+	"allstop/internal/pb"
+	"allstop/internal/transport/transporttest"
+)
+
+func TestSilenceWithoutAQuorumIsDiscarded(t *testing.T) {
+	member := transporttest.NewPool(t).NewMember(identity.RoleController, "controller-0")
+	registry := NewRegistry(member.Server, RegistryConfig{HandleNodeChange: func() {}})
+	getHealth := func() pb.NodeHealth { return registry.ListNodes()[0].Health }
+	registry.SetPool(buildPool(1))
+	registry.SetReady(true)
+
+	// An isolated controller notices the nodes' silence before the loss of its quorum.
+	registry.updateHealth(UnreachableTimeout)
+	registry.SetReady(false)
+	registry.updateHealth(DeadTimeout)
+	registry.SetReady(true)
+	require.Equal(t, alive, getHealth())
+	registry.updateHealth(UnreachableTimeout)
+	require.Equal(t, unreachable, getHealth())
+
+	// A verdict from a time with a quorum stands.
+	registry.updateHealth(DeadTimeout)
+	registry.SetReady(false)
+	registry.SetReady(true)
+	require.Equal(t, dead, getHealth())
+}
