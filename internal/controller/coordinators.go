@@ -2,12 +2,14 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"sync"
 	"sync/atomic"
 
 	"allstop/internal/coordinator"
+	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
 )
@@ -49,7 +51,13 @@ func newCoordinatorSet(ctx context.Context, controllerName string, create func(*
 }
 
 func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordinator {
-	return coordinator.New(coordinator.Config{Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration, Tree: c.tree})
+	return coordinator.New(coordinator.Config{
+		Record: record, Pool: c, Artifacts: c.artifacts, Tree: c.tree, MaxStopDuration: c.config.MaxStopDuration,
+		HandleStopExpiry: func() {
+			detail := fmt.Sprintf("automatic, at the maximum stop duration of %v", c.config.MaxStopDuration)
+			c.audit.addRecord(identity.Identity{Role: identity.RoleController, Name: c.name}, "resume", record.Id, detail)
+		},
+	})
 }
 
 // stopAll ends all terms, because the controller has no quorum.

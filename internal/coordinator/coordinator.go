@@ -40,6 +40,8 @@ type Config struct {
 	Pool            Pool
 	Artifacts       *artifact.Remote
 	MaxStopDuration time.Duration
+	// HandleStopExpiry is described in debugserver.Config.
+	HandleStopExpiry func()
 	// Tree may be nil, and then all directives are sent directly.
 	Tree *fanout.Tree
 }
@@ -80,6 +82,7 @@ type Coordinator struct {
 	hasMovableThreads bool
 	threads           threadTable
 	log               buildLog
+	logRecovery       logRecovery
 	trace             *trace.Collector
 	// pendingEnd is how the build is going to end, and end is set once Raft has recorded that.
 	pendingEnd, end *pb.BuildEnd
@@ -99,6 +102,7 @@ func New(config Config) *Coordinator {
 		recoveryErrors:   map[uint32]recoveryError{},
 		threads:          newThreadTable(),
 		log:              newBuildLog(config.Record),
+		logRecovery:      newLogRecovery(config.Record),
 		trace:            trace.NewCollector(config.Record.TraceSegments),
 		changed:          make(chan struct{}),
 	}
@@ -109,7 +113,8 @@ func New(config Config) *Coordinator {
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.router = fanout.NewRouter(c.done, config.Tree, c.record.Id, c.record.Term, c.sendFrame)
 	c.debug = debugserver.New(debugserver.Config{
-		Record: config.Record, Host: debugHost{c}, MaxStopDuration: config.MaxStopDuration, ObserveEvent: c.addEpochSpans,
+		Record: config.Record, Host: debugHost{c}, ObserveEvent: c.addEpochSpans,
+		MaxStopDuration: config.MaxStopDuration, HandleStopExpiry: config.HandleStopExpiry,
 	})
 	return c
 }

@@ -98,6 +98,12 @@ func (c *Coordinator) finishBuild() {
 	c.debug.PrepareEnd()
 	c.admissionMutex.Unlock()
 
+	recoveryContext, cancel := context.WithTimeout(c.done, finalLogRecoveryTimeout)
+	defer cancel()
+	if err := c.awaitResentLines(recoveryContext); err != nil {
+		slog.Warn("a build ends before all shards have resent their log lines", "build", c.record.Id, "error", err)
+	}
+
 	waitForTraceUpdate := c.startLastTraceWrite()
 	logContext, abandonLog := context.WithCancel(c.done)
 	defer abandonLog()

@@ -71,15 +71,23 @@ func (c *Coordinator) applyEvents(node string, events *pb.BuildEvents) {
 	c.admissionMutex.Lock()
 	defer c.admissionMutex.Unlock()
 	var lines []*pb.LogLine
+	var resentShards []uint32
 	c.updateMember(node, func(m *member) {
-		if events.Sequence <= m.eventSequence || c.pendingEnd != nil {
+		if events.Sequence <= m.eventSequence {
 			return
 		}
 		if events.FatalError != "" {
 			c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
 		}
 		for _, shardEvents := range events.Shards {
-			lines = c.applyShardEventsLocked(node, shardEvents, lines)
+			isResent := c.isResentStateLocked(node, shardEvents)
+			if isResent {
+				resentShards = append(resentShards, shardEvents.Shard)
+			}
+			// A build that is ending takes only the lines that clients may have read in an earlier term.
+			if c.pendingEnd == nil || isResent {
+				lines = c.applyShardEventsLocked(node, shardEvents, lines)
+			}
 		}
 	})
 	if len(lines) > 0 {
@@ -88,6 +96,7 @@ func (c *Coordinator) applyEvents(node string, events *pb.BuildEvents) {
 	isStopped := c.debug.GetState().Stopped
 	var report *pb.NodeFrame
 	c.updateMember(node, func(m *member) {
+		c.completeLogRecoveryLocked(resentShards)
 		c.checkTerminationLocked(isStopped)
 		m.eventSequence = max(m.eventSequence, events.Sequence)
 		if m.heldReport != nil && m.heldReport.GetReport().EventSequence <= m.eventSequence {

@@ -120,8 +120,13 @@ func (r *logReader) sendLines(lines []*pb.LogLine) error {
 // WatchBuild serves BuildService.WatchBuild. A slow client only falls behind in the log.
 func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, send func(*pb.BuildProgress) error) error {
 	reader := newLogReader(c.record.Id, c.artifacts, request, send)
-	if request.Logs && !request.Follow && c.debug.GetState().Stopped {
-		c.awaitSavedTail(ctx)
+	// recoveryErr follows the lines that exist.
+	var recoveryErr error
+	if request.Logs && !request.Follow {
+		recoveryErr = c.awaitRecoveredLog(ctx)
+		if c.debug.GetState().Stopped {
+			c.awaitSavedTail(ctx)
+		}
 	}
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
@@ -151,7 +156,7 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 			sent = current
 		}
 		if current.End != nil || !request.Follow {
-			return nil
+			return recoveryErr
 		}
 		select {
 		case <-changed:

@@ -45,6 +45,8 @@ type Config struct {
 	Host   Host
 	// MaxStopDuration is the time after which a stop ends by itself; 0 for no limit.
 	MaxStopDuration time.Duration
+	// HandleStopExpiry, unless nil, runs with the mutex held when MaxStopDuration has ended a stop.
+	HandleStopExpiry func()
 	// ObserveEvent, unless nil, sees each event of the state machine after the sessions have. It runs with the mutex held.
 	ObserveEvent func(*pb.DebugEvent)
 }
@@ -61,10 +63,11 @@ type State struct {
 
 // Server serves DebugService for one term of one build.
 type Server struct {
-	host         Host
-	term         uint64
-	log          *slog.Logger
-	observeEvent func(*pb.DebugEvent)
+	host             Host
+	term             uint64
+	log              *slog.Logger
+	observeEvent     func(*pb.DebugEvent)
+	handleStopExpiry func()
 	// closed is closed with closeError set, when the server stops serving.
 	closed chan struct{}
 
@@ -96,7 +99,8 @@ type Server struct {
 func New(config Config) *Server {
 	record := config.Record
 	s := &Server{
-		host: config.Host, term: record.Term, log: slog.With("build", record.Id, "term", record.Term), observeEvent: config.ObserveEvent,
+		host: config.Host, term: record.Term, log: slog.With("build", record.Id, "term", record.Term),
+		observeEvent: config.ObserveEvent, handleStopExpiry: config.HandleStopExpiry,
 		closed: make(chan struct{}), changed: make(chan struct{}),
 		sessions: map[string]*session{}, launchSession: record.Options.GetDebugSession(),
 		hitCountAnswers: map[string]*answerHistory{}, inspectionSlots: map[string]chan struct{}{},
@@ -262,6 +266,9 @@ func (s *Server) flushLocked() {
 	for _, event := range effects.Events {
 		s.publishEventLocked(event)
 	}
+	if effects.HasStopExpired && s.handleStopExpiry != nil {
+		s.handleStopExpiry()
+	}
 	if phase != epoch.PhaseStopped && !s.machine.IsTakingOver() {
 		s.releaseOutputLocked()
 	}
@@ -340,7 +347,13 @@ func (s *Server) waitUntilLocked(ctx context.Context, isDone func() bool) error 
 	return s.closeError
 }
 
-// waitForTakeoverLocked waits until the state that an earlier coordinator left is established.
+// WaitForTakeover waits until the state that an earlier coordinator left is established.
+func (s *Server) WaitForTakeover(ctx context.Context) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.waitForTakeoverLocked(ctx)
+}
+
 func (s *Server) waitForTakeoverLocked(ctx context.Context) error {
 	return s.waitUntilLocked(ctx, func() bool { return !s.machine.IsTakingOver() })
 }

@@ -113,6 +113,7 @@ func TestStopEndsAtTheMaximumDuration(t *testing.T) {
 	p.runClient("pause", load.build)
 	load.finishLoad()
 	require.GreaterOrEqual(t, p.readTrace(load.build).selectSpans("epoch")[0].Duration, int64(1_000_000))
+	require.Regexp(t, `c0 +resume +`+load.build+` +automatic, at the maximum stop duration of 1s`, p.runClient("audit", load.build))
 }
 
 func TestBuildsQueuePastTheRunningLimit(t *testing.T) {

@@ -41,6 +41,8 @@ type poolOptions struct {
 	controllerFlags            []string
 	// hasProxies makes each node advertise a proxy instead of its own address.
 	hasProxies bool
+	// hasControllerProxies makes all others dial a proxy instead of a controller's own address.
+	hasControllerProxies bool
 }
 
 // daemon is a controller or a node.
@@ -101,6 +103,9 @@ func (p *pool) newDaemon(role, name string, flags []string) *daemon {
 
 func (p *pool) addController(name string) *daemon {
 	controller := p.newDaemon("controller", name, p.options.controllerFlags)
+	if p.options.hasControllerProxies {
+		controller.startProxy()
+	}
 	p.controllers = append(p.controllers, controller)
 	return controller
 }
@@ -114,8 +119,7 @@ func (p *pool) addNode() *daemon {
 	}
 	node := p.newDaemon("node", name, flags)
 	if p.options.hasProxies {
-		node.proxy = proxytest.New(p.t)
-		node.proxy.SetTarget(node.address)
+		node.startProxy()
 		node.flags = append(node.flags, "--advertise", node.proxy.GetAddress())
 	}
 	p.nodes = append(p.nodes, node)
@@ -125,7 +129,7 @@ func (p *pool) addNode() *daemon {
 func (p *pool) listControllerAddresses() string {
 	var addresses []string
 	for _, controller := range p.controllers {
-		addresses = append(addresses, controller.address)
+		addresses = append(addresses, controller.getDialAddress())
 	}
 	return strings.Join(addresses, ",")
 }
@@ -228,6 +232,18 @@ func (p *pool) getCoordinator(build string) *daemon {
 	return nil
 }
 
+func (d *daemon) startProxy() {
+	d.proxy = proxytest.New(d.pool.t)
+	d.proxy.SetTarget(d.address)
+}
+
+func (d *daemon) getDialAddress() string {
+	if d.proxy != nil {
+		return d.proxy.GetAddress()
+	}
+	return d.address
+}
+
 func (d *daemon) getDataPath(elements ...string) string {
 	return d.pool.getPath(append([]string{d.name}, elements...)...)
 }
@@ -237,7 +253,7 @@ func (d *daemon) startProcess(flags ...string) {
 	if d.role == "controller" {
 		var assignments []string
 		for _, controller := range p.controllers {
-			assignments = append(assignments, controller.name+"="+controller.address)
+			assignments = append(assignments, controller.name+"="+controller.getDialAddress())
 		}
 		controllers = strings.Join(assignments, ",")
 	}
