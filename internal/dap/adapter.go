@@ -62,6 +62,8 @@ type adapter struct {
 	breakpoints breakpointTable
 	// stop is nil while the build runs.
 	stop *debugger.Stop
+	// deferredRequests wait for the threads of stop.
+	deferredRequests []deferredRequest
 	presentation
 	frames    handleTable[frameKey]
 	variables handleTable[variableKey]

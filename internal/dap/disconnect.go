@@ -47,6 +47,7 @@ func (a *adapter) requestClose(reason closeRequest) {
 func (a *adapter) shutDown(reason closeRequest) error {
 	a.mutex.Lock()
 	a.isClosing = true
+	a.refuseDeferredRequests()
 	close(a.commands)
 	close(a.inspections)
 	a.mutex.Unlock()

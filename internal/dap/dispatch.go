@@ -78,7 +78,7 @@ func (a *adapter) dispatchRequest(request *request) (any, error) {
 	if a.editor == nil && request.Command != "initialize" && request.Command != "disconnect" {
 		return nil, fmt.Errorf("%s came before initialize", request.Command)
 	}
-	return handle(a, request)
+	return a.runHandler(request, handle)
 }
 
 // sendResponse writes the response to request, unless it has one or err is errDeferred.

@@ -177,7 +177,7 @@ func (a *adapter) requestBuild(request *request, arguments buildArguments, open 
 		defer close(adopted)
 		pool, session, err := open(ctx, cmp.Or(arguments.resolvePath(arguments.Config), a.options.ConfigPath), func(event debugger.Event) {
 			<-adopted
-			a.handleEvent(event)
+			a.handleSessionEvent(event)
 		})
 		if err != nil {
 			if pool != nil {
@@ -190,6 +190,9 @@ func (a *adapter) requestBuild(request *request, arguments buildArguments, open 
 		}
 		a.mutex.Lock()
 		a.pool, a.session = pool, session
+		if !a.editor.cachesThreads {
+			session.AcceptSummaries()
+		}
 		a.sources = newSourceMap(session.GetProgram(), cmp.Or(session.GetWorkspace(), arguments.resolvePath(arguments.Workspace)))
 		a.writer.writeEvent("allstop/build", client.NewBuildSummary(session.GetInitialStatus()))
 		a.writeConsole(fmt.Sprintf("Debugging build %s. Enter %shelp in the debug console for whole-build reports.", client.FormatBuildID(session.GetBuild()), commandPrefix))

@@ -67,8 +67,12 @@ func (a *adapter) handleThreads(request *request) (any, error) {
 		switch {
 		case a.hasEnded:
 			a.sendResponse(request, a.recordThreads([]godap.Thread{}), nil)
+		case a.isClosing:
+			return nil, errDisconnected
 		case a.stop != nil:
-			a.sendResponse(request, a.recordThreads(a.describeThreads()), nil)
+			body, err := a.runHandler(request, (*adapter).handleThreads)
+			a.sendResponse(request, body, err)
+			return nil, err
 		case err == nil:
 			a.sendResponse(request, a.recordThreads(describeLiveThreads(liveThreads)), nil)
 		}

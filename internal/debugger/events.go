@@ -32,6 +32,9 @@ type EventKind int
 const (
 	// EventStopped announces a new epoch, in Stop.
 	EventStopped EventKind = iota + 1
+	// EventListed gives the threads of a stop whose EventStopped had a summary, in Stop. After a failover,
+	// any event that ends or revises the stop may come instead.
+	EventListed
 	// EventRevised announces a new revision of the same epoch, in Stop.
 	EventRevised
 	// EventRunning announces that the epoch has ended, by a resume or a step of any session.
@@ -242,12 +245,19 @@ func (e *eventStream) handleEvent(event *pb.DebugEvent) {
 }
 
 func (e *eventStream) handleSnapshot(snapshot *pb.Snapshot) {
+	if snapshot.IsSummary && !e.session.acceptsSummaries.Load() {
+		return
+	}
 	kind := EventStopped
 	if previous := e.session.GetStop(); previous != nil && previous.snapshot.Epoch == snapshot.Epoch {
-		if previous.snapshot.Revision == snapshot.Revision {
+		switch {
+		case previous.snapshot.Revision != snapshot.Revision:
+			kind = EventRevised
+		case previous.snapshot.IsSummary:
+			kind = EventListed
+		default:
 			return
 		}
-		kind = EventRevised
 	} else {
 		e.handleRunning()
 	}

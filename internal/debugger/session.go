@@ -34,9 +34,10 @@ type Session struct {
 	// watchStatus starts reportWaitingReasons, once.
 	watchStatus func()
 
-	isStarted  atomic.Bool
-	stop       atomic.Pointer[Stop]
-	lastResume atomic.Pointer[pb.ResumeRequest]
+	isStarted        atomic.Bool
+	acceptsSummaries atomic.Bool
+	stop             atomic.Pointer[Stop]
+	lastResume       atomic.Pointer[pb.ResumeRequest]
 
 	// breakpointMutex orders the requests that replace the breakpoints.
 	breakpointMutex sync.Mutex
@@ -108,6 +109,10 @@ func (s *Session) GetWorkspace() string { return s.workspace }
 
 // IsLaunched reports whether this session submitted the build.
 func (s *Session) IsLaunched() bool { return s.workspace != "" }
+
+// AcceptSummaries makes EventStopped come earlier where possible, with a snapshot that has IsSummary set.
+// Such a Stop describes its cause and hits, but lists no threads.
+func (s *Session) AcceptSummaries() { s.acceptsSummaries.Store(true) }
 
 // GetStop returns the stop of the latest event, or nil while the build runs.
 func (s *Session) GetStop() *Stop { return s.stop.Load() }

@@ -136,6 +136,8 @@ func attachRecorder(t *testing.T, pool *fakePool) (*Session, chan string) {
 		switch event.Kind {
 		case EventStopped:
 			descriptions <- fmt.Sprint("stopped ", event.Stop.GetSnapshot().Epoch)
+		case EventListed:
+			descriptions <- fmt.Sprint("listed ", event.Stop.GetSnapshot().Epoch)
 		case EventRevised:
 			descriptions <- fmt.Sprint("revised ", event.Stop.GetSnapshot().Revision)
 		case EventRunning:
@@ -170,6 +172,26 @@ func TestSessionAlternatesStoppedAndRunning(t *testing.T) {
 	pool.sendEvents(newRunningEvent(), newStoppedEvent(1, 1), newStoppedEvent(1, 2), newStoppedEvent(2, 1), newRunningEvent(), newRunningEvent(), newLogEvent(1))
 	_, events := attachRecorder(t, pool)
 	expectSequence(t, events, "stopped 1", "revised 2", "running", "stopped 2", "running", "line 1")
+}
+
+func TestSummaryAnnouncesStopOnlyIfAccepted(t *testing.T) {
+	newSummaryEvent := func(epoch uint64) *pb.DebugEvent {
+		event := newStoppedEvent(epoch, 1)
+		event.GetStopped().IsSummary = true
+		return event
+	}
+	pool := newFakePool(t)
+	pool.sendEvents(newRunningEvent(), newSummaryEvent(1), newStoppedEvent(1, 1), newRunningEvent())
+	session, events := attachRecorder(t, pool)
+	expectSequence(t, events, "stopped 1", "running")
+
+	session.AcceptSummaries()
+	pool.sendEvents(newSummaryEvent(2), newStoppedEvent(2, 1), newStoppedEvent(2, 1), newRunningEvent())
+	expectSequence(t, events, "stopped 2", "listed 2", "running")
+
+	// The coordinator fails between each summary and its snapshot.
+	pool.sendEvents(newSummaryEvent(3), nil, newStoppedEvent(3, 1), newSummaryEvent(4), nil, newStoppedEvent(4, 2), newSummaryEvent(5), nil, newStoppedEvent(9, 1))
+	expectSequence(t, events, "stopped 3", "listed 3", "running", "stopped 4", "revised 2", "running", "stopped 5", "running", "stopped 9")
 }
 
 func TestFailoverRepeatsNeitherStopNorLogLine(t *testing.T) {

@@ -148,10 +148,10 @@ func (s *Stop) GetHit(thread uint32) *pb.Hit {
 
 // CountHits returns the number of threads that hit in this epoch.
 func (s *Stop) CountHits() int {
-	hitCount := 0
-	for _, thread := range s.snapshot.Threads {
-		if thread.Hit {
-			hitCount++
+	hitCount, previous := 0, uint32(0)
+	for _, hit := range s.snapshot.Hits {
+		if hit.Thread != previous && hit.Reason != pb.HitReason_HIT_REASON_STEP_ENDED {
+			hitCount, previous = hitCount+1, hit.Thread
 		}
 	}
 	return hitCount

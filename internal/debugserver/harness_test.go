@@ -253,6 +253,9 @@ func (a *attachment) readEvents() (descriptions []string) {
 func describeEvent(event *pb.DebugEvent) string {
 	switch kind := event.Kind.(type) {
 	case *pb.DebugEvent_Stopped:
+		if kind.Stopped.IsSummary {
+			return fmt.Sprintf("summary %d.%d", kind.Stopped.Epoch, kind.Stopped.Revision)
+		}
 		return fmt.Sprintf("stopped %d.%d", kind.Stopped.Epoch, kind.Stopped.Revision)
 	case *pb.DebugEvent_Running:
 		return fmt.Sprint("running ", kind.Running)

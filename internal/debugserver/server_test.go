@@ -51,7 +51,7 @@ func TestHitIsPublishedWhileRaftStalls(t *testing.T) {
 		a := h.attachSession("ada", "a")
 		h.modifyState(func() { h.raftStalled = make(chan struct{}) })
 		h.hitBuiltin(0)
-		require.Equal(t, []string{"running 0", "stopped 1.1"}, a.readEvents())
+		require.Equal(t, []string{"running 0", "summary 1.1", "stopped 1.1"}, a.readEvents())
 
 		resumed := startCall(func() error { return h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{Session: "a", Epoch: 1}) })
 		h.requireGates(epoch.GateOpen)
@@ -77,12 +77,12 @@ func TestSessionsShareEpochsAndOwnBreakpoints(t *testing.T) {
 		h.hitBuiltin(0)
 		require.NoError(t, h.server.Detach(t.Context(), "ada", &pb.DetachRequest{Session: "a"}))
 		h.requireGates(epoch.GateClosed)
-		require.Equal(t, []string{"running 0", "stopped 1.1"}, a.readEvents())
+		require.Equal(t, []string{"running 0", "summary 1.1", "stopped 1.1"}, a.readEvents())
 		require.NoError(t, <-a.result)
 
 		requireCode(t, codes.FailedPrecondition, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{Epoch: 7}))
 		h.resumeBuild()
-		require.Equal(t, []string{"running 0", "stopped 1.1", "running 1", "ada resumed the build, which ended epoch 1."}, b.readEvents())
+		require.Equal(t, []string{"running 0", "summary 1.1", "stopped 1.1", "running 1", "ada resumed the build, which ended epoch 1."}, b.readEvents())
 		require.Empty(t, h.nodes[1].breakpoints.Breakpoints)
 	})
 }
@@ -291,7 +291,7 @@ func TestSessionThatDoesNotReadDelaysNoOtherSession(t *testing.T) {
 		}
 		require.Equal(t, 41, readCount)
 		h.hitBuiltin(0)
-		require.Equal(t, []string{"stopped 1.1"}, fast.readEvents())
+		require.Equal(t, []string{"summary 1.1", "stopped 1.1"}, fast.readEvents())
 		events := slow.readEvents()
 		require.Less(t, len(events), 20)
 		require.Contains(t, events[1], "reads too slowly")

@@ -112,11 +112,10 @@ func (s *Server) openStream(ctx context.Context, user string, request *pb.Attach
 	}
 	session.cancelExpiry()
 	if session.stream != nil {
-		session.stream.events = nil
 		session.stream.endStream(errStreamReplaced)
 	}
 	session.stream = &eventStream{carriesLogs: request.Logs, ready: wakeup.NewSignal()}
-	session.stream.pushEvent(s.describeStateLocked())
+	s.enqueueLocked(session, s.describeStateLocked())
 	return session, session.stream, nil
 }
 

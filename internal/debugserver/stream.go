@@ -3,6 +3,7 @@ package debugserver
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,25 +20,34 @@ const (
 	snapshotThreadSize = 256
 )
 
-// eventStream is the queue of one Attach call.
+// eventStream is the queue of one Attach call. A producer holds both mutexes. The consumer takes only the
+// stream's, so that it sends a summary while the server lists the threads.
 type eventStream struct {
 	carriesLogs bool
-	events      []*pb.DebugEvent
-	size        int
+
+	mutex  sync.Mutex
+	events []*pb.DebugEvent
+	size   int
 	// endError ends the call once events is empty; finished does so without an error.
 	endError error
 	finished bool
 	ready    wakeup.Signal
 }
 
-func (e *eventStream) pushEvent(event *pb.DebugEvent) {
+func (e *eventStream) pushEventLocked(event *pb.DebugEvent) {
 	e.events = append(e.events, event)
 	e.size += estimateEventSize(event)
 	e.finished = e.finished || event.GetEnded() != nil
 	e.ready.NotifyReceiver()
 }
 
+// endStream ends the call. With an error it also drops the unread events.
 func (e *eventStream) endStream(err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err != nil {
+		e.events = nil
+	}
 	e.finished, e.endError = true, err
 	e.ready.NotifyReceiver()
 }
@@ -49,9 +59,13 @@ func estimateEventSize(event *pb.DebugEvent) int {
 	return eventOverhead + event.SizeVT()
 }
 
+// broadcastLocked sends event to all sessions, and after a summary its snapshot.
 func (s *Server) broadcastLocked(event *pb.DebugEvent) {
 	for _, session := range s.sessions {
 		s.enqueueLocked(session, event)
+	}
+	if event.GetStopped().GetIsSummary() {
+		s.broadcastLocked(s.describeStateLocked())
 	}
 }
 
@@ -61,15 +75,17 @@ func (s *Server) enqueueLocked(session *session, event *pb.DebugEvent) {
 	if stream == nil || stream.finished {
 		return
 	}
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
 	if stream.size <= maxQueueSize || event.GetEnded() != nil {
-		stream.pushEvent(event)
+		stream.pushEventLocked(event)
 		return
 	}
 	queueOverflowCounter.Inc()
 	notice := newNotice("This debugger reads too slowly: %d events were dropped at the limit of %d MiB.", len(stream.events)+1, maxQueueSize>>20)
 	stream.events, stream.size = nil, 0
-	stream.pushEvent(notice)
-	stream.pushEvent(s.describeStateLocked())
+	stream.pushEventLocked(notice)
+	stream.pushEventLocked(s.describeStateLocked())
 }
 
 func (s *Server) describeStateLocked() *pb.DebugEvent {
@@ -105,10 +121,14 @@ func (s *Server) forwardEvents(ctx context.Context, stream *eventStream, send fu
 }
 
 func (s *Server) takeEvent(stream *eventStream) (event *pb.DebugEvent, done bool, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.closeError != nil && !stream.finished {
-		return nil, true, s.closeError
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	select {
+	case <-s.closed:
+		if !stream.finished {
+			return nil, true, s.closeError
+		}
+	default:
 	}
 	if len(stream.events) == 0 {
 		return nil, stream.finished, stream.endError

@@ -49,8 +49,16 @@ func newBusyReports(shardCount, threadCount int) []*pb.Report {
 	return reports
 }
 
-// BenchmarkStop reports the medians of the time from the last report to the stopped event, of the
-// work for all earlier reports, and of encoding the event. Reports are decoded afresh for each stop.
+func transmitSnapshot(b *testing.B, sent *pb.Snapshot) *pb.Snapshot {
+	encoded, err := sent.MarshalVT()
+	require.NoError(b, err)
+	received := &pb.Snapshot{}
+	require.NoError(b, received.UnmarshalVT(encoded))
+	return received
+}
+
+// BenchmarkStop reports the medians of the work for all reports but the last, of the time from the last
+// report's bytes to a client's decoded stopped event, and of the further time to its decoded snapshot.
 func BenchmarkStop(b *testing.B) {
 	for _, size := range [][2]int{{300, 4000}, {1000, 40000}} {
 		b.Run(fmt.Sprintf("shards=%d/threads=%d", size[0], size[1]), func(b *testing.B) {
@@ -59,23 +67,31 @@ func BenchmarkStop(b *testing.B) {
 			for b.Loop() {
 				f.HandleReservation(f.GetRequiredEpochLimit(), f.now)
 				f.pauseBuild()
-				var earlier, last time.Duration
+				var earlier time.Duration
+				var start time.Time
 				for node, template := range reports {
 					for _, hit := range template.Hits {
 						hit.Id += 1000
 					}
-					report, name := template.CloneVT(), getNodeName(node)
-					report.Sequence = f.getDirective(node).Sequence
-					start := time.Now()
+					template.Sequence = f.getDirective(node).Sequence
+					encoded, err := template.MarshalVT()
+					require.NoError(b, err)
+					report, name := &pb.Report{}, getNodeName(node)
+					start = time.Now()
+					require.NoError(b, report.UnmarshalVT(encoded))
 					f.HandleReport(name, snapshot.PrepareReport(report), f.now)
-					earlier, last = earlier+last, time.Since(start)
+					if node < len(reports)-1 {
+						earlier += time.Since(start)
+					}
 				}
-				shown, start := f.GetRevision().Snapshot, time.Now()
-				_, err := shown.MarshalVT()
-				for name, duration := range map[string]time.Duration{"encode": time.Since(start), "last-report": last, "earlier-reports": earlier} {
+				shown := transmitSnapshot(b, f.TakeEffects().Events[0].GetStopped())
+				stopped := time.Since(start)
+				if shown.IsSummary {
+					shown = transmitSnapshot(b, f.GetRevision().Snapshot)
+				}
+				for name, duration := range map[string]time.Duration{"earlier-reports": earlier, "stopped": stopped, "threads": time.Since(start) - stopped} {
 					durations[name] = append(durations[name], duration)
 				}
-				require.NoError(b, err)
 				require.True(b, shown.Complete && len(shown.Threads) == size[1] && len(shown.Hits) == 200 && shown.CutViolations == nil)
 				f.resumeBuild()
 			}

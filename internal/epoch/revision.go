@@ -33,12 +33,13 @@ type viewNode struct {
 	report *snapshot.Report
 }
 
-// GetRevision returns the published revision; nil outside PhaseStopped.
+// GetRevision returns the published revision; nil outside PhaseStopped. The first call after a stopped event
+// with a summary lists the threads, so a caller sends that event first.
 func (c *Coordinator) GetRevision() *snapshot.Revision {
 	if c.phase != PhaseStopped {
 		return nil
 	}
-	return c.stop.view.Revision
+	return c.stop.view.ListThreads()
 }
 
 // GetRunCount returns the run count in the report that the published revision shows for a stopped node.
@@ -174,8 +175,9 @@ func (c *Coordinator) reviseView(nodes []viewNode) *view {
 			shards[id].KnownThreads = old.KnownThreads
 		}
 	}
-	c.mergeView(v, shards, previous.Snapshot.Hits)
-	next, last := v.Snapshot, previous.Snapshot
+	last := previous.ListThreads().Snapshot
+	c.mergeView(v, shards, last.Hits)
+	next := v.ListThreads().Snapshot
 	next.Epoch, next.Revision, next.PausedBy = last.Epoch, last.Revision+1, last.PausedBy
 	next.ClockNs, next.Timing, next.StepCancelled = last.ClockNs, last.Timing, last.StepCancelled
 	return v
@@ -195,12 +197,13 @@ func (c *Coordinator) describeShard(id, nodeIndex uint32, node viewNode) snapsho
 	return shard
 }
 
-// mergeView completes v. The hits in publishedHits stay, whatever has become of their breakpoints and nodes.
+// mergeView completes v, except for its threads. The hits in publishedHits stay, whatever has become of their breakpoints and nodes.
 func (c *Coordinator) mergeView(v *view, shards []snapshot.Shard, publishedHits []*pb.Hit) {
 	hits := slices.Clone(publishedHits)
-	nodes := make([]*pb.SnapshotNode, len(v.nodes))
+	nodes, storage := make([]*pb.SnapshotNode, len(v.nodes)), make([]pb.SnapshotNode, len(v.nodes))
 	for index, node := range v.nodes {
-		nodes[index] = &pb.SnapshotNode{Name: node.name, Labels: node.labels, State: node.state}
+		nodes[index] = &storage[index]
+		storage[index].Name, storage[index].Labels, storage[index].State = node.name, node.labels, node.state
 		if node.report == nil || len(node.report.Hits) == 0 {
 			continue
 		}
@@ -213,7 +216,7 @@ func (c *Coordinator) mergeView(v *view, shards []snapshot.Shard, publishedHits 
 			}
 		}
 	}
-	v.Revision = snapshot.MergeReports(shards, hits)
+	v.Revision = snapshot.NewRevision(shards, hits)
 	v.Snapshot.Build, v.Snapshot.Nodes = c.config.Build, nodes
 	for id, shard := range shards {
 		if shard.Report != nil {
@@ -269,7 +272,7 @@ func (c *Coordinator) publishRevision(v *view) {
 		c.stop.view = v
 		return
 	}
-	c.publishView(v)
+	c.publishView(v, v.Snapshot)
 }
 
 func haveSameContent(a, b *pb.Snapshot) bool {
@@ -277,9 +280,10 @@ func haveSameContent(a, b *pb.Snapshot) bool {
 		slices.EqualFunc(a.Hits, b.Hits, (*pb.Hit).EqualVT)
 }
 
-func (c *Coordinator) publishView(v *view) {
+// publishView announces v with shown, which is its snapshot or its summary.
+func (c *Coordinator) publishView(v *view, shown *pb.Snapshot) {
 	c.stop.view = v
-	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Stopped{Stopped: v.Snapshot}})
+	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Stopped{Stopped: shown}})
 }
 
 func (c *Coordinator) emitNotice(format string, arguments ...any) {

@@ -78,10 +78,25 @@ func (s *simulation) checkEvent(c *simulatedCoordinator, event *pb.DebugEvent) {
 		clear(s.history.promisedThreads)
 		c.observation.stoppingSince = time.Time{}
 	case *pb.DebugEvent_Stopped:
-		s.checkNumbering(c, kind.Stopped)
-		s.checkHits(c, kind.Stopped)
-		s.checkThreads(c, kind.Stopped)
-		c.observation.last, c.observation.stoppingSince = kind.Stopped, time.Time{}
+		shown := kind.Stopped
+		if shown.IsSummary {
+			shown = c.GetRevision().Snapshot
+			s.checkSummary(kind.Stopped, shown)
+		}
+		s.checkNumbering(c, shown)
+		s.checkHits(c, shown)
+		s.checkThreads(c, shown)
+		c.observation.last, c.observation.stoppingSince = shown, time.Time{}
+	}
+}
+
+// checkSummary: a summary differs from its snapshot only in the omitted fields.
+func (s *simulation) checkSummary(summary, full *pb.Snapshot) {
+	s.coverage["summary"]++
+	expected := full.CloneVT()
+	expected.IsSummary, expected.Threads, expected.Nodes, expected.Stacks = true, nil, nil, nil
+	if !summary.EqualVT(expected) {
+		s.failTest("the summary is %v, expected %v", summary, expected)
 	}
 }
 

@@ -39,7 +39,7 @@ func TestSimulation(t *testing.T) {
 		newSimulation(t, seed+1, coverage).runEvents()
 	}
 	t.Logf("coverage: %v", coverage)
-	for _, name := range []string{"partial stop", "later revision", "step", "cancelled step", "kept epoch", "stop by deposed coordinator", "several hits"} {
+	for _, name := range []string{"partial stop", "later revision", "step", "cancelled step", "kept epoch", "stop by deposed coordinator", "several hits", "summary"} {
 		if coverage[name] == 0 {
 			t.Errorf("no schedule covered: %s", name)
 		}

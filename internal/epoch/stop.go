@@ -145,7 +145,11 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	}
 	c.nextEpoch++
 	c.phase, c.step = PhaseStopped, nil
-	c.publishView(v)
+	shown := v.Summarize()
+	if shown == nil {
+		shown = v.ListThreads().Snapshot
+	}
+	c.publishView(v, shown)
 	if v.Snapshot.StepCancelled {
 		c.emitNotice("This stop cancelled the step in progress.")
 	}

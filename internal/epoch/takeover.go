@@ -151,6 +151,7 @@ func (c *Coordinator) ExportState() func() *pb.EpochState {
 		state.Stop = c.stop.record
 	case PhaseStopped:
 		v, stepID := c.stop.view, c.stop.stepID
+		v.ListThreads() // The result may run concurrently with later events.
 		return func() *pb.EpochState {
 			state.Stop = &pb.StopRecord{
 				Epoch: v.Snapshot.Epoch, Revision: v.Snapshot.Revision, Digest: v.computeDigest(), PublishedHits: v.hitCursors,
@@ -176,7 +177,7 @@ func restoreRevision(v *view, record *pb.StopRecord) {
 
 func (v *view) computeDigest() []byte {
 	hash := sha256.New()
-	shown := v.Snapshot
+	shown := v.ListThreads().Snapshot
 	content := &pb.Snapshot{
 		Complete: shown.Complete, Threads: shown.Threads, Stacks: shown.Stacks, Hits: shown.Hits,
 		InFlightCount: shown.InFlightCount, CutViolations: shown.CutViolations,

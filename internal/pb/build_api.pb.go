@@ -697,7 +697,7 @@ type isDebugEvent_Kind interface {
 }
 
 type DebugEvent_Stopped struct {
-	// A new epoch or a new revision.
+	// A new epoch or a new revision, or the summary that precedes a new epoch.
 	Stopped *Snapshot `protobuf:"bytes,1,opt,name=stopped,proto3,oneof"`
 }
 

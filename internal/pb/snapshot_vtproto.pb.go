@@ -34,6 +34,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.InFlightCount = m.InFlightCount
 	r.Timing = m.Timing.CloneVT()
 	r.ClockNs = m.ClockNs
+	r.IsSummary = m.IsSummary
 	if rhs := m.Threads; rhs != nil {
 		tmpContainer := make([]*SnapshotThread, len(rhs))
 		for k, v := range rhs {
@@ -293,6 +294,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if this.ClockNs != that.ClockNs {
 		return false
 	}
+	if this.IsSummary != that.IsSummary {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -489,6 +493,18 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSummary {
+		i--
+		if m.IsSummary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ClockNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockNs))
@@ -999,6 +1015,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.ClockNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockNs))
+	}
+	if m.IsSummary {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1551,6 +1570,26 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSummary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSummary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,13 +24,16 @@ type Shard struct {
 // isFrozen reports whether the shard's report describes its present state.
 func (s *Shard) isFrozen() bool { return s.State == stateStopped && s.Report != nil }
 
-// Revision is a snapshot with the reports behind it. It is immutable once it is published.
+// Revision is a snapshot with the reports behind it. It is immutable, and safe for concurrent
+// use, once it is published and ListThreads has returned.
 type Revision struct {
 	Snapshot *pb.Snapshot
 	// Shards is indexed by shard id.
 	Shards     []Shard
 	Violations []Violation
 
+	inFlight []inFlightEnvelope
+	isListed bool
 	// threadIDs and sources are parallel to Snapshot.Threads.
 	threadIDs []uint32
 	sources   []threadSource
@@ -38,24 +41,34 @@ type Revision struct {
 	holdsMessages []bool
 }
 
-// MergeReports builds a revision from shards, which it retains, and from those hits whose thread it lists
-// or has ended in a step. It fills the snapshot's threads, stacks, hits and cut; the caller fills the rest.
-func MergeReports(shards []Shard, hits []*pb.Hit) *Revision {
-	r := &Revision{Snapshot: &pb.Snapshot{}, Shards: shards, holdsMessages: make([]bool, len(shards))}
-	inFlight := r.listInFlight()
-	r.listThreads(inFlight)
-	r.Violations = checkCut(shards, r.countInFlight(inFlight))
+// NewRevision retains shards and hits, and fills the snapshot's cut. ListThreads fills its threads, stacks
+// and focus; the caller fills the rest.
+func NewRevision(shards []Shard, hits []*pb.Hit) *Revision {
+	slices.SortFunc(hits, func(a, b *pb.Hit) int { return cmp.Or(cmp.Compare(a.Thread, b.Thread), cmp.Compare(a.Id, b.Id)) })
+	r := &Revision{Snapshot: &pb.Snapshot{Complete: true, Hits: hits}, Shards: shards}
+	r.inFlight = r.listInFlight()
+	r.Violations = checkCut(shards, r.countInFlight())
 	for _, violation := range r.Violations[:min(len(r.Violations), maxViolationCount)] {
 		r.Snapshot.CutViolations = append(r.Snapshot.CutViolations, violation.String())
 	}
-	r.markHits(hits)
-	r.chooseFocus()
+	return r
+}
+
+// ListThreads completes the revision, once. It keeps the hits whose thread it lists or has ended in a step.
+func (r *Revision) ListThreads() *Revision {
+	if !r.isListed {
+		r.isListed, r.holdsMessages = true, make([]bool, len(r.Shards))
+		r.mergeThreads()
+		r.countPendingInFlight()
+		r.markHits()
+		r.chooseFocus()
+	}
 	return r
 }
 
 // FindThread returns nil if the revision does not list the thread.
 func (r *Revision) FindThread(id uint32) *pb.SnapshotThread {
-	if index, found := slices.BinarySearch(r.threadIDs, id); found {
+	if index, found := slices.BinarySearch(r.ListThreads().threadIDs, id); found {
 		return r.Snapshot.Threads[index]
 	}
 	return nil
@@ -63,7 +76,7 @@ func (r *Revision) FindThread(id uint32) *pb.SnapshotThread {
 
 // FindReportingShard returns the shard whose report lists the thread. There is none for a spawn in flight.
 func (r *Revision) FindReportingShard(id uint32) (shard uint32, found bool) {
-	index, found := slices.BinarySearch(r.threadIDs, id)
+	index, found := slices.BinarySearch(r.ListThreads().threadIDs, id)
 	if !found || !r.sources[index].reported {
 		return 0, false
 	}
@@ -100,15 +113,21 @@ func (r *Revision) listInFlight() (inFlight []inFlightEnvelope) {
 	return inFlight
 }
 
-// countInFlight adds the envelopes that stopped senders hold to the counts, and returns the sum of their links' weights.
-func (r *Revision) countInFlight(inFlight []inFlightEnvelope) (balance uint64) {
-	for _, envelope := range inFlight {
-		if !r.Shards[envelope.fromShard].isFrozen() {
-			continue
+// countInFlight counts the envelopes that stopped senders hold, and returns the sum of their links' weights.
+func (r *Revision) countInFlight() (balance uint64) {
+	for _, envelope := range r.inFlight {
+		if r.Shards[envelope.fromShard].isFrozen() {
+			r.Snapshot.InFlightCount++
+			balance += computeLinkWeight(envelope.fromShard, envelope.toShard)
 		}
-		r.Snapshot.InFlightCount++
-		balance += computeLinkWeight(envelope.fromShard, envelope.toShard)
-		if envelope.messageCount == 0 {
+	}
+	return balance
+}
+
+// countPendingInFlight adds the messages in those envelopes to the pending counts of their receivers.
+func (r *Revision) countPendingInFlight() {
+	for _, envelope := range r.inFlight {
+		if envelope.messageCount == 0 || !r.Shards[envelope.fromShard].isFrozen() {
 			continue
 		}
 		if receiver := r.FindThread(envelope.receiverID); receiver != nil {
@@ -116,36 +135,36 @@ func (r *Revision) countInFlight(inFlight []inFlightEnvelope) (balance uint64) {
 			r.holdsMessages[envelope.fromShard] = true
 		}
 	}
-	return balance
 }
 
-func (r *Revision) markHits(hits []*pb.Hit) {
-	for _, hit := range hits {
-		if hit.Reason != pb.HitReason_HIT_REASON_STEP_ENDED {
-			thread := r.FindThread(hit.Thread)
-			if thread == nil {
-				continue
-			}
-			thread.Hit = true
+func hasEndedThread(hit *pb.Hit) bool { return hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED }
+
+func (r *Revision) markHits() {
+	r.Snapshot.Hits = slices.DeleteFunc(r.Snapshot.Hits, func(hit *pb.Hit) bool { return !hasEndedThread(hit) && r.FindThread(hit.Thread) == nil })
+	for _, hit := range r.Snapshot.Hits {
+		if !hasEndedThread(hit) {
+			r.FindThread(hit.Thread).Hit = true
 		}
-		r.Snapshot.Hits = append(r.Snapshot.Hits, hit)
 	}
-	slices.SortFunc(r.Snapshot.Hits, func(a, b *pb.Hit) int {
-		return cmp.Or(cmp.Compare(a.Thread, b.Thread), cmp.Compare(a.Id, b.Id))
-	})
 }
 
 func (r *Revision) chooseFocus() {
 	snapshot := r.Snapshot
-	for _, hit := range snapshot.Hits {
-		if r.FindThread(hit.Thread).GetState() == stateStopped && (snapshot.FocusThread == 0 || hit.StepId != 0) {
-			snapshot.FocusThread = hit.Thread
-		}
-	}
+	snapshot.FocusThread = chooseFocusAmongHits(snapshot.Hits, func(id uint32) bool { return r.FindThread(id).GetState() == stateStopped })
 	if snapshot.FocusThread != 0 {
 		return
 	}
 	if index := slices.IndexFunc(snapshot.Threads, func(thread *pb.SnapshotThread) bool { return thread.State == stateStopped }); index >= 0 {
 		snapshot.FocusThread = r.threadIDs[index]
 	}
+}
+
+// chooseFocusAmongHits returns the stopped thread that has completed a step, else the first that hit, else 0.
+func chooseFocusAmongHits(hits []*pb.Hit, isStopped func(thread uint32) bool) (focus uint32) {
+	for _, hit := range hits {
+		if (focus == 0 || hit.StepId != 0) && isStopped(hit.Thread) {
+			focus = hit.Thread
+		}
+	}
+	return focus
 }

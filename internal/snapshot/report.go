@@ -1,8 +1,9 @@
 // Package snapshot merges the reports of nodes into one immutable revision of a stop, and checks
 // that they form a consistent cut.
 //
-// PrepareReport does the work that concerns one report, concurrently and as reports arrive. MergeReports
-// does the rest in time linear in threads, shards and unacknowledged envelopes. In a revision:
+// PrepareReport does the work that concerns one report, concurrently and as reports arrive. NewRevision
+// checks the cut in time linear in shards and unacknowledged envelopes, which suffices for a summary.
+// ListThreads does the rest in time linear in threads. In a revision:
 //
 //   - Each thread appears once: from its shard's report, else from a spawn in flight, else from the
 //     coordinator's thread table.
@@ -25,7 +26,7 @@ type Report struct {
 	shards           []ShardReport
 }
 
-// ShardReport is the part of a Report about one shard. It repeats what MergeReports reads in contiguous
+// ShardReport is the part of a Report about one shard. It repeats what the merge reads in contiguous
 // arrays, because cache misses on the decoded messages would dominate the merge.
 type ShardReport struct {
 	*pb.ShardReport
@@ -35,7 +36,8 @@ type ShardReport struct {
 	// stacks holds the distinct stacks.
 	stacks []keyedStack
 	// linkBalance is this shard's term of the cut's checksum.
-	linkBalance uint64
+	linkBalance        uint64
+	hasUnstoppedThread bool
 }
 
 type reportedThread struct {
@@ -119,6 +121,8 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 		var frames []uint32
 		if thread.State == stateStopped {
 			frames = thread.Frames
+		} else {
+			prepared.hasUnstoppedThread = true
 		}
 		key = key[:0]
 		for _, value := range frames {

@@ -43,7 +43,7 @@ func newTestShards() []Shard {
 }
 
 func TestMergeListsEachThreadOnce(t *testing.T) {
-	merged := MergeReports(newTestShards(), nil).Snapshot
+	merged := mergeReports(newTestShards(), nil).Snapshot
 	type row struct {
 		id, node, pendingCount uint32
 		state                  pb.ThreadState
@@ -76,20 +76,20 @@ func TestMergeCopiesEveryFieldOfThreadInfo(t *testing.T) {
 		require.True(t, info.ProtoReflect().Has(fields.Get(index)), "set %s here and in threadInfo", fields.Get(index).Name())
 	}
 	shard := newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{{Info: info}}})
-	require.True(t, info.EqualVT(MergeReports([]Shard{shard}, nil).Snapshot.Threads[0].Info))
+	require.True(t, info.EqualVT(mergeReports([]Shard{shard}, nil).Snapshot.Threads[0].Info))
 }
 
 func TestMergeIgnoresOrderOfThreadsInReport(t *testing.T) {
 	first, second := newThread(1, 0, 2, 20), newThread(2, 0, 1, 10)
-	forward := MergeReports([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{first, second}})}, nil)
-	backward := MergeReports([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{second, first}})}, nil)
+	forward := mergeReports([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{first, second}})}, nil)
+	backward := mergeReports([]Shard{newStoppedShard(&pb.ShardReport{Threads: []*pb.ThreadReport{second, first}})}, nil)
 	require.True(t, forward.Snapshot.EqualVT(backward.Snapshot))
 }
 
 func TestShardThatFallsSilentKeepsItsThreadsAndCounters(t *testing.T) {
 	shards := newTestShards()
 	shards[1].State = pb.ThreadState_THREAD_STATE_LOST
-	revision := MergeReports(shards, nil)
+	revision := mergeReports(shards, nil)
 	thread := revision.FindThread(2)
 	require.Equal(t, pb.ThreadState_THREAD_STATE_LOST, thread.State)
 	require.Zero(t, thread.Stack)
@@ -99,7 +99,7 @@ func TestShardThatFallsSilentKeepsItsThreadsAndCounters(t *testing.T) {
 }
 
 func TestMergeMessagesMatchesPendingCounts(t *testing.T) {
-	revision := MergeReports(newTestShards(), nil)
+	revision := mergeReports(newTestShards(), nil)
 	newInFlight := func(from, to uint32, sequence uint64, toShard uint32, linkSequence uint64) *pb.PendingMessage {
 		return &pb.PendingMessage{From: from, To: to, Sequence: sequence, InFlight: true, ToShard: toShard, LinkSequence: linkSequence}
 	}
@@ -131,11 +131,11 @@ func TestMergeMessagesMatchesPendingCounts(t *testing.T) {
 }
 
 func TestFocusPrefersStepThenHitThenLowestID(t *testing.T) {
-	require.EqualValues(t, 1, MergeReports(newTestShards(), nil).Snapshot.FocusThread)
-	require.EqualValues(t, 2, MergeReports(newTestShards(), []*pb.Hit{{Thread: 5}, {Thread: 2}}).Snapshot.FocusThread)
-	require.EqualValues(t, 5, MergeReports(newTestShards(), []*pb.Hit{{Thread: 5, StepId: 1}, {Thread: 2}}).Snapshot.FocusThread)
+	require.EqualValues(t, 1, mergeReports(newTestShards(), nil).Snapshot.FocusThread)
+	require.EqualValues(t, 2, mergeReports(newTestShards(), []*pb.Hit{{Thread: 5}, {Thread: 2}}).Snapshot.FocusThread)
+	require.EqualValues(t, 5, mergeReports(newTestShards(), []*pb.Hit{{Thread: 5, StepId: 1}, {Thread: 2}}).Snapshot.FocusThread)
 
-	ended := MergeReports(newTestShards(), []*pb.Hit{{Thread: 90, StepId: 1, Reason: pb.HitReason_HIT_REASON_STEP_ENDED}, {Thread: 91}}).Snapshot
+	ended := mergeReports(newTestShards(), []*pb.Hit{{Thread: 90, StepId: 1, Reason: pb.HitReason_HIT_REASON_STEP_ENDED}, {Thread: 91}}).Snapshot
 	require.Len(t, ended.Hits, 1)
 	require.EqualValues(t, 1, ended.FocusThread)
 }
@@ -165,7 +165,7 @@ func TestCutCheckFindsEveryViolation(t *testing.T) {
 		for _, report := range reports {
 			shards = append(shards, newStoppedShard(report))
 		}
-		require.Equal(t, expected, MergeReports(shards, nil).Violations)
+		require.Equal(t, expected, mergeReports(shards, nil).Violations)
 	})
 }
 
@@ -179,4 +179,35 @@ func TestSortByIDIsStable(t *testing.T) {
 		slices.SortStableFunc(expected, func(a, b threadSource) int { return cmp.Compare(a.id, b.id) })
 		require.Equal(t, expected, sortByID(sources))
 	})
+}
+
+func TestSummaryRequiresCompleteConsistentStopWithHit(t *testing.T) {
+	summarize := func(change func(report *pb.ShardReport, other *Shard, hit *pb.Hit)) *pb.Snapshot {
+		report := &pb.ShardReport{Threads: []*pb.ThreadReport{{Info: &pb.ThreadInfo{Id: 1}, State: stateStopped}, {Info: &pb.ThreadInfo{Id: 2}, State: stateStopped}}}
+		other, hit := newStoppedShard(&pb.ShardReport{Shard: 1}), &pb.Hit{Thread: 2}
+		change(report, &other, hit)
+		return NewRevision([]Shard{newStoppedShard(report), other}, []*pb.Hit{hit}).Summarize()
+	}
+	summary := summarize(func(*pb.ShardReport, *Shard, *pb.Hit) {})
+	require.True(t, summary.EqualVT(&pb.Snapshot{IsSummary: true, Complete: true, FocusThread: 2, Hits: []*pb.Hit{{Thread: 2}}}), "summary: %v", summary)
+	for name, change := range map[string]func(*pb.ShardReport, *Shard, *pb.Hit){
+		"slow thread": func(report *pb.ShardReport, _ *Shard, _ *pb.Hit) {
+			report.Threads[0].State = pb.ThreadState_THREAD_STATE_UNCONFIRMED
+		},
+		"replaying thread": func(report *pb.ShardReport, _ *Shard, _ *pb.Hit) {
+			report.Threads[0].State = pb.ThreadState_THREAD_STATE_LOST
+		},
+		"broken cut": func(report *pb.ShardReport, _ *Shard, _ *pb.Hit) { report.Accepted = []uint64{0, 1} },
+		"silent node": func(_ *pb.ShardReport, other *Shard, _ *pb.Hit) {
+			other.State = pb.ThreadState_THREAD_STATE_UNREACHABLE
+		},
+		"unopened shard": func(_ *pb.ShardReport, other *Shard, _ *pb.Hit) { other.Report = nil },
+		"ended thread":   func(_ *pb.ShardReport, _ *Shard, hit *pb.Hit) { hit.Reason = pb.HitReason_HIT_REASON_STEP_ENDED },
+	} {
+		require.Nil(t, summarize(change), name)
+	}
+}
+
+func mergeReports(shards []Shard, hits []*pb.Hit) *Revision {
+	return NewRevision(shards, hits).ListThreads()
 }

@@ -22,11 +22,11 @@ type listedThread struct {
 	info   pb.ThreadInfo
 }
 
-// listThreads fills the snapshot's threads, stacks and completeness.
-func (r *Revision) listThreads(inFlight []inFlightEnvelope) {
-	unreported, stackIndexes := r.collectSources(inFlight), r.internStacks()
+// mergeThreads fills the snapshot's threads, stacks and completeness.
+func (r *Revision) mergeThreads() {
+	unreported, stackIndexes := r.collectSources(), r.internStacks()
 	snapshot, storage := r.Snapshot, make([]listedThread, len(r.sources))
-	snapshot.Threads, snapshot.Complete, r.threadIDs = make([]*pb.SnapshotThread, len(storage)), true, make([]uint32, len(storage))
+	snapshot.Threads, r.threadIDs = make([]*pb.SnapshotThread, len(storage)), make([]uint32, len(storage))
 	for index, source := range r.sources {
 		thread, shard := &storage[index].thread, &r.Shards[source.shard]
 		snapshot.Threads[index], r.threadIDs[index] = thread, source.id
@@ -59,8 +59,8 @@ func fillReportedThread(thread *pb.SnapshotThread, reported *reportedThread, sta
 
 // collectSources fills r.sources with the first description of each thread: from its report, its
 // spawn in flight, or the thread table. It returns the unreported threads.
-func (r *Revision) collectSources(inFlight []inFlightEnvelope) (unreported []*pb.ThreadInfo) {
-	capacity := len(inFlight)
+func (r *Revision) collectSources() (unreported []*pb.ThreadInfo) {
+	capacity := len(r.inFlight)
 	for _, shard := range r.Shards {
 		if shard.Report != nil {
 			capacity += len(shard.Report.threadIDs)
@@ -77,7 +77,7 @@ func (r *Revision) collectSources(inFlight []inFlightEnvelope) (unreported []*pb
 	addUnreported := func(info *pb.ThreadInfo, shard uint32) {
 		sources, unreported = append(sources, threadSource{info.Id, shard, uint32(len(unreported)), false}), append(unreported, info)
 	}
-	for _, envelope := range inFlight {
+	for _, envelope := range r.inFlight {
 		if envelope.spawn != nil {
 			addUnreported(envelope.spawn, envelope.toShard)
 		}

@@ -1,0 +1,23 @@
+package snapshot
+
+import (
+	"slices"
+
+	"allstop/internal/pb"
+)
+
+// Summarize returns the snapshot without threads, nodes and stacks, in time independent of the number of
+// threads. It returns nil unless the reports alone prove the remaining fields: every thread has stopped,
+// the cut is consistent, and a hit gives the focus. The reports must list the thread of every hit.
+func (r *Revision) Summarize() *pb.Snapshot {
+	full := r.Snapshot
+	if len(full.Hits) == 0 || len(r.Violations) > 0 || slices.ContainsFunc(full.Hits, hasEndedThread) ||
+		slices.ContainsFunc(r.Shards, func(shard Shard) bool { return !shard.isFrozen() || shard.Report.hasUnstoppedThread }) {
+		return nil
+	}
+	return &pb.Snapshot{
+		IsSummary: true, Build: full.Build, Epoch: full.Epoch, Revision: full.Revision, Complete: true,
+		Hits: slices.Clone(full.Hits), FocusThread: chooseFocusAmongHits(full.Hits, func(uint32) bool { return true }),
+		PausedBy: full.PausedBy, StepCancelled: full.StepCancelled, InFlightCount: full.InFlightCount, Timing: full.Timing, ClockNs: full.ClockNs,
+	}
+}
