@@ -1,9 +1,9 @@
 // Package artifact stores, transfers and replicates content-addressed files.
 //
 // A Service runs on each node and owns its disk. A Remote gives a controller access to the nodes'
-// stores, and the gateway offers that access to users. There is no catalogue: rendezvous hashing
-// predicts where replicas are, each holder records its own pins, and a reader that finds nothing
-// at the predicted nodes asks all nodes.
+// stores, and the gateway offers that access to users. There is no catalogue: the replica group
+// in a reference predicts where replicas are, each holder records its own pins, and a reader that
+// finds nothing at the predicted nodes asks all nodes.
 //
 // Invariants:
 //   - Content is verified against its digest before it reaches a thread, command or client.

@@ -30,17 +30,17 @@ const (
 	reuseSize = 32 << 10
 )
 
-// DownloadFile writes the artifact with digest to path, through a gateway, and creates the parent
+// DownloadFile writes the artifact with the digest of ref to path, through a gateway, and creates the parent
 // directories. The file appears atomically, after verification. The error has the gRPC code
 // NOT_FOUND if no build that the user may read has the artifact.
-func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, digest []byte, path string, executable bool) error {
-	expected, err := parseDigest(digest)
+func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef, path string) error {
+	expected, err := parseDigest(ref.GetDigest())
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := pb.NewArtifactGatewayServiceClient(connection).Download(ctx, &pb.DownloadRequest{Digest: digest})
+	stream, err := pb.NewArtifactGatewayServiceClient(connection).Download(ctx, &pb.DownloadRequest{Digest: ref.GetDigest(), ReplicaGroup: ref.GetReplicaGroup()})
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, dige
 		return err
 	}
 	temporaryPath := filepath.Join(filepath.Dir(path), ".allstop-download-"+rand.Text())
-	err = createFile(temporaryPath, executable, func(file io.Writer) error {
+	err = createFile(temporaryPath, ref.GetExecutable(), func(file io.Writer) error {
 		hashed := newHashingWriter(file)
 		err := receiveChunks(stream, func(chunk *pb.ArtifactChunk) error {
 			_, err := hashed.Write(chunk.GetContent())

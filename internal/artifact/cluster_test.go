@@ -248,7 +248,7 @@ func (n *testNode) hasDurableFile(ref *pb.ArtifactRef, build uint64) bool {
 		}
 	}
 	encoded, _ := os.ReadFile(pinPath)
-	record := pinRecord{contentID{digest(ref.GetDigest()), ref.GetSize()}, pinSynced}
+	record := pinRecord{contentID{digest(ref.GetDigest()), ref.GetSize()}, getHint(ref).group, pinSynced}
 	return slices.Contains(decodePinRecords(encoded), record) && n.hasIntactFile(ref)
 }
 

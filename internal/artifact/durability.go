@@ -13,6 +13,7 @@ const syncConcurrency = 64
 // replicaPins names a copy and the builds that need it as a replica.
 type replicaPins struct {
 	id     contentID
+	group  replicaGroup
 	builds []uint64
 }
 
@@ -21,7 +22,7 @@ func (s *store) isDurable(replica replicaPins) (isDurable bool) {
 	s.visitObject(replica.id.digest, func(o *object) {
 		isDurable = o.size == replica.id.size && o.copy != nil && o.copy.isDurable
 		for _, build := range replica.builds {
-			found := o.findPin(build)
+			found := o.findPin(pinKey{build, replica.group})
 			isDurable = isDurable && found != nil && found.isDurable
 		}
 	})
@@ -43,8 +44,8 @@ func (s *store) makeDurable(replicas []replicaPins) error {
 			}
 			for _, build := range replica.builds {
 				// A record that a failed fsync covered may be gone, so it is always written again.
-				if found := o.findPin(build); found == nil || !found.isDurable {
-					records[build] = append(records[build], pinRecord{replica.id, pinSynced})
+				if found := o.findPin(pinKey{build, replica.group}); found == nil || !found.isDurable {
+					records[build] = append(records[build], pinRecord{replica.id, replica.group, pinSynced})
 				}
 			}
 		})
@@ -105,7 +106,7 @@ func (s *store) recordDurability(replica replicaPins, stored *storedCopy) error 
 		}
 		stored.isDurable, err = true, nil
 		for _, build := range replica.builds {
-			o.raisePin(build, pinSynced).isDurable = true
+			o.raisePin(pinKey{build, replica.group}, pinSynced).isDurable = true
 		}
 		s.markChanged(replica.id.digest)
 	})

@@ -19,9 +19,9 @@ import (
 func openStoreWithCopy(t *testing.T) (*store, []replicaPins) {
 	s, err := openStore(filepath.Join(t.TempDir(), "store"))
 	require.NoError(t, err)
-	id, err := s.writeCopy(strings.NewReader("content"), nil, testBuild, pinProduced)
-	require.NoError(t, err)
-	return s, []replicaPins{{id, []uint64{testBuild}}}
+	id := computeID([]byte("content"))
+	require.NoError(t, s.receiveCopy(strings.NewReader("content"), id, testBuild, pinProduced))
+	return s, []replicaPins{{id, groupByDigest, []uint64{testBuild}}}
 }
 
 func TestConcurrentSyncDoesNotConfirmCopyAfterFailedFsync(t *testing.T) {
@@ -45,8 +45,7 @@ func TestSyncOfDiscardedCopyLeavesErrorOfReplacement(t *testing.T) {
 	id := replicas[0].id
 	discarded := s.findCopy(id)
 	s.discardCopy(id, discarded, io.ErrUnexpectedEOF)
-	_, err := s.writeCopy(strings.NewReader("content"), &id, testBuild, pinFetched)
-	require.NoError(t, err)
+	require.NoError(t, s.receiveCopy(strings.NewReader("content"), id, testBuild, pinFetched))
 	var isReported atomic.Bool
 	s.disk.syncFile = func(file *os.File) error {
 		if file.Name() != s.disk.getObjectPath(id.digest) || isReported.Swap(true) {

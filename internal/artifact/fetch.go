@@ -32,7 +32,7 @@ func (t *fetchTable) findTemporary(id contentID) *temporaryFile {
 // fetchCopy transfers id to this node and pins it for build, or waits for another caller's
 // transfer. If isDelivered is true, destination has received the verified content too. Otherwise it
 // holds garbage, and unless there is an error, the caller must look for the copy again.
-func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint string, destination io.Writer) (isDelivered bool, err error) {
+func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint locationHint, destination io.Writer) (isDelivered bool, err error) {
 	own := &fetch{done: make(chan struct{})}
 	for waitCount := 0; ; waitCount++ {
 		found, isShared := s.fetches.active.LoadOrStore(id, own)
@@ -84,5 +84,5 @@ func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, bu
 	if err := id.checkMatch(temporary.getID()); err != nil {
 		return err
 	}
-	return s.store.commitCopy(temporary, source, build, pinFetched)
+	return s.store.commitCopy(temporary, source, pinKey{build: build}, pinFetched)
 }

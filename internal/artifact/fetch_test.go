@@ -80,7 +80,7 @@ func TestFetchWaitsForRestartingPool(t *testing.T) {
 	content := generateContent(1, 100<<10)
 	ref := computeID(content).newRef("")
 	// A sync would also put a copy on another node whenever a predicted replica is slow.
-	replicas := c.newRemote().getView().selectReplicas(digest(ref.GetDigest()), (*member).acceptsReplicas)
+	replicas := c.newRemote().getView().selectReplicas(digest(ref.GetDigest()), groupByDigest, (*member).acceptsReplicas)
 	var holder, reader *testNode
 	for _, n := range c.nodes {
 		if slices.ContainsFunc(replicas, n.remote.isSelf) {

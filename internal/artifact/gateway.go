@@ -143,7 +143,7 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 		return err
 	}
 	view := g.remote.getView()
-	target := view.selectMember(id.digest, func(m *member) bool { return m.acceptsReplicas() && g.remote.isResponsive(m) })
+	target := view.selectMember(view.resolveGroup(id.digest, groupByDigest), func(m *member) bool { return m.acceptsReplicas() && g.remote.isResponsive(m) })
 	if target == nil {
 		return status.Errorf(codes.Unavailable, "none of %d nodes can store artifact %s", len(view.members), id.digest)
 	}
@@ -197,7 +197,8 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream chunkStream) erro
 	if err != nil {
 		return convertToStatus(err)
 	}
-	s := &search{remote: g.remote, digests: []digest{name}, accept: func(_ int, location *pb.ArtifactLocation) bool {
+	hint := locationHint{group: replicaGroup(request.GetReplicaGroup())}
+	s := &search{remote: g.remote, digests: []digest{name}, hint: hint, accept: func(_ int, location *pb.ArtifactLocation) bool {
 		return slices.ContainsFunc(location.GetBuilds(), func(build uint64) bool { return g.access.CanReadBuild(user, build) })
 	}}
 	s.askPredicted(ctx)
@@ -209,7 +210,8 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream chunkStream) erro
 		// One answer for both cases, so that users cannot probe for the content of others.
 		return status.Errorf(codes.NotFound, "artifact %s is not found, or %s has no permission to read a build that holds it", name, user.Name)
 	}
-	options := readOptions{hint: found.path.target.GetName(), verifyFirst: true}
+	hint.node = found.path.target.GetName()
+	options := readOptions{hint: hint, verifyFirst: true}
 	_, err = g.remote.readContent(ctx, contentID{name, found.size}, options, writerFunc(func(content []byte) error {
 		return stream.Send(&pb.ArtifactChunk{Content: content})
 	}))

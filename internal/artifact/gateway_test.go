@@ -76,8 +76,8 @@ func TestUploadIsSyncedIncrementalAndPrivate(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "directory", "output")
 	for _, source := range sources {
-		require.Equal(t, codes.NotFound, status.Code(DownloadFile(c.ctx, bob, source.Artifact.GetDigest(), path, false)))
-		require.NoError(t, DownloadFile(c.ctx, alice, source.Artifact.GetDigest(), path, true))
+		require.Equal(t, codes.NotFound, status.Code(DownloadFile(c.ctx, bob, source.Artifact, path)))
+		require.NoError(t, DownloadFile(c.ctx, alice, &pb.ArtifactRef{Digest: source.Artifact.GetDigest(), Executable: true}, path))
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, source.Artifact.GetDigest(), computeID(content).newRef("").GetDigest())
@@ -128,7 +128,7 @@ func TestRepeatedUploadAvoidsFailedNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	source := newSource(generateContent(1, 2*inlineSize), new(atomic.Int32))
-	first := c.nodes[0].remote.getView().selectMember(digest(source.Artifact.GetDigest()), (*member).acceptsReplicas)
+	first := c.nodes[0].remote.getView().selectReplicas(digest(source.Artifact.GetDigest()), groupByDigest, (*member).acceptsReplicas)[0]
 	for _, n := range c.nodes {
 		if n.remote.isSelf(first) {
 			n.stop()

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// predictionTimeout bounds the wait for the nodes that rendezvous hashing predicts.
+	// predictionTimeout bounds the wait for the nodes where replicas belong.
 	predictionTimeout = time.Second
 	// locateTimeout bounds one Locate call in a search of all nodes, which then repeats it.
 	locateTimeout = 5 * time.Second
@@ -37,6 +37,8 @@ type holder struct {
 type search struct {
 	remote  *Remote
 	digests []digest
+	// hint applies to all digests.
+	hint locationHint
 	// buildLimit and build are as in pb.LocateRequest.
 	buildLimit uint32
 	build      uint64
@@ -53,7 +55,7 @@ func (s *search) askPredicted(ctx context.Context) {
 	view := s.remote.getView()
 	queries := map[*member][]int{}
 	for index, name := range s.digests {
-		for _, m := range view.selectReplicas(name, (*member).acceptsReplicas) {
+		for _, m := range view.selectReplicas(name, s.hint.group, (*member).acceptsReplicas) {
 			if s.remote.isResponsive(m) {
 				queries[m] = append(queries[m], index)
 			}
@@ -62,12 +64,12 @@ func (s *search) askPredicted(ctx context.Context) {
 	s.queryMembers(ctx, queries, predictionTimeout, nil)
 }
 
-// askLikely asks the node called hint and those where replicas belong, until the search is complete,
+// askLikely asks the node of the hint and those where replicas belong, until the search is complete,
 // each has answered or is dead, or likelyHolderTimeout has passed. The search has one digest.
-func (s *search) askLikely(ctx context.Context, hint string) {
+func (s *search) askLikely(ctx context.Context) {
 	view := s.remote.getView()
 	queries := map[*member][]int{}
-	for _, m := range append(view.selectReplicas(s.digests[0], (*member).acceptsReplicas), view.membersByName[hint]) {
+	for _, m := range append(view.selectReplicas(s.digests[0], s.hint.group, (*member).acceptsReplicas), view.membersByName[s.hint.node]) {
 		if m != nil && !m.isDead() {
 			queries[m] = []int{0}
 		}
@@ -165,11 +167,11 @@ func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, ti
 }
 
 // findHolder asks all nodes for id. It returns ErrLost if none has a copy.
-func (r *Remote) findHolder(ctx context.Context, id contentID, hint string) (route, error) {
+func (r *Remote) findHolder(ctx context.Context, id contentID, hint locationHint) (route, error) {
 	for startTime := time.Now(); ; {
-		s := &search{remote: r, digests: []digest{id.digest}, buildLimit: 1,
+		s := &search{remote: r, digests: []digest{id.digest}, hint: hint, buildLimit: 1,
 			accept: func(_ int, location *pb.ArtifactLocation) bool { return location.GetSize() == id.size }}
-		s.askLikely(ctx, hint)
+		s.askLikely(ctx)
 		if err := s.askAll(ctx); err != nil {
 			return route{}, err
 		}
@@ -188,10 +190,10 @@ func (r *Remote) findHolder(ctx context.Context, id contentID, hint string) (rou
 
 // isLossUncertain reports whether the producing node may be newer than view, or two likely holders
 // are dead at once, as while a whole pool restarts.
-func isLossUncertain(view *poolView, name digest, hint string) bool {
-	likely := view.selectReplicas(name, func(*member) bool { return true })
-	if hint != "" {
-		producer := view.membersByName[hint]
+func isLossUncertain(view *poolView, name digest, hint locationHint) bool {
+	likely := view.selectReplicas(name, hint.group, func(*member) bool { return true })
+	if hint.node != "" {
+		producer := view.membersByName[hint.node]
 		if producer == nil {
 			return true
 		}

@@ -32,7 +32,7 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 		if len(replica.GetBuilds()) == 0 {
 			return nil, fmt.Errorf("%w: replica of %s names no build", errInvalid, id.digest)
 		}
-		pins[index] = replicaPins{id, replica.GetBuilds()}
+		pins[index] = replicaPins{id, getHint(replica.GetArtifact()).group, replica.GetBuilds()}
 	}
 
 	results := make([]error, len(replicas))
@@ -63,6 +63,9 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 	if errors.Is(durabilityError, errAbsent) {
 		return nil, durabilityError // a copy was discarded meanwhile, so a repeated request succeeds
 	}
+	for _, replica := range replicas {
+		s.store.recordDelegation(replica)
+	}
 	response := &pb.PersistResponse{}
 	for _, index := range volatileIndexes {
 		if err := cmp.Or(results[index], durabilityError); err != nil {
@@ -84,7 +87,7 @@ func (s *Service) obtainCopy(ctx context.Context, id contentID, replica *pb.Arti
 	}
 	err := s.verifyLocalCopy(id, build)
 	if errors.Is(err, errAbsent) {
-		_, err = s.store.writeCopy(bytes.NewReader(replica.GetContent()), &id, build, pinFetched)
+		err = s.store.receiveCopy(bytes.NewReader(replica.GetContent()), id, build, pinFetched)
 	}
 	return err
 }

@@ -23,15 +23,16 @@ const (
 	pinSynced                      // a replica, which repair maintains
 )
 
-// pinRecordSize covers digest, size, kind and the CRC-32 of those three.
-const pinRecordSize = len(digest{}) + 8 + 1 + 4
+// pinRecordSize covers digest, size, group, kind and the CRC-32 of those four.
+const pinRecordSize = len(digest{}) + 8 + 8 + 1 + 4
 
 // pinDescriptorLifetime lets the appends of a burst share one descriptor.
 const pinDescriptorLifetime = 100 * time.Millisecond
 
 type pinRecord struct {
-	id   contentID
-	kind pinKind
+	id    contentID
+	group replicaGroup
+	kind  pinKind
 }
 
 func encodePinRecords(records []pinRecord) []byte {
@@ -40,6 +41,7 @@ func encodePinRecords(records []pinRecord) []byte {
 		start := len(encoded)
 		encoded = append(encoded, record.id.digest[:]...)
 		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(record.id.size))
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(record.group))
 		encoded = append(encoded, byte(record.kind))
 		encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded[start:]))
 	}
@@ -56,7 +58,8 @@ func decodePinRecords(encoded []byte) []pinRecord {
 		body, checksum := raw[:pinRecordSize-4], raw[pinRecordSize-4:]
 		if crc32.ChecksumIEEE(body) == binary.LittleEndian.Uint32(checksum) {
 			id := contentID{digest(body), int64(binary.LittleEndian.Uint64(body[len(digest{}):]))}
-			records = append(records, pinRecord{id, pinKind(body[len(body)-1])})
+			group := replicaGroup(binary.LittleEndian.Uint64(body[len(digest{})+8:]))
+			records = append(records, pinRecord{id, group, pinKind(body[len(body)-1])})
 		}
 	}
 	return records

@@ -46,13 +46,12 @@ func newPoolView(nodes []*pb.NodeStatus) *poolView {
 	zones := map[string]bool{}
 	for _, node := range nodes {
 		record := node.GetRecord()
-		nameDigest := sha256.Sum256([]byte(record.GetPeer().GetName()))
 		m := &member{
 			Peer:       record.GetPeer(),
 			zone:       record.GetLabels()[zoneLabel],
 			health:     node.GetHealth(),
 			isDraining: record.GetDraining(),
-			nameHash:   binary.LittleEndian.Uint64(nameDigest[:]),
+			nameHash:   hashName(record.GetPeer().GetName()),
 		}
 		view.members = append(view.members, m)
 		view.membersByName[m.GetName()] = m
@@ -65,6 +64,11 @@ func newPoolView(nodes []*pb.NodeStatus) *poolView {
 	}
 	view.hasZones = len(zones) > 1
 	return view
+}
+
+func hashName(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.LittleEndian.Uint64(sum[:])
 }
 
 // computeFingerprint hashes a set of incarnations.
@@ -92,28 +96,28 @@ func (v *poolView) shareDomain(a, b *member) bool {
 	return a.nameHash == b.nameHash || v.hasZones && a.zone == b.zone
 }
 
-// selectMember returns the eligible member with the highest rendezvous score for name, or nil.
-func (v *poolView) selectMember(name digest, isEligible func(*member) bool) *member {
-	key := binary.LittleEndian.Uint64(name[:])
+// selectMember returns the eligible member that ranks first in group, or nil.
+func (v *poolView) selectMember(group replicaGroup, isEligible func(*member) bool) *member {
 	var best *member
 	var bestScore uint64
 	for _, m := range v.members {
-		if score := mixBits(key ^ m.nameHash); score >= bestScore && isEligible(m) {
+		if score := group.computeScore(m); score >= bestScore && isEligible(m) {
 			best, bestScore = m, score
 		}
 	}
 	return best
 }
 
-// selectReplicas returns up to replicaCount eligible members, in as many failure domains as possible.
-func (v *poolView) selectReplicas(name digest, isEligible func(*member) bool) []*member {
+// selectReplicas returns the placement of name: up to replicaCount eligible members, in as many failure domains as possible.
+func (v *poolView) selectReplicas(name digest, group replicaGroup, isEligible func(*member) bool) []*member {
+	group = v.resolveGroup(name, group)
 	selected := make([]*member, 0, replicaCount)
 	for len(selected) < replicaCount {
-		next := v.selectMember(name, func(m *member) bool {
+		next := v.selectMember(group, func(m *member) bool {
 			return isEligible(m) && !slices.ContainsFunc(selected, func(other *member) bool { return v.shareDomain(m, other) })
 		})
 		if next == nil {
-			next = v.selectMember(name, func(m *member) bool { return isEligible(m) && !slices.Contains(selected, m) })
+			next = v.selectMember(group, func(m *member) bool { return isEligible(m) && !slices.Contains(selected, m) })
 		}
 		if next == nil {
 			break

@@ -25,8 +25,7 @@ const (
 )
 
 type readOptions struct {
-	// hint names the node to try first.
-	hint string
+	hint locationHint
 	// verifyFirst and reader are as in pb.ReadArtifactRequest.
 	verifyFirst bool
 	reader      string
@@ -68,12 +67,12 @@ func (r *Remote) readContent(ctx context.Context, id contentID, options readOpti
 	}
 }
 
-// listLikelyRoutes returns direct routes to the hint and the predicted replicas, and then a
-// relayed route to the hint if its link is suspect.
-func (r *Remote) listLikelyRoutes(name digest, hint string) []route {
+// listLikelyRoutes returns direct routes to the node of hint and the predicted replicas, and then a
+// relayed route to that node if its link is suspect.
+func (r *Remote) listLikelyRoutes(name digest, hint locationHint) []route {
 	view := r.getView()
-	sources := view.selectReplicas(name, (*member).acceptsReplicas)
-	producer := view.membersByName[hint]
+	sources := view.selectReplicas(name, hint.group, (*member).acceptsReplicas)
+	producer := view.membersByName[hint.node]
 	if producer != nil {
 		sources = slices.Insert(slices.DeleteFunc(sources, func(m *member) bool { return m == producer }), 0, producer)
 	}

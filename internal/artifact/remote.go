@@ -47,7 +47,7 @@ func (r *Remote) ReadArtifact(ctx context.Context, _ uint64, ref *pb.ArtifactRef
 	if err != nil {
 		return nil, err
 	}
-	if _, err := r.readContent(ctx, id, readOptions{hint: ref.GetNode(), verifyFirst: true}, buffer); err != nil {
+	if _, err := r.readContent(ctx, id, readOptions{hint: getHint(ref), verifyFirst: true}, buffer); err != nil {
 		return nil, err
 	}
 	if err := id.checkMatch(computeID(buffer.Bytes())); err != nil {
@@ -74,13 +74,14 @@ func (r *Remote) SyncArtifact(ctx context.Context, build uint64, ref *pb.Artifac
 	if err != nil {
 		return err
 	}
-	key, fingerprint := syncKey{build, id}, r.getView().fingerprint
+	key, fingerprint := syncKey{pinKey{build, getHint(ref).group}, id}, r.getView().fingerprint
 	if r.synced.containsKey(key, fingerprint) {
 		return nil
 	}
-	replica := &pb.ArtifactReplica{Artifact: id.newRef(ref.GetNode()), Builds: []uint64{build}}
-	if r.local != nil {
-		r.local.offerLocalCopy(id, replica)
+	replica := &pb.ArtifactReplica{Artifact: getHint(ref).newRef(id), Builds: []uint64{build}}
+	if r.local != nil && r.local.offerLocalCopy(id, replica) {
+		r.local.commitToPlacement(replica)
+		defer r.local.store.markChanged(id.digest)
 	}
 	if err := r.syncReplicas(ctx, replica); err != nil {
 		return err

@@ -24,7 +24,7 @@ const (
 )
 
 // repairer keeps replicaCount copies of every synced artifact that this node holds, and of every
-// produced one while the node is draining. Each holder acts alone, and requests are idempotent.
+// produced one while the node is draining. Requests are idempotent; replication says who sends them.
 // An object is examined when it changes, and all objects when the pool does.
 type repairer struct {
 	service   *Service
@@ -33,18 +33,6 @@ type repairer struct {
 
 	// fingerprint covers the eligible nodes at the last examination of all objects.
 	fingerprint uint64
-}
-
-// repairTask asks targets to hold replica.
-type repairTask struct {
-	id      contentID
-	replica *pb.ArtifactReplica
-	targets []*member
-	// placement is the fingerprint of the nodes where the artifact belongs.
-	placement uint64
-
-	confirmationCount atomic.Int32
-	isLost            atomic.Bool
 }
 
 // repairReplicas runs one round. Work that fails is left for the next.
@@ -68,116 +56,107 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 		store.visitObjects(func(name digest, _ *object) { names[name] = struct{}{} })
 	}
 
-	var tasks []*repairTask
-	tasksByTarget := map[*member][]*repairTask{}
+	plan := repairPlan{view: view, self: self, eligible: eligible, requests: map[*member][]*pb.ArtifactReplica{}}
+	pendingCount := 0
 	for name := range names {
 		store.visitObject(name, func(o *object) {
-			if task := planRepair(name, o, view, self, eligible); task != nil {
-				tasks = append(tasks, task)
-				for _, target := range task.targets {
-					tasksByTarget[target] = append(tasksByTarget[target], task)
-				}
+			if plan.addObject(name, o) {
+				pendingCount++
 			}
 		})
 	}
-	pendingRepairs.Set(float64(len(tasks)))
-	r.isDrained.Store(self.isDraining && len(tasks) == 0 && len(eligible) >= 2)
+	pendingRepairs.Set(float64(pendingCount))
+	r.isDrained.Store(self.isDraining && pendingCount == 0 && len(eligible) >= 2)
 
 	var group errgroup.Group
 	group.SetLimit(repairConcurrency)
-	for target, targetTasks := range tasksByTarget {
-		group.Go(func() error { return r.sendTasks(ctx, target, targetTasks) })
+	for target, replicas := range plan.requests {
+		group.Go(func() error {
+			unconfirmed, err := r.sendRequests(ctx, target, replicas)
+			for _, replica := range unconfirmed {
+				store.markChanged(digest(replica.GetArtifact().GetDigest()))
+			}
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		slog.Debug("artifact repair is incomplete", "error", err)
 	}
-	for _, task := range tasks {
-		r.recordResult(task)
-	}
 }
 
-// planRepair returns nil if the object needs no replicas, or all are confirmed.
-func planRepair(name digest, o *object, view *poolView, self *member, eligible map[*member]bool) *repairTask {
-	needsReplicas := func(p pin) bool { return p.kind == pinSynced || p.kind == pinProduced && self.isDraining }
-	if !slices.ContainsFunc(o.pins, needsReplicas) {
-		return nil
-	}
-	targets := view.selectReplicas(name, func(m *member) bool { return eligible[m] })
-	placement := computeFingerprint(targets...)
-	// A damaged copy is restored even outside the placement, since a sync may have counted it.
-	needsRestoration := eligible[self] && (o.copy == nil || !o.copy.isDurable)
-	if needsRestoration && !slices.Contains(targets, self) {
-		targets = append(targets, self)
-	}
-	id := contentID{name, o.size}
-	replica := &pb.ArtifactReplica{Artifact: id.newRef(self.GetName())}
-	for index, p := range o.pins {
-		if o.placement != placement {
-			o.pins[index].isReplicated = false
-		}
-		if needsReplicas(p) && (needsRestoration || !o.pins[index].isReplicated) {
-			replica.Builds = append(replica.Builds, p.build)
-		}
-	}
-	if len(replica.Builds) == 0 {
-		return nil
-	}
-	return &repairTask{id: id, replica: replica, targets: targets, placement: placement}
+// repairPlan collects the requests of one round.
+type repairPlan struct {
+	view     *poolView
+	self     *member
+	eligible map[*member]bool
+	requests map[*member][]*pb.ArtifactReplica
 }
 
-func (r *repairer) sendTasks(ctx context.Context, target *member, tasks []*repairTask) error {
-	for batch := range slices.Chunk(tasks, repairBatchSize) {
-		replicas := make([]*pb.ArtifactReplica, len(batch))
-		for index, task := range batch {
-			replicas[index] = task.replica
+// addObject reports whether the object needs any request.
+func (plan *repairPlan) addObject(name digest, o *object) (isPending bool) {
+	type requestKey struct {
+		target *member
+		group  replicaGroup
+	}
+	self := plan.self
+	replicas, placements := map[requestKey]*pb.ArtifactReplica{}, map[replicaGroup][]*member{}
+	for index := range o.pins {
+		p := &o.pins[index]
+		if p.kind != pinSynced && !p.isInitiator && (p.kind != pinProduced || !self.isDraining) {
+			continue
 		}
-		callContext, cancel := context.WithTimeout(ctx, repairTimeout+10*estimatePersistTime(replicas))
-		response, err := r.service.remote.persistOnNode(callContext, target, replicas)
+		placement := placements[p.group]
+		if placement == nil {
+			placement = plan.view.selectReplicas(name, p.group, func(m *member) bool { return plan.eligible[m] })
+			placements[p.group] = placement
+		}
+		targets := p.listMissing(placement, self, plan.eligible[self])
+		// A damaged copy is restored even outside the placement, since a sync may have counted it.
+		if plan.eligible[self] && (o.copy == nil || !o.copy.isDurable || !p.isDurable) {
+			targets = append(targets, self)
+		}
+		for _, target := range targets {
+			key := requestKey{target, p.group}
+			if replicas[key] == nil {
+				ref := locationHint{self.GetName(), p.group}.newRef(contentID{name, o.size})
+				replicas[key] = &pb.ArtifactReplica{Artifact: ref, CommittedPlacement: getCommitment(placement, self)}
+				plan.requests[target] = append(plan.requests[target], replicas[key])
+			}
+			replicas[key].Builds = append(replicas[key].Builds, p.build)
+			p.isInitiator = true
+		}
+	}
+	return len(replicas) > 0
+}
+
+// sendRequests returns the replicas that the next round must examine again. A lost artifact is not
+// among them: it waits until the pool changes.
+func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []*pb.ArtifactReplica) (unconfirmed []*pb.ArtifactReplica, err error) {
+	for batch := range slices.Chunk(replicas, repairBatchSize) {
+		callContext, cancel := context.WithTimeout(ctx, repairTimeout+10*estimatePersistTime(batch))
+		response, err := r.service.remote.persistOnNode(callContext, target, batch)
 		cancel()
 		if err != nil {
-			return err
+			return append(unconfirmed, replicas...), err
 		}
-		failures := make([]*pb.PersistFailure, len(batch))
-		for _, failure := range response.GetFailures() {
-			failures[failure.GetIndex()] = failure
-		}
+		replicas = replicas[len(batch):]
 		var refusal *pb.PersistFailure
-		for index, task := range batch {
-			switch failure := failures[index]; {
-			case failure == nil:
-				task.confirmationCount.Add(1)
-			case failure.GetLost():
-				task.isLost.Store(true)
-			default:
+		for _, failure := range response.GetFailures() {
+			replica := batch[failure.GetIndex()]
+			id := contentID{digest(replica.GetArtifact().GetDigest()), replica.GetArtifact().GetSize()}
+			if !failure.GetLost() {
 				refusal = failure
+			} else if r.service.store.findCopy(id) == nil {
+				slog.Error("no live node has a copy of a pinned artifact", "digest", id.digest, "builds", replica.GetBuilds())
+				continue
 			}
+			unconfirmed = append(unconfirmed, replica)
 		}
 		if refusal != nil {
 			slog.Warn("node refused an artifact replica", "node", target.GetName(), "error", refusal.GetMessage())
 			r.excluded.addMember(target, exclusionDuration)
-			return nil
+			return append(unconfirmed, replicas...), nil
 		}
 	}
-	return nil
-}
-
-// recordResult marks the pins of a completed task as replicated, and schedules another task again.
-// A lost artifact waits until the pool changes.
-func (r *repairer) recordResult(task *repairTask) {
-	store := r.service.store
-	switch {
-	case int(task.confirmationCount.Load()) == len(task.targets):
-		store.visitObject(task.id.digest, func(o *object) {
-			o.placement = task.placement
-			for _, build := range task.replica.GetBuilds() {
-				if found := o.findPin(build); found != nil {
-					found.isReplicated = true
-				}
-			}
-		})
-	case task.isLost.Load() && store.findCopy(task.id) == nil:
-		slog.Error("no live node has a copy of a pinned artifact", "digest", task.id.digest, "builds", task.replica.GetBuilds())
-	default:
-		store.markChanged(task.id.digest)
-	}
+	return unconfirmed, nil
 }

@@ -29,6 +29,74 @@ func TestRepairFollowsSuccessiveCrashes(t *testing.T) {
 	c.waitForReplicas(refs...)
 }
 
+// countPendingRepairs returns the number of objects for which a repair round would send a request.
+func (n *testNode) countPendingRepairs() (count int) {
+	view := n.remote.getView()
+	plan := repairPlan{view: view, self: view.membersByName[n.name], eligible: map[*member]bool{}, requests: map[*member][]*pb.ArtifactReplica{}}
+	for _, m := range view.members {
+		plan.eligible[m] = m.acceptsReplicas()
+	}
+	n.store.visitObjects(func(name digest, o *object) {
+		if plan.addObject(name, o) {
+			count++
+		}
+	})
+	return count
+}
+
+func TestRepairLeavesThirdCopyToProducerWhileItLives(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	producer, second, third := c.nodes[0], c.nodes[1], c.nodes[2]
+	third.freeSize.Store(0)
+	ref := producer.syncContent([]byte("content"))
+	require.Zero(t, second.countPendingRepairs())
+	require.Equal(t, 1, producer.countPendingRepairs())
+
+	third.freeSize.Store(1 << 30)
+	producer.restartNode(t.TempDir())
+	second.startMaintenance()
+	c.waitForReplicas(ref)
+	require.Zero(t, third.countPendingRepairs())
+}
+
+func TestProducerCompletesPlacementAfterFailedSync(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	producer := c.nodes[0]
+	ref := producer.putContent([]byte("content"))
+	producer.failsSync.Store(true)
+	c.nodes[2].freeSize.Store(0)
+	require.Error(t, producer.SyncArtifact(c.ctx, testBuild, ref))
+	require.Equal(t, c.nodes[1:2], c.listHolders(ref, testBuild))
+
+	producer.failsSync.Store(false)
+	c.nodes[2].freeSize.Store(1 << 30)
+	c.startMaintenance()
+	c.waitForReplicas(ref)
+}
+
+func TestRepairKeepsEachProducersGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 12)
+	refs := []*pb.ArtifactRef{c.nodes[0].syncContent([]byte("content")), c.nodes[1].syncContent([]byte("content"))}
+	for _, n := range c.nodes {
+		n.restartNode(n.directory)
+	}
+	c.nodes[0].crashNode()
+	for _, n := range c.nodes[1:] {
+		n.startMaintenance()
+	}
+	for _, ref := range refs {
+		routes := c.newRemote().listLikelyRoutes(digest(ref.GetDigest()), getHint(ref))
+		require.Len(t, routes, replicaCount)
+		for _, path := range routes {
+			holder := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.remote.isSelf(path.target) })]
+			c.waitUntil("the predicted node has a replica", func() bool { return holder.hasDurableFile(ref, testBuild) })
+		}
+	}
+}
+
 func TestRepairRefillsEmptyAndOldDisks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)

@@ -2,8 +2,8 @@ package artifact
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -59,10 +59,15 @@ func (r *Remote) isResponsive(m *member) bool {
 	return m.isAlive() && !r.suspects.containsMember(m)
 }
 
-// selectRelay returns a random third node, a responsive one if possible, or nil.
+// selectRelay returns a third node, a responsive one if possible, or nil. A slow pool must not get new
+// connections for every call, so it is mostly a node of this member's first replica groups. Generation n
+// or above has a probability of 1/(n+1), so repeated calls reach any node.
 func (r *Remote) selectRelay(target *member) *member {
-	var key digest
-	binary.LittleEndian.PutUint64(key[:], rand.Uint64())
+	var nameHash uint64
+	if r.local != nil {
+		nameHash = r.local.groups.nameHash
+	}
+	key := newReplicaGroup(nameHash, uint16(math.MaxUint16/(1+rand.IntN(math.MaxUint16))-1))
 	view := r.getView()
 	isThird := func(m *member) bool { return m.isAlive() && !r.isSelf(m) && m.GetName() != target.GetName() }
 	if relay := view.selectMember(key, func(m *member) bool { return isThird(m) && r.isResponsive(m) }); relay != nil {

@@ -68,7 +68,7 @@ func (s *storeServer) Locate(ctx context.Context, request *pb.LocateRequest) (*p
 }
 
 func describeLocation(o *object, request *pb.LocateRequest) *pb.ArtifactLocation {
-	if o.copy == nil || request.GetBuild() != 0 && o.findPin(request.GetBuild()) == nil {
+	if o.copy == nil || request.GetBuild() != 0 && !o.isPinnedBy(request.GetBuild()) {
 		return nil
 	}
 	if request.GetBuild() != 0 {
@@ -104,7 +104,7 @@ func (s *storeServer) Write(stream grpc.ClientStreamingServer[pb.WriteArtifactRe
 	}
 	header, id, content, err := receiveArtifact(stream)
 	if err == nil {
-		_, err = s.service.store.writeCopy(content, &id, header.GetBuild(), pinProduced)
+		err = s.service.store.receiveCopy(content, id, header.GetBuild(), pinProduced)
 	}
 	if err != nil {
 		return convertToStatus(err)

@@ -41,6 +41,7 @@ type Service struct {
 	name     string
 	store    *store
 	remote   *Remote
+	groups   groupSequence
 	fetches  fetchTable
 	repairer *repairer
 }
@@ -52,6 +53,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 		return nil, fmt.Errorf("open artifact store %s: %w", config.Directory, err)
 	}
 	s := &Service{name: config.Self.GetName(), store: opened}
+	s.groups.nameHash = hashName(s.name)
 	s.remote = &Remote{dialer: config.Dialer, pool: config.Pool, local: s}
 	s.repairer = &repairer{service: s}
 	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})
@@ -84,11 +86,15 @@ func (s *Service) IsDrained() bool {
 
 // PutContent stores content on this node, without fsync.
 func (s *Service) PutContent(build uint64, content io.Reader, executable bool) (*pb.ArtifactRef, error) {
-	id, err := s.store.writeCopy(content, nil, build, pinProduced)
+	hint := locationHint{node: s.name}
+	id, err := s.store.writeCopy(content, pinProduced, func(id contentID) (pinKey, error) {
+		hint.group = s.groups.assignGroup(id.size)
+		return pinKey{build, hint.group}, nil
+	})
 	if err != nil {
 		return nil, fmt.Errorf("store artifact on %s: %w", s.name, err)
 	}
-	ref := id.newRef(s.name)
+	ref := hint.newRef(id)
 	ref.Executable = executable
 	return ref, nil
 }
@@ -99,11 +105,11 @@ func (s *Service) FetchArtifact(ctx context.Context, build uint64, ref *pb.Artif
 	if err != nil {
 		return err
 	}
-	return s.useContent(ctx, id, build, ref.GetNode(), func(write contentWriter) error { return write(io.Discard) })
+	return s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error { return write(io.Discard) })
 }
 
 func (s *Service) verifyLocalCopy(id contentID, build uint64) error {
-	if err := s.store.pinCopy(id, build, pinFetched); err != nil {
+	if err := s.store.pinCopy(id, pinKey{build: build}, pinFetched); err != nil {
 		return err
 	}
 	return s.store.readCopy(id, io.Discard)
@@ -115,7 +121,7 @@ func (s *Service) ReadArtifact(ctx context.Context, build uint64, ref *pb.Artifa
 	if err != nil {
 		return nil, err
 	}
-	err = s.useContent(ctx, id, build, ref.GetNode(), func(write contentWriter) error {
+	err = s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error {
 		buffer.Reset()
 		return write(buffer)
 	})
@@ -135,7 +141,7 @@ func (s *Service) CopyToFile(ctx context.Context, build uint64, ref *pb.Artifact
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	return s.useContent(ctx, id, build, ref.GetNode(), func(write contentWriter) error {
+	return s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error {
 		return createFile(path, ref.GetExecutable(), write)
 	})
 }
@@ -145,10 +151,10 @@ type contentWriter = func(destination io.Writer) error
 
 // useContent calls use with the local copy, or else with a fetch, until one of them yields intact
 // content. use returns the error of write. Either way the content is hashed once, and pinned.
-func (s *Service) useContent(ctx context.Context, id contentID, build uint64, hint string, use func(write contentWriter) error) error {
+func (s *Service) useContent(ctx context.Context, id contentID, build uint64, hint locationHint, use func(write contentWriter) error) error {
 	for {
 		write := func(destination io.Writer) error { return s.store.readCopy(id, destination) }
-		if err := s.store.pinCopy(id, build, pinFetched); errors.Is(err, errAbsent) {
+		if err := s.store.pinCopy(id, pinKey{build: build}, pinFetched); errors.Is(err, errAbsent) {
 			write = func(destination io.Writer) error {
 				isDelivered, err := s.fetchCopy(ctx, id, build, hint, destination)
 				if err == nil && !isDelivered {
@@ -179,7 +185,7 @@ func (s *Service) RetainArtifact(ctx context.Context, build uint64, ref *pb.Arti
 	if err != nil {
 		return err
 	}
-	if s.hasCopyFromProducer(id, ref.GetNode()) && s.store.pinCopy(id, build, pinSynced) == nil {
+	if s.hasCopyFromProducer(id, ref.GetNode()) && s.store.pinCopy(id, pinKey{build, getHint(ref).group}, pinSynced) == nil {
 		return nil
 	}
 	return s.SyncArtifact(ctx, build, ref)
@@ -195,16 +201,17 @@ func (s *Service) hasCopyFromProducer(id contentID, producer string) bool {
 }
 
 // offerLocalCopy makes this node the source of replica if it has a copy, and inlines small content.
-func (s *Service) offerLocalCopy(id contentID, replica *pb.ArtifactReplica) {
+func (s *Service) offerLocalCopy(id contentID, replica *pb.ArtifactReplica) (hasCopy bool) {
 	if s.store.findCopy(id) == nil {
-		return
+		return false
 	}
 	if id.size <= inlineSize {
 		buffer := bytes.NewBuffer(make([]byte, 0, id.size))
 		if s.store.readCopy(id, buffer) != nil {
-			return
+			return false
 		}
 		replica.Content = buffer.Bytes()
 	}
 	replica.Artifact.Node = s.name
+	return true
 }

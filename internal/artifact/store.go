@@ -14,12 +14,19 @@ import (
 	"golang.org/x/sync/singleflight"
 )
 
+// pinKey identifies a pin of an object. A build has several if several of its nodes produced the
+// content, since a reader looks in the group that its reference names. A pinFetched needs no group.
+type pinKey struct {
+	build uint64
+	group replicaGroup
+}
+
 // pin is one build's claim on an object.
 type pin struct {
-	build        uint64
-	kind         pinKind
-	isDurable    bool // this process has run fsync on a pinSynced record
-	isReplicated bool // the nodes of object.placement have confirmed the pin
+	pinKey
+	replication
+	kind      pinKind
+	isDurable bool // this process has run fsync on a pinSynced record
 }
 
 // storedCopy describes one file. A replacement has another storedCopy, so that a result obtained
@@ -33,25 +40,33 @@ type storedCopy struct {
 
 // object is what the node knows about one digest.
 type object struct {
-	size      int64
-	copy      *storedCopy // nil while the file is missing
-	pins      []pin       // oldest first
-	placement uint64      // the fingerprint of the nodes that repair last confirmed
+	size int64
+	copy *storedCopy // nil while the file is missing
+	pins []pin       // oldest first
 }
 
-func (o *object) findPin(build uint64) *pin {
+func (o *object) findPin(key pinKey) *pin {
 	for index := range slices.Backward(o.pins) {
-		if o.pins[index].build == build {
+		if o.pins[index].pinKey == key {
 			return &o.pins[index]
 		}
 	}
 	return nil
 }
 
-func (o *object) raisePin(build uint64, kind pinKind) *pin {
-	found := o.findPin(build)
+func (o *object) isPinnedBy(build uint64) bool {
+	for index := range slices.Backward(o.pins) {
+		if o.pins[index].build == build {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *object) raisePin(key pinKey, kind pinKind) *pin {
+	found := o.findPin(key)
 	if found == nil {
-		o.pins = append(o.pins, pin{build: build})
+		o.pins = append(o.pins, pin{pinKey: key})
 		found = &o.pins[len(o.pins)-1]
 	}
 	found.kind = max(found.kind, kind)
@@ -106,7 +121,7 @@ func (s *store) loadPins() error {
 			return err
 		}
 		for _, record := range records {
-			s.ensureObjectLocked(record.id).raisePin(build, record.kind)
+			s.ensureObjectLocked(record.id).raisePin(pinKey{build, record.group}, record.kind)
 		}
 	}
 	return nil
@@ -209,33 +224,33 @@ func (s *store) findCopy(id contentID) (stored *storedCopy) {
 	return stored
 }
 
-// pinCopy pins an existing copy for build, without fsync. It returns errAbsent if there is none.
-func (s *store) pinCopy(id contentID, build uint64, kind pinKind) error {
+// pinCopy pins an existing copy, without fsync. It returns errAbsent if there is none.
+func (s *store) pinCopy(id contentID, key pinKey, kind pinKind) error {
 	err := errAbsent
 	s.visitObject(id.digest, func(o *object) {
 		if o.size == id.size && o.copy != nil {
-			err = s.addPinLocked(id, o, build, kind)
+			err = s.addPinLocked(id, o, key, kind)
 		}
 	})
 	return err
 }
 
-func (s *store) addPinLocked(id contentID, o *object, build uint64, kind pinKind) error {
-	if existing := o.findPin(build); existing != nil && existing.kind >= kind {
+func (s *store) addPinLocked(id contentID, o *object, key pinKey, kind pinKind) error {
+	if existing := o.findPin(key); existing != nil && existing.kind >= kind || kind == pinFetched && o.isPinnedBy(key.build) {
 		return nil
 	}
-	if err := s.getPinLog(build).appendRecords(pinRecord{id, kind}); err != nil {
+	if err := s.getPinLog(key.build).appendRecords(pinRecord{id, key.group, kind}); err != nil {
 		return err
 	}
-	o.raisePin(build, kind)
+	o.raisePin(key, kind)
 	if kind >= pinProduced {
 		s.markChanged(id.digest)
 	}
 	return nil
 }
 
-// writeCopy stores and pins content. If expected is not nil, other content is refused.
-func (s *store) writeCopy(content io.Reader, expected *contentID, build uint64, kind pinKind) (contentID, error) {
+// writeCopy stores and pins content. accept returns the key of the pin, or refuses the content.
+func (s *store) writeCopy(content io.Reader, kind pinKind, accept func(contentID) (pinKey, error)) (contentID, error) {
 	temporary, err := s.disk.createTemporary(io.Discard)
 	if err != nil {
 		return contentID{}, err
@@ -245,17 +260,22 @@ func (s *store) writeCopy(content io.Reader, expected *contentID, build uint64, 
 		return contentID{}, err
 	}
 	id := temporary.getID()
-	if expected != nil {
-		if err := expected.checkMatch(id); err != nil {
-			return contentID{}, err
-		}
+	key, err := accept(id)
+	if err != nil {
+		return contentID{}, err
 	}
-	return id, s.commitCopy(temporary, nil, build, kind)
+	return id, s.commitCopy(temporary, nil, key, kind)
+}
+
+// receiveCopy is writeCopy for content that must match expected.
+func (s *store) receiveCopy(content io.Reader, expected contentID, build uint64, kind pinKind) error {
+	_, err := s.writeCopy(content, kind, func(id contentID) (pinKey, error) { return pinKey{build: build}, expected.checkMatch(id) })
+	return err
 }
 
 // commitCopy names a complete temporary file by its digest and pins it. An intact existing copy
 // stays: it may be durable, which the new file is not. source is as in storedCopy.
-func (s *store) commitCopy(temporary *temporaryFile, source *member, build uint64, kind pinKind) error {
+func (s *store) commitCopy(temporary *temporaryFile, source *member, key pinKey, kind pinKind) error {
 	id := temporary.getID()
 	if err := s.readCopy(id, io.Discard); err != nil && !errors.Is(err, errAbsent) {
 		return err
@@ -275,7 +295,7 @@ func (s *store) commitCopy(temporary *temporaryFile, source *member, build uint6
 		}
 		o.size = id.size
 	}
-	if err := s.addPinLocked(id, o, build, kind); err != nil || o.copy != nil {
+	if err := s.addPinLocked(id, o, key, kind); err != nil || o.copy != nil {
 		return err
 	}
 	if err := temporary.renameFile(s.disk.getObjectPath(id.digest)); err != nil {

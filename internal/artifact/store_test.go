@@ -2,7 +2,6 @@ package artifact
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"allstop/internal/pb"
 )
 
 func TestFullDiskFailsWriteAndAllowsRewrite(t *testing.T) {
@@ -73,7 +70,7 @@ func FuzzDamagedPinRecordHidesNoOther(f *testing.F) {
 	f.Fuzz(func(t *testing.T, offset uint, mask byte, tail []byte) {
 		var records []pinRecord
 		for index := range 3 {
-			records = append(records, pinRecord{computeID(make([]byte, index)), pinKind(index + 1)})
+			records = append(records, pinRecord{computeID(make([]byte, index)), replicaGroup(index), pinKind(index + 1)})
 		}
 		encoded := encodePinRecords(records)
 		offset %= uint(len(encoded))
@@ -83,29 +80,4 @@ func FuzzDamagedPinRecordHidesNoOther(f *testing.F) {
 		require.LessOrEqual(t, len(decoded), 2+len(tail)/pinRecordSize)
 		require.Equal(t, slices.Delete(records, damagedIndex, damagedIndex+1), decoded[:2])
 	})
-}
-
-func TestPlacementIsBalancedStableAndSpansZones(t *testing.T) {
-	var nodes []*pb.NodeStatus
-	for index := range 30 {
-		record := &pb.NodeRecord{Peer: &pb.Peer{Name: fmt.Sprint("node-", index)}, Labels: map[string]string{"zone": fmt.Sprint(index % 2)}}
-		nodes = append(nodes, &pb.NodeStatus{Record: record})
-	}
-	view := newPoolView(nodes)
-	removed := view.members[0]
-	counts := map[*member]int{}
-	for seed := range 3000 {
-		name := computeID(fmt.Append(nil, seed)).digest
-		replicas := view.selectReplicas(name, (*member).acceptsReplicas)
-		require.NotEqual(t, replicas[0].zone, replicas[1].zone)
-		if !slices.Contains(replicas, removed) {
-			require.Equal(t, replicas, view.selectReplicas(name, func(m *member) bool { return m != removed }))
-		}
-		for _, m := range replicas {
-			counts[m]++
-		}
-	}
-	for _, m := range view.members {
-		require.InDelta(t, 300, counts[m], 75)
-	}
 }

@@ -21,6 +21,8 @@ const (
 	extraCopyDelay = 500 * time.Millisecond
 	// maxPendingCopyCount bounds the unanswered requests for one artifact.
 	maxPendingCopyCount = 5
+	// lingerDuration is how long the requests of a completed sync go on, so that repair need not repeat them.
+	lingerDuration = relayDelay / 2
 	// syncCacheSize bounds the entries of a syncCache.
 	syncCacheSize = 100_000
 )
@@ -67,8 +69,8 @@ func (t *syncTask) isSynced(view *poolView) bool {
 	return slices.ContainsFunc(confirmed, func(m *member) bool { return !view.shareDomain(m, confirmed[0]) })
 }
 
-// selectTarget returns the next node to ask, or nil. The node that has the content comes first,
-// and a node is useful only outside the failure domain that is already covered.
+// selectTarget returns the next node to ask, or nil. The node that has the content comes first, then
+// the placement. A node is useful only outside the failure domain that is already covered.
 func (t *syncTask) selectTarget(r *Remote, view *poolView) *member {
 	covered := t.listTargets(attemptConfirmed)
 	if pending := t.listTargets(attemptPending); len(covered) == 0 && len(pending) == 1 {
@@ -79,13 +81,19 @@ func (t *syncTask) selectTarget(r *Remote, view *poolView) *member {
 			!slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target.nameHash == m.nameHash })
 	}
 	isPreferred := func(m *member) bool { return isUseful(m) && r.isResponsive(m) }
-	if source := view.membersByName[t.replica.GetArtifact().GetNode()]; source != nil && isPreferred(source) {
+	hint := getHint(t.replica.GetArtifact())
+	if source := view.membersByName[hint.node]; source != nil && isPreferred(source) {
 		return source
 	}
-	if target := view.selectMember(t.name, isPreferred); target != nil {
+	group := view.resolveGroup(t.name, hint.group)
+	placement := view.selectReplicas(t.name, group, (*member).acceptsReplicas)
+	if index := slices.IndexFunc(placement, isPreferred); index >= 0 {
+		return placement[index]
+	}
+	if target := view.selectMember(group, isPreferred); target != nil {
 		return target
 	}
-	return view.selectMember(t.name, isUseful)
+	return view.selectMember(group, isUseful)
 }
 
 // persistOutcome is the answer of one node to a batch of attempts.
@@ -98,8 +106,9 @@ type persistOutcome struct {
 // syncReplicas returns once two failure domains hold each replica durably. It sends each node one
 // request at a time for all its replicas, and hedges to further nodes. The references are valid.
 func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactReplica) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	callContext, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
+	var linger time.Duration
+	defer func() { time.AfterFunc(linger, cancelCalls) }()
 	tasks := make([]*syncTask, len(replicas))
 	for index, replica := range replicas {
 		tasks[index] = &syncTask{replica: replica, name: digest(replica.GetArtifact().GetDigest()), goal: 2}
@@ -116,10 +125,11 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 	for hedgedGoal := replicaCount; ; {
 		view := r.getView()
 		if tasks = slices.DeleteFunc(tasks, func(t *syncTask) bool { return t.isSynced(view) }); len(tasks) == 0 {
+			linger = lingerDuration
 			syncDuration.Observe(time.Since(startTime).Seconds())
 			return nil
 		}
-		if err := r.startAttempts(ctx, view, tasks, outcomes); err != nil {
+		if err := r.startAttempts(callContext, view, tasks, outcomes); err != nil {
 			return err
 		}
 		select {
@@ -194,7 +204,7 @@ func (o persistOutcome) updateAttempts() error {
 	return nil
 }
 
-// persistOnNode makes a Persist call. The indexes of the response's failures are valid.
+// persistOnNode makes a Persist call, and records its confirmations for repair. The indexes of the response's failures are valid.
 func (r *Remote) persistOnNode(ctx context.Context, target *member, replicas []*pb.ArtifactReplica) (*pb.PersistResponse, error) {
 	if r.isSelf(target) {
 		return r.local.persistReplicas(ctx, replicas)
@@ -203,12 +213,22 @@ func (r *Remote) persistOnNode(ctx context.Context, target *member, replicas []*
 		func(ctx context.Context, client pb.ArtifactStoreServiceClient, forwardTo string) (*pb.PersistResponse, error) {
 			return client.Persist(ctx, &pb.PersistRequest{ForwardTo: forwardTo, Replicas: replicas})
 		})
+	if err != nil {
+		return nil, err
+	}
+	hasFailed := make([]bool, len(replicas))
 	for _, failure := range response.GetFailures() {
 		if int(failure.GetIndex()) >= len(replicas) {
 			return nil, fmt.Errorf("node %s reported replica %d of %d", target.GetName(), failure.GetIndex(), len(replicas))
 		}
+		hasFailed[failure.GetIndex()] = true
 	}
-	return response, err
+	for index, replica := range replicas {
+		if r.local != nil && !hasFailed[index] {
+			r.local.store.recordConfirmation(replica, target)
+		}
+	}
+	return response, nil
 }
 
 func estimatePersistTime(replicas []*pb.ArtifactReplica) time.Duration {
@@ -221,8 +241,8 @@ func estimatePersistTime(replicas []*pb.ArtifactReplica) time.Duration {
 }
 
 type syncKey struct {
-	build uint64
-	id    contentID
+	pin pinKey
+	id  contentID
 }
 
 // syncCache remembers completed syncs for as long as the pool view's fingerprint is unchanged,

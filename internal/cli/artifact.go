@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/pb"
 )
 
 func (app *application) newArtifactCommand() *cobra.Command {
@@ -24,7 +25,7 @@ after it has ended. FILE appears only once the content has been verified.`,
 			if err != nil || len(digest) != sha256.Size {
 				return newUsageError("invalid digest %q, expected %d hexadecimal digits", arguments[0], 2*sha256.Size)
 			}
-			return withExitCode(exitCluster, pool.DownloadArtifact(ctx, digest, outputPath, executable))
+			return withExitCode(exitCluster, pool.DownloadArtifact(ctx, &pb.ArtifactRef{Digest: digest, Executable: executable}, outputPath))
 		}),
 	}
 	get.Flags().StringVarP(&outputPath, "output", "o", "", "`FILE` to write")

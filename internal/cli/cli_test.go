@@ -52,11 +52,11 @@ func TestUsageErrorsExitWithTwo(t *testing.T) {
 	}
 }
 
-func writeDigest(_ context.Context, digest []byte, path string, _ bool) error {
-	if len(digest) == 0 {
+func writeDigest(_ context.Context, ref *pb.ArtifactRef, path string) error {
+	if len(ref.Digest) == 0 {
 		return errors.New("lost")
 	}
-	return os.WriteFile(path, digest, 0o644)
+	return os.WriteFile(path, ref.Digest, 0o644)
 }
 
 func TestOutputsStayInsideTheirDirectory(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 // concurrentDownloadCount hides the round trips of many small outputs.
 const concurrentDownloadCount = 16
 
-type downloadFunction = func(ctx context.Context, digest []byte, path string, executable bool) error
+type downloadFunction = func(ctx context.Context, ref *pb.ArtifactRef, path string) error
 
 func addOutputDirectoryFlag(command *cobra.Command, directory *string) {
 	command.Flags().StringVar(directory, "output-directory", "", "write the artifacts of a returned dict to `DIR`, under their keys")
@@ -78,7 +78,7 @@ func writeOutputs(ctx context.Context, download downloadFunction, outputs map[st
 	group.SetLimit(concurrentDownloadCount)
 	for index, key := range keys {
 		group.Go(func() error {
-			err := download(groupCtx, outputs[key].Digest, filepath.Join(stagingDirectory, strconv.Itoa(index)), outputs[key].Executable)
+			err := download(groupCtx, outputs[key], filepath.Join(stagingDirectory, strconv.Itoa(index)))
 			if err != nil {
 				return withExitCode(exitCluster, fmt.Errorf("download output %q: %w", key, err))
 			}

@@ -152,9 +152,9 @@ func selectNewLines(lines []*pb.LogLine, lineCounts map[uint32]uint64) []*pb.Log
 	return selected
 }
 
-// DownloadArtifact verifies the synced artifact with digest and atomically writes it to path.
-func (c *Client) DownloadArtifact(ctx context.Context, digest []byte, path string, executable bool) error {
+// DownloadArtifact verifies the synced artifact with the digest of ref and atomically writes it to path.
+func (c *Client) DownloadArtifact(ctx context.Context, ref *pb.ArtifactRef, path string) error {
 	return c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-		return artifact.DownloadFile(ctx, connection, digest, path, executable)
+		return artifact.DownloadFile(ctx, connection, ref, path)
 	})
 }

@@ -478,9 +478,12 @@ type ArtifactReplica struct {
 	// The builds to pin the artifact for.
 	Builds []uint64 `protobuf:"varint,2,rep,packed,name=builds,proto3" json:"builds,omitempty"`
 	// If absent, a node without a copy fetches one.
-	Content       []byte `protobuf:"bytes,3,opt,name=content,proto3,oneof" json:"content,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Content []byte `protobuf:"bytes,3,opt,name=content,proto3,oneof" json:"content,omitempty"`
+	// If not 0, the fingerprint of the nodes where the replicas belong. The sender is one of them, and
+	// repeats its requests until all have confirmed.
+	CommittedPlacement uint64 `protobuf:"fixed64,4,opt,name=committed_placement,json=committedPlacement,proto3" json:"committed_placement,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArtifactReplica) Reset() {
@@ -532,6 +535,13 @@ func (x *ArtifactReplica) GetContent() []byte {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *ArtifactReplica) GetCommittedPlacement() uint64 {
+	if x != nil {
+		return x.CommittedPlacement
+	}
+	return 0
 }
 
 type PersistResponse struct {
@@ -790,8 +800,10 @@ func (x *ReuseResponse) GetMissingIndexes() []uint32 {
 }
 
 type DownloadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// As in ArtifactRef. If it is wrong, all nodes are asked.
+	ReplicaGroup  uint64 `protobuf:"fixed64,2,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +845,13 @@ func (x *DownloadRequest) GetDigest() []byte {
 	return nil
 }
 
+func (x *DownloadRequest) GetReplicaGroup() uint64 {
+	if x != nil {
+		return x.ReplicaGroup
+	}
+	return 0
+}
+
 var File_allstop_v1_artifact_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_artifact_proto_rawDesc = "" +
@@ -872,11 +891,12 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0ePersistRequest\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18\x01 \x01(\tR\tforwardTo\x127\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\"\x89\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\"\xba\x01\n" +
 	"\x0fArtifactReplica\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x16\n" +
 	"\x06builds\x18\x02 \x03(\x04R\x06builds\x12\x1d\n" +
-	"\acontent\x18\x03 \x01(\fH\x00R\acontent\x88\x01\x01B\n" +
+	"\acontent\x18\x03 \x01(\fH\x00R\acontent\x88\x01\x01\x12/\n" +
+	"\x13committed_placement\x18\x04 \x01(\x06R\x12committedPlacementB\n" +
 	"\n" +
 	"\b_content\"I\n" +
 	"\x0fPersistResponse\x126\n" +
@@ -892,9 +912,10 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"8\n" +
 	"\rReuseResponse\x12'\n" +
-	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\")\n" +
+	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\"N\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest2\xa1\x02\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12#\n" +
+	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup2\xa1\x02\n" +
 	"\x14ArtifactStoreService\x12?\n" +
 	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12D\n" +
 	"\x04Read\x12\x1f.allstop.v1.ReadArtifactRequest\x1a\x19.allstop.v1.ArtifactChunk0\x01\x12>\n" +

@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -196,6 +197,7 @@ func (m *ArtifactReplica) CloneVT() *ArtifactReplica {
 	}
 	r := new(ArtifactReplica)
 	r.Artifact = m.Artifact.CloneVT()
+	r.CommittedPlacement = m.CommittedPlacement
 	if rhs := m.Builds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -331,6 +333,7 @@ func (m *DownloadRequest) CloneVT() *DownloadRequest {
 		return (*DownloadRequest)(nil)
 	}
 	r := new(DownloadRequest)
+	r.ReplicaGroup = m.ReplicaGroup
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -589,6 +592,9 @@ func (this *ArtifactReplica) EqualVT(that *ArtifactReplica) bool {
 	if p, q := this.Content, that.Content; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
 		return false
 	}
+	if this.CommittedPlacement != that.CommittedPlacement {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -747,6 +753,9 @@ func (this *DownloadRequest) EqualVT(that *DownloadRequest) bool {
 		return false
 	}
 	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
+	if this.ReplicaGroup != that.ReplicaGroup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1201,6 +1210,12 @@ func (m *ArtifactReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommittedPlacement != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommittedPlacement))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Content != nil {
 		i -= len(m.Content)
 		copy(dAtA[i:], m.Content)
@@ -1526,6 +1541,12 @@ func (m *DownloadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicaGroup != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplicaGroup))
+		i--
+		dAtA[i] = 0x11
+	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
 		copy(dAtA[i:], m.Digest)
@@ -1719,6 +1740,9 @@ func (m *ArtifactReplica) SizeVT() (n int) {
 		l = len(m.Content)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CommittedPlacement != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1823,6 +1847,9 @@ func (m *DownloadRequest) SizeVT() (n int) {
 	l = len(m.Digest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplicaGroup != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3039,6 +3066,16 @@ func (m *ArtifactReplica) UnmarshalVT(dAtA []byte) error {
 				m.Content = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedPlacement", wireType)
+			}
+			m.CommittedPlacement = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommittedPlacement = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3696,6 +3733,16 @@ func (m *DownloadRequest) UnmarshalVT(dAtA []byte) error {
 				m.Digest = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaGroup", wireType)
+			}
+			m.ReplicaGroup = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplicaGroup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

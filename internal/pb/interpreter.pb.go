@@ -436,7 +436,9 @@ type ArtifactRef struct {
 	// The thread whose shard holds the recipe. Absent for a workspace file.
 	Producer *ThreadRef `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The node that stored the first copy: a hint for readers.
-	Node          string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	// Selects the nodes that hold the replicas. If 0, the digest does.
+	ReplicaGroup  uint64 `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *ArtifactRef) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *ArtifactRef) GetReplicaGroup() uint64 {
+	if x != nil {
+		return x.ReplicaGroup
+	}
+	return 0
 }
 
 // Value is a copy of a Starlark value. Equal values have equal data.
@@ -2123,7 +2132,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"1\n" +
 	"\tThreadRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xa0\x01\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xc5\x01\n" +
 	"\vArtifactRef\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
@@ -2131,7 +2140,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"executable\x18\x03 \x01(\bR\n" +
 	"executable\x121\n" +
 	"\bproducer\x18\x04 \x01(\v2\x15.allstop.v1.ThreadRefR\bproducer\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\tR\x04node\"R\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\x12#\n" +
+	"\rreplica_group\x18\x06 \x01(\x06R\freplicaGroup\"R\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x125\n" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +

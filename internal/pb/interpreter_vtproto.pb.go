@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -168,6 +169,7 @@ func (m *ArtifactRef) CloneVT() *ArtifactRef {
 	r.Executable = m.Executable
 	r.Producer = m.Producer.CloneVT()
 	r.Node = m.Node
+	r.ReplicaGroup = m.ReplicaGroup
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1052,6 +1054,9 @@ func (this *ArtifactRef) EqualVT(that *ArtifactRef) bool {
 		return false
 	}
 	if this.Node != that.Node {
+		return false
+	}
+	if this.ReplicaGroup != that.ReplicaGroup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2548,6 +2553,12 @@ func (m *ArtifactRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplicaGroup != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplicaGroup))
+		i--
+		dAtA[i] = 0x31
 	}
 	if len(m.Node) > 0 {
 		i -= len(m.Node)
@@ -4288,6 +4299,9 @@ func (m *ArtifactRef) SizeVT() (n int) {
 	l = len(m.Node)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplicaGroup != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6039,6 +6053,16 @@ func (m *ArtifactRef) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Node = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaGroup", wireType)
+			}
+			m.ReplicaGroup = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplicaGroup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
