@@ -42,21 +42,15 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	if self == nil {
 		return
 	}
-	eligible := map[*member]bool{}
-	var fingerprint uint64
-	for _, m := range view.members {
-		if m.acceptsReplicas() && !r.excluded.containsMember(m) {
-			eligible[m] = true
-			fingerprint += computeFingerprint(m)
-		}
-	}
+	plan := repairPlan{view: view, self: self, requests: map[*member][]*pb.ArtifactReplica{}}
+	plan.excluded = slices.DeleteFunc(r.excluded.listMembers(view), func(m *member) bool { return !m.acceptsReplicas() })
+	fingerprint := view.fingerprint - computeFingerprint(plan.excluded...)
 	names := store.takeChanged()
 	if fingerprint != r.fingerprint {
 		r.fingerprint = fingerprint
 		store.visitObjects(func(name digest, _ *object) { names[name] = struct{}{} })
 	}
 
-	plan := repairPlan{view: view, self: self, eligible: eligible, requests: map[*member][]*pb.ArtifactReplica{}}
 	pendingCount := 0
 	for name := range names {
 		store.visitObject(name, func(o *object) {
@@ -66,7 +60,7 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 		})
 	}
 	pendingRepairs.Set(float64(pendingCount))
-	r.isDrained.Store(self.isDraining && pendingCount == 0 && len(eligible) >= 2)
+	r.isDrained.Store(self.isDraining && pendingCount == 0 && len(view.selectReplicas(digest{}, groupByDigest, plan.isEligible)) >= 2)
 
 	var group errgroup.Group
 	group.SetLimit(repairConcurrency)
@@ -88,8 +82,12 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 type repairPlan struct {
 	view     *poolView
 	self     *member
-	eligible map[*member]bool
+	excluded []*member
 	requests map[*member][]*pb.ArtifactReplica
+}
+
+func (plan *repairPlan) isEligible(m *member) bool {
+	return m.acceptsReplicas() && !slices.Contains(plan.excluded, m)
 }
 
 // addObject reports whether the object needs any request.
@@ -107,12 +105,12 @@ func (plan *repairPlan) addObject(name digest, o *object) (isPending bool) {
 		}
 		placement := placements[p.group]
 		if placement == nil {
-			placement = plan.view.selectReplicas(name, p.group, func(m *member) bool { return plan.eligible[m] })
+			placement = plan.view.selectReplicas(name, p.group, plan.isEligible)
 			placements[p.group] = placement
 		}
-		targets := p.listMissing(placement, self, plan.eligible[self])
+		targets := p.listMissing(placement, self, plan.isEligible(self))
 		// A damaged copy is restored even outside the placement, since a sync may have counted it.
-		if plan.eligible[self] && (o.copy == nil || !o.copy.isDurable || !p.isDurable) {
+		if plan.isEligible(self) && (o.copy == nil || !o.copy.isDurable || !p.isDurable) {
 			targets = append(targets, self)
 		}
 		for _, target := range targets {

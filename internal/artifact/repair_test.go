@@ -32,10 +32,7 @@ func TestRepairFollowsSuccessiveCrashes(t *testing.T) {
 // countPendingRepairs returns the number of objects for which a repair round would send a request.
 func (n *testNode) countPendingRepairs() (count int) {
 	view := n.remote.getView()
-	plan := repairPlan{view: view, self: view.membersByName[n.name], eligible: map[*member]bool{}, requests: map[*member][]*pb.ArtifactReplica{}}
-	for _, m := range view.members {
-		plan.eligible[m] = m.acceptsReplicas()
-	}
+	plan := repairPlan{view: view, self: view.membersByName[n.name], requests: map[*member][]*pb.ArtifactReplica{}}
 	n.store.visitObjects(func(name digest, o *object) {
 		if plan.addObject(name, o) {
 			count++

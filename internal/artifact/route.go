@@ -36,6 +36,15 @@ func (s *expiringSet) containsMember(m *member) bool {
 	return found && time.Now().Before(deadline.(time.Time))
 }
 
+func (s *expiringSet) listMembers(view *poolView) (members []*member) {
+	for name := range s.deadlines.Range {
+		if m := view.membersByName[name.(string)]; m != nil && s.containsMember(m) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
 // route leads to target, through relay unless that is nil.
 type route struct {
 	target, relay *member
