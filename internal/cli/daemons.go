@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"allstop/internal/controller"
 	"allstop/internal/limits"
 	"allstop/internal/node"
+	"allstop/internal/transport"
 )
 
 // defaultCommandUser runs the commands of an agent that runs as root.
@@ -105,6 +107,9 @@ func (app *application) newNodeCommand() *cobra.Command {
 			if config.Slots < 0 {
 				return newUsageError("--slots is %d, expected at least 1", config.Slots)
 			}
+			if config.PacketBudget < 0 {
+				return newUsageError("--packet-budget is %d, expected at least 1", config.PacketBudget)
+			}
 			if config.CommandUser == "" && os.Geteuid() == 0 {
 				config.CommandUser = defaultCommandUser
 			}
@@ -117,6 +122,8 @@ func (app *application) newNodeCommand() *cobra.Command {
 	flags.registerFlags(command, "the controllers, as `HOST:PORT,...`")
 	command.Flags().StringArrayVar(&labels, "label", nil, "`KEY=VALUE` for placement; repeatable; zone names the failure domain")
 	command.Flags().IntVar(&config.Slots, "slots", 0, "number `N` of CPU slots for commands (default the number of CPUs)")
+	command.Flags().IntVar(&config.PacketBudget, "packet-budget", 0,
+		fmt.Sprintf("`N` packets a second above which messages wait to share packets (default %d for each CPU)", transport.DefaultPacketBudget))
 	command.Flags().StringVar(&config.CommandUser, "command-user", "", "`USER` that runs commands if the agent runs as root; root gives them its keys (default "+defaultCommandUser+")")
 	addFreezerFlag(command, &config.Freezer, "auto")
 	return command

@@ -34,7 +34,7 @@ func (b *build) awaitBroadcast(function *uint32) {
 	if function == nil || g.phase != phaseCoalescing || !g.broadcast.deadline.IsZero() || b.program == nil {
 		return
 	}
-	g.broadcast.deadline = time.Now().Add(broadcastTimeout)
+	g.broadcast.deadline = time.Now().Add(broadcastTimeout + b.node.mesh.GetAggregationDelay())
 	for _, t := range b.threads {
 		if t.getEntry().Function == *function {
 			g.broadcast.receivers = append(g.broadcast.receivers, t)

@@ -26,7 +26,9 @@ func (t *thread) waitToSend(request *pb.SendRequest) bool {
 	})
 }
 
-func (h *shardHost) SendBatch(batch *pb.EnvelopeBatch) { h.routeBatch(batch, h.build.node.mesh.Send) }
+func (h *shardHost) SendBatch(batch *pb.EnvelopeBatch) {
+	h.routeBatch(batch, h.build.node.mesh.SendUnordered)
+}
 
 func (h *shardHost) SendBatchLazily(batch *pb.EnvelopeBatch) {
 	h.routeBatch(batch, h.build.node.mesh.SendLazily)

@@ -7,6 +7,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -42,9 +43,11 @@ type Config struct {
 	Controllers    []string
 	Labels         map[string]string
 	// Slots is the number of CPU slots for commands; the number of processors if 0.
-	Slots       int
-	Freezer     string
-	CommandUser string
+	Slots int
+	// PacketBudget is the packets a second above which the node aggregates messages; a default for each processor if 0.
+	PacketBudget int
+	Freezer      string
+	CommandUser  string
 }
 
 type node struct {
@@ -116,6 +119,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	})
 	n.mesh = transport.NewMesh(n.server, n.dialer, peer, n.listRelays)
 	defer n.mesh.Close()
+	n.mesh.SetPacketBudget(cmp.Or(config.PacketBudget, transport.DefaultPacketBudget*runtime.NumCPU()))
 	n.mesh.Handle(transport.ProtocolEnvelopes, n.handleBatch)
 	if n.logs, err = eventlog.NewService(filepath.Join(config.DataDirectory, "logs"), peer, n.mesh); err != nil {
 		return err
@@ -211,6 +215,7 @@ func (n *node) removeBuild(b *build) {
 func (n *node) handleViewChange() {
 	n.server.CloseRevoked()
 	n.dialer.CloseRevoked()
+	n.mesh.SetNodes(n.agent.ListNodes())
 	for _, b := range n.listBuilds() {
 		if n.agent.HasBuildEnded(b.id) {
 			go n.removeBuild(b)

@@ -20,7 +20,8 @@ const (
 	maxBatchSize              = 256 << 10
 )
 
-// peer is the progress of both links between this shard and another. The protocol is go-back-N.
+// peer is the progress of both links between this shard and another. The protocol is go-back-N,
+// but the receiver keeps what follows a gap, because batches take different paths.
 type peer struct {
 	// The envelopes up to released may be sent, and those up to transmitted have been.
 	released, transmitted uint64
@@ -31,6 +32,9 @@ type peer struct {
 
 	// inbox holds the envelopes that follow the accepted ones.
 	inbox []*pb.Envelope
+	// overtaking holds the batches that follow a gap, in order of sequence, and overtakingSize their size.
+	overtaking     []*pb.EnvelopeBatch
+	overtakingSize int
 	// acknowledgeable counts the envelopes whose acceptance is committed.
 	acknowledgeable    uint64
 	acknowledgementDue bool
@@ -88,18 +92,9 @@ func (s *Shard) newBatch(id uint32, envelopes []*pb.Envelope) *pb.EnvelopeBatch 
 // A closed shard only buffers the envelopes, so that its report stays true.
 func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) {
 	id := batch.FromShard
-	peer, link := s.getPeer(id), s.state.getLink(id)
-	nextSequence := link.Accepted + uint64(len(peer.inbox)) + 1
-	if len(batch.Envelopes) > 0 && batch.FirstSequence <= nextSequence {
-		repeatedCount := min(nextSequence-batch.FirstSequence, uint64(len(batch.Envelopes)))
-		if repeatedCount > 0 {
-			peer.acknowledgementDue, s.needsTick = true, true
-		}
-		wasEmpty := len(peer.inbox) == 0
-		peer.inbox = append(peer.inbox, batch.Envelopes[repeatedCount:]...)
-		if wasEmpty && len(peer.inbox) > 0 {
-			s.waitingPeers = append(s.waitingPeers, id)
-		}
+	peer := s.getPeer(id)
+	if len(batch.Envelopes) > 0 {
+		s.fillInbox(batch)
 	}
 	// Only a fenced owner is acknowledged more than it released: the rest was its successor's.
 	peer.receivedAcknowledgement = max(peer.receivedAcknowledgement, min(batch.Acknowledged, peer.released))

@@ -92,3 +92,20 @@ func TestWithdrawalIsImmediateAndCoversAnUncommittedPassiveState(t *testing.T) {
 	require.Len(t, host.events[1].Started, 1)
 	require.Nil(t, host.events[1].Passive)
 }
+
+func TestReorderedBatchesNeedNoRetransmission(t *testing.T) {
+	shard := newSimulation(1, map[string]int{}).owners[0].shard
+	shard.SetOpen(true)
+	for _, sequence := range []uint64{3, 5, 2, 3, 1, 4} {
+		message := &pb.ThreadMessage{From: &pb.ThreadRef{Id: 2, Shard: 1}, Sequence: sequence, Value: &pb.Value{}}
+		envelope := &pb.Envelope{Thread: MainThreadID, Kind: &pb.Envelope_Message{Message: message}}
+		shard.ReceiveBatch(&pb.EnvelopeBatch{FromShard: 1, FirstSequence: sequence, Envelopes: []*pb.Envelope{envelope}})
+	}
+	var sequences []uint64
+	for _, message := range shard.state.threads[MainThreadID].Mailbox {
+		sequences = append(sequences, message.Sequence)
+	}
+	require.Equal(t, []uint64{1, 2, 3, 4, 5}, sequences)
+	require.Empty(t, shard.peers[1].overtaking)
+	require.Zero(t, shard.peers[1].overtakingSize)
+}

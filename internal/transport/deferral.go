@@ -7,74 +7,88 @@ import (
 )
 
 // A packet costs a busy node far more than its bytes do, so frames that can wait share packets.
-// See journal/packets.md.
+// See journal/packets.md. The periods align the deadlines of all routes, so that one wake-up serves them.
 const (
 	// MaxLazyDelay bounds the time for which SendLazily holds a frame.
 	MaxLazyDelay = 2 * lazyPeriod
-	// lazyPeriod aligns the deadlines of all routes, so that one wake-up serves them.
-	lazyPeriod = 200 * time.Millisecond
+	lazyPeriod   = 6 * aggregationPeriod
+	// aggregationPeriod is below TCP's 40 ms for a delayed acknowledgement, which so needs no packet of its own.
+	aggregationPeriod = 32 * time.Millisecond
 	// maxPacingDelay bounds the time for which SendPaced waits for an answer that may never come.
-	maxPacingDelay  = 10 * time.Millisecond
-	maxDeferredSize = 32 << 10
+	maxPacingDelay        = 10 * time.Millisecond
+	congestedPacingPeriod = aggregationPeriod / 4
+	maxDeferredSize       = 32 << 10
 )
 
-// deferral holds the frames that wait for the next packet of a route. The route's mutex guards it.
+// urgency specifies how long a frame waits for others to share its packet. Any frame that leaves
+// takes all that wait along.
+type urgency uint8
+
+const (
+	urgencyPrompt urgency = iota
+	// urgencyPaced waits while an earlier such frame is unanswered.
+	urgencyPaced
+	// urgencyPeriodic, urgencyAggregated and urgencyLazy wait for the end of a period.
+	urgencyPeriodic
+	urgencyAggregated
+	urgencyLazy
+)
+
+// getDelay returns the longest wait of a frame that is sent at uptime.
+func (u urgency) getDelay(uptime time.Duration) time.Duration {
+	switch u {
+	case urgencyPaced:
+		return maxPacingDelay
+	case urgencyPeriodic:
+		return congestedPacingPeriod - uptime%congestedPacingPeriod
+	case urgencyAggregated:
+		return aggregationPeriod - uptime%aggregationPeriod
+	case urgencyLazy:
+		return MaxLazyDelay - uptime%lazyPeriod
+	default:
+		return 0
+	}
+}
+
+// deferral describes the frames that wait in the first link of a route. The route's mutex guards it.
 type deferral struct {
-	frames []queuedFrame
-	size   int
+	size int
 	// timer fires at deadline, which is zero while there are no frames.
 	timer    *time.Timer
 	deadline time.Time
-	// hasPacedFrame is set if frames has one from SendPaced.
+	// answerTimeout is when the echo of the frames is overdue once they have left; 0 if none is expected.
+	answerTimeout time.Duration
+	// hasPacedFrame is set if one of the frames has urgencyPaced.
 	hasPacedFrame bool
 	// pacedSequence is that of the last paced frame sent; 0 once the node has answered it.
 	pacedSequence uint64
 }
 
-// SendLazily is Send for a frame that needs no answer. The frame goes with the next one to the same
-// node, or after at most MaxLazyDelay.
-func (m *Mesh) SendLazily(to *pb.Peer, protocol Protocol, message Message) {
-	if !m.getRoute(to.Name).deferFrame(protocol, message, false) {
-		m.Send(to, protocol, message)
-	}
-}
-
 // SendPaced is Send for a frame that the node answers at once. While an earlier such frame is
 // unanswered, it waits for that answer together with all that follow: a group commit across callers.
+// A congested node commits at fixed intervals instead.
 func (m *Mesh) SendPaced(to *pb.Peer, protocol Protocol, message Message) {
-	if !m.getRoute(to.Name).deferFrame(protocol, message, true) {
-		m.Send(to, protocol, message)
+	urgency := urgencyPaced
+	if m.IsCongested() {
+		urgency = urgencyPeriodic
 	}
+	m.sendWithUrgency(to, protocol, message, urgency)
 }
 
-// deferFrame returns false, and does nothing, if the direct path is in doubt.
-func (r *route) deferFrame(protocol Protocol, message Message, isPaced bool) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.links) == 0 || r.monitor != nil {
-		return false
+// deferLocked notes a frame of size bytes that has been queued in the link, and flushes if it cannot wait.
+func (r *route) deferLocked(protocol Protocol, size int, urgency urgency) {
+	d := &r.deferral
+	d.size += size
+	d.hasPacedFrame = d.hasPacedFrame || urgency == urgencyPaced
+	if timeout := protocol.getAnswerTimeout(); urgency != urgencyLazy && (d.answerTimeout == 0 || timeout < d.answerTimeout) {
+		d.answerTimeout = timeout
 	}
-	d, frame := &r.deferral, meshFrame{protocol: protocol}
-	if isPaced {
-		r.recordDemandLocked(r.peer)
+	if urgency == urgencyPrompt || urgency == urgencyPaced && d.pacedSequence == 0 || d.size > maxDeferredSize {
+		r.flushLocked()
+		return
 	}
-	if isPaced && d.pacedSequence == 0 || d.size+message.SizeVT() > maxDeferredSize {
-		r.sendLocked(frame, message)
-		if isPaced {
-			d.pacedSequence = r.sentSequence
-		}
-		return true
-	}
-	payload, err := AppendMessage(nil, message)
-	if err != nil {
-		return false
-	}
-	d.frames, d.size = append(d.frames, queuedFrame{frame: frame, payload: payload}), d.size+len(payload)
-	d.hasPacedFrame = d.hasPacedFrame || isPaced
-	now, delay := time.Now(), maxPacingDelay
-	if !isPaced {
-		delay = MaxLazyDelay - now.Sub(r.mesh.startTime)%lazyPeriod
-	}
+	now := time.Now()
+	delay := urgency.getDelay(now.Sub(r.mesh.startTime))
 	if deadline := now.Add(delay); d.deadline.IsZero() || deadline.Before(d.deadline) {
 		if d.deadline = deadline; d.timer == nil {
 			d.timer = time.AfterFunc(delay, r.flushDeferred)
@@ -82,39 +96,37 @@ func (r *route) deferFrame(protocol Protocol, message Message, isPaced bool) boo
 			d.timer.Reset(delay)
 		}
 	}
-	return true
 }
 
 func (r *route) flushDeferred() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.flushDeferredLocked()
+	r.flushLocked()
 }
 
-// flushDeferredLocked writes the deferred frames, or drops them if the link has closed.
-func (r *route) flushDeferredLocked() {
+// flushLocked writes the queued frames. Those of a link that has closed are lost.
+func (r *route) flushLocked() {
 	d := &r.deferral
-	if len(d.frames) == 0 {
-		return
+	if !d.deadline.IsZero() {
+		d.timer.Stop()
 	}
-	d.timer.Stop()
 	if len(r.links) > 0 {
-		for _, deferred := range d.frames {
-			r.writeLocked(r.links[0], deferred.frame, deferred.payload)
-		}
+		r.links[0].flushFrames()
 		if d.hasPacedFrame {
 			d.pacedSequence = r.sentSequence
-			r.markLocked(tickInterval)
+		}
+		if d.answerTimeout != 0 {
+			r.markLocked(d.answerTimeout)
 		}
 	}
-	d.frames, d.size, d.deadline, d.hasPacedFrame = nil, 0, time.Time{}, false
+	d.size, d.deadline, d.answerTimeout, d.hasPacedFrame = 0, time.Time{}, 0, false
 }
 
 // recordEchoLocked releases the paced frames once the node has seen the earlier ones.
 func (r *route) recordEchoLocked(echo uint64) {
 	if d := &r.deferral; d.pacedSequence != 0 && d.pacedSequence <= echo && echo <= r.sentSequence {
 		if d.pacedSequence = 0; d.hasPacedFrame {
-			r.flushDeferredLocked()
+			r.flushLocked()
 		}
 	}
 }

@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"time"
+
+	"allstop/internal/pb"
 )
 
 // RawMessage lets external tests send arbitrary bytes.
@@ -52,4 +56,23 @@ func (m *Mesh) GetRouteState(name string) RouteState {
 		state.BufferedSize += link.getBacklogSize()
 	}
 	return state
+}
+
+// RecordPackets counts packets against the budget.
+func (m *Mesh) RecordPackets(packetCount int) {
+	m.congestion.recordPackets(time.Since(m.startTime), packetCount)
+}
+
+// NewCornerFinder returns a function that finds the first corner from selfName to a node, or nil.
+func NewCornerFinder(nodes []*pb.NodeStatus, selfName string) func(name string) *pb.Peer {
+	g := newGrid(nodes, selfName)
+	return func(name string) *pb.Peer {
+		corners := g.listCorners(name)
+		return cmp.Or(corners[:]...)
+	}
+}
+
+// NewCongestionMeter returns the recordPackets method of a new meter.
+func NewCongestionMeter(budget int) func(now time.Duration, packetCount int) bool {
+	return (&congestionMeter{budget: budget}).recordPackets
 }

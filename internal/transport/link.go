@@ -44,19 +44,22 @@ func (l *Link) GetPeer() identity.Identity {
 // Send encodes message and queues it as one frame. It never blocks, and does nothing on a closed
 // link. It closes the link if message exceeds MaxFrameSize or the backlog overflows.
 func (l *Link) Send(message Message) {
-	l.sendFrame(nil, message)
+	l.queueFrame(nil, message)
+	l.flushFrames()
 }
 
-func (l *Link) sendFrame(prefix []byte, message Message) {
+// queueFrame returns the size of the frame, which is written at the latest after flushFrames or Close.
+func (l *Link) queueFrame(prefix []byte, message Message) (frameSize int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.closeCause != nil {
-		return
+		return 0
 	}
 	if l.backlog == nil {
 		l.backlog = acquireBuffer()
 	}
 	var err error
+	start := len(*l.backlog)
 	*l.backlog, err = appendFrame(*l.backlog, prefix, message)
 	if size := len(*l.backlog); size > maxBacklogSize {
 		err = fmt.Errorf("backlog of %d bytes exceeds the limit of %d bytes", size, maxBacklogSize)
@@ -65,7 +68,19 @@ func (l *Link) sendFrame(prefix []byte, message Message) {
 		slog.Warn("closing link", "peer", l.GetPeer().Name, "error", err)
 		l.backlog = nil
 		l.closeLocked(err)
-	} else if !l.isWriting {
+		return 0
+	}
+	return len(*l.backlog) - start
+}
+
+func (l *Link) flushFrames() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.flushFramesLocked()
+}
+
+func (l *Link) flushFramesLocked() {
+	if l.backlog != nil && !l.isWriting {
 		l.isWriting = true
 		go l.writeBacklog()
 	}
@@ -127,7 +142,7 @@ func (l *Link) closeLocked(cause error) {
 		return
 	}
 	l.closeCause = cause
-	if !l.isWriting {
+	if l.flushFramesLocked(); !l.isWriting {
 		l.connection.Close()
 		return
 	}

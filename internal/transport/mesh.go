@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"allstop/internal/identity"
@@ -15,8 +16,10 @@ import (
 )
 
 const (
-	// maxEarlyDialCount bounds the concurrent dials of Connect, which must leave CPU for real traffic.
+	// The dials of Connect must leave CPU for real traffic. At most maxEarlyDialCount are in progress,
+	// or have started within earlyDialInterval.
 	maxEarlyDialCount = 2
+	earlyDialInterval = 50 * time.Millisecond
 	// earlyDialDelay is the time that Connect gives a node with a lower name to dial first.
 	earlyDialDelay = time.Second
 )
@@ -35,6 +38,8 @@ type Mesh struct {
 	ctx            context.Context
 	cancel         context.CancelFunc
 	startTime      time.Time
+	grid           atomic.Pointer[grid] // Nil in a small pool.
+	congestion     congestionMeter
 
 	mutex  sync.RWMutex
 	routes map[string]*route // By node name; never removed.
@@ -75,7 +80,11 @@ func (m *Mesh) Handle(protocol Protocol, handle func(from *pb.Peer, frame []byte
 // Send encodes message and queues it for the node with the name of to, whatever its incarnation.
 // It never blocks and never calls a handler. to must not be this node, nor be changed later.
 func (m *Mesh) Send(to *pb.Peer, protocol Protocol, message Message) {
-	if relay := m.getRoute(to.Name).sendOrGetRelay(to, protocol, message); relay != nil {
+	m.sendWithUrgency(to, protocol, message, urgencyPrompt)
+}
+
+func (m *Mesh) sendWithUrgency(to *pb.Peer, protocol Protocol, message Message, urgency urgency) {
+	if relay := m.getRoute(to.Name).sendOrGetRelay(to, protocol, message, urgency); relay != nil {
 		m.sendThroughRelay(relay, to, protocol, message)
 	}
 }
@@ -85,19 +94,22 @@ func (m *Mesh) sendThroughRelay(relay, to *pb.Peer, protocol Protocol, message M
 }
 
 // Connect dials to in the background, unless there is a link already. It never blocks.
-func (m *Mesh) Connect(to *pb.Peer) {
+func (m *Mesh) Connect(to *pb.Peer) { m.connectAfter(to, 0) }
+
+func (m *Mesh) connectAfter(to *pb.Peer, delay time.Duration) {
 	r := m.getRoute(to.Name)
 	if !r.beginEarlyDial(to) {
 		return
 	}
-	var delay time.Duration
 	if to.Name < m.self.Name {
-		delay = earlyDialDelay
+		delay += earlyDialDelay
 	}
 	time.AfterFunc(delay, func() {
 		m.earlyDialSlots <- struct{}{}
 		defer func() { <-m.earlyDialSlots }()
-		r.finishEarlyDial()
+		if nextDialTime := time.Now().Add(earlyDialInterval); r.finishEarlyDial() {
+			time.Sleep(time.Until(nextDialTime))
+		}
 	})
 }
 
@@ -202,7 +214,10 @@ func (m *Mesh) receiveRelayed(relay, origin *pb.Peer, protocol Protocol, payload
 }
 
 func (m *Mesh) deliverFrame(from *pb.Peer, protocol Protocol, payload []byte) {
-	if protocol < handlerCount && m.handlers[protocol] != nil {
+	switch {
+	case protocol == protocolToCorner || protocol == protocolFromCorner:
+		m.receiveForwarded(from, protocol, payload)
+	case protocol < handlerCount && m.handlers[protocol] != nil:
 		m.handlers[protocol](from, payload)
 	}
 }

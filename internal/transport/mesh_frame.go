@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -17,12 +18,23 @@ const (
 	ProtocolEnvelopes Protocol = iota
 	// ProtocolEventLog carries the replication of event logs.
 	ProtocolEventLog
+	// protocolToCorner and protocolFromCorner carry a pb.ForwardedFrame on its first and second leg.
+	protocolToCorner
+	protocolFromCorner
 	// protocolPing asks for a protocolPong over the same path. Neither has a payload.
 	protocolPing
 	protocolPong
 
-	handlerCount = protocolPing
+	handlerCount = protocolToCorner
 )
+
+// getAnswerTimeout returns when the echo of a frame is overdue. Envelopes are acknowledged lazily.
+func (p Protocol) getAnswerTimeout() time.Duration {
+	if p == ProtocolEnvelopes || p == protocolToCorner || p == protocolFromCorner {
+		return 2 * MaxLazyDelay
+	}
+	return tickInterval
+}
 
 // hop is the position of a link in the path of a frame.
 type hop uint8

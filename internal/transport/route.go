@@ -15,8 +15,6 @@ const (
 	maxQueueSize = 32 << 20
 	// maxSuspectBacklogSize bounds the retransmissions that accumulate in the link to a paused node.
 	maxSuspectBacklogSize = 1 << 20
-	// lazyAnswerTimeout is when the echo of an envelope is overdue. Its acknowledgement is sent lazily.
-	lazyAnswerTimeout = 2 * MaxLazyDelay
 )
 
 // route is the path to one node: a direct link, or a relay while the direct path is suspect.
@@ -42,7 +40,8 @@ type route struct {
 	markSequence     uint64 // Zero if no echo is awaited.
 	markDeadline     time.Time
 	deferral         deferral
-	monitor          *monitor // Nil unless the direct path is in doubt.
+	nextPacketTime   time.Duration // Since the start of the mesh; see recordUnorderedFrame.
+	monitor          *monitor      // Nil unless the direct path is in doubt.
 }
 
 type queuedFrame struct {
@@ -56,14 +55,17 @@ func newRoute(mesh *Mesh) *route {
 }
 
 // sendOrGetRelay sends message over the direct path, unless it returns a relay for the caller to use.
-func (r *route) sendOrGetRelay(to *pb.Peer, protocol Protocol, message Message) *pb.Peer {
+func (r *route) sendOrGetRelay(to *pb.Peer, protocol Protocol, message Message, urgency urgency) *pb.Peer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.recordDemandLocked(to)
+	// A lazy frame gets no answer, so it must not put a link in doubt whose last frame got none either.
+	if urgency != urgencyLazy || len(r.links) == 0 || r.monitor != nil {
+		r.recordDemandLocked(to)
+	}
 	if r.monitor != nil && r.monitor.relay != nil {
 		return r.monitor.relay
 	}
-	r.sendLocked(meshFrame{protocol: protocol}, message)
+	r.sendLocked(meshFrame{protocol: protocol}, message, urgency)
 	return nil
 }
 
@@ -71,7 +73,7 @@ func (r *route) sendDirect(to *pb.Peer, frame meshFrame, message Message) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.recordDemandLocked(to)
-	r.sendLocked(frame, message)
+	r.sendLocked(frame, message, urgencyPrompt)
 }
 
 func (r *route) recordDemandLocked(to *pb.Peer) {
@@ -83,21 +85,15 @@ func (r *route) recordDemandLocked(to *pb.Peer) {
 	}
 }
 
-func (r *route) sendLocked(frame meshFrame, message Message) {
+func (r *route) sendLocked(frame meshFrame, message Message, urgency urgency) {
 	if len(r.links) == 0 {
-		r.enqueueLocked(frame, message)
+		r.queueForDialLocked(frame, message)
 		return
 	}
 	if r.isSuspectLocked() && r.links[0].getBacklogSize() > maxSuspectBacklogSize {
 		return
 	}
-	r.flushDeferredLocked()
-	r.writeLocked(r.links[0], frame, message)
-	if frame.protocol == ProtocolEnvelopes {
-		r.markLocked(lazyAnswerTimeout)
-	} else {
-		r.markLocked(tickInterval)
-	}
+	r.deferLocked(frame.protocol, r.queueLocked(r.links[0], frame, message), urgency)
 }
 
 // markLocked awaits the echo of the last frame for timeout, unless an earlier one is awaited.
@@ -107,14 +103,14 @@ func (r *route) markLocked(timeout time.Duration) {
 	}
 }
 
-func (r *route) writeLocked(link *Link, frame meshFrame, message Message) {
+func (r *route) queueLocked(link *Link, frame meshFrame, message Message) (frameSize int) {
 	r.sentSequence++
 	frame.sequence, frame.echo = r.sentSequence, r.receivedSequence
 	var header [meshHeaderSize]byte
-	link.sendFrame(frame.appendHeader(header[:0]), message)
+	return link.queueFrame(frame.appendHeader(header[:0]), message)
 }
 
-func (r *route) enqueueLocked(frame meshFrame, message Message) {
+func (r *route) queueForDialLocked(frame meshFrame, message Message) {
 	if r.queueSize >= maxQueueSize || r.mesh.ctx.Err() != nil {
 		return
 	}
@@ -143,7 +139,8 @@ func (r *route) recordArrival(link *Link, frame *meshFrame) {
 	}
 	r.recordEchoLocked(frame.echo)
 	if frame.hop == hopDirect && frame.protocol == protocolPing {
-		r.writeLocked(link, meshFrame{protocol: protocolPong}, rawMessage(nil))
+		r.queueLocked(link, meshFrame{protocol: protocolPong}, rawMessage(nil))
+		link.flushFrames()
 	}
 }
 
@@ -151,6 +148,12 @@ func (r *route) hasWorkingLink() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return len(r.links) > 0 && !r.isSuspectLocked()
+}
+
+func (r *route) isSuspect() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isSuspectLocked()
 }
 
 // beginEarlyDial reports whether the caller must call finishEarlyDial.
@@ -164,16 +167,18 @@ func (r *route) beginEarlyDial(to *pb.Peer) bool {
 	return true
 }
 
-// finishEarlyDial dials, unless a link or a dial has appeared since beginEarlyDial.
-func (r *route) finishEarlyDial() {
+// finishEarlyDial dials and returns true, unless a link, a dial or congestion has appeared since beginEarlyDial.
+func (r *route) finishEarlyDial() bool {
+	isCongested := r.mesh.IsCongested()
 	r.mutex.Lock()
 	r.isEarlyDialDue = false
-	to, isNeeded := r.peer, len(r.links) == 0 && !r.isDialing
+	to, isNeeded := r.peer, len(r.links) == 0 && !r.isDialing && !isCongested
 	r.isDialing = r.isDialing || isNeeded
 	r.mutex.Unlock()
 	if isNeeded {
 		r.dialLink(to)
 	}
+	return isNeeded
 }
 
 // dialLink makes one attempt. The caller has set isDialing.
@@ -209,7 +214,7 @@ func (r *route) addLink(link *Link, peer *pb.Peer) {
 	if len(r.links) == 1 {
 		r.confirmDirectPathLocked()
 		for _, queued := range r.takeQueueLocked() {
-			r.sendLocked(queued.frame, queued.payload)
+			r.sendLocked(queued.frame, queued.payload, urgencyPrompt)
 		}
 	}
 }
