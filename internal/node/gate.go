@@ -24,8 +24,9 @@ const (
 type gate struct {
 	participant *epoch.Participant
 	phase       phase
-	// phaseDeadline ends phaseCoalescing and phaseDraining.
-	phaseDeadline time.Time
+	// phaseDeadline ends phaseCoalescing, and each tick of phaseDraining.
+	phaseDeadline       time.Time
+	remainingDrainTicks int
 	// broadcast may extend phaseCoalescing.
 	broadcast broadcast
 	// timer fires at timerDeadline, only to make build.unlock call advanceStop.
@@ -35,7 +36,7 @@ type gate struct {
 	halted chan struct{}
 
 	// activeCount counts the threads that are not at a safe point, and freshCount those of them
-	// that have not had an interpreter time slice since they were woken.
+	// that have not had a whole interpreter time slice since they were woken.
 	activeCount, freshCount int
 	// deferred lists the threads to signal when the gate opens.
 	deferred []*thread

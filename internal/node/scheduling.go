@@ -92,7 +92,7 @@ func (t *thread) deferSignal() {
 
 func (t *thread) markActive() {
 	g := &t.build.gate
-	t.status = statusActive
+	t.status, t.hasWholeSlice = statusActive, false
 	g.activeCount++
 	t.setFresh(g.admitsEnvelopes())
 }
@@ -248,8 +248,11 @@ func (t *thread) releaseSlot() {
 func (t *thread) Yield() {
 	t.build.mu.Lock()
 	defer t.build.unlock()
-	t.wokenByPeer = false
-	t.setFresh(false)
+	if t.hasWholeSlice {
+		t.wokenByPeer = false
+		t.setFresh(false)
+	}
+	defer func() { t.hasWholeSlice = true }()
 	t.releaseSlot()
 	if t.replay.offset < t.replay.end && !t.recovering && !t.isInterrupted() {
 		// A restarted thread on its way to its checkpoint has a stack from its past, which a stop must

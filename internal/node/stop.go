@@ -15,12 +15,14 @@ import (
 const (
 	// coalescingWindow is how far the build clock runs on after a hit, so that concurrent hits land in its epoch.
 	coalescingWindow = 2 * time.Millisecond
-	// minCoalescingWindow applies to a node that is notified of the hit late, or whose clock is ahead.
+	// minCoalescingWindow applies to a node whose clock is past the window while threads are running.
 	minCoalescingWindow = time.Millisecond
 	// broadcastTimeout bounds the extension of the window for the other receivers of a broadcast.
 	broadcastTimeout = 50 * time.Millisecond
-	// drainTimeout bounds the wait for threads that were woken in the window to get their turn.
-	drainTimeout = 50 * time.Millisecond
+	// The threads that were woken in the window have drainTickCount ticks to get their turn. A stall
+	// of the process counts as one tick, since no thread has run in it.
+	drainTickInterval = 5 * time.Millisecond
+	drainTickCount    = 10
 	// logCommitTimeout bounds the wait for log lines from before the cut to be committed.
 	logCommitTimeout = 30 * time.Millisecond
 	// reportTimeout is when a node reports what has stopped, and names the rest as unconfirmed.
@@ -131,7 +133,10 @@ func (b *build) moveGate(directive *pb.Directive, stepper *thread) {
 		case g.phase == phaseOpen && directive.Coalesce:
 			b.clock.advanceTo(directive.ClockNs)
 			remaining := time.Duration(directive.ClockNs-b.clock.readNs()) + coalescingWindow
-			b.beginCoalescing(max(remaining, minCoalescingWindow))
+			if g.activeCount > g.freshCount {
+				remaining = max(remaining, minCoalescingWindow)
+			}
+			b.beginCoalescing(remaining)
 		case g.phase == phaseOpen || g.phase == phaseStepping:
 			b.setPhase(phaseClosed)
 		}
@@ -159,10 +164,14 @@ func (b *build) advanceStop() {
 			return
 		}
 		b.clock.fireAlarms()
-		g.phaseDeadline = now.Add(drainTimeout)
+		g.remainingDrainTicks = drainTickCount + 1
 		b.setPhase(phaseDraining)
 	}
-	if g.phase == phaseDraining && (g.freshCount == 0 || !now.Before(g.phaseDeadline)) {
+	if g.phase == phaseDraining && !now.Before(g.phaseDeadline) {
+		g.phaseDeadline = now.Add(drainTickInterval)
+		g.remainingDrainTicks--
+	}
+	if g.phase == phaseDraining && (g.freshCount == 0 || g.remainingDrainTicks == 0) {
 		b.setPhase(phaseClosed)
 	}
 	if g.phase != phaseClosed {

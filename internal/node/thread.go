@@ -35,6 +35,9 @@ type thread struct {
 	blocked, needsBuild bool
 	// wokenByPeer is set during the time slice that follows a wait in receive_message or a join.
 	wokenByPeer bool
+	// hasWholeSlice is set from a yield to the next wait. The interpreter counts a wait towards its
+	// time slice, so it may yield immediately after one.
+	hasWholeSlice bool
 	// fresh, deferred and throttled record whether the thread is counted or listed under that name by its gate or shard host.
 	fresh, deferred, throttled bool
 	hasSlot                    bool
