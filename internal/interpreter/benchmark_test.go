@@ -125,6 +125,7 @@ func BenchmarkSafePoints(b *testing.B) {
 		"comprehension": "[x * x for x in data]",
 		"sorted":        "sorted(data)",
 		"set":           "set(data)",
+		"dict":          "{x: 0 for x in data}",
 		"repr":          "repr(data)",
 		"json_encode":   "json.encode(data)",
 		"json_decode":   "json.decode(text)",

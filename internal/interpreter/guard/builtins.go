@@ -87,8 +87,11 @@ func checkHashTableConstructor(m *Meter, arguments starlark.Tuple, _ []starlark.
 	if len(arguments) == 0 {
 		return nil
 	}
-	arguments[0] = m.wrapKeys(arguments[0])
-	return m.reserveMemory(multiplySizes(starlark.Len(arguments[0]), value.EntrySize))
+	keyCount := starlark.Len(arguments[0])
+	if err := m.reserveMemory(multiplySizes(keyCount, value.EntrySize)); err != nil {
+		return err
+	}
+	return m.prepareKeys(arguments[:1], 0, keyCount)
 }
 
 func checkZip(m *Meter, arguments starlark.Tuple, _ []starlark.Tuple) error {
@@ -168,7 +171,7 @@ func sortElements(thread *starlark.Thread, builtin *starlark.Builtin, arguments 
 	for index, element := range elements {
 		sortKey, err := m.computeKey(key, element)
 		if err == nil && key != nil {
-			err = m.memory.addElement(sortKey)
+			err = m.memory.addElements(sortKey)
 		}
 		if err == nil {
 			err = m.ChargeBytes(stepSize)

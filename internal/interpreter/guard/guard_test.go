@@ -63,7 +63,7 @@ var operands = []string{
 }
 
 func TestOperatorsBehaveAsWithoutHooks(t *testing.T) {
-	statements := []string{"r = x[y]", "x[y] = 1", "r = {x: y}", "(a, b), r = x, y", "r = [a for a, b in [x, y]]"}
+	statements := []string{"r = x[y]", "x[y] = 1", "r = {x: y}", "r = {a: y for a in [x, y, x]}", "(a, b), r = x, y", "r = [a for a, b in [x, y]]"}
 	for _, operator := range strings.Fields("+ - * % | & ^ in == != < <= > >=") {
 		statements = append(statements, "r = x "+operator+" y")
 	}
@@ -107,6 +107,7 @@ func TestExpressionsBehaveAsWithoutHooks(t *testing.T) {
 		"sorted([(i * 7 % 10, i) for i in range(100)], key = lambda p: p[0], reverse = True)",
 		"max([1, -3, 2], key = abs), min(1, -3, 2, key = lambda x: x * x)",
 		"{k + k: [k * n for n in range(3) if n] for k in 'ab'.elems()}",
+		"{str({j: k for j in range(k)}): (lambda: {n: k for n in [1]})() for k in [2, 0, 2]}",
 		"(lambda a, b = [1] + [2], *c, **d: (a + b, c, d))([0], *[[3], 4], **{'e': 5})",
 		"'abcdef'[1 + 1:-1][::-1], struct(index = 3).index, type([].append), str([].append)",
 	} {
@@ -127,6 +128,19 @@ func TestLongOperationsBehaveAsWithoutHooks(t *testing.T) {
 		"json.decode(json.encode(elements))", "json.decode(text, 7)", "json.decode(text)",
 	} {
 		requireSameBehavior(t, "text, elements = 'é€\\\"𝄞a' * 200001, [1, 'b', None] * 50001\ndef main(): return "+expression)
+	}
+}
+
+func TestInsertionsThatRehashBehaveAsWithoutHooks(t *testing.T) {
+	for _, statement := range []string{
+		"d[-1] = 1", "d[0] += 1", "d[-1] += 1", "d[[]] = 1", "for k in d: d[-1] = 1", "r = d.setdefault(-1, 2)",
+		"d.update([(0, 1), (-1, 1)], a = 2)", "d.update([(-1, 1), 2])", "d |= {-1: 1}", "r = dict(d.items() + [(-1, 1)])",
+		"s.add(-1)", "s.add([])", "s.update([-1], 'ab'.codepoints())", "r = set(list(s) + [[]])", "r = s.union(range(-5, 5))",
+		"r = s.difference([1]), s.intersection(range(5, 60000)), s.issubset(range(60000)), s.symmetric_difference([1, -1])",
+	} {
+		requireSameBehavior(t, fmt.Sprintf(
+			"full = {k: 0 for k in range(%d)}\ndef main():\n  d, s, r = dict(full), set(full), {k: 0 for k in range(len(full) + 1)}\n  %s\n  return d, s, r",
+			firstLongRehashLength, statement))
 	}
 }
 

@@ -55,7 +55,7 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 	case "method":
 		return wrapMethod(v), nil
 	case "target":
-		return v, m.checkInsertion(v, 1)
+		return m.wrapTarget(v), m.checkInsertion(v, 1)
 	case "sliced":
 		return m.wrapSliceable(v), nil
 	case "allocated":
@@ -66,10 +66,15 @@ func (o *operand) Attr(hook string) (starlark.Value, error) {
 		m.memory.beginComprehension()
 		return v, nil
 	case "element":
-		return v, m.memory.addElement(v)
+		return v, m.memory.addElements(v)
 	case "end":
 		m.memory.endComprehension()
 		return v, nil
+	case "begin_dict":
+		m.beginDictComprehension()
+		return v, nil
+	case "end_dict":
+		return m.endDictComprehension(), nil
 	}
 	o.hook = hook
 	return o, nil
@@ -120,6 +125,8 @@ func (o *operand) Binary(_ syntax.Token, left starlark.Value, _ starlark.Side) (
 		return m.compareOperands(syntax.GT, left, right)
 	case "ge":
 		return m.compareOperands(syntax.GE, left, right)
+	case "entry":
+		return starlark.False, m.addComprehensionEntry(left, right)
 	case "unpack":
 		depth, _ := left.(starlark.Int).Int64()
 		return m.protectFromUnpacking(right, int(depth))

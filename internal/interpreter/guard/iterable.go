@@ -25,6 +25,15 @@ func (i meteredIterable) Iterate() starlark.Iterator {
 	return &meteredIterator{Iterator: i.Iterable.Iterate(), iterable: i}
 }
 
+// checkAllElements runs the checks of a whole iteration.
+func (i meteredIterable) checkAllElements() error {
+	iterator := i.Iterate()
+	defer iterator.Done()
+	for element := new(starlark.Value); iterator.Next(element); {
+	}
+	return i.meter.err
+}
+
 type meteredIterator struct {
 	starlark.Iterator
 	iterable meteredIterable

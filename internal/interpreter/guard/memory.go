@@ -40,12 +40,14 @@ type memoryAudit struct {
 	// elements are those of the unfinished comprehensions, each of which begins at one of starts.
 	elements []starlark.Value
 	starts   []int
+	// dicts holds the results of the unfinished dict comprehensions, innermost last.
+	dicts []*starlark.Dict
 }
 
 func (a *memoryAudit) beginComprehension() { a.starts = append(a.starts, len(a.elements)) }
 
-func (a *memoryAudit) addElement(v starlark.Value) error {
-	a.elements = append(a.elements, v)
+func (a *memoryAudit) addElements(elements ...starlark.Value) error {
+	a.elements = append(a.elements, elements...)
 	return checkObjectSize((len(a.elements) - a.starts[len(a.starts)-1]) * value.ElementSize)
 }
 
@@ -111,7 +113,7 @@ func (m *Meter) auditMemory() error {
 // ReleaseMemory drops the values of an execution that has ended. If they exceeded a limit, it
 // returns their memory to the operating system, which an idle process would take minutes to do.
 func (m *Meter) ReleaseMemory() {
-	m.retainedFrames, m.memory.elements, m.operand.value = nil, nil, nil
+	m.retainedFrames, m.memory.elements, m.memory.dicts, m.operand.value = nil, nil, nil, nil
 	if m.memory.isExceeded {
 		go debug.FreeOSMemory()
 	}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
+	"sync/atomic"
 
 	"go.starlark.net/starlark"
 
@@ -64,6 +65,8 @@ type Meter struct {
 	operationStart uint64 // getWorkSize at the last beginOperation
 	// operationDone is nil, or is closed at the end of the last long operation.
 	operationDone chan struct{}
+	// isOperationAbandoned is set once the execution no longer waits for that operation.
+	isOperationAbandoned atomic.Bool
 	// onInstruction is nil, or is called before every instruction.
 	onInstruction  func() error
 	memory         memoryAudit

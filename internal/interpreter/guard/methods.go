@@ -107,7 +107,10 @@ func (m *Meter) checkHashTableMethod(table starlark.Value, name string, argument
 			return err
 		}
 		if name == "add" || name == "setdefault" {
-			return m.checkInsertion(table, 1)
+			if err := m.checkInsertion(table, 1); err != nil {
+				return err
+			}
+			return m.chargeRehash(table, getArgument(arguments, 0))
 		}
 		return m.checkMutation(table)
 	}
@@ -115,17 +118,26 @@ func (m *Meter) checkHashTableMethod(table starlark.Value, name string, argument
 		return fmt.Errorf("%s: got 0 arguments, want 1", name)
 	}
 	addedCount := 0
-	for index, argument := range arguments {
+	for _, argument := range arguments {
 		addedCount += min(max(starlark.Len(argument), 0), maximumLength)
-		arguments[index] = m.wrapKeys(argument)
 	}
+	var err error
 	switch name {
 	case "update":
-		return m.checkInsertion(table, addedCount)
+		err = m.checkInsertion(table, addedCount)
 	case "union", "symmetric_difference":
-		return m.reserveMemory(value.GetShallowSize(table) + addedCount*value.EntrySize)
+		err = m.reserveMemory(value.GetShallowSize(table) + addedCount*value.EntrySize)
+	default:
+		err = m.ChargeBytes(value.GetShallowSize(table))
 	}
-	return m.ChargeBytes(value.GetShallowSize(table))
+	if err != nil {
+		return err
+	}
+	if name == "update" {
+		return m.prepareKeys(arguments, starlark.Len(table), addedCount)
+	}
+	// The other methods that take keys fill a new table, at most with those of both operands.
+	return m.prepareKeys(arguments, 0, starlark.Len(table)+addedCount)
 }
 
 func (m *Meter) checkStringMethod(text, name string, arguments starlark.Tuple, keywords []starlark.Tuple) error {

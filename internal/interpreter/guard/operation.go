@@ -113,6 +113,7 @@ func (m *Meter) runLongOperation(operation func() (starlark.Value, error)) (star
 			return result, operationErr
 		case <-ticker.C:
 			if err := m.observer.Poll(); err != nil {
+				m.isOperationAbandoned.Store(true)
 				return nil, err
 			}
 		}

@@ -228,6 +228,10 @@ func isNumber(literal *syntax.Literal) bool {
 // rewriteComprehension reports the elements to the Meter, because the interpreter keeps the
 // unfinished result on its operand stack, where no audit can see it.
 func (r rewriter) rewriteComprehension(e *syntax.Comprehension) syntax.Expr {
+	beginHook, endHook := "begin", "end"
+	if e.Curly {
+		beginHook, endHook = "begin_dict", "end_dict"
+	}
 	for index, clause := range e.Clauses {
 		switch c := clause.(type) {
 		case *syntax.IfClause:
@@ -235,15 +239,18 @@ func (r rewriter) rewriteComprehension(e *syntax.Comprehension) syntax.Expr {
 		case *syntax.ForClause:
 			c.X = r.guardUnpacking(r.rewriteExpression(c.X), r.rewriteTarget(c.Vars), 1, c.For)
 			if index == 0 {
-				c.X = r.newHook("begin", c.X, c.For)
+				c.X = r.newHook(beginHook, c.X, c.For)
 			}
 		}
 	}
 	e.Body = r.rewriteExpression(e.Body)
 	if entry, isEntry := e.Body.(*syntax.DictEntry); isEntry {
-		entry.Key, entry.Value = r.newHook("element", entry.Key, entry.Colon), r.newHook("element", entry.Value, entry.Colon)
+		// A last condition stores the entry and is false, so the interpreter's own result stays an empty list.
+		store := &syntax.BinaryExpr{X: entry.Key, Op: syntax.CIRCUMFLEX, OpPos: entry.Colon, Y: r.newHook("entry", entry.Value, entry.Colon)}
+		e.Clauses = append(e.Clauses, &syntax.IfClause{If: entry.Colon, Cond: store})
+		e.Curly, e.Body = false, &syntax.Literal{Token: syntax.INT, Value: int64(0)}
 	} else {
 		e.Body = r.newHook("element", e.Body, r.noPosition)
 	}
-	return r.newHook("end", e, e.Lbrack)
+	return r.newHook(endHook, e, e.Lbrack)
 }

@@ -1,0 +1,56 @@
+package interpreter
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// isRehashing reports whether some goroutine is inside the interpreter's rehash of a dict or set.
+func isRehashing() bool {
+	stacks := make([]byte, 1<<20)
+	return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("starlark.(*hashtable).grow"))
+}
+
+func TestThreadReachesSafePointsDuringARehash(t *testing.T) {
+	for name, statement := range map[string]string{
+		"assignment":    "for key in keys: table[key] = 0",
+		"setdefault":    "for key in keys: table.setdefault(key)",
+		"comprehension": "{key: 0 for key in keys}",
+		"update":        "for key in keys: table.update([(key, 0)])",
+		"add":           "table = set()\n    for key in keys: table.add(key)",
+		"constructor":   "set(keys)",
+		"union":         "set().union(keys)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			// Hashing a key takes long, so the last rehash spans many polls.
+			f := newFixture(t, "def main():\n    prefix, table = (0,) * 200, {}\n    keys = [(prefix, index) for index in range(110000)]\n    "+statement)
+			isObserved := false
+			f.onYield = func() {
+				if isObserved = isRehashing(); isObserved {
+					f.thread.Abort()
+				}
+			}
+			f.thread.Run()
+			f.thread.meter.WaitForOperation()
+			require.True(t, isObserved)
+		})
+	}
+}
+
+func TestAbortEndsTheInsertionOfCollidingKeys(t *testing.T) {
+	f := newFixture(t, "def main(): set(range(0, 4000000 << 32, 1 << 32))")
+	f.onYield = func() {
+		if isRehashing() {
+			f.thread.Abort()
+		}
+	}
+	require.True(t, f.thread.Run().Aborted)
+	require.Eventually(t, func() bool {
+		f.thread.meter.WaitForOperation()
+		return true
+	}, time.Minute, time.Millisecond)
+}
