@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"fmt"
+
+	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
@@ -21,10 +24,7 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 	case *pb.NodeFrame_Events:
 		c.applyEvents(node, kind.Events)
 	case *pb.NodeFrame_LeaseRequest:
-		c.updateMember(node, func(*member) {
-			c.leaseRequests = append(c.leaseRequests, leaseRequest{node: node, LeaseRequest: kind.LeaseRequest})
-			c.placementSignal.NotifyReceiver()
-		})
+		c.updateMember(node, func(*member) { c.admitLeaseRequestLocked(node, kind.LeaseRequest) })
 	case *pb.NodeFrame_SlotStatus:
 		c.updateMember(node, func(m *member) { c.applySlotStatusLocked(m, kind.SlotStatus) })
 	case *pb.NodeFrame_Spans:
@@ -44,6 +44,17 @@ func (c *Coordinator) HandleRelayedFrame(node string, frame *pb.NodeFrame) {
 	if c.router.AdmitAnswer(node, frame) {
 		c.HandleFrame(node, frame)
 	}
+}
+
+// admitLeaseRequestLocked queues request for the next placement round, or refuses it at the limit of live threads.
+func (c *Coordinator) admitLeaseRequestLocked(node string, request *pb.LeaseRequest) {
+	if liveCount := len(c.threads.locations); liveCount >= limits.LiveThreadCount {
+		refusal := fmt.Sprintf("the build has %d threads that have not ended; the limit is %d", liveCount, limits.LiveThreadCount)
+		c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: &pb.Lease{Id: request.Id, Refusal: refusal}}})
+		return
+	}
+	c.leaseRequests = append(c.leaseRequests, leaseRequest{node: node, LeaseRequest: request})
+	c.placementSignal.NotifyReceiver()
 }
 
 // updateMember calls update with the lock held, if node is a member.

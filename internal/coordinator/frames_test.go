@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
@@ -43,6 +44,35 @@ type emptyPool struct{ Pool }
 
 func (emptyPool) ListNodes() []*pb.NodeStatus           { return nil }
 func (emptyPool) SendFrame(string, *pb.ControllerFrame) {}
+
+// recordingPool keeps the frames that are sent.
+type recordingPool struct {
+	emptyPool
+	frames []*pb.ControllerFrame
+}
+
+func (p *recordingPool) SendFrame(_ string, frame *pb.ControllerFrame) {
+	p.frames = append(p.frames, frame)
+}
+
+func TestLeaseIsRefusedAtTheLimitOfLiveThreads(t *testing.T) {
+	pool := &recordingPool{}
+	c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1}, Pool: pool})
+	c.members["node-1"] = &member{}
+	request := &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: &pb.LeaseRequest{Id: 7, Count: 1}}}
+	for id := range uint32(limits.LiveThreadCount - 1) {
+		c.threads.placeThread(&pb.ThreadInfo{Id: id + 1}, 0)
+	}
+	c.HandleFrame("node-1", request)
+	require.Empty(t, pool.frames)
+
+	c.threads.placeThread(&pb.ThreadInfo{Id: limits.LiveThreadCount}, 0)
+	c.HandleFrame("node-1", request)
+	require.Len(t, c.leaseRequests, 1)
+	require.Len(t, pool.frames, 1)
+	require.EqualValues(t, 7, pool.frames[0].GetLease().Id)
+	require.Contains(t, pool.frames[0].GetLease().Refusal, "the limit is 500000")
+}
 
 func TestEventSequencesMayFallInANewSession(t *testing.T) {
 	c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1}, Pool: emptyPool{}})

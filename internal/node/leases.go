@@ -20,6 +20,8 @@ type lease struct {
 	// request is the outstanding one, or nil.
 	request *pb.LeaseRequest
 	waiters []*thread
+	// refused is the last answer that had a refusal, or nil.
+	refused *pb.Lease
 }
 
 type placement struct {
@@ -28,7 +30,7 @@ type placement struct {
 	err string
 }
 
-// placeChild gives a new thread its id and shard.
+// placeChild gives a new thread its id and shard, or fails the call if the coordinator refuses more threads.
 func (t *thread) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) bool {
 	b := t.build
 	key := shard.FormatLabels(request.Labels)
@@ -37,15 +39,21 @@ func (t *thread) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) bool 
 		l = &lease{nextSize: firstLeaseSize}
 		b.leases[key] = l
 	}
-	hasPlacement := func() bool {
-		if len(l.placements) == 0 {
-			l.waiters = append(l.waiters, t)
-			b.requestLease(l, request.Labels)
+	previouslyRefused := l.refused
+	hasAnswer := func() bool {
+		if len(l.placements) > 0 || l.refused != previouslyRefused {
+			return true
 		}
-		return len(l.placements) > 0
-	}
-	if !t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: hasPlacement}) {
+		l.waiters = append(l.waiters, t)
+		b.requestLease(l, request.Labels)
 		return false
+	}
+	if !t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: hasAnswer}) {
+		return false
+	}
+	if len(l.placements) == 0 {
+		call.Outcome = &pb.Outcome{Error: l.refused.Refusal}
+		return true
 	}
 	next := l.placements[0]
 	l.placements = l.placements[1:]
@@ -76,6 +84,9 @@ func (b *build) applyLease(granted *pb.Lease) {
 			continue
 		}
 		l.request = nil
+		if granted.Refusal != "" {
+			l.refused = granted
+		}
 		if granted.Error != "" {
 			l.placements = append(l.placements, placement{threadID: granted.FirstThreadId, err: granted.Error})
 		}

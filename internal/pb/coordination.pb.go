@@ -735,7 +735,9 @@ type Lease struct {
 	FirstThreadId uint32                 `protobuf:"varint,2,opt,name=first_thread_id,json=firstThreadId,proto3" json:"first_thread_id,omitempty"`
 	Shards        []uint32               `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// If set, there is one thread id and no shard, and the spawned thread fails with this error.
-	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// If set, there is no thread id, and each spawn_thread that waits for the lease fails with this error.
+	Refusal       string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +796,13 @@ func (x *Lease) GetShards() []uint32 {
 func (x *Lease) GetError() string {
 	if x != nil {
 		return x.Error
+	}
+	return ""
+}
+
+func (x *Lease) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
 	}
 	return ""
 }
@@ -1379,12 +1388,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x1a;\n" +
 	"\rSelectorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"m\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0ffirst_thread_id\x18\x02 \x01(\rR\rfirstThreadId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xe7\x01\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xe7\x01\n" +
 	"\n" +
 	"SlotStatus\x12\x1d\n" +
 	"\n" +

@@ -110,7 +110,7 @@ func TestLimitsOfWholeBuild(t *testing.T) {
 	}
 	p := startPool(t)
 	requireRefusal(t, p.runStatement("[join_thread(spawn_thread(write_log, 60 * MIB)) for _ in range(5)]"), exitBuildFailed, `has 26\d+ bytes; the limit is 268435456`)
-	requireRefusal(t, p.runStatement("[spawn_thread(wait_for_message) for _ in range(600000)]"), exitBuildFailed, `has 5\d+ threads.*limit is 500000`)
+	requireRefusal(t, p.runStatement("while True: spawn_thread(wait_for_message)"), exitBuildFailed, `spawn_thread: the build has 5\d+ threads.*limit is 500000`)
 }
 
 func TestControllersDoNotHoldLargeResults(t *testing.T) {
