@@ -1,4 +1,4 @@
-package e2e_test
+package recovery_test
 
 import (
 	"os"
@@ -8,11 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/test/e2e"
 	"allstop/test/harness"
 )
 
 // rewindProgram's threads each report progress after a command that is not deterministic, and use its output after a crash.
-const rewindProgram = waitForFileFunction + `
+const rewindProgram = e2e.WaitForFileFunction + `
 DIRECTORY = get_param("directory")
 def produce(script, inputs = {}):
     return run_command(["sh", "-c", script], inputs = inputs, outputs = ["out"]).outputs["out"]
@@ -62,9 +63,9 @@ func TestThreadGoesBackToACommandWhoseOutputIsLost(t *testing.T) {
 	dataDirectory := cluster.GetMember("node-3").DataDirectory
 	cluster.KillMember("node-3")
 	require.NoError(t, os.RemoveAll(dataDirectory))
-	createFile(t, filepath.Join(directory, "go"))
+	e2e.CreateFile(t, filepath.Join(directory, "go"))
 	cluster.Start()
-	requireResult(t, `[{"sync": 20, "derived": 20, "copied": 20, "read": 20, "input": 20, "checkpoint": 20, "send": 20, "spawn": 20,
+	e2e.RequireResult(t, `[{"sync": 20, "derived": 20, "copied": 20, "read": 20, "input": 20, "checkpoint": 20, "send": 20, "spawn": 20,
 		"return": 20, "shared": true}, 20, null]`,
 		cluster.WaitForBuild(build))
 	require.Equal(t, 10, strings.Count(cluster.Run("logs", build).RequireSuccess(t), "reported"))

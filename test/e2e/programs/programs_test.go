@@ -1,4 +1,4 @@
-package e2e_test
+package programs_test
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/test/e2e"
 	"allstop/test/harness"
 )
 
@@ -161,9 +162,9 @@ def main():
 		t.Run(c.name, func(t *testing.T) {
 			build := cluster.WithTest(t).RunProgram(c.source + "\n")
 			if c.expectedErrors != nil {
-				requireFailure(t, build, c.expectedErrors...)
+				e2e.RequireFailure(t, build, c.expectedErrors...)
 			} else {
-				requireResult(t, c.expectedResult, build)
+				e2e.RequireResult(t, c.expectedResult, build)
 			}
 		})
 	}
@@ -191,7 +192,7 @@ def main():
         send_message(thread, 100)
     return [join_thread(thread) for thread in threads]
 `, "directory="+directory)
-	requireResult(t, "[100,101,102,103,104,105,106,107,108,109,110,111]", build)
+	e2e.RequireResult(t, "[100,101,102,103,104,105,106,107,108,109,110,111]", build)
 	log := cluster.Run("logs", build.Build).RequireSuccess(t)
 	for index := 4; index < 12; index++ {
 		before, after := fmt.Sprintf("before %d\n", index), fmt.Sprintf("after %d\n", index)
@@ -202,7 +203,7 @@ def main():
 
 func TestEndedBuildLeavesNoProcess(t *testing.T) {
 	cluster := harness.StartCluster(t, 3, "--slots", "2")
-	const source = waitForFileFunction + `
+	const source = e2e.WaitForFileFunction + `
 def work():
     run_command(["sh", "-c", "setsid sh -c 'echo $$ > %s/pid; exec sleep 1000' & sleep 1000" % get_param("directory")])
 def main():
@@ -213,16 +214,16 @@ def main():
 	for _, ending := range []string{"failed", "cancelled"} {
 		directory := t.TempDir()
 		build := cluster.SubmitProgram(source, "directory="+directory)
-		pid := waitForFile(t, filepath.Join(directory, "pid"))
-		require.True(t, isProcessAlive(pid))
+		pid := e2e.WaitForFile(t, filepath.Join(directory, "pid"))
+		require.True(t, e2e.IsProcessAlive(pid))
 		if ending == "failed" {
-			createFile(t, filepath.Join(directory, "fail"))
+			e2e.CreateFile(t, filepath.Join(directory, "fail"))
 		} else {
 			cluster.Run("pause", build).RequireSuccess(t)
 			cluster.Run("kill", build).RequireSuccess(t)
 		}
 		require.Equal(t, ending, cluster.WaitForBuild(build).State)
-		require.False(t, isProcessAlive(pid))
+		require.False(t, e2e.IsProcessAlive(pid))
 	}
 }
 
@@ -230,7 +231,7 @@ func TestExamples(t *testing.T) {
 	directory := t.TempDir()
 	harness.Run(t, "run", harness.GetRepositoryPath("examples", "synthetic", "build.star"), "--param", "cpu_ms=5", "--output-directory", directory).RequireSuccess(t)
 	for _, platform := range []string{"linux", "windows", "macos"} {
-		require.Equal(t, 8, strings.Count(readFile(filepath.Join(directory, "app-"+platform)), platform+" unit_"))
+		require.Equal(t, 8, strings.Count(e2e.ReadFile(filepath.Join(directory, "app-"+platform)), platform+" unit_"))
 	}
 	if _, err := exec.LookPath("cc"); err != nil {
 		t.Skip("the C example needs cc")

@@ -1,4 +1,4 @@
-package e2e_test
+package stops_test
 
 import (
 	"fmt"
@@ -12,12 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
+	"allstop/test/e2e"
 	"allstop/test/harness"
 )
 
 func TestStormOpensOneEpoch(t *testing.T) {
 	cluster := harness.StartCluster(t, 8)
-	s := launchProgram(t, cluster, `
+	s := e2e.LaunchProgram(t, cluster, `
 def work(parent):
     send_message(parent, None)
     deadline = receive_message()
@@ -33,17 +34,17 @@ def main():
         send_message(thread, deadline)
     return len([join_thread(thread) for thread in threads])
 `, nil)
-	stopped := s.requireStop()
+	stopped := s.RequireStop()
 	require.Equal(t, 200, stopped.HitCount)
 	require.True(t, stopped.AllThreadsStopped)
 	nodes := map[string]bool{}
-	for _, thread := range s.requireSnapshot().Threads[1:] {
+	for _, thread := range s.RequireSnapshot().Threads[1:] {
 		require.True(t, thread.Hit)
 		nodes[thread.Node] = true
 	}
 	require.Len(t, nodes, 8)
-	s.resumeBuild(stopped.ThreadId)
-	requireResult(t, "200", s.requireEnd())
+	s.ResumeBuild(stopped.ThreadId)
+	e2e.RequireResult(t, "200", s.RequireEnd())
 }
 
 // trafficProgram keeps its counters in the statements that send and receive, so they are exact at every safe point.
@@ -91,18 +92,18 @@ def publish_peers():
 func TestEveryStopIsAConsistentCut(t *testing.T) {
 	const stopCount, threadCount = 200, 8
 	cluster := harness.StartCluster(t, 5)
-	s := launchProgram(t, cluster, trafficProgram, map[string]string{"stops": strconv.Itoa(stopCount)})
+	s := e2e.LaunchProgram(t, cluster, trafficProgram, map[string]string{"stops": strconv.Itoa(stopCount)})
 	locations := map[string]int{}
 	for range stopCount {
-		stopped := s.requireStop()
-		snapshot := s.requireCompleteSnapshot(cluster)
+		stopped := s.RequireStop()
+		snapshot := s.RequireCompleteSnapshot(cluster)
 		threads := snapshot.Threads[1:]
 		require.Len(t, threads, threadCount)
 		var sent, received [threadCount][]int
 		for index, thread := range threads {
-			frames, err := s.GetStack(s.ctx, thread.ID)
+			frames, err := s.GetStack(s.Context, thread.ID)
 			require.NoError(t, err)
-			counters, err := s.Evaluate(s.ctx, frames[0].Id,
+			counters, err := s.Evaluate(s.Context, frames[0].Id,
 				"[[len(s) for s in sent], [len([1 for m in received if m and m[0] == i]) for i in range(COUNT)]]")
 			require.NoError(t, err)
 			pair := harness.Decode[[2][]int](t, counters)
@@ -122,9 +123,9 @@ func TestEveryStopIsAConsistentCut(t *testing.T) {
 				require.Equal(t, sent[from][to], next, "epoch %d, channel from %d to %d: sent != received + pending", snapshot.Epoch, from, to)
 			}
 		}
-		s.resumeBuild(stopped.ThreadId)
+		s.ResumeBuild(stopped.ThreadId)
 	}
-	requireResult(t, "[8,8,8,8,8,8,8,8]", s.requireEnd())
+	e2e.RequireResult(t, "[8,8,8,8,8,8,8,8]", s.RequireEnd())
 	require.NotZero(t, locations["in_flight"], "the test saw no message in flight")
 }
 
@@ -177,7 +178,7 @@ def main():
     return run_command(["sh", "-c", script, LOOP, get_param("directory")]).exit_code
 `, "directory="+directory)
 			countLines := func() [2]int {
-				return [2]int{strings.Count(readFile(filepath.Join(directory, "parent")), "\n"), strings.Count(readFile(filepath.Join(directory, "child")), "\n")}
+				return [2]int{strings.Count(e2e.ReadFile(filepath.Join(directory, "parent")), "\n"), strings.Count(e2e.ReadFile(filepath.Join(directory, "child")), "\n")}
 			}
 			var counts [2]int
 			for range 3 {
@@ -192,7 +193,7 @@ def main():
 				require.Equal(t, counts, countLines())
 				cluster.Run("resume", build).RequireSuccess(t)
 			}
-			requireResult(t, "0", cluster.WaitForBuild(build))
+			e2e.RequireResult(t, "0", cluster.WaitForBuild(build))
 			require.Equal(t, [2]int{400, 400}, countLines())
 		})
 	}
@@ -200,7 +201,7 @@ def main():
 
 func TestTimersStandStillDuringAStop(t *testing.T) {
 	cluster := harness.StartCluster(t, 4, "--slots", "2")
-	s := launchProgram(t, cluster, `
+	s := e2e.LaunchProgram(t, cluster, `
 def wait_for_message(parent):
     send_message(parent, None)
     return receive_message(timeout_ms = 3000, default = "timed out")
@@ -216,10 +217,10 @@ def main():
     send_message(waiter, "in time")  # break
     return [get_time_ms() - before < 3000, join_thread(waiter), join_thread(runner)]
 `, nil)
-	stopped := s.requireStop()
+	stopped := s.RequireStop()
 	time.Sleep(5 * time.Second)
-	s.resumeBuild(stopped.ThreadId)
-	requireResult(t, `[true, "in time", 0]`, s.requireEnd())
+	s.ResumeBuild(stopped.ThreadId)
+	e2e.RequireResult(t, `[true, "in time", 0]`, s.RequireEnd())
 }
 
 func TestStoppedBuildLendsItsSlots(t *testing.T) {
@@ -232,8 +233,8 @@ def main():
         spawn_thread(hold, index)
 `, "directory="+directory)
 	for index := range 3 {
-		waitForFile(t, filepath.Join(directory, strconv.Itoa(index)))
+		e2e.WaitForFile(t, filepath.Join(directory, strconv.Itoa(index)))
 	}
 	cluster.Run("pause", holder).RequireSuccess(t)
-	requireResult(t, `"ran\n"`, cluster.RunProgram("def main():\n    return run_command([\"echo\", \"ran\"]).stdout\n"))
+	e2e.RequireResult(t, `"ran\n"`, cluster.RunProgram("def main():\n    return run_command([\"echo\", \"ran\"]).stdout\n"))
 }

@@ -1,4 +1,4 @@
-package e2e_test
+package programs_test
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
+	"allstop/test/e2e"
 	"allstop/test/harness"
 )
 
@@ -71,7 +72,7 @@ func TestRunawayThreadDelaysNoStop(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := sharedCluster.WithTest(t)
 			runaway := submitRunaway(cluster, statements)
-			requireResult(t, "500", cluster.RunProgram(neighborProgram))
+			e2e.RequireResult(t, "500", cluster.RunProgram(neighborProgram))
 			requireCompleteStops(t, cluster, bystander)
 			requireCompleteStops(t, cluster, runaway)
 			killed := cluster.Run("kill", runaway, "--json").RequireSuccess(t)
@@ -94,9 +95,9 @@ func TestRunawayThreadFailsAlone(t *testing.T) {
 			cluster := sharedCluster.WithTest(t)
 			runaway := cluster.SubmitProgram(fmt.Sprintf(runawayProgram, test.statements))
 			requireCompleteStops(t, cluster, bystander)
-			requireFailure(t, cluster.WaitForBuild(runaway), test.expected, "at run_away", runawayNode)
+			e2e.RequireFailure(t, cluster.WaitForBuild(runaway), test.expected, "at run_away", runawayNode)
 			require.True(t, cluster.GetMember(runawayNode).Running)
 		})
 	}
-	requireResult(t, "500", sharedCluster.RunProgram(neighborProgram))
+	e2e.RequireResult(t, "500", sharedCluster.RunProgram(neighborProgram))
 }

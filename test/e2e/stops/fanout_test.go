@@ -1,4 +1,4 @@
-package e2e_test
+package stops_test
 
 import (
 	"os"
@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
+	"allstop/test/e2e"
 	"allstop/test/harness"
 )
 
@@ -49,7 +50,8 @@ def main():
 
 // treeBuild is a build of rotatingHitProgram on a cluster that relays every broadcast.
 type treeBuild struct {
-	session
+	e2e.Session
+	t           *testing.T
 	cluster     *harness.Cluster
 	nodeCount   int
 	coordinator string
@@ -64,9 +66,9 @@ func startTreeBuild(t *testing.T, controllerCount, nodeCount int) *treeBuild {
 	t.Helper()
 	const roundCount = 40
 	cluster := harness.StartCluster(t, nodeCount, "--controllers", strconv.Itoa(controllerCount), "--fan-out", "tree", "--tree-min-nodes", "2")
-	b := &treeBuild{cluster: cluster, nodeCount: nodeCount, remainingCount: roundCount - 1}
-	b.session = launchProgram(t, cluster, rotatingHitProgram, map[string]string{"rounds": strconv.Itoa(roundCount)})
-	b.stopped = b.requireStop()
+	b := &treeBuild{t: t, cluster: cluster, nodeCount: nodeCount, remainingCount: roundCount - 1}
+	b.Session = e2e.LaunchProgram(t, cluster, rotatingHitProgram, map[string]string{"rounds": strconv.Itoa(roundCount)})
+	b.stopped = b.RequireStop()
 	b.coordinator = harness.Decode[struct {
 		Builds []struct{ Coordinator string }
 	}](t, cluster.Run("ps", "--json").RequireSuccess(t)).Builds[0].Coordinator
@@ -82,23 +84,23 @@ func startTreeBuild(t *testing.T, controllerCount, nodeCount int) *treeBuild {
 }
 
 func (b *treeBuild) hasLogged(text string) bool {
-	return strings.Contains(readFile(filepath.Join(b.cluster.Directory, "logs", b.coordinator+".log")), text)
+	return strings.Contains(e2e.ReadFile(filepath.Join(b.cluster.Directory, "logs", b.coordinator+".log")), text)
 }
 
 func (b *treeBuild) advanceToNextStop() {
 	b.t.Helper()
 	require.Positive(b.t, b.remainingCount, "the program has no further stop")
-	b.resumeBuild(b.stopped.ThreadId)
+	b.ResumeBuild(b.stopped.ThreadId)
 	b.requireNextStop()
 }
 
 func (b *treeBuild) requireNextStop() {
 	b.t.Helper()
-	b.stopped = b.requireStop()
+	b.stopped = b.RequireStop()
 	b.remainingCount--
 	require.Equal(b.t, 1, b.stopped.HitCount)
 	nodes := map[string]bool{}
-	for _, thread := range b.requireCompleteSnapshot(b.cluster).Threads {
+	for _, thread := range b.RequireCompleteSnapshot(b.cluster).Threads {
 		nodes[thread.Node] = true
 	}
 	require.Len(b.t, nodes, b.nodeCount)
@@ -110,8 +112,8 @@ func (b *treeBuild) requireSuccess() {
 	for b.remainingCount > 0 {
 		b.advanceToNextStop()
 	}
-	b.resumeBuild(b.stopped.ThreadId)
-	requireResult(b.t, "18", b.requireEnd())
+	b.ResumeBuild(b.stopped.ThreadId)
+	e2e.RequireResult(b.t, "18", b.RequireEnd())
 }
 
 func TestTreeFanOutShowsEveryHitOnce(t *testing.T) {
@@ -151,7 +153,7 @@ func TestTreeFanOutSurvivesRelaysThatFailBeforeAStop(t *testing.T) {
 					require.NoError(t, err)
 					relays = append(relays, relay)
 				}
-				b.resumeBuild(b.stopped.ThreadId)
+				b.ResumeBuild(b.stopped.ThreadId)
 				time.Sleep(15 * time.Millisecond)
 				for _, relay := range relays {
 					require.NoError(t, relay.Signal(signal))
@@ -165,7 +167,7 @@ func TestTreeFanOutSurvivesRelaysThatFailBeforeAStop(t *testing.T) {
 
 func TestTreeFanOutSurvivesTheCoordinator(t *testing.T) {
 	b := startTreeBuild(t, 3, 9)
-	build := b.requireSnapshot().Build
+	build := b.RequireSnapshot().Build
 	b.cluster.KillMember(b.coordinator)
 	require.True(t, b.cluster.Inspect(build).Complete)
 	b.requireSuccess()

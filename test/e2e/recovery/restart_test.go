@@ -1,4 +1,4 @@
-package e2e_test
+package recovery_test
 
 import (
 	"path/filepath"
@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
+	"allstop/test/e2e"
 	"allstop/test/harness"
 )
 
@@ -45,9 +46,9 @@ const cleanResult = `[[2, 2, 3], 1, "no repeat"]`
 
 func requireOneRestart(t *testing.T, cluster *harness.Cluster, build, directory string) {
 	t.Helper()
-	requireResult(t, cleanResult, cluster.WaitForBuild(build))
-	require.Equal(t, "ran\n", readFile(filepath.Join(directory, "before")))
-	require.Equal(t, "ran\nran\n", readFile(filepath.Join(directory, "after")))
+	e2e.RequireResult(t, cleanResult, cluster.WaitForBuild(build))
+	require.Equal(t, "ran\n", e2e.ReadFile(filepath.Join(directory, "before")))
+	require.Equal(t, "ran\nran\n", e2e.ReadFile(filepath.Join(directory, "after")))
 	log := cluster.Run("logs", build).RequireSuccess(t)
 	require.Equal(t, []string{"checkpoint", "sent", "finished"}, regexp.MustCompile(`(?m)\w+$`).FindAllString(log, -1))
 }
@@ -56,8 +57,8 @@ func TestRestartFromCheckpoint(t *testing.T) {
 	shared := harness.StartCluster(t, 4)
 	t.Run("clean run", func(t *testing.T) {
 		directory := t.TempDir()
-		createFile(t, filepath.Join(directory, "marker"))
-		requireResult(t, cleanResult, shared.WithTest(t).RunProgram(flakyProgram, "directory="+directory))
+		e2e.CreateFile(t, filepath.Join(directory, "marker"))
+		e2e.RequireResult(t, cleanResult, shared.WithTest(t).RunProgram(flakyProgram, "directory="+directory))
 	})
 	t.Run("retries", func(t *testing.T) {
 		cluster, directory := shared.WithTest(t), t.TempDir()
@@ -65,18 +66,18 @@ func TestRestartFromCheckpoint(t *testing.T) {
 	})
 	t.Run("restart command", func(t *testing.T) {
 		cluster, directory := shared.WithTest(t), t.TempDir()
-		s := launchProgram(t, cluster, flakyProgram, map[string]string{"directory": directory})
-		stopped := s.requireStop()
+		s := e2e.LaunchProgram(t, cluster, flakyProgram, map[string]string{"directory": directory})
+		stopped := s.RequireStop()
 		require.Equal(t, "exception", stopped.Reason)
-		snapshot := s.requireSnapshot()
-		require.Equal(t, "failed", findThread(t, snapshot, "task").Activity)
+		snapshot := s.RequireSnapshot()
+		require.Equal(t, "failed", e2e.FindThread(t, snapshot, "task").Activity)
 		cluster.Run("restart", snapshot.Build, strconv.Itoa(stopped.ThreadId)).RequireSuccess(t)
-		s.resumeBuild(stopped.ThreadId)
+		s.ResumeBuild(stopped.ThreadId)
 		requireOneRestart(t, cluster, snapshot.Build, directory)
 	})
 	t.Run("divergence", func(t *testing.T) {
 		build := shared.WithTest(t).RunProgram(flakyProgram, "directory="+t.TempDir(), "retries=1", "diverge=true")
-		requireFailure(t, build, "diverged", `earlier: send_message(thread 1, "1\n")`, `send_message(thread 1, "2\n")`)
+		e2e.RequireFailure(t, build, "diverged", `earlier: send_message(thread 1, "1\n")`, `send_message(thread 1, "2\n")`)
 	})
 }
 

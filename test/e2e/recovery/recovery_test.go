@@ -1,4 +1,4 @@
-package e2e_test
+package recovery_test
 
 import (
 	"os"
@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
+	"allstop/test/e2e"
 	"allstop/test/harness"
 )
 
@@ -39,7 +40,7 @@ def main():
 
 func requireTicketsOnce(t *testing.T, cluster *harness.Cluster, build string) {
 	t.Helper()
-	requireResult(t, "true", cluster.WaitForBuild(build))
+	e2e.RequireResult(t, "true", cluster.WaitForBuild(build))
 	lines := strings.Split(strings.TrimSpace(cluster.Run("logs", build).RequireSuccess(t)), "\n")
 	require.Len(t, lines, 150*12)
 	for ticket, line := range lines {
@@ -51,14 +52,14 @@ func pauseAndFindMain(t *testing.T, cluster *harness.Cluster, build string) (nod
 	t.Helper()
 	cluster.WaitForLog(build, "ticket 20\n")
 	cluster.Run("pause", build).RequireSuccess(t)
-	return findThread(t, cluster.Inspect(build), "main").Node
+	return e2e.FindThread(t, cluster.Inspect(build), "main").Node
 }
 
 func waitForState(t *testing.T, cluster *harness.Cluster, build, name string, states ...string) (snapshot dapclient.Snapshot) {
 	t.Helper()
 	harness.WaitUntil(t, name+" is "+strings.Join(states, " or "), func() bool {
 		snapshot = cluster.Inspect(build)
-		return slices.Contains(states, findThread(t, snapshot, name).State)
+		return slices.Contains(states, e2e.FindThread(t, snapshot, name).State)
 	})
 	return snapshot
 }
@@ -144,14 +145,14 @@ func TestWholeClusterRestart(t *testing.T) {
 	require.Contains(t, cluster.Run("logs", finished.Build).RequireSuccess(t), "kept\n")
 	path := filepath.Join(t.TempDir(), "artifact")
 	cluster.Run("artifact", "get", harness.Decode[struct{ Digest string }](t, finished.Result).Digest, "--output", path).RequireSuccess(t)
-	require.Equal(t, "content", readFile(path))
-	requireFailure(t, cluster.WaitForBuild(interrupted), "cannot be proved complete")
+	require.Equal(t, "content", e2e.ReadFile(path))
+	e2e.RequireFailure(t, cluster.WaitForBuild(interrupted), "cannot be proved complete")
 }
 
 func TestLostArtifacts(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, 8), t.TempDir()
-	build := cluster.SubmitProgram(waitForFileFunction+`
+	build := cluster.SubmitProgram(e2e.WaitForFileFunction+`
 DIRECTORY = get_param("directory")
 def produce(script, inputs = {}):
     return run_command(["sh", "-c", script], inputs = inputs, outputs = ["out"]).outputs["out"]
@@ -180,10 +181,10 @@ def main():
 	member := cluster.GetMember(log[len(log)-1])
 	cluster.KillMember(member.Name)
 	require.NoError(t, os.RemoveAll(member.DataDirectory))
-	createFile(t, filepath.Join(directory, "go"))
-	requireResult(t, `["sourcesourcesourcesource", null, 20, 20]`, cluster.WaitForBuild(build))
-	require.Equal(t, "ran\n", readFile(filepath.Join(directory, "recorded")))
-	require.Equal(t, "ran\nran\n", readFile(filepath.Join(directory, "repeated")))
+	e2e.CreateFile(t, filepath.Join(directory, "go"))
+	e2e.RequireResult(t, `["sourcesourcesourcesource", null, 20, 20]`, cluster.WaitForBuild(build))
+	require.Equal(t, "ran\n", e2e.ReadFile(filepath.Join(directory, "recorded")))
+	require.Equal(t, "ran\nran\n", e2e.ReadFile(filepath.Join(directory, "repeated")))
 	require.Equal(t, 1, strings.Count(cluster.Run("logs", build).RequireSuccess(t), "produced on"))
 }
 
@@ -201,7 +202,7 @@ def main():
 		return strings.Contains(cluster.Run("ps").RequireSuccess(t), `waiting for a live node with the labels {"os": "macos"}`)
 	})
 	cluster.Start()
-	requireResult(t, `"node-3"`, cluster.WaitForBuild(build))
+	e2e.RequireResult(t, `"node-3"`, cluster.WaitForBuild(build))
 }
 
 func TestThreadThatKillsItsNodesFails(t *testing.T) {
@@ -214,9 +215,9 @@ def main():
     return join_thread(spawn_thread(crash, labels = {"os": "macos"}), check = False).error
 `, "directory="+directory)
 	for count := 1; count <= 5; count++ {
-		harness.WaitUntil(t, "the command runs again", func() bool { return len(readFile(filepath.Join(directory, "runs"))) == count })
+		harness.WaitUntil(t, "the command runs again", func() bool { return len(e2e.ReadFile(filepath.Join(directory, "runs"))) == count })
 		cluster.Run("pause", build).RequireSuccess(t)
-		node := findThread(t, cluster.Inspect(build), "crash").Node
+		node := e2e.FindThread(t, cluster.Inspect(build), "crash").Node
 		cluster.Run("resume", build).RequireSuccess(t)
 		cluster.KillMember(node)
 		cluster.Start()

@@ -1,0 +1,10 @@
+// Package recovery_test checks recovery from failures, and restarts.
+package recovery_test
+
+import (
+	"testing"
+
+	"allstop/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }

@@ -1,0 +1,10 @@
+// Package stops_test checks stops and their snapshots.
+package stops_test
+
+import (
+	"testing"
+
+	"allstop/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
