@@ -162,6 +162,9 @@ func (app *application) reportResult(ctx context.Context, pool *client.Client, s
 	}
 	if app.json {
 		printErr = writeJSON(app.Stdout, summary)
+		if result != nil && summary.Result == nil {
+			printErr = errors.Join(printErr, errors.New(*summary.Error))
+		}
 	} else if result != nil {
 		printErr = app.printValue(result)
 	}
