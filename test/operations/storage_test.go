@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"allstop/test/harness"
 )
@@ -80,16 +79,10 @@ def main():
 }
 
 func TestFullDiskFailsOnlyTheWrite(t *testing.T) {
-	p := startPool(t, poolOptions{nodeCount: 2})
-	node := p.addNode()
-	require.NoError(t, os.Mkdir(node.getDataPath(), 0o755))
-	if err := unix.Mount("tmpfs", node.getDataPath(), "tmpfs", 0, "size=8m,mode=755"); err != nil {
-		t.Skipf("mounting a tmpfs needs privilege: %v", err)
-	}
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(node.getDataPath(), unix.MNT_DETACH)) })
+	p := startPool(t, poolOptions{nodeCount: 3})
+	node := p.nodes[2]
+	node.moveToSmallDisk()
 	require.NoError(t, os.WriteFile(node.getDataPath("ballast"), make([]byte, 6<<20), 0o600))
-	node.startProcess()
-	p.waitUntilHealthy()
 	const program = `
 def write(): return sync_artifact(write_artifact("x" * (3 << 20))).size
 def main(): return join_thread(spawn_thread(write, labels = {"name": "n2"}))
@@ -106,7 +99,7 @@ def main(): return join_thread(spawn_thread(write, labels = {"name": "n2"}))
 	// With no room for a replica on n2, the other two nodes suffice for a sync.
 	p.requireResult(p.submitProgram(strings.NewReplacer("n2", "n0", `"x"`, `"y"`).Replace(program)), "3145728")
 
-	require.NoError(t, os.Remove(node.getDataPath("ballast")))
+	node.removeBallast()
 	p.requireResult(p.submitProgram(program), "3145728")
 	p.downloadArtifact(content).RequireSuccess(t)
 }
