@@ -29,7 +29,9 @@ func (i meteredIterable) Iterate() starlark.Iterator {
 func (i meteredIterable) checkAllElements() error {
 	iterator := i.Iterate()
 	defer iterator.Done()
-	for element := new(starlark.Value); iterator.Next(element); {
+	var element starlark.Value
+	for hasElement := true; hasElement; {
+		hasElement = iterator.Next(&element)
 	}
 	return i.meter.err
 }
