@@ -66,6 +66,8 @@ The same trial found two silent failures. VS Code ends a session without a messa
 
 - **Framing is not go-dap's.** Its reader cannot continue after a bad header or an oversized message, which would turn a client's mistake into a detach and
   so into a resume. Its types are used, except where they omit a `false` or a 0 that has a meaning.
+- **`restartFrame` is a restart and a step.** It first resumed the build, on the wrong guess that nodes cannot stop at the end of a replay. A step
+  already survives a new attempt and ignores replayed statements, so only the adapter changed. It reports that step's stop with the reason `restart`.
 - **Console commands start with a colon.** `stacks` and `threads` are likely variable names, and nvim-dap reserves the dot.
 - **`--listen` reads the peer's user from `/proc/net/tcp`,** because TCP has no `SO_PEERCRED`, and a token would need support from each editor. Rows of closed
   sockets are skipped. Other systems refuse `--listen` rather than serve everybody.

@@ -52,3 +52,16 @@ every heartbeat, and are not sent to nodes at all. The gain of the delay was not
 
 A mistake found by reading the code that waits for a local cluster: after a controller's restart, "alive"
 says nothing for 2 s. A node's status therefore has a load exactly while it has a session.
+
+## An isolated controller
+
+A controller that returned from a partition regained its quorum before the nodes had dialled it again, and listed them as dead.
+
+| Option | Result |
+|---|---|
+| Count no silence without a quorum | Not built. The loss of a quorum takes 3 s to notice, and a node is unreachable after 2 s. |
+| On regaining the quorum, reset the verdicts of the nodes that were not dead when it was lost | Built. It also protects the coordinators that start then. A node that really died in that time is dead 4 s later. |
+| `allstop nodes` asks the other controllers for their sessions, if any node is not alive | Built. It also covers a controller that is cut off from the nodes alone, and nodes that take over 2 s to dial again. |
+
+The last merges contact and not verdicts, so a controller that has just started vouches for no node. Coordinators still use
+their own controller's verdicts, since they need their own link to a node.

@@ -151,7 +151,7 @@ Other observations:
 - Nodes discarded 246 empty artifact files over both runs, each on a node that had lost power before. No read was affected.
 - The log printed those files' digests as arrays of 32 numbers. It now prints the file name.
 - As a partitioned controller returned, one sample of `allstop nodes` listed four healthy nodes as dead. That controller had heard
-  from no node for 9 s. No thread was moved.
+  from no node for 9 s. No thread was moved. [failure-detection.md](failure-detection.md#an-isolated-controller) has the fix.
 
 ## The last two runs of 500 faults
 
@@ -165,5 +165,6 @@ The run on a852f24, with unchanged checks and `--parallel 12`: 500 faults, 396 b
 ## Not covered
 
 - Power loss, partitions and slow disks need other machines and the external mode, which checks P3 only in part.
-- Damage that keeps a file's modification time, and a full disk.
+- Damage that keeps a file's modification time.
+- A full disk, which needs a mount. `test/operations/full_disk_test.go` fills a node's and a controller's tmpfs under load instead, and found no defect.
 - Publishing during a stop is probed only coarsely: the suite tries to download an output four steps ahead of a stopped task.

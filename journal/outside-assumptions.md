@@ -88,7 +88,6 @@ Supervisors do not inherit `GORACE`. Their reports would go to the members' logs
 
 | Deviation | Why it stays |
 |---|---|
-| DAP expects `stopped` with reason `restart` after `restartFrame`. The adapter resumes and sends `continued`. | It needs a stop at the end of a replay, which nodes lack. The manual says so. |
 | DAP's `variables` returns everything asked for, `evaluate` without a frame is global, and `type` needs `supportsVariableType`. The adapter returns ranges above 1,000 children, uses the focused frame, and always sends types. | No answer is wrong. |
 | Raft forbids reusing a member id, and assumes that disks forget nothing. Ids derive from names. | The fence in `consensus/recovery.go` exists for this. It also relies on a `MsgForgetLeader` with a higher term raising the term, which the comments on `ForgetLeader` do not promise. |
 | A `DebugFrame` must not be retained. `guard/frames.go` copies the struct and reads cells through `unsafe`. | It is the only way to the variables of a failure, and holds for the pinned version. Read it again at each upgrade. |

@@ -110,6 +110,33 @@ A node also sets Go's memory limit to half of the machine unless `GOMEMLIMIT` is
 the system when a thread has failed for it. I did not measure these two. `test/e2e/programs/runaway_test.go` checks
 each kind of runaway on real processes.
 
+## The rehash of a dict or set
+
+The interpreter rehashes a whole table inside one insertion. It does so at 6.5 entries for each bucket, and the
+number of buckets is a power of two, so the lengths are known beforehand: 13 times a power of two. From 53,248
+entries, an insertion of a new key at such a length is a long operation (`guard/rehash.go`). Other insertions
+pay one comparison.
+
+| Insertion | How it leaves the thread's goroutine |
+|---|---|
+| `d[k] = v` | The hook on the target substitutes a value with its own `SetKey`. |
+| `add`, `setdefault` | They charge for the table. |
+| `set`, `dict`, `update`, `union` and the like | The keys are checked first, with polls; then the whole builtin is one operation. |
+| A dict comprehension | Its instruction has no hook, so it is rewritten to store through one. |
+
+Incomplete stops of the build itself, with 4 million int keys in a loop, on three nodes that shared two cores of a
+busy host. Three alternating runs of 7 s:
+
+| Program | Before | After |
+|---|---|---|
+| Stores | 7 of 17, 6 of 18, 6 of 19 | 0 of 24, 0 of 23, 0 of 25 |
+| `set` | 7 of 18, 7 of 18, 7 of 17 | 0 of 22, 0 of 23, 0 of 25 |
+| Comprehension | 3 of 20, 5 of 20, 5 of 21 | 0 of 23, 1 of 21, 0 of 26 |
+
+Two designs were rejected on paper. A goroutine that polls on behalf of the rehashing thread would read its frames
+while it runs. A bulk builtin with its plain argument could not be aborted, and keys that collide make it
+quadratic, so its iterator ends once the operation is abandoned.
+
 ## Wrong guesses
 
 - I expected the peak to stay near the limit of 1 GiB. It reached 2.7 GB, because of garbage and the
@@ -121,8 +148,7 @@ each kind of runaway on real processes.
 
 ## What remains
 
-- The growth of a dict or set of millions of entries has no safe point, so its own build's stop may be
-  incomplete for up to 2 s. Other builds' stops were all complete.
+- A rehash still has no safe point if a keyword argument of `update`, `**` or an iterable of unknown length causes it.
 - Builtins that grow their own buffers (`json.decode`, `join`, a comprehension) still copy in one
   `memmove`. That is the probable cause of the 350 ms beside JSON, and of its one incomplete stop.
 - An aborted thread's operation runs to its end, and a query of a stopped thread waits for it.

@@ -56,8 +56,8 @@ for the NUL byte, the others were invalid Starlark or JSON and were refused with
 
 ## What did not work out
 
-- The limit on threads is not refused quickly, because the build has to reach it: 64 s and 7.1 GB for
-  500,000 blocked threads on three cores. The build's log takes 15 s. Their test runs only on request.
+- A build has to reach the limits on its threads and its log, so their test runs only on request.
+  [build-limits.md](build-limits.md) has the times.
 - A daemon refuses a key that all users can read, but not one that its group can, as `ssh` would: the
   group bits also show the mask of an access control list, which systemd uses for credentials.
 - Nine new fuzz tests ran for 5 s each, 4,000 to 30,000 inputs on the loaded host, and found nothing.

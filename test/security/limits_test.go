@@ -103,7 +103,7 @@ func TestLimits(t *testing.T) {
 	})
 }
 
-// Reaching these limits takes 80 s on three cores, and 7 GB of memory.
+// Reaching these limits takes about 35 s on three cores, and several GB of memory.
 func TestLimitsOfWholeBuild(t *testing.T) {
 	if os.Getenv("ALLSTOP_TEST_LARGE") == "" {
 		t.Skip("set ALLSTOP_TEST_LARGE=1 to run it")
