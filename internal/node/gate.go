@@ -32,8 +32,9 @@ type gate struct {
 	// timer fires at timerDeadline, only to make build.unlock call advanceStop.
 	timer         *time.Timer
 	timerDeadline time.Time
-	// halted is closed in phaseClosed, which releases the threads that wait for an interpreter slot.
-	halted chan struct{}
+	// closing is closed in every phase but phaseOpen, which releases the threads that wait for an interpreter
+	// slot of the node. halted is closed in phaseClosed, which releases those that wait for one of the build.
+	closing, halted chan struct{}
 
 	// activeCount counts the threads that are not at a safe point, and freshCount those of them
 	// that have not had a whole interpreter time slice since they were woken.
@@ -54,7 +55,7 @@ type gate struct {
 func newGate(participant *epoch.Participant) gate {
 	halted := make(chan struct{})
 	close(halted)
-	return gate{participant: participant, halted: halted, frozen: true}
+	return gate{participant: participant, closing: halted, halted: halted, frozen: true}
 }
 
 // admitsEnvelopes reports whether shards are open and the build clock runs.
@@ -67,11 +68,8 @@ func (b *build) setPhase(next phase) {
 	g := &b.gate
 	previous := g.phase
 	g.phase, g.broadcast, b.sortedMessages = next, broadcast{}, nil
-	if previous == phaseClosed && next != phaseClosed {
-		g.halted = make(chan struct{})
-	} else if previous != phaseClosed && next == phaseClosed {
-		close(g.halted)
-	}
+	g.closing = updateLatch(g.closing, previous != phaseOpen, next != phaseOpen)
+	g.halted = updateLatch(g.halted, previous == phaseClosed, next == phaseClosed)
 	b.configureProgram()
 	if next == phaseOpen {
 		b.thawCommands()
@@ -94,6 +92,17 @@ func (b *build) setPhase(next phase) {
 			t.wakeIfRunnable()
 		}
 	}
+}
+
+// updateLatch returns a channel that is closed if isClosed, in place of latch, which is if wasClosed.
+func updateLatch(latch chan struct{}, wasClosed, isClosed bool) chan struct{} {
+	if wasClosed && !isClosed {
+		return make(chan struct{})
+	}
+	if isClosed && !wasClosed {
+		close(latch)
+	}
+	return latch
 }
 
 func (b *build) freezeCommands() {

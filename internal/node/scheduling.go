@@ -200,32 +200,27 @@ func (t *thread) acquireSlot() {
 	select {
 	case b.interpreterSlots <- struct{}{}:
 	default:
-		if !b.waitUnlocked(b.waitForBuildSlot) {
+		if !b.waitForBuildSlot() {
 			return
 		}
 	}
 	pool := b.node.interpreterSlots
 	grant, acquired := pool.tryAcquireSlot()
 	if !acquired {
-		acquired = b.waitUnlocked(func(halted <-chan struct{}) bool {
-			grant, acquired = pool.waitForSlot(halted)
-			return acquired
-		})
+		// A stop waits for this build's threads, so they do not queue behind those of other builds.
+		closing := b.gate.closing
+		b.unlock()
+		grant, _ = pool.waitForSlot(closing)
+		b.mu.Lock()
 	}
-	if t.slotGrant, t.hasSlot = grant, acquired; !acquired {
-		<-b.interpreterSlots
-	}
+	t.slotGrant, t.hasSlot = grant, true
 }
 
-// waitUnlocked calls wait without the lock, with a channel that is closed when the gate closes.
-func (b *build) waitUnlocked(wait func(halted <-chan struct{}) bool) bool {
+// waitForBuildSlot releases the lock while it waits. It returns false if the gate has closed.
+func (b *build) waitForBuildSlot() bool {
 	halted := b.gate.halted
 	b.unlock()
 	defer b.mu.Lock()
-	return wait(halted)
-}
-
-func (b *build) waitForBuildSlot(halted <-chan struct{}) bool {
 	select {
 	case b.interpreterSlots <- struct{}{}:
 		return true

@@ -69,9 +69,9 @@ func (p *slotPool) waitForSlot(cancelled <-chan struct{}) (grant slotGrant, acqu
 	}
 }
 
-// releaseSlot does nothing if the grant has been reclaimed.
+// releaseSlot does nothing if the grant is zero or has been reclaimed.
 func (p *slotPool) releaseSlot(grant slotGrant) {
-	if grant.slot.CompareAndSwap(grant.time, 0) {
+	if grant.slot != nil && grant.slot.CompareAndSwap(grant.time, 0) {
 		p.freeSlots <- grant.slot
 	}
 }
