@@ -49,7 +49,7 @@ func runLeaseRound(t testing.TB, p *placer, count uint32) {
 
 // growBuild spreads a new build over all nodes of pool, with the lease sizes that one spawning node requests.
 func growBuild(t testing.TB, pool *encodingPool) *placer {
-	c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1}, Pool: pool})
+	c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1, Program: &pb.Program{}}, Pool: pool})
 	p := &placer{c: c, planner: newPlanner(len(pool.nodes))}
 	for _, count := range []uint32{4, 32, 256, 2048} {
 		runLeaseRound(t, p, count)

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"slices"
-
 	"allstop/internal/pb"
 )
 
@@ -26,7 +24,7 @@ func (c *Coordinator) HandleSessionStart(node string) {
 	case m != nil:
 		// The sequences of a restarted node are lower if its wall clock was set back.
 		m.eventSequence, m.heldReport = 0, nil
-		c.sendAssignmentLocked(node, c.record.Program, c.shards, removeLogDetails(c.shards))
+		c.sendFrame(node, newAssignmentEncoder(c.shards).newFrame(node, c.record.Program))
 	case len(c.shards) > 0:
 		c.revokeShards(node)
 	}
@@ -73,15 +71,15 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 		}
 	}
 	c.shards = shards
-	changedSummaries, summaries := removeLogDetails(changed), removeLogDetails(shards)
+	changes, table := newAssignmentEncoder(changed), newAssignmentEncoder(shards)
 	for name := range formerOwners {
 		if c.members[name] == nil && !owners[name] {
 			// The node has left the build, but keeps the state of its shards until they are active elsewhere.
-			c.sendAssignmentLocked(name, nil, changed, changedSummaries)
+			c.sendFrame(name, changes.newFrame(name, nil))
 		}
 	}
 	for name := range c.members {
-		c.sendAssignmentLocked(name, nil, changed, changedSummaries)
+		c.sendFrame(name, changes.newFrame(name, nil))
 		if !owners[name] {
 			delete(c.members, name)
 		}
@@ -89,31 +87,11 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	for name := range owners {
 		if c.members[name] == nil {
 			c.members[name] = &member{}
-			c.sendAssignmentLocked(name, c.record.Program, shards, summaries)
+			c.sendFrame(name, table.newFrame(name, c.record.Program))
 		}
 	}
 	c.mu.Unlock()
 	c.updateTopology()
-}
-
-// removeLogDetails returns what other nodes than their owners need to know of shards.
-func removeLogDetails(shards []*pb.Shard) []*pb.Shard {
-	summaries := make([]*pb.Shard, len(shards))
-	for index, record := range shards {
-		summaries[index] = &pb.Shard{Id: record.Id, Current: &pb.LogConfiguration{Owner: record.Current.GetOwner()}}
-		summaries[index].Active = &pb.LogConfiguration{Generation: record.Active.GetGeneration()}
-	}
-	return summaries
-}
-
-func (c *Coordinator) sendAssignmentLocked(node string, program *pb.Program, shards, summaries []*pb.Shard) {
-	assignment := &pb.Assignment{Program: program, Shards: slices.Clone(summaries)}
-	for index, record := range shards {
-		if record.Current.GetOwner().GetName() == node {
-			assignment.Shards[index] = record
-		}
-	}
-	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: assignment}})
 }
 
 func (c *Coordinator) updateTopology() {

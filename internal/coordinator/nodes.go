@@ -5,6 +5,8 @@ import (
 	"hash/fnv"
 	"slices"
 	"strings"
+	"sync"
+	"unique"
 
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -22,6 +24,18 @@ type nodeIndex struct {
 	byName map[string]*pb.NodeStatus
 	// usable lists the nodes that may be given new shards and backups.
 	usable []*pb.NodeStatus
+	// listBackupKeys is parallel to usable. Most rounds choose no backup, so it is computed on first use.
+	listBackupKeys func() []backupKey
+}
+
+// backupKey is what ranks a node as a backup.
+type backupKey struct {
+	nameHash uint64
+	zone     unique.Handle[string]
+}
+
+func newBackupKey(node *pb.NodeStatus) backupKey {
+	return backupKey{hashName(node.Record.Peer.Name), unique.Make(node.Record.Labels[zoneLabel])}
 }
 
 func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
@@ -32,6 +46,12 @@ func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 			index.usable = append(index.usable, node)
 		}
 	}
+	index.listBackupKeys = sync.OnceValue(func() (keys []backupKey) {
+		for _, node := range index.usable {
+			keys = append(keys, newBackupKey(node))
+		}
+		return keys
+	})
 	return index
 }
 
@@ -84,18 +104,17 @@ func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb
 	backups := slices.DeleteFunc(slices.Clone(present), func(peer *pb.Peer) bool {
 		return !isUsable(n.findStatus(peer)) || peer.Name == owner.Record.Peer.Name
 	})
-	ownerHash := hashName(owner.Record.Peer.Name)
 	for len(backups) < backupCount {
 		var best *pb.Peer
 		var bestScore uint64
-		for _, node := range n.usable {
-			peer := node.Record.Peer
-			score := mixHash(ownerHash^hashName(peer.Name)*31) >> 1
-			if node.Record.Labels[zoneLabel] != owner.Record.Labels[zoneLabel] {
+		ownerKey := newBackupKey(owner)
+		for index, key := range n.listBackupKeys() {
+			score := mixHash(ownerKey.nameHash^key.nameHash*31) >> 1
+			if key.zone != ownerKey.zone {
 				score |= 1 << 63
 			}
-			if node != owner && score >= bestScore && !slices.ContainsFunc(backups, peer.EqualVT) {
-				best, bestScore = peer, score
+			if node := n.usable[index]; score >= bestScore && node != owner && !slices.ContainsFunc(backups, node.Record.Peer.EqualVT) {
+				best, bestScore = node.Record.Peer, score
 			}
 		}
 		if best == nil {

@@ -64,8 +64,8 @@ func (p *placer) runRound(ctx context.Context) error {
 		c.updateTopology()
 	}
 	isStopped := c.debug.GetState().Stopped
+	plan := p.planner.newPlan(c.getShards(), nodes)
 	c.mu.Lock()
-	plan := p.planner.newPlan(c.shards, nodes)
 	requests, readyGenerations, liveCount := c.leaseRequests, maps.Clone(c.readyGenerations), len(c.threads.locations)
 	plan.recoveryErrors = maps.Clone(c.recoveryErrors)
 	c.leaseRequests, c.nodes = nil, plan.nodes

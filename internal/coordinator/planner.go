@@ -42,6 +42,8 @@ type plan struct {
 	changed []*pb.Shard
 	// shardCounts holds the number of shards on each node that has any.
 	shardCounts map[string]int
+	// rotations holds the shards of each selector that cannot grow further in this round.
+	rotations map[string][]uint32
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
 	recoveryErrors map[uint32]recoveryError
 	// waitingReason explains why some shard cannot run, and fatalError why it never will.
@@ -59,7 +61,7 @@ func newPlanner(maxNodeCount int) *planner {
 }
 
 func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {
-	result := &plan{planner: p, nodes: newNodeIndex(nodes), shards: slices.Clone(shards), shardCounts: map[string]int{}}
+	result := &plan{planner: p, nodes: newNodeIndex(nodes), shards: slices.Clone(shards), shardCounts: make(map[string]int, len(shards)), rotations: map[string][]uint32{}}
 	for _, record := range shards {
 		if owner := record.Current.GetOwner(); owner != nil && result.nodes.findStatus(owner) != nil {
 			result.shardCounts[owner.Name]++
@@ -241,9 +243,27 @@ func (p *plan) waitForReturn(shardID uint32, nodeNames string, canReturn bool, r
 // The threads go to new nodes while the build may grow, and then round robin.
 func (p *plan) placeThreads(selector map[string]string, count int) (placements []uint32, reason string) {
 	key := shard.FormatLabels(selector)
-	if len(filterByLabels(p.nodes.all, selector)) == 0 {
-		return nil, fmt.Sprintf("no node has the labels %s; the available labels are %s", key, p.nodes.listLabels())
+	rotation := p.rotations[key]
+	if rotation == nil {
+		if len(filterByLabels(p.nodes.all, selector)) == 0 {
+			return nil, fmt.Sprintf("no node has the labels %s; the available labels are %s", key, p.nodes.listLabels())
+		}
+		if placements, rotation = p.growShards(selector, count); len(placements) > 0 {
+			// The round robin continues with the shards that have had no thread in this round.
+			p.cursors[key] = 0
+		}
 	}
+	for len(placements) < count {
+		p.rotations[key] = rotation
+		placements = append(placements, rotation[p.cursors[key]%len(rotation)])
+		p.cursors[key]++
+	}
+	return placements, ""
+}
+
+// growShards adds up to count shards with selector, on nodes that have none. It also returns all shards
+// that should take such threads, of which there is at least one.
+func (p *plan) growShards(selector map[string]string, count int) (added, rotation []uint32) {
 	var usable, others []uint32
 	covered := map[string]bool{}
 	for _, record := range p.shards {
@@ -259,22 +279,14 @@ func (p *plan) placeThreads(selector map[string]string, count int) (placements [
 	for _, node := range p.rankNodes(selector) {
 		name := node.Record.Peer.Name
 		mayGrow := p.shardCounts[name] > 0 || len(p.shardCounts) < p.maxNodeCount
-		if len(placements) < count && !covered[name] && mayGrow && len(p.nodes.usable) > 1 {
-			placements = append(placements, p.addShard(selector, node))
+		if len(added) < count && !covered[name] && mayGrow && len(p.nodes.usable) > 1 {
+			added = append(added, p.addShard(selector, node))
 		}
 	}
-	if len(placements) > 0 {
-		// The round robin continues with the shards that have had no thread in this round.
-		p.cursors[key] = 0
-	}
-	if usable = append(usable, placements...); len(usable) == 0 {
+	if usable = append(usable, added...); len(usable) == 0 {
 		if usable = others; len(usable) == 0 {
 			usable = []uint32{p.addShard(selector, p.chooseOwner(selector))}
 		}
 	}
-	for len(placements) < count {
-		placements = append(placements, usable[p.cursors[key]%len(usable)])
-		p.cursors[key]++
-	}
-	return placements, ""
+	return added, usable
 }
