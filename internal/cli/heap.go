@@ -2,9 +2,10 @@ package cli
 
 // The heap floors of the processes on the path of a stop. Their live heaps are a few megabytes,
 // and one stop of a large build allocates about as much, so Go's collector would otherwise run
-// during most stops. See journal/stop-latency.md.
+// during most stops. A controller has none: it collects between stops, and a floor of 32 MB
+// doubled its memory. See journal/controller-memory.md.
 const (
-	controllerHeapFloor = 32 << 20
+	controllerHeapFloor = 0
 	adapterHeapFloor    = 32 << 20
 	nodeHeapFloor       = 4 << 20
 )

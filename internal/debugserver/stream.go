@@ -64,8 +64,10 @@ func (s *Server) broadcastLocked(event *pb.DebugEvent) {
 	for _, session := range s.sessions {
 		s.enqueueLocked(session, event)
 	}
-	if event.GetStopped().GetIsSummary() {
+	if stopped := event.GetStopped(); stopped.GetIsSummary() {
 		s.broadcastLocked(s.describeStateLocked())
+	} else if stopped != nil {
+		scheduleCollection(stopped)
 	}
 }
 
