@@ -35,12 +35,13 @@ func appendShardField(buffer []byte, record *pb.Shard) []byte {
 
 // newFrame returns the assignment for node. It is only for encoding, which must precede the next call.
 func (e *assignmentEncoder) newFrame(node string, program *pb.Program) *pb.ControllerFrame {
-	fields, offset := e.buffer[:0], 0
+	e.buffer = e.buffer[:0]
+	offset := 0
 	for _, index := range e.indexesByOwner[node] {
-		fields = appendShardField(append(fields, e.summaries[offset:e.offsets[index]]...), e.shards[index])
+		e.buffer = appendShardField(append(e.buffer, e.summaries[offset:e.offsets[index]]...), e.shards[index])
 		offset = e.offsets[index+1]
 	}
-	e.buffer = append(fields, e.summaries[offset:]...)
+	e.buffer = append(e.buffer, e.summaries[offset:]...)
 	assignment := &pb.Assignment{Program: program}
 	// An encoder copies unknown fields verbatim, and the node decodes these as Assignment.shards.
 	assignment.ProtoReflect().SetUnknown(e.buffer)
