@@ -1,13 +1,9 @@
 package artifact
 
 import (
-	"crypto/sha256"
-	"hash"
 	"io"
 	"os"
 	"sync"
-
-	"allstop/internal/limits"
 )
 
 var bufferPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
@@ -29,30 +25,6 @@ func (write writerFunc) Write(content []byte) (int, error) {
 		return 0, err
 	}
 	return len(content), nil
-}
-
-// hashingWriter computes the contentID of what passes through it. It is unusable after an error.
-type hashingWriter struct {
-	destination io.Writer
-	hash        hash.Hash
-	size        int64
-}
-
-func newHashingWriter(destination io.Writer) *hashingWriter {
-	return &hashingWriter{destination: destination, hash: sha256.New()}
-}
-
-func (w *hashingWriter) Write(content []byte) (int, error) {
-	w.size += int64(len(content))
-	if err := checkSize(w.size, limits.ArtifactSize); err != nil {
-		return 0, err
-	}
-	w.hash.Write(content)
-	return w.destination.Write(content)
-}
-
-func (w *hashingWriter) getID() contentID {
-	return contentID{digest(w.hash.Sum(nil)), w.size}
 }
 
 // temporaryFile receives content before it has a name in the store. One goroutine writes; others
