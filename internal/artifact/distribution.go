@@ -16,17 +16,16 @@ const (
 	readerLifetime = 10 * time.Second
 )
 
-// readerTable arranges the readers of a popular artifact in a tree. A node serves its first fanOut
-// readers and redirects the others to those, in turn; they do the same, and forward content while
-// they still receive it. The zero value is empty.
+// readerTable arranges the readers of a popular artifact in a tree, in the order of their arrival. The
+// root serves the first fanOut, and redirects each other one straight to its parent, which forwards
+// content while it still receives it. The zero value is empty.
 type readerTable struct {
-	mutex  sync.Mutex
-	groups map[contentID]*readerGroup
+	mutex sync.Mutex
+	trees map[contentID]*readerTree
 }
 
-type readerGroup struct {
-	children      []string
-	redirectCount int
+type readerTree struct {
+	readers []string // in level order, without the root
 }
 
 // assignReader returns the node that reader must ask instead, or "" if this node serves it.
@@ -36,26 +35,25 @@ func (t *readerTable) assignReader(id contentID, reader string) string {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	group := t.groups[id]
-	if group == nil {
-		if t.groups == nil {
-			t.groups = map[contentID]*readerGroup{}
+	tree := t.trees[id]
+	if tree == nil {
+		if t.trees == nil {
+			t.trees = map[contentID]*readerTree{}
 		}
-		group = &readerGroup{}
-		t.groups[id] = group
+		tree = &readerTree{}
+		t.trees[id] = tree
 		time.AfterFunc(readerLifetime, func() {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			delete(t.groups, id)
+			delete(t.trees, id)
 		})
 	}
-	if slices.Contains(group.children, reader) {
+	index := slices.Index(tree.readers, reader)
+	if index < 0 {
+		index, tree.readers = len(tree.readers), append(tree.readers, reader)
+	}
+	if index < fanOut {
 		return ""
 	}
-	if len(group.children) < fanOut {
-		group.children = append(group.children, reader)
-		return ""
-	}
-	group.redirectCount++
-	return group.children[group.redirectCount%fanOut]
+	return tree.readers[index/fanOut-1]
 }

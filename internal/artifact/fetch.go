@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,8 +82,9 @@ func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, bu
 	if err != nil {
 		return err
 	}
-	if err := id.checkMatch(temporary.getID()); err != nil {
+	actual, err := temporary.finishContent()
+	if err := cmp.Or(err, id.checkMatch(actual)); err != nil {
 		return err
 	}
-	return s.store.commitCopy(temporary, source, pinKey{build: build}, pinFetched)
+	return s.store.commitCopy(temporary, id, source, pinKey{build: build}, pinFetched)
 }

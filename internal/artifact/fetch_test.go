@@ -3,6 +3,7 @@ package artifact
 import (
 	"bytes"
 	"context"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -153,6 +154,41 @@ func TestReadersOfOneArtifactFormTree(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	require.FileExists(t, c.nodes[0].getPath(ref))
+}
+
+func TestEachReaderIsRedirectedOnceToAnEarlierOne(t *testing.T) {
+	var table readerTable
+	id, childCounts, isKnown := contentID{size: redirectSize}, map[string]int{}, map[string]bool{}
+	for index := range 300 {
+		reader := strconv.Itoa(index)
+		parent := table.assignReader(id, reader)
+		require.Equal(t, parent, table.assignReader(id, reader))
+		require.True(t, parent == "" || isKnown[parent], "parent %q of reader %s is not an earlier reader", parent, reader)
+		childCounts[parent]++
+		isKnown[reader] = true
+		require.LessOrEqual(t, childCounts[parent], fanOut)
+	}
+}
+
+func TestReaderWaitsForSlowParentAndThenTurnsToRoot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	root, parent, reader := c.nodes[0], c.nodes[1], c.nodes[2]
+	content := generateContent(1, redirectSize)
+	ref, id := root.putContent(content), computeID(content)
+	stalled := &fetch{}
+	temporary, err := parent.store.disk.createTemporary(io.Discard)
+	require.NoError(t, err)
+	defer temporary.close()
+	stalled.temporary.Store(temporary)
+	parent.fetches.active.Store(id, stalled)
+	rootRoute := route{target: reader.remote.getView().membersByName[root.name]}
+	for _, name := range []string{parent.name, "second", "third"} {
+		request := &pb.ReadArtifactRequest{Digest: ref.GetDigest(), Size: id.size, Reader: name}
+		_, err := reader.remote.callRead(c.ctx, rootRoute, request, testTimeout, func([]byte) error { return nil })
+		require.NoError(t, err)
+	}
+	require.NoError(t, <-requireBlocked(t, 2*initialStallTimeout, func() error { return reader.FetchArtifact(c.ctx, testBuild, ref) }))
 }
 
 func TestRedirectToFailedReaderFallsBack(t *testing.T) {

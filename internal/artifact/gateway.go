@@ -187,7 +187,7 @@ func (g *gateway) forwardUpload(ctx context.Context, target *member, id contentI
 	}))
 }
 
-func (g *gateway) Download(request *pb.DownloadRequest, stream chunkStream) error {
+func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStreamingServer[pb.ArtifactChunk]) error {
 	ctx := stream.Context()
 	user, err := g.admitUser(ctx)
 	if err != nil {

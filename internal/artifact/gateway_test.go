@@ -162,6 +162,10 @@ func TestEveryMethodChecksRole(t *testing.T) {
 		for _, stream := range test.service.Streams {
 			names = append(names, stream.StreamName)
 		}
+		if test.target == nodeTarget {
+			err := transport.NewStreamPool(c.pool.NewDialer(test.role, "caller")).CallPeer(c.ctx, test.target, &pb.Empty{}, func(*transport.Stream) error { return nil })
+			require.ErrorIs(t, err, transport.ErrRefused)
+		}
 		for _, name := range names {
 			err := connection.Invoke(c.ctx, "/"+test.service.ServiceName+"/"+name, &pb.Empty{}, &pb.Empty{})
 			require.Equal(t, codes.PermissionDenied, status.Code(err), "%s called %s: %v", test.role, name, err)

@@ -8,10 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 	"allstop/internal/wakeup"
 )
 
@@ -20,8 +18,6 @@ const (
 	// It doubles, up to maxStallTimeout, whenever a known holder times out, so slow links still work.
 	initialStallTimeout = time.Second
 	maxStallTimeout     = 16 * time.Second
-	// maxRedirectCount exceeds the depth of any distribution tree, and ends cycles.
-	maxRedirectCount = 16
 )
 
 type readOptions struct {
@@ -92,64 +88,81 @@ func (r *Remote) listLikelyRoutes(name digest, hint locationHint) []route {
 
 // tryRoute reports whether the read has ended, by completion or with writeError.
 func (c *contentRead) tryRoute(ctx context.Context, path route) bool {
-	origin := path
-	for redirectCount := 0; ctx.Err() == nil; redirectCount++ {
-		redirect, err := c.streamContent(ctx, path, path != origin)
-		if c.writeError != nil || err == nil && redirect == "" {
+	request := &pb.ReadArtifactRequest{VerifyFirst: c.verifyFirst, Reader: c.reader}
+	redirect, hasEnded := c.streamContent(ctx, path, request)
+	if redirect == "" {
+		return hasEnded
+	}
+	if parent := c.remote.getView().membersByName[redirect]; parent != nil && c.remote.isResponsive(parent) {
+		if _, hasEnded = c.streamContent(ctx, route{target: parent}, &pb.ReadArtifactRequest{IsRedirected: true}); hasEnded {
 			return true
 		}
-		if err != nil && ctx.Err() == nil && path.relay == nil && status.Code(err) != codes.NotFound {
-			c.remote.suspects.addMember(path.target, suspicionDuration)
-		}
-		next := c.remote.getView().membersByName[redirect]
-		switch {
-		case c.reader == "" || redirectCount == 0 && err != nil:
-			return false
-		case next != nil && c.remote.isResponsive(next) && redirectCount < maxRedirectCount:
-			path = route{target: next}
-		default:
-			// The distribution tree has failed, but its root has a copy.
-			path, c.reader = origin, ""
-		}
 	}
-	return false
+	// The distribution tree has failed, but its root has a copy.
+	c.reader, request.Reader = "", ""
+	_, hasEnded = c.streamContent(ctx, path, request)
+	return hasEnded
 }
 
-// streamContent makes one Read call. Without an error or a redirect, the content is complete.
-func (c *contentRead) streamContent(ctx context.Context, path route, isRedirected bool) (redirect string, err error) {
-	client, forwardTo, err := c.remote.connectRoute(path)
-	if err != nil {
-		return "", err
+// streamContent completes request with the content that is still missing, and sends it.
+func (c *contentRead) streamContent(ctx context.Context, path route, request *pb.ReadArtifactRequest) (redirect string, hasEnded bool) {
+	request.Digest, request.Size, request.Offset = c.id.digest[:], c.id.size, c.offset
+	redirect, err := c.remote.callRead(ctx, path, request, c.stallTimeout, func(content []byte) error {
+		if len(content) > 0 {
+			_, c.writeError = c.destination.Write(content)
+			c.offset += int64(len(content))
+		}
+		return c.writeError
+	})
+	if err != nil && c.writeError == nil && ctx.Err() == nil && path.relay == nil && !errors.Is(err, errAbsent) {
+		c.remote.suspects.addMember(path.target, suspicionDuration)
 	}
+	return redirect, c.writeError != nil || err == nil && redirect == ""
+}
+
+// callRead passes the content of each response to handle, an empty one for a keepalive. It fails if the
+// source is silent for stallTimeout. Without an error or a redirect, the content is complete.
+func (r *Remote) callRead(ctx context.Context, path route, request *pb.ReadArtifactRequest, stallTimeout time.Duration,
+	handle func(content []byte) error,
+) (redirect string, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(c.stallTimeout, cancel)
+	watchdog := time.AfterFunc(stallTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := client.Read(ctx, &pb.ReadArtifactRequest{
-		ForwardTo: forwardTo, Digest: c.id.digest[:], Size: c.id.size, Offset: c.offset,
-		VerifyFirst: c.verifyFirst, Reader: c.reader, IsRedirected: isRedirected,
+	var target transport.Target
+	target, request.ForwardTo = path.getFirstHop()
+	missingSize := request.GetSize() - request.GetOffset()
+	var response pb.ReadArtifactResponse
+	err = r.streams.CallPeer(ctx, target, request, func(stream *transport.Stream) error {
+		buffer := bufferPool.Get().(*[chunkSize]byte)
+		defer bufferPool.Put(buffer)
+		for {
+			response.Reset()
+			if err := stream.ReceiveMessage(&response); err != nil || response.GetIsEnd() {
+				return err
+			}
+			size := int64(response.GetContentSize())
+			if limit := min(missingSize, chunkSize); size > limit {
+				return fmt.Errorf("source sent %d bytes, expected at most %d", size, limit)
+			}
+			if err := stream.ReceiveContent(buffer[:size]); err != nil {
+				return err
+			}
+			watchdog.Stop()
+			missingSize -= size
+			if err := handle(buffer[:size]); err != nil || size > 0 && missingSize == 0 {
+				return err
+			}
+			watchdog.Reset(stallTimeout)
+		}
 	})
-	if err != nil {
-		return "", err
+	switch {
+	case err != nil || response.GetRedirect() != "":
+		return response.GetRedirect(), err
+	case response.GetIsAbsent():
+		return "", errAbsent
+	case response.GetError() != "" || missingSize != 0:
+		return "", fmt.Errorf("%s ended the read with %d bytes missing: %s", target.Name, missingSize, response.GetError())
 	}
-	for chunk := new(pb.ArtifactChunk); ; {
-		// Decoding appends to the buffer of the previous chunk.
-		chunk.Content = chunk.Content[:0]
-		err := stream.RecvMsg(chunk)
-		watchdog.Stop()
-		endOffset := c.offset + int64(len(chunk.GetContent()))
-		switch {
-		case errors.Is(err, io.EOF) && c.offset == c.id.size:
-			return "", nil
-		case err != nil || chunk.GetRedirect() != "":
-			return chunk.GetRedirect(), err
-		case endOffset > c.id.size:
-			return "", fmt.Errorf("source sent %d bytes, expected %d", endOffset, c.id.size)
-		}
-		if _, c.writeError = c.destination.Write(chunk.GetContent()); c.writeError != nil {
-			return "", c.writeError
-		}
-		c.offset = endOffset
-		watchdog.Reset(c.stallTimeout)
-	}
+	return "", nil
 }

@@ -14,8 +14,9 @@ import (
 // Remote reads, writes and syncs artifacts on the nodes, and stores nothing itself.
 // Its methods are safe for concurrent use, and wait while too few nodes are alive.
 type Remote struct {
-	dialer *transport.Dialer
-	pool   Pool
+	dialer  *transport.Dialer
+	streams *transport.StreamPool
+	pool    Pool
 	// local is the Service that this Remote is part of; nil on a controller.
 	local *Service
 
@@ -26,7 +27,7 @@ type Remote struct {
 
 // NewRemote returns a Remote that reaches the nodes of pool through dialer.
 func NewRemote(dialer *transport.Dialer, pool Pool) *Remote {
-	return &Remote{dialer: dialer, pool: pool}
+	return &Remote{dialer: dialer, streams: transport.NewStreamPool(dialer), pool: pool}
 }
 
 // WriteArtifact stores content, of up to limits.ReadSize bytes, and syncs it for build.

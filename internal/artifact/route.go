@@ -50,13 +50,19 @@ type route struct {
 	target, relay *member
 }
 
-// connectRoute returns the client of the first hop, and the forward_to of requests on the route.
-func (r *Remote) connectRoute(path route) (client pb.ArtifactStoreServiceClient, forwardTo string, err error) {
+// getFirstHop also returns the forward_to of requests on the route.
+func (path route) getFirstHop() (target transport.Target, forwardTo string) {
 	hop := path.target
 	if path.relay != nil {
 		hop, forwardTo = path.relay, path.target.GetName()
 	}
-	connection, err := r.dialer.GetConnection(transport.Target{Address: hop.GetAddress(), Role: identity.RoleNode, Name: hop.GetName()})
+	return transport.Target{Address: hop.GetAddress(), Role: identity.RoleNode, Name: hop.GetName()}, forwardTo
+}
+
+// connectRoute returns the client of the first hop, and the forward_to of requests on the route.
+func (r *Remote) connectRoute(path route) (client pb.ArtifactStoreServiceClient, forwardTo string, err error) {
+	target, forwardTo := path.getFirstHop()
+	connection, err := r.dialer.GetConnection(target)
 	if err != nil {
 		return nil, "", err
 	}

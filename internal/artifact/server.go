@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,29 +14,33 @@ import (
 	"allstop/internal/transport"
 )
 
-// keepaliveInterval is the longest silence of a Read stream while its copy is being verified.
-const keepaliveInterval = initialStallTimeout / 4
+// memberRoles may use the store of a node.
+var memberRoles = []identity.Role{identity.RoleNode, identity.RoleController}
 
-type chunkStream = grpc.ServerStreamingServer[pb.ArtifactChunk]
-
-// storeServer serves a Service to other nodes and to controllers.
+// storeServer serves the gRPC methods of a Service to other nodes and to controllers.
 type storeServer struct {
 	pb.UnimplementedArtifactStoreServiceServer
 	service *Service
-	readers readerTable
 }
 
 // admitRequest checks the caller's role. If forwardTo is set, it returns the client of that node.
 func (s *storeServer) admitRequest(ctx context.Context, forwardTo string) (pb.ArtifactStoreServiceClient, error) {
-	if _, err := transport.RequireRole(ctx, identity.RoleNode, identity.RoleController); err != nil || forwardTo == "" {
+	if _, err := transport.RequireRole(ctx, memberRoles...); err != nil || forwardTo == "" {
 		return nil, err
 	}
-	target := s.service.remote.getView().membersByName[forwardTo]
-	if target == nil {
-		return nil, status.Errorf(codes.Unavailable, "node %s does not know node %q", s.service.name, forwardTo)
+	target, err := s.service.findForwardTarget(forwardTo)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	client, _, err := s.service.remote.connectRoute(route{target: target})
 	return client, err
+}
+
+func (s *Service) findForwardTarget(name string) (*member, error) {
+	if target := s.remote.getView().membersByName[name]; target != nil {
+		return target, nil
+	}
+	return nil, fmt.Errorf("node %s does not know node %q", s.name, name)
 }
 
 func (s *storeServer) Locate(ctx context.Context, request *pb.LocateRequest) (*pb.LocateResponse, error) {
@@ -110,109 +111,6 @@ func (s *storeServer) Write(stream grpc.ClientStreamingServer[pb.WriteArtifactRe
 		return convertToStatus(err)
 	}
 	return stream.SendAndClose(&pb.Empty{})
-}
-
-func (s *storeServer) Read(request *pb.ReadArtifactRequest, stream chunkStream) error {
-	next, err := s.admitRequest(stream.Context(), request.GetForwardTo())
-	if err != nil {
-		return err
-	}
-	if next != nil {
-		request.ForwardTo = ""
-		return forwardRead(next, request, stream)
-	}
-	return convertToStatus(s.serveRead(request, stream))
-}
-
-func forwardRead(next pb.ArtifactStoreServiceClient, request *pb.ReadArtifactRequest, stream chunkStream) error {
-	source, err := next.Read(stream.Context(), request)
-	if err != nil {
-		return err
-	}
-	return receiveChunks(source, stream.Send)
-}
-
-func (s *storeServer) serveRead(request *pb.ReadArtifactRequest, stream chunkStream) error {
-	id, err := parseRef(&pb.ArtifactRef{Digest: request.GetDigest(), Size: request.GetSize()})
-	if err != nil {
-		return err
-	}
-	offset := request.GetOffset()
-	if offset < 0 || offset > id.size {
-		return fmt.Errorf("%w: offset is %d, size is %d", errInvalid, offset, id.size)
-	}
-	// The fetch is looked up before the copy that it turns into, so that one of them is found.
-	if temporary := s.service.fetches.findTemporary(id); temporary != nil && request.GetIsRedirected() {
-		if file, err := os.Open(temporary.file.Name()); err == nil {
-			defer file.Close()
-			return s.serveOrRedirect(id, request, stream, func() error { return followFetch(temporary, file, offset, id.size, stream) })
-		}
-	}
-	opened, err := s.service.store.openCopy(id)
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	if request.GetVerifyFirst() {
-		if err := opened.verifyContent(newKeepaliveWriter(stream)); err != nil {
-			return err
-		}
-	}
-	return s.serveOrRedirect(id, request, stream, func() error {
-		if err := sendRange(opened, offset, id.size, stream); err != nil {
-			return s.service.store.discardIfDamaged(id, opened.stored, err)
-		}
-		return nil
-	})
-}
-
-func (s *storeServer) serveOrRedirect(id contentID, request *pb.ReadArtifactRequest, stream chunkStream, serve func() error) error {
-	if redirect := s.readers.assignReader(id, request.GetReader()); redirect != "" {
-		return stream.Send(&pb.ArtifactChunk{Redirect: redirect})
-	}
-	return serve()
-}
-
-// newKeepaliveWriter discards content, and notifies the reader that verification makes progress.
-func newKeepaliveWriter(stream chunkStream) io.Writer {
-	lastTime := time.Now()
-	return writerFunc(func([]byte) error {
-		if time.Since(lastTime) < keepaliveInterval {
-			return nil
-		}
-		lastTime = time.Now()
-		return stream.Send(&pb.ArtifactChunk{})
-	})
-}
-
-func sendRange(file io.ReaderAt, offset, endOffset int64, stream chunkStream) error {
-	return copyChunks(writerFunc(func(content []byte) error {
-		servedBytes.Add(float64(len(content)))
-		return stream.Send(&pb.ArtifactChunk{Content: content})
-	}), io.NewSectionReader(file, offset, endOffset-offset))
-}
-
-// followFetch sends the content of a fetch in progress as it arrives.
-func followFetch(temporary *temporaryFile, file *os.File, offset, size int64, stream chunkStream) error {
-	for offset < size {
-		availableSize, changed := temporary.getProgress()
-		switch {
-		case availableSize > offset:
-			if err := sendRange(file, offset, availableSize, stream); err != nil {
-				return err
-			}
-			offset = availableSize
-		case changed == nil:
-			return errAbsent
-		default:
-			select {
-			case <-changed:
-			case <-stream.Context().Done():
-				return stream.Context().Err()
-			}
-		}
-	}
-	return nil
 }
 
 // convertToStatus gives err the gRPC code of its class.

@@ -46,7 +46,7 @@ type Service struct {
 	repairer *repairer
 }
 
-// NewService opens or creates the store, and registers its gRPC service.
+// NewService opens or creates the store, and registers its handlers.
 func NewService(config ServiceConfig) (*Service, error) {
 	opened, err := openStore(config.Directory)
 	if err != nil {
@@ -54,9 +54,11 @@ func NewService(config ServiceConfig) (*Service, error) {
 	}
 	s := &Service{name: config.Self.GetName(), store: opened}
 	s.groups.nameHash = hashName(s.name)
-	s.remote = &Remote{dialer: config.Dialer, pool: config.Pool, local: s}
+	s.remote = NewRemote(config.Dialer, config.Pool)
+	s.remote.local = s
 	s.repairer = &repairer{service: s}
 	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})
+	config.Server.HandleStreams(memberRoles, (&readServer{service: s}).serveCall)
 	return s, nil
 }
 

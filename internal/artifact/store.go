@@ -259,12 +259,15 @@ func (s *store) writeCopy(content io.Reader, kind pinKind, accept func(contentID
 	if err := copyChunks(temporary, content); err != nil {
 		return contentID{}, err
 	}
-	id := temporary.getID()
+	id, err := temporary.finishContent()
+	if err != nil {
+		return contentID{}, err
+	}
 	key, err := accept(id)
 	if err != nil {
 		return contentID{}, err
 	}
-	return id, s.commitCopy(temporary, nil, key, kind)
+	return id, s.commitCopy(temporary, id, nil, key, kind)
 }
 
 // receiveCopy is writeCopy for content that must match expected.
@@ -275,8 +278,7 @@ func (s *store) receiveCopy(content io.Reader, expected contentID, build uint64,
 
 // commitCopy names a complete temporary file by its digest and pins it. An intact existing copy
 // stays: it may be durable, which the new file is not. source is as in storedCopy.
-func (s *store) commitCopy(temporary *temporaryFile, source *member, key pinKey, kind pinKind) error {
-	id := temporary.getID()
+func (s *store) commitCopy(temporary *temporaryFile, id contentID, source *member, key pinKey, kind pinKind) error {
 	if err := s.readCopy(id, io.Discard); err != nil && !errors.Is(err, errAbsent) {
 		return err
 	}

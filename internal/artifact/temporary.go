@@ -1,9 +1,13 @@
 package artifact
 
 import (
+	"crypto/sha256"
+	"hash"
 	"io"
 	"os"
 	"sync"
+
+	"allstop/internal/limits"
 )
 
 var bufferPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
@@ -27,10 +31,36 @@ func (write writerFunc) Write(content []byte) (int, error) {
 	return len(content), nil
 }
 
+// hashingWriter computes the contentID of what passes through it. It is unusable after an error.
+type hashingWriter struct {
+	destination io.Writer
+	hash        hash.Hash
+	size        int64
+}
+
+func newHashingWriter(destination io.Writer) *hashingWriter {
+	w := &hashingWriter{hash: sha256.New()}
+	w.destination = newParallelWriter(w.hash, destination)
+	return w
+}
+
+func (w *hashingWriter) Write(content []byte) (int, error) {
+	w.size += int64(len(content))
+	if err := checkSize(w.size, limits.ArtifactSize); err != nil {
+		return 0, err
+	}
+	return w.destination.Write(content)
+}
+
+func (w *hashingWriter) getID() contentID {
+	return contentID{digest(w.hash.Sum(nil)), w.size}
+}
+
 // temporaryFile receives content before it has a name in the store. One goroutine writes; others
 // may follow its progress, to forward content that is still arriving.
 type temporaryFile struct {
-	*hashingWriter
+	asyncWriter
+	hashed    *hashingWriter
 	disk      *disk
 	file      *os.File
 	isRenamed bool
@@ -48,8 +78,15 @@ func (d *disk) createTemporary(mirror io.Writer) (*temporaryFile, error) {
 		return nil, err
 	}
 	t := &temporaryFile{disk: d, file: file}
-	t.hashingWriter = newHashingWriter(io.MultiWriter(writerFunc(t.appendContent), mirror))
+	t.hashed = newHashingWriter(newParallelWriter(writerFunc(t.appendContent), mirror))
+	t.destination = t.hashed
 	return t, nil
+}
+
+// finishContent returns once the file and the mirror have all that was written.
+func (t *temporaryFile) finishContent() (contentID, error) {
+	err := t.flushChunks()
+	return t.hashed.getID(), err
 }
 
 func (t *temporaryFile) appendContent(content []byte) error {
@@ -90,6 +127,7 @@ func (t *temporaryFile) renameFile(path string) error {
 
 // close deletes the file unless it has been renamed.
 func (t *temporaryFile) close() {
+	_ = t.flushChunks()
 	t.publishProgress(0, true)
 	_ = t.file.Close()
 	if !t.isRenamed {

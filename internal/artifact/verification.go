@@ -44,14 +44,14 @@ func (s *store) openCopy(id contentID) (*openedCopy, error) {
 // verifyContent copies the content to destination. After an error, destination holds garbage.
 // The error is errAbsent if the copy was damaged and is now discarded.
 func (c *openedCopy) verifyContent(destination io.Writer) error {
-	var writeError error
-	hashed := newHashingWriter(writerFunc(func(content []byte) error {
-		_, writeError = destination.Write(content)
-		return writeError
+	var readError error
+	hashed, content := newHashingWriter(destination), io.NewSectionReader(c, 0, c.id.size)
+	err := copyChunks(hashed, readerFunc(func(buffer []byte) (size int, _ error) {
+		size, readError = content.Read(buffer)
+		return size, readError
 	}))
-	err := copyChunks(hashed, io.NewSectionReader(c, 0, c.id.size))
-	if writeError != nil {
-		return writeError
+	if err != nil && !errors.Is(err, readError) {
+		return err
 	}
 	if err == nil {
 		err = c.id.checkMatch(hashed.getID())

@@ -200,6 +200,7 @@ func (x *ArtifactLocation) GetBuilds() []uint64 {
 	return nil
 }
 
+// ReadArtifactRequest is a call on a transport.Stream, which is faster than gRPC.
 type ReadArtifactRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ForwardTo string                 `protobuf:"bytes,1,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
@@ -295,19 +296,97 @@ func (x *ReadArtifactRequest) GetIsRedirected() bool {
 	return false
 }
 
-// ArtifactChunk with no field set is a keepalive.
+// ReadArtifactResponse with no field set is a keepalive. A call ends with the artifact's last byte, or
+// else with is_end.
+type ReadArtifactResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of raw bytes that follow this message.
+	ContentSize uint32 `protobuf:"varint,1,opt,name=content_size,json=contentSize,proto3" json:"content_size,omitempty"`
+	IsEnd       bool   `protobuf:"varint,2,opt,name=is_end,json=isEnd,proto3" json:"is_end,omitempty"`
+	// The node to read from instead.
+	Redirect string `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	Error    string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// The error is that the node has no copy.
+	IsAbsent      bool `protobuf:"varint,5,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadArtifactResponse) Reset() {
+	*x = ReadArtifactResponse{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadArtifactResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadArtifactResponse) ProtoMessage() {}
+
+func (x *ReadArtifactResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadArtifactResponse.ProtoReflect.Descriptor instead.
+func (*ReadArtifactResponse) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadArtifactResponse) GetContentSize() uint32 {
+	if x != nil {
+		return x.ContentSize
+	}
+	return 0
+}
+
+func (x *ReadArtifactResponse) GetIsEnd() bool {
+	if x != nil {
+		return x.IsEnd
+	}
+	return false
+}
+
+func (x *ReadArtifactResponse) GetRedirect() string {
+	if x != nil {
+		return x.Redirect
+	}
+	return ""
+}
+
+func (x *ReadArtifactResponse) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *ReadArtifactResponse) GetIsAbsent() bool {
+	if x != nil {
+		return x.IsAbsent
+	}
+	return false
+}
+
 type ArtifactChunk struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Content []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	// The node to read from instead. Ends the stream.
-	Redirect      string `protobuf:"bytes,2,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArtifactChunk) Reset() {
 	*x = ArtifactChunk{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +398,7 @@ func (x *ArtifactChunk) String() string {
 func (*ArtifactChunk) ProtoMessage() {}
 
 func (x *ArtifactChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +411,7 @@ func (x *ArtifactChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactChunk.ProtoReflect.Descriptor instead.
 func (*ArtifactChunk) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArtifactChunk) GetContent() []byte {
@@ -340,13 +419,6 @@ func (x *ArtifactChunk) GetContent() []byte {
 		return x.Content
 	}
 	return nil
-}
-
-func (x *ArtifactChunk) GetRedirect() string {
-	if x != nil {
-		return x.Redirect
-	}
-	return ""
 }
 
 // WriteArtifactRequest carries only content after the first message of a stream.
@@ -364,7 +436,7 @@ type WriteArtifactRequest struct {
 
 func (x *WriteArtifactRequest) Reset() {
 	*x = WriteArtifactRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +448,7 @@ func (x *WriteArtifactRequest) String() string {
 func (*WriteArtifactRequest) ProtoMessage() {}
 
 func (x *WriteArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +461,7 @@ func (x *WriteArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArtifactRequest.ProtoReflect.Descriptor instead.
 func (*WriteArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteArtifactRequest) GetArtifact() *ArtifactRef {
@@ -430,7 +502,7 @@ type PersistRequest struct {
 
 func (x *PersistRequest) Reset() {
 	*x = PersistRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +514,7 @@ func (x *PersistRequest) String() string {
 func (*PersistRequest) ProtoMessage() {}
 
 func (x *PersistRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +527,7 @@ func (x *PersistRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistRequest.ProtoReflect.Descriptor instead.
 func (*PersistRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PersistRequest) GetForwardTo() string {
@@ -488,7 +560,7 @@ type ArtifactReplica struct {
 
 func (x *ArtifactReplica) Reset() {
 	*x = ArtifactReplica{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +572,7 @@ func (x *ArtifactReplica) String() string {
 func (*ArtifactReplica) ProtoMessage() {}
 
 func (x *ArtifactReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +585,7 @@ func (x *ArtifactReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactReplica.ProtoReflect.Descriptor instead.
 func (*ArtifactReplica) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ArtifactReplica) GetArtifact() *ArtifactRef {
@@ -553,7 +625,7 @@ type PersistResponse struct {
 
 func (x *PersistResponse) Reset() {
 	*x = PersistResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +637,7 @@ func (x *PersistResponse) String() string {
 func (*PersistResponse) ProtoMessage() {}
 
 func (x *PersistResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +650,7 @@ func (x *PersistResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistResponse.ProtoReflect.Descriptor instead.
 func (*PersistResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PersistResponse) GetFailures() []*PersistFailure {
@@ -601,7 +673,7 @@ type PersistFailure struct {
 
 func (x *PersistFailure) Reset() {
 	*x = PersistFailure{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +685,7 @@ func (x *PersistFailure) String() string {
 func (*PersistFailure) ProtoMessage() {}
 
 func (x *PersistFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +698,7 @@ func (x *PersistFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistFailure.ProtoReflect.Descriptor instead.
 func (*PersistFailure) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PersistFailure) GetIndex() uint32 {
@@ -660,7 +732,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +744,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +757,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadRequest) GetUploadId() string {
@@ -712,7 +784,7 @@ type UploadedArtifact struct {
 
 func (x *UploadedArtifact) Reset() {
 	*x = UploadedArtifact{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +796,7 @@ func (x *UploadedArtifact) String() string {
 func (*UploadedArtifact) ProtoMessage() {}
 
 func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +809,7 @@ func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadedArtifact.ProtoReflect.Descriptor instead.
 func (*UploadedArtifact) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadedArtifact) GetArtifact() *ArtifactRef {
@@ -764,7 +836,7 @@ type ReuseResponse struct {
 
 func (x *ReuseResponse) Reset() {
 	*x = ReuseResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +848,7 @@ func (x *ReuseResponse) String() string {
 func (*ReuseResponse) ProtoMessage() {}
 
 func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +861,7 @@ func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseResponse.ProtoReflect.Descriptor instead.
 func (*ReuseResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReuseResponse) GetMissingIndexes() []uint32 {
@@ -810,7 +882,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +894,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +907,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DownloadRequest) GetDigest() []byte {
@@ -879,10 +951,15 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12!\n" +
 	"\fverify_first\x18\x05 \x01(\bR\vverifyFirst\x12\x16\n" +
 	"\x06reader\x18\x06 \x01(\tR\x06reader\x12#\n" +
-	"\ris_redirected\x18\a \x01(\bR\fisRedirected\"E\n" +
+	"\ris_redirected\x18\a \x01(\bR\fisRedirected\"\x9f\x01\n" +
+	"\x14ReadArtifactResponse\x12!\n" +
+	"\fcontent_size\x18\x01 \x01(\rR\vcontentSize\x12\x15\n" +
+	"\x06is_end\x18\x02 \x01(\bR\x05isEnd\x12\x1a\n" +
+	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1b\n" +
+	"\tis_absent\x18\x05 \x01(\bR\bisAbsent\")\n" +
 	"\rArtifactChunk\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1a\n" +
-	"\bredirect\x18\x02 \x01(\tR\bredirect\"\x98\x01\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\x98\x01\n" +
 	"\x14WriteArtifactRequest\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\x04R\x05build\x12\x1b\n" +
@@ -915,10 +992,9 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\"N\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12#\n" +
-	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup2\xa1\x02\n" +
+	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup2\xdb\x01\n" +
 	"\x14ArtifactStoreService\x12?\n" +
-	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12D\n" +
-	"\x04Read\x12\x1f.allstop.v1.ReadArtifactRequest\x1a\x19.allstop.v1.ArtifactChunk0\x01\x12>\n" +
+	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12>\n" +
 	"\x05Write\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12B\n" +
 	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\xa1\x02\n" +
 	"\x16ArtifactGatewayService\x12=\n" +
@@ -939,51 +1015,50 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_artifact_proto_rawDescData
 }
 
-var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_allstop_v1_artifact_proto_goTypes = []any{
 	(*LocateRequest)(nil),        // 0: allstop.v1.LocateRequest
 	(*LocateResponse)(nil),       // 1: allstop.v1.LocateResponse
 	(*ArtifactLocation)(nil),     // 2: allstop.v1.ArtifactLocation
 	(*ReadArtifactRequest)(nil),  // 3: allstop.v1.ReadArtifactRequest
-	(*ArtifactChunk)(nil),        // 4: allstop.v1.ArtifactChunk
-	(*WriteArtifactRequest)(nil), // 5: allstop.v1.WriteArtifactRequest
-	(*PersistRequest)(nil),       // 6: allstop.v1.PersistRequest
-	(*ArtifactReplica)(nil),      // 7: allstop.v1.ArtifactReplica
-	(*PersistResponse)(nil),      // 8: allstop.v1.PersistResponse
-	(*PersistFailure)(nil),       // 9: allstop.v1.PersistFailure
-	(*UploadRequest)(nil),        // 10: allstop.v1.UploadRequest
-	(*UploadedArtifact)(nil),     // 11: allstop.v1.UploadedArtifact
-	(*ReuseResponse)(nil),        // 12: allstop.v1.ReuseResponse
-	(*DownloadRequest)(nil),      // 13: allstop.v1.DownloadRequest
-	(*ArtifactRef)(nil),          // 14: allstop.v1.ArtifactRef
-	(*Empty)(nil),                // 15: allstop.v1.Empty
+	(*ReadArtifactResponse)(nil), // 4: allstop.v1.ReadArtifactResponse
+	(*ArtifactChunk)(nil),        // 5: allstop.v1.ArtifactChunk
+	(*WriteArtifactRequest)(nil), // 6: allstop.v1.WriteArtifactRequest
+	(*PersistRequest)(nil),       // 7: allstop.v1.PersistRequest
+	(*ArtifactReplica)(nil),      // 8: allstop.v1.ArtifactReplica
+	(*PersistResponse)(nil),      // 9: allstop.v1.PersistResponse
+	(*PersistFailure)(nil),       // 10: allstop.v1.PersistFailure
+	(*UploadRequest)(nil),        // 11: allstop.v1.UploadRequest
+	(*UploadedArtifact)(nil),     // 12: allstop.v1.UploadedArtifact
+	(*ReuseResponse)(nil),        // 13: allstop.v1.ReuseResponse
+	(*DownloadRequest)(nil),      // 14: allstop.v1.DownloadRequest
+	(*ArtifactRef)(nil),          // 15: allstop.v1.ArtifactRef
+	(*Empty)(nil),                // 16: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
 	2,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
-	14, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
-	7,  // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
-	14, // 3: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
-	9,  // 4: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
-	11, // 5: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	14, // 6: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	15, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	8,  // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
+	15, // 3: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	10, // 4: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
+	12, // 5: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
+	15, // 6: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
 	0,  // 7: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
-	3,  // 8: allstop.v1.ArtifactStoreService.Read:input_type -> allstop.v1.ReadArtifactRequest
-	5,  // 9: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
-	6,  // 10: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	10, // 11: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	10, // 12: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	5,  // 13: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	13, // 14: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	1,  // 15: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	4,  // 16: allstop.v1.ArtifactStoreService.Read:output_type -> allstop.v1.ArtifactChunk
-	15, // 17: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	8,  // 18: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	12, // 19: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	15, // 20: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	15, // 21: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	4,  // 22: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
+	6,  // 8: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
+	7,  // 9: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
+	11, // 10: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	11, // 11: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	6,  // 12: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	14, // 13: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	1,  // 14: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	16, // 15: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	9,  // 16: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	13, // 17: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	16, // 18: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	16, // 19: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	5,  // 20: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -996,14 +1071,14 @@ func file_allstop_v1_artifact_proto_init() {
 	}
 	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_artifact_proto_msgTypes[7].OneofWrappers = []any{}
+	file_allstop_v1_artifact_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

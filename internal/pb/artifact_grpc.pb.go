@@ -22,7 +22,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ArtifactStoreService_Locate_FullMethodName  = "/allstop.v1.ArtifactStoreService/Locate"
-	ArtifactStoreService_Read_FullMethodName    = "/allstop.v1.ArtifactStoreService/Read"
 	ArtifactStoreService_Write_FullMethodName   = "/allstop.v1.ArtifactStoreService/Write"
 	ArtifactStoreService_Persist_FullMethodName = "/allstop.v1.ArtifactStoreService/Persist"
 )
@@ -35,8 +34,6 @@ const (
 // set is relayed to the node of that name, which bypasses a broken link.
 type ArtifactStoreServiceClient interface {
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
-	// NOT_FOUND if the node has no copy.
-	Read(ctx context.Context, in *ReadArtifactRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArtifactChunk], error)
 	// Stores one copy without fsync.
 	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteArtifactRequest, Empty], error)
 	// Returns once the files, their directory and their pins are on disk. Idempotent.
@@ -61,28 +58,9 @@ func (c *artifactStoreServiceClient) Locate(ctx context.Context, in *LocateReque
 	return out, nil
 }
 
-func (c *artifactStoreServiceClient) Read(ctx context.Context, in *ReadArtifactRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArtifactChunk], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &ArtifactStoreService_ServiceDesc.Streams[0], ArtifactStoreService_Read_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ReadArtifactRequest, ArtifactChunk]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type ArtifactStoreService_ReadClient = grpc.ServerStreamingClient[ArtifactChunk]
-
 func (c *artifactStoreServiceClient) Write(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteArtifactRequest, Empty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &ArtifactStoreService_ServiceDesc.Streams[1], ArtifactStoreService_Write_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &ArtifactStoreService_ServiceDesc.Streams[0], ArtifactStoreService_Write_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -111,8 +89,6 @@ func (c *artifactStoreServiceClient) Persist(ctx context.Context, in *PersistReq
 // set is relayed to the node of that name, which bypasses a broken link.
 type ArtifactStoreServiceServer interface {
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
-	// NOT_FOUND if the node has no copy.
-	Read(*ReadArtifactRequest, grpc.ServerStreamingServer[ArtifactChunk]) error
 	// Stores one copy without fsync.
 	Write(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error
 	// Returns once the files, their directory and their pins are on disk. Idempotent.
@@ -129,9 +105,6 @@ type UnimplementedArtifactStoreServiceServer struct{}
 
 func (UnimplementedArtifactStoreServiceServer) Locate(context.Context, *LocateRequest) (*LocateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
-}
-func (UnimplementedArtifactStoreServiceServer) Read(*ReadArtifactRequest, grpc.ServerStreamingServer[ArtifactChunk]) error {
-	return status.Error(codes.Unimplemented, "method Read not implemented")
 }
 func (UnimplementedArtifactStoreServiceServer) Write(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error {
 	return status.Error(codes.Unimplemented, "method Write not implemented")
@@ -178,17 +151,6 @@ func _ArtifactStoreService_Locate_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ArtifactStoreService_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ReadArtifactRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(ArtifactStoreServiceServer).Read(m, &grpc.GenericServerStream[ReadArtifactRequest, ArtifactChunk]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type ArtifactStoreService_ReadServer = grpc.ServerStreamingServer[ArtifactChunk]
-
 func _ArtifactStoreService_Write_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(ArtifactStoreServiceServer).Write(&grpc.GenericServerStream[WriteArtifactRequest, Empty]{ServerStream: stream})
 }
@@ -231,11 +193,6 @@ var ArtifactStoreService_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Read",
-			Handler:       _ArtifactStoreService_Read_Handler,
-			ServerStreams: true,
-		},
 		{
 			StreamName:    "Write",
 			Handler:       _ArtifactStoreService_Write_Handler,

@@ -8,7 +8,7 @@ import (
 // maxPooledSizeBits limits pooled buffers to 8 MiB.
 const maxPooledSizeBits = 23
 
-// codecBuffers serves messageCodec and gRPC's framer, which overwrite every byte that they ask for.
+// codecBuffers serves messageCodec, which overwrites every byte that it asks for.
 var codecBuffers tieredBufferPool
 
 // tieredBufferPool is a mem.BufferPool with a tier for each power of two. Unlike gRPC's own it does not

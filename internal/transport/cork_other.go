@@ -2,6 +2,4 @@
 
 package transport
 
-import "net"
-
-func corkLargeWrites(c *connection) net.Conn { return c }
+func (*connection) corkSocket() (uncork func()) { return func() {} }

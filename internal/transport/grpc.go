@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
@@ -34,8 +33,6 @@ const (
 	// They fill 3 Gbit/s at a round trip of 10 ms.
 	grpcStreamWindowSize     = 4 << 20
 	grpcConnectionWindowSize = 16 << 20
-	// grpcWriteBufferSize bounds one write. A connection holds the buffer only while it has data to send.
-	grpcWriteBufferSize = 128 << 10
 )
 
 // RequireRole returns the identity of the caller of a gRPC handler, or a PERMISSION_DENIED error
@@ -61,8 +58,6 @@ func newGRPCServer() *grpc.Server {
 		grpc.StaticStreamWindowSize(grpcStreamWindowSize),
 		grpc.StaticConnWindowSize(grpcConnectionWindowSize),
 		grpc.ReadBufferSize(0), // A tls.Conn buffers already.
-		grpc.WriteBufferSize(grpcWriteBufferSize),
-		experimental.BufferPool(&codecBuffers),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: grpcClientProbeInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: grpcKeepAliveInterval / 2, PermitWithoutStream: true}),
 	)
@@ -71,13 +66,7 @@ func newGRPCServer() *grpc.Server {
 // newGRPCClient returns a client whose connections come from dial, which authenticates and encrypts them.
 func newGRPCClient(address string, dial func(context.Context, string) (net.Conn, error)) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			c, err := dial(ctx, address)
-			if err != nil {
-				return nil, err
-			}
-			return corkLargeWrites(c.(*connection)), nil
-		}),
+		grpc.WithContextDialer(dial),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(
 			grpc.ForceCodecV2(messageCodec{}),
@@ -87,8 +76,6 @@ func newGRPCClient(address string, dial func(context.Context, string) (net.Conn,
 		grpc.WithStaticStreamWindowSize(grpcStreamWindowSize),
 		grpc.WithStaticConnWindowSize(grpcConnectionWindowSize),
 		grpc.WithReadBufferSize(0),
-		grpc.WithWriteBufferSize(grpcWriteBufferSize),
-		experimental.WithBufferPool(&codecBuffers),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: handshakeTimeout,
@@ -104,7 +91,7 @@ type admittedCredentials struct {
 }
 
 func (admittedCredentials) ServerHandshake(c net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return corkLargeWrites(c.(*connection)), callerInfo{identity: c.(*connection).peer}, nil
+	return c, callerInfo{identity: c.(*connection).peer}, nil
 }
 
 func (c admittedCredentials) Clone() credentials.TransportCredentials { return c }
