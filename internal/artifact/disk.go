@@ -45,6 +45,10 @@ func openDisk(directory string) (*disk, error) {
 	if err := os.RemoveAll(d.temporaryDirectory); err != nil {
 		return nil, err
 	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	spreadSubdirectories(directory)
 	for _, path := range []string{d.objectDirectory, d.pinDirectory, d.temporaryDirectory} {
 		if err := os.MkdirAll(path, 0o700); err != nil {
 			return nil, err

@@ -7,3 +7,5 @@ import "os"
 func closeExecutable(file *os.File) error { return file.Close() }
 
 func requestWriteback(string) {}
+
+func spreadSubdirectories(string) {}
