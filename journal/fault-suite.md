@@ -162,6 +162,21 @@ The defect was in the product: a852f24 makes the replay up to the checkpoint no 
 
 The run on a852f24, with unchanged checks and `--parallel 12`: 500 faults, 396 builds, 3,276 stops, no violation.
 
+## An unexplained partial stop
+
+`--seed 1 --faults 100 --parallel 3` on 0bffca2, on four cores at a load average near 300, was cut off by a timeout after 96 faults. One stop
+violated "a stop completes for the other threads within 5 s", six times; no other rule was violated. No fault was active. It was the first
+stop of a new build, and its three tasks, on three nodes, were still `unconfirmed` at a refresh 6.5 s later. The other threads of those nodes had stopped.
+
+The trace shows that the tasks started 450 ms before the stop, and reached their first command within 5 ms of the resume. Between
+those points is only a `write_artifact`, which keeps its thread active. The cause is not known:
+
+| Guess | Evidence against it |
+|---|---|
+| A command was not frozen | The tasks had none. 1,024 stops of the same commands, 162 of them partial, all completed within 4 s. |
+| The disk stalled throughout | Another build stored artifacts on one of the three nodes from 1.4 s into the stop. |
+| A second, complete report is lost | With the write held on a FIFO and then released, 15 of 15 stops of this workload completed at the next refresh. No debugger was attached in these. |
+
 ## Not covered
 
 - Power loss, partitions and slow disks need other machines and the external mode, which checks P3 only in part.

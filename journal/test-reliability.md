@@ -24,7 +24,8 @@ The last three causes come from reading the code. Each failure occurred once, an
   cache. The installation tests now have their own package.
 - A file lock that serializes the cluster packages was considered and not built. Their times add up to about 14
   minutes, and `go test` counts the wait for a lock towards the limit after which it kills a package.
-- `test/e2e` has the smallest margin: 386 to 429 s of 600 s on two cores. Split it before it grows.
+- `test/e2e` took 386 to 429 s of 600 s on two cores, and is now three packages. In one `go test ./...` of 0bffca2 on two cores,
+  `stops` took 168 s, `programs` 135 s and `recovery` 52 s. The longest package was `test/operations`, with 277 s.
 
 ## Runs of `go test ./...`
 
