@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	immediateMarker = "# immediate breakpoint"
 	finalMarker     = "# final breakpoint"
 	deliveryLabel   = "7  message delivery (build clock, whole ms)"
+	// progressInterval is the number of epochs between two lines of progress.
+	progressInterval = 500
 )
 
 // stormOptions are the parameters of typical.star.
@@ -122,7 +125,7 @@ func (r *stormRun) driveBuild(ctx context.Context) error {
 }
 
 // driveStorms returns at the last stop. Every storm thread passes both breakpoint lines in each
-// storm. A storm is split if its passes of the first line are not all in one epoch.
+// storm. An epoch is split if it has some of the passes of either line, but not all.
 func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 	stormLine := findLine(typicalProgram, stormMarker)
 	var continueTime time.Time
@@ -140,7 +143,9 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 			}
 			return stopped, nil
 		}
-		r.epochCount++
+		if r.epochCount++; r.epochCount%progressInterval == 1 {
+			fmt.Fprintf(os.Stderr, "epoch %d after %.1f s\n", r.epochCount, time.Since(r.startTime).Seconds())
+		}
 		// The hits of the last stop on the first line are followed at once by hits on the second.
 		if followsStorm {
 			r.continueToStopped.addSample(stopped.Time.Sub(continueTime))
@@ -151,7 +156,7 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 		if err != nil {
 			return stopped, err
 		}
-		previousCount := stormHitCount
+		previousCount, previousImmediateCount := stormHitCount, immediateHitCount
 		for _, thread := range snapshot.Threads {
 			switch {
 			case thread.State != "stopped":
@@ -163,7 +168,7 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 			}
 		}
 		newCount := stormHitCount - previousCount
-		if newCount > 0 && newCount < r.stormThreadCount && !followsStorm {
+		if newCount%r.stormThreadCount != 0 || (immediateHitCount-previousImmediateCount)%r.stormThreadCount != 0 {
 			r.splitCount++
 		}
 		followsStorm = newCount > 0
@@ -247,8 +252,8 @@ func (r *stormRun) listInspectionRows() []row {
 }
 
 func printStopCounts(stormCount, splitCount, epochCount, incompleteCount, notStoppedCount int) {
-	fmt.Printf("1  %d storms, %d split; %d epochs checked, %d incomplete, with %d threads not stopped\n",
-		stormCount, splitCount, epochCount, incompleteCount, notStoppedCount)
+	fmt.Printf("1  %d storms; %d epochs checked, %d with part of a storm, %d incomplete, with %d threads not stopped\n",
+		stormCount, epochCount, splitCount, incompleteCount, notStoppedCount)
 }
 
 func (r *stormRun) printFigures() {

@@ -112,5 +112,6 @@ func (m *Mesh) receiveForwarded(from *pb.Peer, leg Protocol, encoded []byte) {
 	if frame.Remote = from; frame.MayWait {
 		urgency = urgencyAggregated
 	}
+	forwardedFrameCount.Inc()
 	m.sendWithUrgency(to, protocolFromCorner, frame, urgency)
 }
