@@ -916,7 +916,9 @@ type Record struct {
 	//	*Record_Settle
 	//	*Record_Trap
 	//	*Record_Move
-	Kind          isRecord_Kind `protobuf_oneof:"kind"`
+	Kind isRecord_Kind `protobuf_oneof:"kind"`
+	// Set in the first record of a log, which may have no snapshot.
+	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1080,13 @@ func (x *Record) GetMove() uint32 {
 		if x, ok := x.Kind.(*Record_Move); ok {
 			return x.Move
 		}
+	}
+	return 0
+}
+
+func (x *Record) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
 	}
 	return 0
 }
@@ -1757,7 +1766,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xca\x04\n" +
+	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xf1\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12+\n" +
@@ -1773,7 +1782,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arecover\x18\v \x01(\bH\x00R\arecover\x12\x18\n" +
 	"\x06settle\x18\f \x01(\bH\x00R\x06settle\x12\x14\n" +
 	"\x04trap\x18\r \x01(\bH\x00R\x04trap\x12\x14\n" +
-	"\x04move\x18\x0e \x01(\rH\x00R\x04moveB\x06\n" +
+	"\x04move\x18\x0e \x01(\rH\x00R\x04move\x12%\n" +
+	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersionB\x06\n" +
 	"\x04kind\"\x9c\x02\n" +
 	"\n" +
 	"CallRecord\x123\n" +

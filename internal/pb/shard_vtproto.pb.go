@@ -297,6 +297,7 @@ func (m *Record) CloneVT() *Record {
 	}
 	r := new(Record)
 	r.Thread = m.Thread
+	r.FormatVersion = m.FormatVersion
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isRecord_Kind }).CloneVT()
 	}
@@ -1133,6 +1134,9 @@ func (this *Record) EqualVT(that *Record) bool {
 		}
 	}
 	if this.Thread != that.Thread {
+		return false
+	}
+	if this.FormatVersion != that.FormatVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2515,6 +2519,11 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.FormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Thread != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Thread))
 		i--
@@ -3601,6 +3610,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.FormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6337,6 +6349,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Record_Move{Move: v}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+			}
+			m.FormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -200,6 +200,9 @@ func (s *Shard) recordAndDeliver(record *pb.Record) *pb.Outcome {
 
 // appendRecord is the only way in which the state changes.
 func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
+	if s.lastIndex == 0 {
+		record.FormatVersion = imageFormatVersion
+	}
 	s.lastIndex = s.host.AppendRecord(record)
 	s.state.applyRecord(record)
 	changes := &s.state.changes

@@ -79,8 +79,8 @@ func decodeState(id uint32, snapshot []byte, entries [][]byte) (*state, error) {
 		if err := image.UnmarshalVT(snapshot); err != nil {
 			return nil, fmt.Errorf("decode snapshot of shard %d: %w", id, err)
 		}
-		if image.FormatVersion != imageFormatVersion {
-			return nil, fmt.Errorf("shard %d has format version %d, expected %d", id, image.FormatVersion, imageFormatVersion)
+		if err := checkFormatVersion(id, image.FormatVersion); err != nil {
+			return nil, err
 		}
 		s.loadImage(image)
 	}
@@ -89,9 +89,21 @@ func decodeState(id uint32, snapshot []byte, entries [][]byte) (*state, error) {
 		if err := record.UnmarshalVT(entry); err != nil {
 			return nil, fmt.Errorf("decode record %d of shard %d: %w", index+1, id, err)
 		}
+		if index == 0 && len(snapshot) == 0 {
+			if err := checkFormatVersion(id, record.FormatVersion); err != nil {
+				return nil, err
+			}
+		}
 		s.applyRecord(record)
 	}
 	return s, nil
+}
+
+func checkFormatVersion(id, version uint32) error {
+	if version != imageFormatVersion {
+		return fmt.Errorf("shard %d has format version %d, expected %d", id, version, imageFormatVersion)
+	}
+	return nil
 }
 
 func (s *state) loadImage(image *pb.ShardImage) {

@@ -171,10 +171,6 @@ def main(): join_thread(spawn_thread(work, 1, labels = {"name": "n3"}))
 		p.waitUntilHealthy()
 		recovered := load{p, p.submitProgram(program)}
 		recovered.waitForProgress()
-		// After a recovery the shard's event log begins with a snapshot.
-		node.killProcess()
-		node.startProcess()
-		recovered.waitForProgress()
 		node.killProcess()
 		node.restartWith(binary)
 		require.Regexp(t, `shard \d+ has format version 1, expected 99`, p.waitForBuild(recovered.build).Error)
