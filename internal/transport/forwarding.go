@@ -15,6 +15,8 @@ const (
 	maxForwardedSize = 16 << 10
 	// directDialDelay lets the grid's links come first, and congestion show before the dial.
 	directDialDelay = time.Second
+	// maxDialInterval is the time between two frames above which a direct link is not worth its handshake.
+	maxDialInterval = 5 * time.Second
 )
 
 // SetNodes passes the registered nodes, sorted by name. They must not be changed later.
@@ -61,7 +63,8 @@ func (m *Mesh) sendUnordered(to *pb.Peer, protocol Protocol, message Message, ur
 		return
 	}
 	now := time.Since(m.startTime)
-	hasLink, packetCount := m.getRoute(to.Name).recordUnorderedFrame(now)
+	r := m.getRoute(to.Name)
+	hasLink, packetCount := r.recordUnorderedFrame(now)
 	isCongested := m.congestion.recordPackets(now, packetCount)
 	if isCongested && urgency == urgencyPrompt {
 		urgency = urgencyAggregated
@@ -72,7 +75,7 @@ func (m *Mesh) sendUnordered(to *pb.Peer, protocol Protocol, message Message, ur
 				continue
 			}
 			m.sendWithUrgency(corner, protocolToCorner, newForwardedFrame(to, protocol, message, urgency), urgency)
-			if !isCongested && urgency == urgencyPrompt {
+			if urgency == urgencyPrompt && r.recordForwardedFrame(now) {
 				m.connectAfter(to, directDialDelay)
 			}
 			return
@@ -95,6 +98,15 @@ func (r *route) recordUnorderedFrame(now time.Duration) (hasLink bool, packetCou
 		r.nextPacketTime, packetCount = now+aggregationPeriod, 1
 	}
 	return len(r.links) > 0, packetCount
+}
+
+// recordForwardedFrame reports whether the route is busy enough for a direct link.
+func (r *route) recordForwardedFrame(now time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isBusy := now < r.busyDeadline
+	r.busyDeadline = now + maxDialInterval
+	return isBusy
 }
 
 // receiveForwarded handles the end of either leg. Each leg is an ordinary route, which has a relay if it fails.

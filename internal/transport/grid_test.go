@@ -99,12 +99,14 @@ func TestCongestedNodesLinkOnlyRowsAndColumns(t *testing.T) {
 	}
 }
 
-func TestUncongestedNodeDialsItsDestination(t *testing.T) {
+func TestUncongestedNodeDialsARepeatedDestination(t *testing.T) {
 	nodes := startGrid(t, nil)
 	from, to := nodes[0], nodes[5]
 	from.mesh.SetPacketBudget(transport.DefaultPacketBudget)
-	from.mesh.SendUnordered(to.Peer, transport.ProtocolEnvelopes, transport.RawMessage("first"))
-	waitUntil(t, "delivery and a direct link", func() bool { return len(to.listPayloads()) == 1 && from.getRoute(to).LinkCount > 0 })
+	for range 2 {
+		from.mesh.SendUnordered(to.Peer, transport.ProtocolEnvelopes, transport.RawMessage("payload"))
+	}
+	waitUntil(t, "delivery and a direct link", func() bool { return len(to.listPayloads()) == 2 && from.getRoute(to).LinkCount > 0 })
 	require.True(t, to.lastFrom.EqualVT(from.Peer))
 }
 

@@ -40,8 +40,9 @@ type route struct {
 	markSequence     uint64 // Zero if no echo is awaited.
 	markDeadline     time.Time
 	deferral         deferral
-	nextPacketTime   time.Duration // Since the start of the mesh; see recordUnorderedFrame.
-	monitor          *monitor      // Nil unless the direct path is in doubt.
+	monitor          *monitor // Nil unless the direct path is in doubt.
+	// nextPacketTime and busyDeadline count from the start of the mesh. forwarding.go uses them.
+	nextPacketTime, busyDeadline time.Duration
 }
 
 type queuedFrame struct {
