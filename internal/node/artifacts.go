@@ -17,6 +17,9 @@ const (
 	maxInlineSize = 64 << 10
 	// maxTransferCount bounds the concurrent transfers of one builtin.
 	maxTransferCount = 32
+	// maxWriteCount bounds the concurrent calls of write_artifact in a build. Each holds a thread of the
+	// operating system, and a stop waits for it.
+	maxWriteCount = 4
 )
 
 func (t *thread) getProducer() *pb.ThreadRef {
@@ -26,12 +29,13 @@ func (t *thread) getProducer() *pb.ThreadRef {
 // writeArtifact keeps the thread active while it writes, so that no file appears during a stop.
 func (t *thread) writeArtifact(content []byte) *pb.Outcome {
 	b := t.build
-	if !t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{}) {
+	if !t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{}) || !t.acquireWriteSlot() {
 		return nil
 	}
 	t.releaseSlot()
 	b.unlock()
 	ref, err := b.node.artifacts.PutContent(b.id, bytes.NewReader(content), false)
+	<-b.writeSlots
 	b.mu.Lock()
 	if !t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{}) {
 		return nil
@@ -46,6 +50,29 @@ func (t *thread) writeArtifact(content []byte) *pb.Outcome {
 		}
 	}
 	return &pb.Outcome{Artifact: ref}
+}
+
+// acquireWriteSlot waits at a safe point. It returns false, without a slot, if the thread is interrupted.
+func (t *thread) acquireWriteSlot() bool {
+	slots := t.build.writeSlots
+	select {
+	case slots <- struct{}{}:
+		return true
+	default:
+	}
+	hasSlot := false
+	outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
+		select {
+		case slots <- struct{}{}:
+			hasSlot = true
+		case <-ctx.Done():
+		}
+		return &pb.Outcome{}
+	})
+	if outcome == nil && hasSlot {
+		<-slots
+	}
+	return outcome != nil
 }
 
 func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {

@@ -30,6 +30,7 @@ type build struct {
 	// interpreterSlots admits as many threads to the node's semaphore as that has slots, so that
 	// builds share it equally whatever their numbers of threads.
 	interpreterSlots chan struct{}
+	writeSlots       chan struct{}
 	threadCount      atomic.Int64
 	regenerations    singleflight.Group
 
@@ -86,6 +87,7 @@ func newBuild(n *node, id uint64) *build {
 		id:               id,
 		commands:         n.runner.NewGroup(fmt.Sprintf("b-%d", id)),
 		interpreterSlots: make(chan struct{}, len(n.interpreterSlots.slots)),
+		writeSlots:       make(chan struct{}, maxWriteCount),
 		eventSequence:    firstSequence,
 		retainedStates:   map[uint32]retainedState{},
 		openedShards:     map[uint32]bool{},
