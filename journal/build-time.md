@@ -56,3 +56,16 @@ Threads that have sent or received messages still cannot move.
 With a false condition on every job, nine pairs differed from the build without a debugger by -5.4 to +1.7%
 (three more were cut off by a timeout). The debugged build always ran second, on a
 warm cluster, so a cost of about 2% could be hidden.
+
+## What the job graph allows
+
+The lower bound of `bench makespan` is not reachable without knowing durations. A simulation of its three graphs, with one global queue, nominal durations and no overhead, gave these multiples of it:
+
+| Order of ready jobs | 800 jobs, 24 slots | 10,000 jobs, 300 slots |
+|---|---|---|
+| By spawn | 1.16; 1.15; 1.15 | 1.01; 1.00; 1.03 |
+| Most joiners first | 1.15; 1.14; 1.10 | 1.00; 1.00; 1.03 |
+| Longest chain of joiners first | 1.13; 1.14; 1.11 | 1.00; 1.00; 1.00 |
+| Longest remaining time first, which needs the durations | 1.00; 1.00; 1.00 | 1.00; 1.00; 1.00 |
+
+So about 0.15 of the measured 1.18 to 1.31 belongs to the small graph, and an order from the joins would gain at most 0.05. It was not built.

@@ -1,0 +1,59 @@
+# From the last report to `stopped`
+
+Figures are from 8 cores of a 32-core AMD EPYC whose other cores were busy. Old (14f93df) and new ran alternately.
+
+## Problem
+
+After the last report the coordinator merged all threads, encoded them and sent them, and the adapter decoded them. Only
+then did it write `stopped`, which names none of them but the focus. That was 4 to 6 ms on Host and 15 ms on Fleet, and it grows with the threads.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A packed encoding | Tried earlier (stop-latency.md): 0.8 ms. |
+| Merge each report on arrival | Not built. Encoding and decoding, over half of the time in the profile, would remain, and pending counts need every receiver's counters. |
+| Send each report's bytes on, and merge lazily in the adapter | Not built. The transfer remains, and every client would need the merge. |
+| Send a summary first | Chosen. |
+
+If every shard has reported every thread as stopped, the stop is complete whatever the thread table looks like. The cut check needs only
+counters and envelopes, and the focus follows from the hits. So the coordinator checks the cut, sends the snapshot without threads, nodes and stacks, and lists the threads afterwards.
+Both happen in one hold of the server's mutex, so the state machine has no new phase. A session's queue has its own mutex; otherwise its
+sender would wait for the merge. The simulation checks that each summary equals its snapshot but for those three fields.
+
+The adapter writes `stopped` from the summary, and defers every request but `disconnect` until the snapshot arrives. If the coordinator fails in
+between, they wait for its successor. Partial stops, pauses without a hit and steps that end a thread have no summary. Neovim does not use it,
+because it needs thread events before `stopped`.
+
+## Result
+
+`go test ./internal/epoch -run '^$' -bench Stop`, from the last report's bytes to the client's decoded event, without a network. Medians in ms:
+
+| | Old | New | New: further time to the threads |
+|---|---|---|---|
+| 4,000 threads, 300 shards | 6.7; 5.1; 4.7 | 0.73; 0.98; 0.71 | 4.7; 4.9; 4.3 |
+| 40,000 threads, 1,000 shards | 39; 46; 39 | 3.1; 3.0; 3.2 | 42; 44; 41 |
+
+`bench storms` at 1,000 to 2,000 messages a second, changed to print the time from the last report. The nodes had four cores, and the controllers and the client the other four.
+
+| ms | Old | New |
+|---|---|---|
+| 4,000 threads, 60 nodes, about 200 stops: to `stopped`, p50 | 5.4; 5.5; 6.0 | 2.2; 1.7; 1.8 |
+| The same, p99 | 10.5; 12.2; 14.9 | 7.1; 6.5; 7.9 |
+| The same, to threads, stack and variables, p50 | 17; 17; 20 | 18; 16; 17 |
+| 40,000 threads, 40 nodes, about 23 stops: to `stopped`, p50 | 47; 44; 45 | 2.0; 1.8; 2.0 |
+| The same, to threads, stack and variables, p50 | 118; 112; 114 | 119; 116; 125 |
+
+With 40,000 threads, one to three stops of each run were incomplete in both versions, with 1,000 threads on each node and ten nodes on each core.
+
+**The work has moved, not gone.** The first stack appears no sooner, and neither does a step that is requested at once after the previous one, since that request waits for the threads.
+`StopTiming.publish_ns` now ends at the summary.
+
+I suspected that the remaining 1.8 ms was the sender waiting for the merge. Timestamps said no: the summary is queued at 0.4 ms, taken by the sender at 0.7,
+decoded by the adapter at 1.3 and written at 1.5, while the merge ends at 1.5.
+
+## What is left
+
+Decoding and preparing all reports takes 7 ms of CPU time for the typical build and 52 ms for the large one, on all cores and as they arrive. Each report has two counters for
+each shard, so that part is quadratic: 2 million counters and 16 MB for 1,000 shards. A node could send its term of the checksum in place of `sent`, but the exact scan needs `sent`.
+A step still merges and sends every thread, although one node has changed.
