@@ -13,10 +13,10 @@ nothing may need a catalogue. The target is half the limit set by hashing, disk 
 
 - **One idempotent call, `Persist`, serves sync, upload, reuse and repair.** It carries content of up to
   1 MiB; otherwise the receiver fetches. Pulling gives replication the fetch's relay, resumption and merging.
-- **Repair is stateless.** Each holder sends `Persist` to the three rendezvous nodes whenever their
+- **Repair is stateless** (replaced in the third round). Each holder sends `Persist` to the three rendezvous nodes whenever their
   incarnations differ from those it last confirmed. That costs up to nine small background calls for an
   artifact, and needs no leader among holders, whose death would be one more case.
-- **The producer's copy counts towards a sync**, so one transfer is on the critical path. It costs a fourth copy.
+- **The producer's copy counts towards a sync**, so one transfer is on the critical path. It cost a fourth copy until the third round.
 - **Between nodes only the reader hashes.** Its bytes go to a temporary file. After a mismatch it asks
   again with `verify_first`, which makes the source find and discard its copy. Reads for clients always
   set `verify_first`.
@@ -136,3 +136,94 @@ machine: 3.6; 4.8; 4.7 against 3.2; 3.9; 4.3.
 replicas on one disk: `fsync` 15%, `open` 12%, `rename` 11%. One descriptor for a burst of pins saves two calls
 for each pin, but the busy machine hid any gain: unchanged, 15.3; 3.7; 5.8 s with it and 7.4; 4.2; 14.0 s without.
 Small synced artifacts would need pack files, with one write and one `fsync` for a batch.
+
+## Third round: the connections of a large pool
+
+On 600 one-core machines, one node had 4,000 TCP connections (overload.md). Replicas were chosen by digest, so each
+sync dialled new peers, and then every holder asked all three replicas for confirmation.
+
+The measurement: 60 nodes on eight cores in a network namespace, `bench pool --builds 3 --threads 400 --rate 300 --compilers 2
+--storms 8 --storm-threads 20 --steps 1 --warmup-ms 25000`, with compiles 25 times shorter, for more syncs from its six compiler threads. A temporary
+patch counted gRPC calls and dials to nodes; `ss` counted their segments, pings and acknowledgements included. CPU is the samples in the store,
+gRPC or a handshake during 20 s. Totals for the pool, alternately before (14f93df) and after (09eafde):
+
+| | Before | After |
+|---|---|---|
+| Syncs | 469; 371; 426 | 384; 455; 462 |
+| `Persist` calls | 4,595; 3,553; 4,219 | 995; 1,097; 1,090 |
+| Handshakes, which equal the open connections | 1,325; 1,219; 1,256 | 172; 171; 173 |
+| Segments | 36,014; 30,945; 33,873 | 6,094; 6,544; 6,442 |
+| CPU, ms | 5,228; 5,551; 5,834 | 1,872; 2,506; 2,663 |
+
+Before, there were also 160 to 190 `Read` calls. The patch does not see the streams that carry reads now; with placement alone changed
+(0a18221, one run) there were 4 reads, 1,013 `Persist` calls for 413 syncs, 162 handshakes, 6,020 segments and 2,804 ms. So that commit is nearly the whole gain.
+The totals include uploads and logs. Only six threads produce here; each further producer adds two connections, where the old code
+added about three for each sync. It was not run on 600 machines.
+What remains is mostly local: creating and hashing files, and `fsync`.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Fixed partners for each node, such as its successors on a ring | Rejected. After a death, three nodes would copy all that it held: minutes for a day's output, against a target of 30 s. |
+| Fixed partners for small artifacts, the digest for large ones | Rejected. Either most syncs of 290 KB archives still dial, or a third of all bytes depend on three nodes. |
+| A group that the producer changes every 256 MiB, named in the handle | Chosen. It costs 9 bytes in a handle and 8 in a pin. A download by digest alone must search, and content that several nodes produce is replicated in each one's group. |
+| Small calls over the mesh | Not built. Two calls for each sync on warm connections leave little to gain, and they would queue with messages. |
+| A shorter idle timeout | Not needed with two peers. It would make their connections cold. |
+
+**Repair.** A member of the placement names it in its requests, and the receivers stay silent until the placement changes, which any
+death or restart of that member does. Two first drafts were wrong on paper. Two holders that delegate to each other at once both stop,
+so a node that has ever asked ignores delegations. And with one group for each build's pin, two holders outside each other's
+placements could be content with two copies, so a pin is identified by build and group. The third request of a sync is no longer cancelled, which repair used to repeat.
+
+**Relays** were random nodes, so a slow pool dialled more. Four in five now come from the caller's first four groups. An idle repair round
+built a map of all nodes, 0.1 ms with 60 of them, twice a second; it no longer does. Neither was timed alone.
+
+## Third round: transfers
+
+Eight cores of the same machine, while other work kept its load average between 50 and 600. All times are higher than in the second round.
+`bench artifacts --nodes 8 --readers 8`, in milliseconds, alternately:
+
+| | Before (14f93df) | After (09eafde) | Share of the benchmark's limit |
+|---|---|---|---|
+| Fetch, 4 KB | 1.75; 1.63; 2.00 | 0.71; 0.86; 0.64 | under 1% |
+| Fetch, 300 KB | 4.9; 5.8; 5.0 | 2.3; 2.9; 2.2 | 9 to 13% |
+| Fetch, 300 MB | 691; 680; 666 | 476; 492; 549 | 49 to 57% |
+| Sync, 4 KB | 4.1; 4.2; 5.4 | 2.9; 3.7; 3.2 | 14 to 21% |
+| Sync, 300 KB | 7.1; 7.8; 9.5 | 5.6; 6.4; 6.1 | 14 to 23% |
+| Sync, 300 MB | 606; 552; 561 | 515; 502; 612 | 44 to 66% |
+| 6.4 MB to 7 nodes | 72; 79; 91 | 91; 86; 92 | 6% |
+| 6.4 MB to 299 nodes (`--nodes 300`) | 5,956; 5,782; 7,111; 5,517; 4,798; 5,977 | 6,185; 3,530; none; 3,755; 5,031; 2,834 | under 1% |
+
+The load also slows the benchmark's measurement of its limit. Against the idle machine's 205 ms, 300 MB reach only about 41%.
+The run without a figure timed out before the transfer: about 30 nodes stayed in `rename` for over a minute, at a load average of 4,900.
+The likely cause is the file system's lock for renames across directories, behind starved processes; that was not confirmed.
+
+Each change by itself, with the package's benchmarks in one process:
+
+| Change | Without | With | Verdict |
+|---|---|---|---|
+| Reads on pooled TLS streams instead of gRPC: fetch of 4 KB | 1.02; 0.83; 1.20 | 0.21; 0.21; 0.24 | Kept. Goroutine switches were the fixed cost. |
+| The same, 300 KB | 3.3; 3.3; 2.8 | 1.5; 1.7; 1.4 | |
+| `TCP_CORK` around a chunk: fetch of 300 KB | 1.5; 1.7; 1.4 | 1.3; 1.4; 1.3 | Kept. 8 packets instead of 22, at an MTU of 60,000. No gain in time for 300 MB. |
+| Hash and writes beside the transfer, after the first MiB: input of 300 MB | 817; 912; 2,234 | 489; 483; 482 | Kept. It costs about 30% more CPU, and is off on one core. Without it, streams are slower than gRPC (631; 584; 631), which has a reader goroutine. |
+| The same from the first byte: fetch of 300 KB | 2.0; 2.3; 1.7 | 2.1; 3.5; 2.7 | Removed |
+| Streams, and a root that names each reader's parent: 300 readers | 1,804; 1,859; 1,778 | 1,248; 1,143; 1,272 | Kept. They were not timed apart. A reader makes two connections instead of up to five. |
+| Inodes apart from those of commands (`bench`): sync of 4 KB | 4.6; 4.6; 3.5; 5.1; 4.6; 3.3 | 3.8; 3.8; 3.0; 3.3; 2.9; 3.5 | Kept. The search past recently deleted inodes had 59% of a small read's CPU time. No gain for 300 KB. |
+| gRPC with corking, a larger write buffer and our buffer pool (1e2d1ba): input of 300 MB | 615; 611; 613 | 578; 616; 569 | Removed with gRPC reads |
+| That, and hashing in the background (724c64c) | | 577; 632; 513 | gRPC's writer goroutine was the bound |
+| A chunk's TLS records in one system call: input of 300 MB | 489; 483; 482 | 478; 529; 523 | No gain beyond corking, so the second round's guess was wrong |
+| Chunks of 1 MiB | 489; 483; 482 | 454; 505; 471 | Within the noise |
+| No eager third copy: sync of 4 KB | 4.7; 3.9; 5.3 | 5.1; 4.3; 5.8 | No gain |
+
+**The limits.** The benchmark is unchanged, but its limit is not reachable in three cases:
+
+| Case | Benchmark's limit | What no implementation avoids | Share of that |
+|---|---|---|---|
+| Fetch of 4 KB / 300 KB | 0.003 / 0.22 ms, hashing | A TLS round trip with the content: 0.03 / 0.63 ms | 4% / 27%; in one process 16% / 49% |
+| Sync of 4 KB / 300 KB | 0.6 / 1.1 ms, one append with `fsync` | With a file for each artifact, two new files with `fsync` on the one disk: 1.8 to 4.9 / 2.7 to 5.6 ms | About half or more |
+| 300 readers on one host | 4.4 ms, one hash | 299 hashes on eight cores: 165 ms | 3 to 6%; in one process 13% |
+
+One bare TLS stream took 320 to 550 ms for 300 MB, mostly about 390, so a large transfer is at about 80% of that. Only several streams would
+be faster, and only with idle cores and more than 6 Gbit/s.
+
+**A log for small synced artifacts** was not built. On this ext4 without a journal, an append of 4 KB with `fsync` took 0.6 ms and a new file with
+`fsync` 3.1 ms, so it is the way to the benchmark's limit. It would write content twice, and needs a test with real power loss.
