@@ -253,56 +253,6 @@ func checkAttach(t *testing.T, cluster *harness.Cluster) {
 	cluster.Run("kill", build.Build).RequireSuccess(t)
 }
 
-// TestStorms releases 200 threads at once. Each hit must be reported exactly once, in an epoch with one event.
-func TestStorms(t *testing.T) {
-	const threadCount, roundCount = 200, 5
-	cluster := harness.StartCluster(t, 12)
-	for name, wait := range map[string]string{"message": "receive_message()", "deadline": "sleep_until_ms(receive_message())"} {
-		d := launchProgram(t, cluster, fmt.Sprintf(`
-def work(parent):
-    for round in range(%[2]d):
-        send_message(parent, round)
-        %[3]s
-        value = round
-def main():
-    threads = [spawn_thread(work, get_current_thread()) for _ in range(%[1]d)]
-    for _ in range(%[2]d):
-        [receive_message() for _ in threads]
-        deadline = get_time_ms() + 200
-        for thread in threads:
-            send_message(thread, deadline)
-`, threadCount, roundCount, wait), dap.SourceBreakpoint{Line: 6})
-		var epoch uint64
-		var hitCounts []int
-		totals := map[int]int{}
-		for total := 0; total < threadCount*roundCount; {
-			stopped, _ := d.requireStop("breakpoint", 6)
-			require.Greater(t, stopped.Epoch, epoch)
-			epoch = stopped.Epoch
-			hitCount := 0
-			for _, thread := range d.readSnapshot().Threads {
-				if thread.Hit {
-					hitCount++
-					totals[thread.ID]++
-					assert.Equal(t, 6, thread.Frames[0].Line)
-				}
-			}
-			assert.Equal(t, stopped.HitCount, hitCount)
-			hitCounts = append(hitCounts, hitCount)
-			if total += hitCount; total < threadCount*roundCount {
-				require.NoError(t, d.Continue(d.ctx, stopped.ThreadId))
-			} else {
-				requireResult(t, d.requireEnd(stopped.ThreadId, 0), "null")
-			}
-		}
-		for id, total := range totals {
-			assert.Equal(t, roundCount, total, "hits of thread %d", id)
-		}
-		// A stall of the host can spread the hits of a round over more time than an epoch collects.
-		assert.LessOrEqual(t, len(hitCounts), roundCount+2, "hits in each epoch, released by a %s: %v", name, hitCounts)
-	}
-}
-
 func TestLaunchWithoutConfiguration(t *testing.T) {
 	t.Parallel()
 	program := harness.WriteProgram(t, "def work(): pass\ndef main():\n    join_thread(spawn_thread(work, labels = {'os': 'macos'}), check = False)\n")

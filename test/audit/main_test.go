@@ -3,6 +3,7 @@ package audit
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,8 @@ import (
 )
 
 type object = dapclient.Object
+
+var includesOpenFindings = flag.Bool("open-findings", false, "also run the checks that README.md lists as failing")
 
 func TestMain(m *testing.M) { harness.Main(m) }
 

@@ -3,6 +3,7 @@ package probe
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -74,28 +75,42 @@ func (s *session) holdStop(ctx context.Context, first dapclient.Snapshot, counte
 	return last, nil
 }
 
-// checkSuccessor compares two inspections of one held stop.
 func (s *session) checkSuccessor(before, after dapclient.Snapshot) {
+	if after.Epoch == before.Epoch && after.Revision != before.Revision {
+		s.Counts.Revisions++
+	}
+	for _, violation := range FindSuccessorViolations(before, after) {
+		s.expect(false, "%s", violation)
+	}
+}
+
+// FindSuccessorViolations compares two inspections of one held stop, without a refresh between them.
+func FindSuccessorViolations(before, after dapclient.Snapshot) (violations []string) {
+	expect := func(condition bool, format string, arguments ...any) {
+		if !condition {
+			violations = append(violations, fmt.Sprintf(format, arguments...))
+		}
+	}
 	if after.Epoch != before.Epoch {
-		s.expect(after.Epoch > before.Epoch, "epoch %d follows epoch %d", after.Epoch, before.Epoch)
-		return
+		expect(after.Epoch > before.Epoch, "epoch %d follows epoch %d", after.Epoch, before.Epoch)
+		return violations
 	}
 	if after.Revision == before.Revision {
-		s.expect(reflect.DeepEqual(before, after), "two inspections of revision %d differ", after.Revision)
-		return
+		expect(reflect.DeepEqual(before, after), "two inspections of revision %d differ", after.Revision)
+		return violations
 	}
-	s.Counts.Revisions++
-	s.expect(after.Revision > before.Revision, "revision %d follows revision %d", after.Revision, before.Revision)
+	expect(after.Revision > before.Revision, "revision %d follows revision %d", after.Revision, before.Revision)
 	hasCause := false
 	for index := range min(len(before.Threads), len(after.Threads)) {
 		old, current := before.Threads[index], after.Threads[index]
 		hasCause = hasCause || old.State != current.State && (current.State == "unreachable" || current.State == "lost")
 		if old.State == "stopped" && current.State == "stopped" {
 			current.PendingCount = old.PendingCount // Messages that only a failed node held are left out.
-			s.expect(reflect.DeepEqual(old, current), "a stopped thread changed from %+v to %+v", old, current)
+			expect(reflect.DeepEqual(old, current), "a stopped thread changed from %+v to %+v", old, current)
 		}
 	}
-	s.expect(hasCause, "no thread became unreachable or lost between revisions %d and %d", before.Revision, after.Revision)
+	expect(hasCause, "no thread became unreachable or lost between revisions %d and %d", before.Revision, after.Revision)
+	return violations
 }
 
 // listDeadNodes returns the time since which each dead node has been seen dead.

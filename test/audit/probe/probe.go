@@ -56,6 +56,8 @@ type Counts struct {
 	Builds, Storms, Stops, PartialStops, Hits, Holds, Revisions, Failovers int
 	Inspections, Links, PendingMessages, DeadNodeChecks, Downloads         int
 	RetriedRequests                                                        int
+	// SkippedHits counts the workers that were too late for their storm, which made it smaller.
+	SkippedHits int
 }
 
 // session is one build under one adapter.
@@ -158,6 +160,15 @@ func (s *session) handleStop(ctx context.Context, event *dapclient.Message) erro
 			return err
 		}
 		s.lastHold = time.Now()
+	}
+	s.resumedEpoch = snapshot.Epoch
+	if err := s.client.Continue(ctx, stopped.ThreadId); err == nil {
+		return nil
+	}
+	// A failover may have replaced the epoch, and the stopped event of the new one must then be skipped.
+	s.Counts.RetriedRequests++
+	if err := s.callWithRetries(ctx, "allstop/snapshot", nil, &snapshot); err != nil {
+		return err
 	}
 	s.resumedEpoch = snapshot.Epoch
 	return s.callWithRetries(ctx, "continue", dapclient.Object{"threadId": stopped.ThreadId}, nil)

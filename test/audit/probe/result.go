@@ -59,6 +59,8 @@ func (s *session) checkEnd(ctx context.Context, build dapclient.Build) error {
 	}
 	messageCount := s.WorkerCount * s.RoundCount * len(links)
 	s.expect(ended.Result["message_count"] == float64(messageCount) && ended.Result["extra"] == nil, "the result is %v; expected %d messages", ended.Result, messageCount)
+	skippedHitCount, _ := ended.Result["skipped_hit_count"].(float64)
+	s.Counts.SkippedHits += int(skippedHitCount)
 	log, err := s.runCommand(ctx, "logs", s.build)
 	if err != nil {
 		return err

@@ -40,10 +40,14 @@ def run_worker(index, parent):
     while "start" not in state:
         receive_next(state, None)
     start_ms, peers = state["start"]
+    skipped_hit_count = 0
     for round in range(1, ROUND_COUNT + 1):
         # A worker that is late skips the storm, since its hit would be a stop of its own.
         round_ms = start_ms + round * ROUND_MS
-        is_storm = round % ROUNDS_PER_STORM == 0 and (index + round * 61) % WORKER_COUNT < STORM_SIZE and get_time_ms() < round_ms
+        is_storm = round % ROUNDS_PER_STORM == 0 and (index + round * 61) % WORKER_COUNT < STORM_SIZE
+        if is_storm and get_time_ms() >= round_ms:
+            is_storm = False
+            skipped_hit_count += 1
         sleep_until_ms(round_ms + (0 if is_storm else index * 37 % ROUND_MS))
         if is_storm:
             is_storm = False  # breakpoint
@@ -59,7 +63,7 @@ def run_worker(index, parent):
     send_message(parent, index)
     while "end" not in state:
         receive_next(state, None)
-    return state["received"][LINKS[0]] + state["received"][LINKS[1]]
+    return state["received"][LINKS[0]] + state["received"][LINKS[1]], skipped_hit_count
 
 def run_straggler():
     while True:
@@ -82,7 +86,9 @@ def main():
     for straggler in stragglers:
         cancel_thread(straggler)
         join_thread(straggler, check = False)
-    message_count = 0
+    message_count, skipped_hit_count = 0, 0
     for worker in workers:
-        message_count += join_thread(worker)
-    return {"message_count": message_count, "extra": receive_message(timeout_ms = 0)}
+        counts = join_thread(worker)
+        message_count += counts[0]
+        skipped_hit_count += counts[1]
+    return {"message_count": message_count, "skipped_hit_count": skipped_hit_count, "extra": receive_message(timeout_ms = 0)}

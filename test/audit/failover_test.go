@@ -1,0 +1,100 @@
+package audit
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-dap"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+// TestRestartFrame restarts a thread from each of its frames, the second time after a failover.
+func TestRestartFrame(t *testing.T) {
+	t.Parallel()
+	pool := harness.StartPool(t, nil, make([][]string, 4))
+	d := launchProgram(t, pool.Client, `
+def finish(parent, stage):
+    send_message(parent, "after")
+    print("after")
+    return stage
+def work(parent):
+    stage = "before"
+    send_message(parent, stage)
+    save_checkpoint()
+    stage = "after"
+    return finish(parent, stage)
+def count():
+    value = 0
+    while True:
+        value += 1
+def main():
+    counter = spawn_thread(count)
+    sleep_ms(100)
+    result = join_thread(spawn_thread(work, get_current_thread()))
+    cancel_thread(counter)
+    join_thread(counter, check = False)
+    return [result] + [receive_message(timeout_ms = 0) for _ in range(3)]
+`, dap.SourceBreakpoint{Line: 5})
+	readCounter := func() string {
+		frames, err := d.GetStack(d.ctx, findThread(d.readSnapshot(), "count").ID)
+		require.NoError(t, err)
+		value, err := d.Evaluate(d.ctx, frames[0].Id, "value")
+		require.NoError(t, err)
+		return value
+	}
+	stopped, frames := d.requireStop("breakpoint", 5)
+	build := d.readSnapshot().Build
+	for frameIndex := range 2 {
+		counter := readCounter()
+		if frameIndex == 1 {
+			pool.GetCoordinator(build).KillProcess()
+		}
+		d.sendRequest("restartFrame", object{"frameId": frames[frameIndex].Id})
+		restarted, _ := d.requireStop("restart", 10)
+		d.requireLocal(restarted.ThreadId, 10, "stage", `"before"`)
+		assert.Equal(t, []any{stopped.ThreadId, frameIndex + 2, counter}, []any{restarted.ThreadId, findThread(d.readSnapshot(), "work").Attempt, readCounter()})
+		require.NoError(t, d.Continue(d.ctx, restarted.ThreadId))
+		_, frames = d.requireStop("breakpoint", 5)
+	}
+	requireResult(t, d.requireEnd(stopped.ThreadId, 0), `["after", "before", "after", null]`)
+	assert.Equal(t, 1, strings.Count(pool.Client.Run("logs", build).RequireSuccess(t), "after\n"))
+}
+
+// TestAutomaticResume holds two stops beyond --max-stop-duration, and kills the coordinator in the second.
+func TestAutomaticResume(t *testing.T) {
+	t.Parallel()
+	const maxStopDuration = 2 * time.Second
+	pool := harness.StartPool(t, []string{"--max-stop-duration", maxStopDuration.String()}, make([][]string, 3))
+	d := launchProgram(t, pool.Client, "def main():\n    breakpoint()\n    breakpoint()\n    receive_message()\n")
+	build := d.readEvent("allstop/build")["build"].(string)
+	var expectedUsers []string
+	for line := 2; line <= 3; line++ {
+		stopped, _ := d.requireStop("breakpoint", line)
+		if line == 3 {
+			time.Sleep(500 * time.Millisecond) // A crash may lose the audit records of the last 250 ms.
+			pool.GetCoordinator(build).KillProcess()
+		}
+		continued, err := d.WaitForEvent(d.ctx, "continued")
+		require.NoError(t, err)
+		assert.GreaterOrEqual(t, continued.Time.Sub(time.Unix(0, stopped.Timing.OpenUnixNs)), maxStopDuration)
+		expectedUsers = append(expectedUsers, pool.GetCoordinator(build).Name)
+	}
+	var users []string
+	harness.WaitUntil(t, "both resumes are recorded", func() bool {
+		users = nil
+		output := pool.Client.Run("audit", build, "--json").RequireSuccess(t)
+		for _, record := range harness.Decode[struct {
+			Records []struct{ User, Action string }
+		}](t, output).Records {
+			if record.Action == "resume" {
+				users = append(users, record.User)
+			}
+		}
+		return len(users) >= len(expectedUsers)
+	})
+	assert.Equal(t, expectedUsers, users)
+}
