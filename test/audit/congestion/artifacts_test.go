@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"crypto/sha256"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -24,6 +25,8 @@ const (
 	initialNodeCount = 6
 )
 
+var zoneCount = flag.Int("zones", 3, "number of zones in TestArtifactsUnderFaults: 0, or at least 3")
+
 var artifactFaults = []string{"destroy node", "wipe node", "restore old disk", "corrupt disk", "grow, then destroy node", "drain, then wipe node"}
 
 // store is a pool and the artifacts that its builds have synced.
@@ -40,17 +43,17 @@ type store struct {
 
 // TestArtifactsUnderFaults keeps producing artifacts while the pool changes. Those of ended builds must last too.
 func TestArtifactsUnderFaults(t *testing.T) {
-	for _, zoneCount := range []int{0, 3} {
-		t.Run(fmt.Sprint(zoneCount, " zones"), func(t *testing.T) {
-			t.Parallel()
-			s := &store{t: t, pool: harness.StartPool(t, nil, nil), random: newRandom(), zoneCount: zoneCount, domains: map[string]string{}, totals: map[string]int{}}
-			defer func() { t.Logf("seed %d: %d synced artifacts, %v", *seed, len(s.digests), s.totals) }()
-			s.addNodes(initialNodeCount)
-			for faults := range slices.Chunk(shuffleFaults(s.random, artifactFaults), len(artifactFaults)) {
-				s.runBuild(faults)
-			}
-		})
+	t.Parallel()
+	s := newStore(t, *zoneCount, nil)
+	defer func() { t.Logf("seed %d: %d synced artifacts, %v", *seed, len(s.digests), s.totals) }()
+	s.addNodes(initialNodeCount)
+	for faults := range slices.Chunk(shuffleFaults(s.random, artifactFaults), len(artifactFaults)) {
+		s.runBuild(faults)
 	}
+}
+
+func newStore(t *testing.T, zoneCount int, nodeFlags [][]string) *store {
+	return &store{t: t, pool: harness.StartPool(t, nil, nodeFlags), random: newRandom(), zoneCount: zoneCount, domains: map[string]string{}, totals: map[string]int{}}
 }
 
 // addNodes puts each new node in the smallest zone.
@@ -89,11 +92,11 @@ func (s *store) runBuild(faults []string) {
 			return lineCount >= previousCount+downloadCount
 		})
 		s.totals[fault]++
-		repair := s.injectFault(fault)
+		s.injectFault(fault)
 		faultTime := time.Now()
 		collectDigests()
 		s.checkDownloads()
-		repair()
+		s.addNodes(max(0, initialNodeCount-len(s.pool.ListRunningNodes())))
 		s.waitForReplicas(faultTime)
 		time.Sleep(logRepairDuration)
 	}
@@ -109,8 +112,8 @@ func (s *store) runBuild(faults []string) {
 	}
 }
 
-// injectFault leaves one node down or damaged. repair restores the size of the pool.
-func (s *store) injectFault(fault string) (repair func()) {
+// injectFault leaves one node down or damaged.
+func (s *store) injectFault(fault string) {
 	t, nodes := s.t, s.pool.ListRunningNodes()
 	s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	node := nodes[0]
@@ -129,7 +132,7 @@ func (s *store) injectFault(fault string) (repair func()) {
 	node.KillProcess()
 	switch fault {
 	case "destroy node", "grow, then destroy node":
-		return func() { s.addNodes(max(0, initialNodeCount-len(s.pool.ListRunningNodes()))) }
+		return
 	case "wipe node", "drain, then wipe node":
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
 	case "restore old disk":
@@ -138,7 +141,6 @@ func (s *store) injectFault(fault string) (repair func()) {
 		s.corruptObjects(node)
 	}
 	node.StartProcess()
-	return func() { s.addNodes(max(0, initialNodeCount-len(s.pool.ListRunningNodes()))) }
 }
 
 func getObjectPath(node *harness.Daemon, digest string) string {

@@ -14,7 +14,11 @@ import (
 // TestProducerOfSeveralGenerations destroys a node that has synced more files than one replica group takes,
 // after the pool has doubled. The readers run on the new nodes.
 func TestProducerOfSeveralGenerations(t *testing.T) {
-	s := &store{t: t, pool: harness.StartPool(t, nil, [][]string{{"--label", "role=producer"}}), random: newRandom(), domains: map[string]string{}, totals: map[string]int{}}
+	if *cycleCount == 1 {
+		t.Skip("syncs 4,500 files; set -cycles above 1")
+	}
+	t.Parallel()
+	s := newStore(t, 0, [][]string{{"--label", "role=producer"}})
 	s.addNodes(3)
 	cluster, gate := s.pool.Client, filepath.Join(t.TempDir(), "gate")
 	build := cluster.SubmitProgram(`

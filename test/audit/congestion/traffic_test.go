@@ -52,6 +52,7 @@ type traffic struct {
 
 // TestTrafficUnderFaults injects each fault before a stop, as one begins, or during one.
 func TestTrafficUnderFaults(t *testing.T) {
+	t.Parallel()
 	pool := harness.StartPool(t, nil, harness.ListCongestedFlags(trafficNodeCount))
 	random, totals := newRandom(), map[string]int{}
 	defer func() { t.Logf("seed %d: %v", *seed, totals) }()
