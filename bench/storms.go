@@ -23,7 +23,7 @@ const (
 
 // stormOptions are the parameters of typical.star.
 type stormOptions struct {
-	threadCount, rate, stormCount, stormIntervalMs, stormThreadCount, compilerCount, warmupMs, stepCount, listingCount int
+	threadCount, rate, stormCount, stormIntervalMs, stormThreadCount, compilerCount, warmupMs, stepCount, listingCount, snapshotInterval int
 }
 
 func defineStormOptions(flags *flag.FlagSet) *stormOptions {
@@ -37,6 +37,7 @@ func defineStormOptions(flags *flag.FlagSet) *stormOptions {
 	flags.IntVar(&options.warmupMs, "warmup-ms", 10000, "build time before anything is measured")
 	flags.IntVar(&options.stepCount, "steps", 100, "steps after the last storm")
 	flags.IntVar(&options.listingCount, "listings", 10, "stops at which all stacks are listed, in each of two ways")
+	flags.IntVar(&options.snapshotInterval, "snapshot-interval", 1, "epochs between two checks of a whole snapshot, which fetch all pending messages")
 	return options
 }
 
@@ -127,7 +128,7 @@ func (r *stormRun) driveBuild(ctx context.Context) error {
 // driveStorms returns at the last stop. Every storm thread passes both breakpoint lines in each
 // storm. An epoch is split if it has some of the passes of either line, but not all.
 func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
-	stormLine := findLine(typicalProgram, stormMarker)
+	stormLine, immediateLine := findLine(typicalProgram, stormMarker), findLine(typicalProgram, immediateMarker)
 	var continueTime time.Time
 	followsStorm := false
 	stormHitCount, immediateHitCount, totalCount := 0, 0, r.stormCount*r.stormThreadCount
@@ -152,21 +153,12 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 		} else if err := r.measureStorm(ctx, stopped); err != nil {
 			return stopped, err
 		}
-		snapshot, err := getCheckedSnapshot(ctx, r.client, stopped, r.threadCount)
+		previousCount, previousImmediateCount := stormHitCount, immediateHitCount
+		lineCounts, err := r.countHits(ctx, stopped)
 		if err != nil {
 			return stopped, err
 		}
-		previousCount, previousImmediateCount := stormHitCount, immediateHitCount
-		for _, thread := range snapshot.Threads {
-			switch {
-			case thread.State != "stopped":
-				r.notStoppedCount++
-			case thread.Hit && thread.Frames[0].Line == stormLine:
-				stormHitCount++
-			case thread.Hit:
-				immediateHitCount++
-			}
-		}
+		stormHitCount, immediateHitCount = stormHitCount+lineCounts[stormLine], immediateHitCount+lineCounts[immediateLine]
 		newCount := stormHitCount - previousCount
 		if newCount%r.stormThreadCount != 0 || (immediateHitCount-previousImmediateCount)%r.stormThreadCount != 0 {
 			r.splitCount++
@@ -184,6 +176,27 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 			return stopped, err
 		}
 	}
+}
+
+// countHits returns the hits of a stop by line. A complete stop of a whole storm at one breakpoint needs
+// no snapshot for that, and so is checked in full only at every snapshotInterval-th epoch.
+func (r *stormRun) countHits(ctx context.Context, stopped dapclient.Stopped) (map[int]int, error) {
+	if r.epochCount%r.snapshotInterval != 0 && stopped.Complete && stopped.HitCount == r.stormThreadCount && len(stopped.HitBreakpointIds) == 1 {
+		frames, err := r.client.GetStack(ctx, stopped.ThreadId)
+		if err == nil {
+			return map[int]int{frames[0].Line: stopped.HitCount}, nil
+		}
+	}
+	snapshot, err := getCheckedSnapshot(ctx, r.client, stopped, r.threadCount)
+	lineCounts := map[int]int{}
+	for _, thread := range snapshot.Threads {
+		if thread.State != "stopped" {
+			r.notStoppedCount++
+		} else if thread.Hit {
+			lineCounts[thread.Frames[0].Line]++
+		}
+	}
+	return lineCounts, err
 }
 
 func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) error {
