@@ -80,6 +80,9 @@ func defineStorms(flags *flag.FlagSet) func(context.Context, *environment) error
 	return func(ctx context.Context, env *environment) error {
 		run := &stormRun{stormOptions: options, env: env}
 		if err := run.driveBuild(ctx); err != nil {
+			fmt.Println("the run did not finish, so its result is unchecked")
+			printRows(run.listStopRows())
+			printStopCounts(len(run.hitToStopped), run.splitCount, run.epochCount, run.incompleteCount, run.notStoppedCount)
 			return err
 		}
 		run.printFigures()

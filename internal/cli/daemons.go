@@ -77,7 +77,6 @@ controller that starts with an empty data directory and without --bootstrap catc
 			}
 			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
 			config.DataDirectory, config.CredentialsFile = flags.dataDirectory, flags.credentialsFile
-			setHeapFloor(controllerHeapFloor)
 			return app.runDaemon(ctx, &flags, slices.Collect(maps.Values(config.Controllers)), func() error { return controller.RunDaemon(ctx, config) })
 		}),
 	}

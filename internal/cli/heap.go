@@ -5,9 +5,8 @@ package cli
 // during most stops. A controller has none: it collects between stops, and a floor of 32 MB
 // doubled its memory. See journal/controller-memory.md.
 const (
-	controllerHeapFloor = 0
-	adapterHeapFloor    = 32 << 20
-	nodeHeapFloor       = 4 << 20
+	adapterHeapFloor = 32 << 20
+	nodeHeapFloor    = 4 << 20
 )
 
 // heapBallast is never touched, so it takes no physical memory. The collector counts it as live,

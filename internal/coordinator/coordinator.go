@@ -28,7 +28,7 @@ var ErrDeposed = errors.New("the build's coordinator has changed")
 type Pool interface {
 	// ListNodes returns the registered nodes, sorted by name, with this controller's verdicts.
 	ListNodes() []*pb.NodeStatus
-	// SendFrame never blocks. It drops frame if node has no session.
+	// SendFrame encodes frame before it returns, and never blocks. It drops frame if node has no session.
 	SendFrame(node string, frame *pb.ControllerFrame)
 	// UpdateBuild retries until update is applied, it is refused with ErrDeposed, or ctx ends.
 	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)

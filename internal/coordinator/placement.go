@@ -66,7 +66,7 @@ func (p *placer) runRound(ctx context.Context) error {
 	isStopped := c.debug.GetState().Stopped
 	plan := p.planner.newPlan(c.getShards(), nodes)
 	c.mu.Lock()
-	requests, readyGenerations, liveCount := c.leaseRequests, maps.Clone(c.readyGenerations), len(c.threads.locations)
+	requests, readyGenerations := c.leaseRequests, maps.Clone(c.readyGenerations)
 	plan.recoveryErrors = maps.Clone(c.recoveryErrors)
 	c.leaseRequests, c.nodes = nil, plan.nodes
 	c.checkTerminationLocked(isStopped)
@@ -87,7 +87,7 @@ func (p *placer) runRound(ctx context.Context) error {
 			c.failBuild(fmt.Sprintf("the build has used %d thread ids; the limit is %d", p.lastThreadID, math.MaxInt32-2*threadIDBlockSize))
 			return nil
 		}
-		leases[index] = p.grantLease(plan, request.LeaseRequest, liveCount)
+		leases[index] = p.grantLease(plan, request.LeaseRequest)
 	}
 	if err := p.commitPlan(ctx, plan); err != nil {
 		if ctx.Err() == nil {
@@ -113,13 +113,9 @@ func (p *placer) hasNodes(nodes []*pb.NodeStatus) bool {
 	})
 }
 
-func (p *placer) grantLease(plan *plan, request *pb.LeaseRequest, liveCount int) *pb.Lease {
+func (p *placer) grantLease(plan *plan, request *pb.LeaseRequest) *pb.Lease {
 	lease := &pb.Lease{Id: request.Id, FirstThreadId: p.lastThreadID + 1}
-	if liveCount >= limits.LiveThreadCount {
-		lease.Error = fmt.Sprintf("the build has %d threads that have not ended; the limit is %d", liveCount, limits.LiveThreadCount)
-	} else {
-		lease.Shards, lease.Error = plan.placeThreads(request.Selector, int(min(max(request.Count, 1), maxLeaseSize)))
-	}
+	lease.Shards, lease.Error = plan.placeThreads(request.Selector, int(min(max(request.Count, 1), maxLeaseSize)))
 	p.lastThreadID += uint32(max(len(lease.Shards), 1))
 	return lease
 }

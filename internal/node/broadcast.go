@@ -34,7 +34,8 @@ func (b *build) awaitBroadcast(function *uint32) {
 	if function == nil || g.phase != phaseCoalescing || !g.broadcast.deadline.IsZero() || b.program == nil {
 		return
 	}
-	g.broadcast.deadline = time.Now().Add(broadcastTimeout + b.node.mesh.GetAggregationDelay())
+	g.broadcast.deadline = time.Now().Add(broadcastTimeout)
+	b.node.mesh.SuspendAggregation(broadcastTimeout)
 	for _, t := range b.threads {
 		if t.getEntry().Function == *function {
 			g.broadcast.receivers = append(g.broadcast.receivers, t)

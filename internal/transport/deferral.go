@@ -50,6 +50,12 @@ func (u urgency) getDelay(uptime time.Duration) time.Duration {
 	}
 }
 
+// isAnswerExpected is false for a lazy frame on its direct path, which the other node watches. A leg
+// to a corner may carry nothing else, so its failure would go unnoticed.
+func isAnswerExpected(protocol Protocol, urgency urgency) bool {
+	return urgency != urgencyLazy || protocol == protocolToCorner
+}
+
 // deferral describes the frames that wait in the first link of a route. The route's mutex guards it.
 type deferral struct {
 	size int
@@ -70,7 +76,7 @@ type deferral struct {
 func (m *Mesh) SendPaced(to *pb.Peer, protocol Protocol, message Message) {
 	urgency := urgencyPaced
 	if m.IsCongested() {
-		urgency = urgencyPeriodic
+		urgency = m.getAggregatedUrgency(urgencyPeriodic)
 	}
 	m.sendWithUrgency(to, protocol, message, urgency)
 }
@@ -80,7 +86,7 @@ func (r *route) deferLocked(protocol Protocol, size int, urgency urgency) {
 	d := &r.deferral
 	d.size += size
 	d.hasPacedFrame = d.hasPacedFrame || urgency == urgencyPaced
-	if timeout := protocol.getAnswerTimeout(); urgency != urgencyLazy && (d.answerTimeout == 0 || timeout < d.answerTimeout) {
+	if timeout := protocol.getAnswerTimeout(); isAnswerExpected(protocol, urgency) && (d.answerTimeout == 0 || timeout < d.answerTimeout) {
 		d.answerTimeout = timeout
 	}
 	if urgency == urgencyPrompt || urgency == urgencyPaced && d.pacedSequence == 0 || d.size > maxDeferredSize {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -13,10 +14,9 @@ import (
 const (
 	// maxForwardedSize leaves the frames that fill their packets on the direct path.
 	maxForwardedSize = 16 << 10
-	// directDialDelay lets the grid's links come first, and congestion show before the dial.
-	directDialDelay = time.Second
-	// maxDialInterval is the time between two frames above which a direct link is not worth its handshake.
-	maxDialInterval = 5 * time.Second
+	// A direct link is worth its handshake once busyFrameCount frames are forwarded within busyWindow.
+	busyFrameCount = 16
+	busyWindow     = 2 * time.Second
 )
 
 // SetNodes passes the registered nodes, sorted by name. They must not be changed later.
@@ -31,12 +31,20 @@ func (m *Mesh) SetPacketBudget(budget int) {
 	m.congestion.budget = budget
 }
 
-// GetAggregationDelay returns the most that aggregation now adds to the latency of SendUnordered.
-func (m *Mesh) GetAggregationDelay() time.Duration {
-	if m.IsCongested() {
-		return congestedPacingPeriod + 2*aggregationPeriod
+// SuspendAggregation sends the frames that wait, and holds no others for congestion during duration.
+func (m *Mesh) SuspendAggregation(duration time.Duration) {
+	m.suspensionEnd.Store(int64(time.Since(m.startTime) + duration))
+	for _, r := range m.listRoutes() {
+		r.flushDeferred()
 	}
-	return 0
+}
+
+// getAggregatedUrgency returns urgency, or urgencyPrompt while aggregation is suspended.
+func (m *Mesh) getAggregatedUrgency(urgency urgency) urgency {
+	if int64(time.Since(m.startTime)) < m.suspensionEnd.Load() {
+		return urgencyPrompt
+	}
+	return urgency
 }
 
 // IsCongested reports whether the node aggregates its frames.
@@ -45,7 +53,7 @@ func (m *Mesh) IsCongested() bool {
 }
 
 // SendUnordered is Send for frames that may overtake each other. A small one goes through the grid
-// if the node is congested, or has no link to its destination yet.
+// if the node is congested, or has no link to its destination.
 func (m *Mesh) SendUnordered(to *pb.Peer, protocol Protocol, message Message) {
 	m.sendUnordered(to, protocol, message, urgencyPrompt)
 }
@@ -67,21 +75,32 @@ func (m *Mesh) sendUnordered(to *pb.Peer, protocol Protocol, message Message, ur
 	hasLink, packetCount := r.recordUnorderedFrame(now)
 	isCongested := m.congestion.recordPackets(now, packetCount)
 	if isCongested && urgency == urgencyPrompt {
-		urgency = urgencyAggregated
+		urgency = m.getAggregatedUrgency(urgencyAggregated)
 	}
+	var corner *pb.Peer
 	if isCongested || !hasLink {
-		for _, corner := range g.listCorners(to.Name) {
-			if corner == nil || m.getRoute(corner.Name).isSuspect() {
-				continue
-			}
-			m.sendWithUrgency(corner, protocolToCorner, newForwardedFrame(to, protocol, message, urgency), urgency)
-			if urgency == urgencyPrompt && r.recordForwardedFrame(now) {
-				m.connectAfter(to, directDialDelay)
-			}
-			return
+		corner = m.chooseCorner(g, to)
+	}
+	if corner == nil {
+		m.sendWithUrgency(to, protocol, message, urgency)
+		return
+	}
+	m.sendWithUrgency(corner, protocolToCorner, newForwardedFrame(to, protocol, message, urgency), urgency)
+	if !isCongested && urgency == urgencyPrompt && r.recordForwardedFrame(now) {
+		m.Connect(to)
+	}
+}
+
+// chooseCorner returns nil if the path to to is direct. A suspect corner is better than none: its route
+// finds a relay, whereas direct dials to all destinations would add to whatever has slowed the links.
+func (m *Mesh) chooseCorner(g *grid, to *pb.Peer) *pb.Peer {
+	corners := g.listCorners(to.Name)
+	for _, corner := range corners {
+		if corner != nil && !m.getRoute(corner.Name).isSuspect() {
+			return corner
 		}
 	}
-	m.sendWithUrgency(to, protocol, message, urgency)
+	return cmp.Or(corners[:]...)
 }
 
 func newForwardedFrame(to *pb.Peer, protocol Protocol, message Message, urgency urgency) *pb.ForwardedFrame {
@@ -104,9 +123,11 @@ func (r *route) recordUnorderedFrame(now time.Duration) (hasLink bool, packetCou
 func (r *route) recordForwardedFrame(now time.Duration) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isBusy := now < r.busyDeadline
-	r.busyDeadline = now + maxDialInterval
-	return isBusy
+	if now >= r.busyWindowEnd {
+		r.busyWindowEnd, r.forwardedCount = now+busyWindow, 0
+	}
+	r.forwardedCount++
+	return r.forwardedCount >= busyFrameCount
 }
 
 // receiveForwarded handles the end of either leg. Each leg is an ordinary route, which has a relay if it fails.
@@ -122,7 +143,7 @@ func (m *Mesh) receiveForwarded(from *pb.Peer, leg Protocol, encoded []byte) {
 	}
 	to, urgency := frame.Remote, urgencyPrompt
 	if frame.Remote = from; frame.MayWait {
-		urgency = urgencyAggregated
+		urgency = m.getAggregatedUrgency(urgencyAggregated)
 	}
 	forwardedFrameCount.Inc()
 	m.sendWithUrgency(to, protocolFromCorner, frame, urgency)

@@ -99,14 +99,14 @@ func TestCongestedNodesLinkOnlyRowsAndColumns(t *testing.T) {
 	}
 }
 
-func TestUncongestedNodeDialsARepeatedDestination(t *testing.T) {
+func TestUncongestedNodeDialsABusyDestination(t *testing.T) {
 	nodes := startGrid(t, nil)
 	from, to := nodes[0], nodes[5]
 	from.mesh.SetPacketBudget(transport.DefaultPacketBudget)
-	for range 2 {
+	for range 20 {
 		from.mesh.SendUnordered(to.Peer, transport.ProtocolEnvelopes, transport.RawMessage("payload"))
 	}
-	waitUntil(t, "delivery and a direct link", func() bool { return len(to.listPayloads()) == 2 && from.getRoute(to).LinkCount > 0 })
+	waitUntil(t, "delivery and a direct link", func() bool { return len(to.listPayloads()) == 20 && from.getRoute(to).LinkCount > 0 })
 	require.True(t, to.lastFrom.EqualVT(from.Peer))
 }
 
@@ -132,6 +132,21 @@ func TestGridSurvivesBrokenSecondLeg(t *testing.T) {
 	fault.dropsBackward.Store(true)
 	from.deliverScattered(t, to, "after")
 	require.True(t, corner.getRoute(to).IsRelayed)
+}
+
+func TestLazyFramesAloneDetectABrokenLeg(t *testing.T) {
+	fault := &pathFault{}
+	nodes := startGrid(t, fault)
+	from, to := nodes[0], nodes[5]
+	deliverLazily := func(payload string) {
+		waitUntil(t, "delivery of "+payload, func() bool {
+			from.mesh.SendLazily(to.Peer, transport.ProtocolEnvelopes, transport.RawMessage(payload))
+			return slices.Contains(to.listPayloads(), payload)
+		})
+	}
+	deliverLazily("before")
+	fault.dropsForward.Store(true)
+	deliverLazily("after")
 }
 
 func TestCongestionHasHysteresis(t *testing.T) {

@@ -40,6 +40,7 @@ type Mesh struct {
 	startTime      time.Time
 	grid           atomic.Pointer[grid] // Nil in a small pool.
 	congestion     congestionMeter
+	suspensionEnd  atomic.Int64 // Of SuspendAggregation, in nanoseconds since startTime.
 
 	mutex  sync.RWMutex
 	routes map[string]*route // By node name; never removed.
@@ -94,15 +95,14 @@ func (m *Mesh) sendThroughRelay(relay, to *pb.Peer, protocol Protocol, message M
 }
 
 // Connect dials to in the background, unless there is a link already. It never blocks.
-func (m *Mesh) Connect(to *pb.Peer) { m.connectAfter(to, 0) }
-
-func (m *Mesh) connectAfter(to *pb.Peer, delay time.Duration) {
+func (m *Mesh) Connect(to *pb.Peer) {
 	r := m.getRoute(to.Name)
 	if !r.beginEarlyDial(to) {
 		return
 	}
+	var delay time.Duration
 	if to.Name < m.self.Name {
-		delay += earlyDialDelay
+		delay = earlyDialDelay
 	}
 	time.AfterFunc(delay, func() {
 		m.earlyDialSlots <- struct{}{}
@@ -116,12 +116,15 @@ func (m *Mesh) connectAfter(to *pb.Peer, delay time.Duration) {
 // Close closes all links. A handler that is running may still finish afterwards.
 func (m *Mesh) Close() {
 	m.cancel()
-	m.mutex.RLock()
-	routes := slices.Collect(maps.Values(m.routes))
-	m.mutex.RUnlock()
-	for _, r := range routes {
+	for _, r := range m.listRoutes() {
 		r.close()
 	}
+}
+
+func (m *Mesh) listRoutes() []*route {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.Collect(maps.Values(m.routes))
 }
 
 func (m *Mesh) findRoute(name string) *route {

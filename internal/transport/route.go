@@ -41,8 +41,9 @@ type route struct {
 	markDeadline     time.Time
 	deferral         deferral
 	monitor          *monitor // Nil unless the direct path is in doubt.
-	// nextPacketTime and busyDeadline count from the start of the mesh. forwarding.go uses them.
-	nextPacketTime, busyDeadline time.Duration
+	// forwarding.go uses the following. The times count from the start of the mesh.
+	nextPacketTime, busyWindowEnd time.Duration
+	forwardedCount                int
 }
 
 type queuedFrame struct {
@@ -59,8 +60,7 @@ func newRoute(mesh *Mesh) *route {
 func (r *route) sendOrGetRelay(to *pb.Peer, protocol Protocol, message Message, urgency urgency) *pb.Peer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// A lazy frame gets no answer, so it must not put a link in doubt whose last frame got none either.
-	if urgency != urgencyLazy || len(r.links) == 0 || r.monitor != nil {
+	if isAnswerExpected(protocol, urgency) || len(r.links) == 0 || r.monitor != nil {
 		r.recordDemandLocked(to)
 	}
 	if r.monitor != nil && r.monitor.relay != nil {
