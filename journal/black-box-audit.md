@@ -38,3 +38,41 @@ A node leaves the longer window as soon as no thread with the same entry functio
 after a sleep keep the 2 ms. The cost falls on a breakpoint right after `receive_message` or a join, when sibling threads wait for a message that
 does not come: that stop takes up to 50 ms longer. A longer window for all stops, and a second round in the epoch protocol,
 were not built: the first slows every stop, and the second changes a model-checked protocol.
+
+## Second audit: forwarding, replica groups and the early `stopped`
+
+Written from the documents alone, and run with all members on six cores of one shared host. Seeds 1 to 3 of the traffic ran
+before `8e91d83`, and seeds 4 and 5 after it. `test/audit/README.md` has the commands.
+
+| Campaign | Faults | Checked | Violations |
+|---|---|---|---|
+| Traffic, 16 to 24 live nodes, seeds 1 to 5 | 189: 27 each of restart, wipe, replacement, short pause, pause until fenced, new node, coordinator kill | 1,175,228 messages; 385 stops; 1,614,017 links in cuts | 0 |
+| Artifacts, with and without zones, seeds 2 to 4 | 120: 20 each of destroyed node, wipe, old disk, corrupt disk, growth then crash, drains then wipe | 11,105 synced and as many flushed; 2,400 downloads; longest repair 9.2 s | 0 |
+| One artifact read by 20 threads | 8 kills and 8 pauses of a serving node | 16 builds | 0 |
+| Deadline storms while forwarders fail | 30 | 240 storms in 240 epochs | 0 |
+| `logs` right after a failover | 42 failovers, two thirds with a silent or lost node | No line missing; exit code 3 never occurred | 0 |
+| `fleet`, 400 threads on 24 nodes | 7 node kills, 5 coordinator kills | 77 stops | 0 |
+
+### Findings
+
+| Finding | Measurement |
+|---|---|
+| Storms released by messages split in a pool that mixes congested and ordinary nodes | 30 storms took 41 to 58 epochs in 8 of 10 fresh pools, and 30 in the other two. Whole nodes are late. With all nodes congested, or none, 120 storms took 122. The guess is that aggregation (72 ms) exceeds the window (50 ms) on some paths only. |
+| Requests are refused if the coordinator dies right after `stopped` | 26 of 26 failovers. In 21 the reason was "the build is running", although nothing ran. A second `stopped` for the same hit follows; no answer was wrong. |
+| `continue` overtakes an earlier `allstop/snapshot`, which then fails | 4 of 4 runs, without a fault |
+
+Two observations are not violations:
+
+- The first artifact workload read lost flushed artifacts one after another, and did not end within 3 minutes. Two nodes were dead and not
+  removed, so each search took the documented 10 s. With one reader for each artifact, 65 of 513 reads took over 9 s, and the build ended.
+- One run of five storms took 18 s instead of 3 s, at a load average of 2,700. It did not recur.
+
+### Review of earlier changes to the checks
+
+| Change | Verdict |
+|---|---|
+| `7766ff5` replaced the relative sleep in `TestStorms` with a deadline | The reason is right: one thread in 200 is sometimes late. Dropping the case was not needed: 100 such storms took 102 epochs, and 104 with congestion. Restored. |
+| `369e0e0` lets a late worker of `probe` skip its storm | Justified, since that hit is not simultaneous, but storms shrank unnoticed: 353 of 5,000 hits in an overloaded run. `SkippedHits` now counts them. |
+| `479daa5` allows a failed thread without frames | Justified: one with unknown labels never starts. `Failure` still requires the frames of one that ran. |
+| `TestStorms` has allowed 7 epochs for 5 storms since its first commit | Weaker than the promise, and kept for stalls of the host. A campaign allows 5%. |
+| All changes to `test/faults/checker` | They add rules, follow the workload with exact counts, or rename. None is less strict. |
