@@ -66,6 +66,8 @@ type Coordinator struct {
 	// The debug server calls back with its own lock held, so it is never called under mu. These
 	// two keep such calls in order, and are taken before mu.
 	topologyMutex, admissionMutex sync.Mutex
+	// topologyNodes are those of the last topology. topologyMutex guards them.
+	topologyNodes []*pb.NodeStatus
 
 	mu sync.Mutex
 	// shards is replaced, never modified.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"allstop/internal/pb"
+	"slices"
 )
 
 // member is a node that owns a shard of the build.
@@ -97,7 +98,17 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 func (c *Coordinator) updateTopology() {
 	c.topologyMutex.Lock()
 	defer c.topologyMutex.Unlock()
-	c.debug.SetTopology(c.getShards(), c.pool.ListNodes())
+	c.topologyNodes = c.pool.ListNodes()
+	c.debug.SetTopology(c.getShards(), c.topologyNodes)
+}
+
+// isTopologyCurrent reports whether the debug server has been given the same verdicts as are in nodes.
+func (c *Coordinator) isTopologyCurrent(nodes []*pb.NodeStatus) bool {
+	c.topologyMutex.Lock()
+	defer c.topologyMutex.Unlock()
+	return slices.EqualFunc(c.topologyNodes, nodes, func(left, right *pb.NodeStatus) bool {
+		return left.Health == right.Health && left.Record.Peer.EqualVT(right.Record.Peer)
+	})
 }
 
 func (c *Coordinator) getShards() []*pb.Shard {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"allstop/internal/limits"
@@ -32,7 +31,6 @@ type leaseRequest struct {
 type placer struct {
 	c       *Coordinator
 	planner *planner
-	nodes   []*pb.NodeStatus
 	// The thread ids above lastThreadID and up to threadIDLimit are reserved and unused.
 	lastThreadID, threadIDLimit uint32
 }
@@ -60,7 +58,7 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 func (p *placer) runRound(ctx context.Context) error {
 	c := p.c
 	nodes := c.pool.ListNodes()
-	if !p.hasNodes(nodes) {
+	if !c.isTopologyCurrent(nodes) {
 		c.updateTopology()
 	}
 	isStopped := c.debug.GetState().Stopped
@@ -102,15 +100,6 @@ func (p *placer) runRound(ctx context.Context) error {
 	defer c.mu.Unlock()
 	c.waitingReason = plan.waitingReason
 	return nil
-}
-
-// hasNodes reports whether the debug server has been given the same verdicts as are in nodes.
-func (p *placer) hasNodes(nodes []*pb.NodeStatus) bool {
-	previous := p.nodes
-	p.nodes = nodes
-	return slices.EqualFunc(previous, nodes, func(left, right *pb.NodeStatus) bool {
-		return left.Health == right.Health && left.Record.Peer.EqualVT(right.Record.Peer)
-	})
 }
 
 func (p *placer) grantLease(plan *plan, request *pb.LeaseRequest) *pb.Lease {

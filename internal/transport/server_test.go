@@ -139,7 +139,7 @@ func TestDialIsRefused(t *testing.T) {
 		`authority of another pool`:                             dial(transporttest.NewPool(t).NewDialer(identity.RoleNode, "node-1"), target, transport.LaneControl),
 		`expected role node`:                                    dial(node, transport.Target{Address: target.Address, Role: identity.RoleNode}, transport.LaneControl),
 		`expected name "other"`:                                 dial(node, transport.Target{Address: target.Address, Role: target.Role, Name: "other"}, transport.LaneControl),
-		`client has protocol version "2", server has version 1`: node.DialVersion(t.Context(), target, 2),
+		`client has protocol version "1", server has version 2`: node.DialVersion(t.Context(), target, 1),
 	} {
 		require.ErrorIs(t, err, transport.ErrRefused, expected)
 		require.ErrorContains(t, err, expected)
@@ -150,7 +150,7 @@ func TestServerRefusesClientWithoutPoolCertificate(t *testing.T) {
 	controller := startController(transporttest.NewPool(t), func(*transport.Link) { t.Error("a refused link was accepted") })
 	foreign := transporttest.NewPool(t).IssueCredentials(identity.RoleNode, "node-1").GetCertificate()
 	readAnswer := func(certificates ...tls.Certificate) ([]byte, error) {
-		config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"allstop/1/control"}, Certificates: certificates}
+		config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"allstop/2/control"}, Certificates: certificates}
 		connection, err := tls.Dial("tcp", controller.Target.Address, config)
 		require.NoError(t, err)
 		defer connection.Close()
