@@ -12,15 +12,23 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [epoch-protocol](epoch-protocol.md) | The all-stop protocol |
 | [freeze-confirmation](freeze-confirmation.md) | Confirming that commands are frozen |
 | [stop-latency](stop-latency.md) | The roofline of a stop, and the `baseline` figures |
+| [stop-tail](stop-tail.md) | The slowest node of a stop, and split storms |
+| [snapshot-path](snapshot-path.md) | From the last report to `stopped` |
+| [controller-memory](controller-memory.md) | Collecting between stops, against a heap floor |
+| [placement-cost](placement-cost.md) | Quadratic work in the coordinator |
+| [session-load](session-load.md) | Why 40 sessions slow another build on one host |
 | [fan-out](fan-out.md) | Flat against tree fan-out |
 | [wakeups](wakeups.md) | The cost of a mostly idle node |
 | [packets](packets.md) | The cost of a message on a busy node |
 | [overload](overload.md) | The collapse on 600 machines |
+| [grid](grid.md) | Aggregating scattered messages, and the Pool at its full rate |
 | [link-transport](link-transport.md) | Framed TLS against gRPC streams |
 | [event-log-replication](event-log-replication.md) | The replicated log and its cost |
 | [controller-replication](controller-replication.md) | Raft, and controllers with empty or old disks |
 | [failure-detection](failure-detection.md) | Heartbeats and verdicts |
 | [client-failover](client-failover.md) | How a client leaves a silent coordinator |
+| [log-failover](log-failover.md) | The log of a build across a failover |
+| [build-limits](build-limits.md) | Refusing a build at its limits |
 | [artifact-store](artifact-store.md) | Replication, repair and transfer speed |
 | [build-time](build-time.md) | The order of commands, and which threads move |
 | [debug-adapter](debug-adapter.md) | The DAP adapter |

@@ -175,7 +175,7 @@ those points is only a `write_artifact`, which keeps its thread active. The caus
 |---|---|
 | A command was not frozen | The tasks had none. 1,024 stops of the same commands, 162 of them partial, all completed within 4 s. |
 | The disk stalled throughout | Another build stored artifacts on one of the three nodes from 1.4 s into the stop. |
-| A second, complete report is lost | With the write held on a FIFO and then released, 15 of 15 stops of this workload completed at the next refresh. No debugger was attached in these. |
+| A second, complete report is lost | With the write held on a FIFO and then released, 15 of 15 stops of this workload completed at the next refresh. The same holds with a debugger attached (`TestThreadOnStalledDiskIsUnconfirmedUntilItsWriteEnds`, 20 of 20). |
 
 ## Not covered
 

@@ -47,9 +47,8 @@ snapshot left out their `hit`. It now shows it.
 A build of 40,000 threads on 1,000 nodes (two agents on each of the 600 machines, no link yet) had not finished 20 storms after 150 s. The
 benchmark prints nothing until the end, so I do not know how far it got.
 
-## What to try next
+## What followed
 
-1. One connection for each pair of nodes. Artifacts use a gRPC connection in each direction beside the mesh link, and every
-   sync picks new peers. Replicas chosen from a fixed small set for each node would need a handful.
-2. Fewer packets for each message (packets.md).
-3. Heartbeats from a thread of their own at a higher priority, so that an overloaded node is slow rather than dead.
+[The grid](grid.md) bounds a node's packets and links, and replicas of artifacts now go to [a few fixed peers](artifact-store.md). I had also planned heartbeats from a thread
+of higher priority. That was not built: an agent on one core with 200 busy threads, 20 floods of messages and 8 busy processes gets no verdict (`TestCPUSaturationCausesNoVerdict`), and the
+remaining verdicts on 600 machines came with first contacts.

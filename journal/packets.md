@@ -30,4 +30,4 @@ and the delivery p99 from 8–9 to 6–7 ms over a range of commits that include
 
 At the Pool's full rate a node still has 1,333 messages a second to send and as many to receive, and these machines
 cannot carry that beside everything else (overload.md). The next step would be fewer, busier pairs: a build's messages
-routed over a grid of √N rows and columns, so that each packet carries several. It costs a hop.
+routed over a grid of √N rows and columns, so that each packet carries several. It costs a hop. [The grid](grid.md) is that step.

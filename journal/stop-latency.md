@@ -38,7 +38,7 @@ Alternating the two commits on one fleet is the next measurement.
 | Change | Gain | Kept |
 |---|---|---|
 | Raw socket calls and answered heartbeats (wakeups.md) | Host p50 31 to 22 ms, p99 69 to 30 | Yes |
-| A heap floor for controller, adapter and node | Not measured by itself. It is probably most of the controllers' 98 MB for one build. | Yes, to be measured |
+| A heap floor for controller, adapter and node | Not measured by itself. It was most of the controllers' 98 MB for one build ([controller-memory](controller-memory.md)). | Not for the controller |
 | Tree fan-out (fan-out.md) | 3 ms of the median report, nothing of the stop | Behind `--fan-out tree` |
 | cgroup freezer instead of signals, on Fleet | Last node's freeze 7.2 to 5.9 ms at p50; nothing of the stop | Already the default |
 | The agent at nice -12, on Fleet | Last node's own time 6.6 to 1.8 ms and the stop 52 to 48 at p50, p99 no better. Message delivery p99 went from 46 to 132 ms, with the agent above the machine's tunnel. | No |
@@ -51,4 +51,5 @@ machines were slowest again and again, and one of them had lost 46 s to its hype
 
 The first benchmark slept for `deadline - get_time_ms()`. A thread that is descheduled between those two calls wakes late, and
 its hit is then not concurrent. I first suspected the coalescing window. `sleep_until_ms` removed all splits on Host. On Fleet 45 of 1,000 storms still split.
-A node that misses a stop's deadline must split one, but only 18 stops were incomplete, so there is another cause that I have not found.
+A node that misses a stop's deadline must split one, but only 18 stops were incomplete, so there was another cause. [stop-tail](stop-tail.md) has it,
+and shows that the zero for Host was a miscount, and that much of the tail was inside the agent after all.
