@@ -51,4 +51,4 @@ benchmark prints nothing until the end, so I do not know how far it got.
 
 [The grid](grid.md) bounds a node's packets and links, and replicas of artifacts now go to [a few fixed peers](artifact-store.md). I had also planned heartbeats from a thread
 of higher priority. That was not built: an agent on one core with 200 busy threads, 20 floods of messages and 8 busy processes gets no verdict (`TestCPUSaturationCausesNoVerdict`), and the
-remaining verdicts on 600 machines came with first contacts.
+remaining verdicts on 600 machines clustered at the times of first contacts.

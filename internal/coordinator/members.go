@@ -1,8 +1,9 @@
 package coordinator
 
 import (
-	"allstop/internal/pb"
 	"slices"
+
+	"allstop/internal/pb"
 )
 
 // member is a node that owns a shard of the build.
