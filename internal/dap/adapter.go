@@ -6,8 +6,8 @@
 //
 // Requests that the current stop can answer, such as threads and stackTrace, run on the goroutine
 // that read them. Requests that change the build run one at a time in their order of arrival.
-// Requests that read from a node run concurrently. Every request gets exactly one response, and a
-// refused request changes nothing.
+// Requests that read from a node run concurrently, and a resume waits briefly for earlier ones.
+// Every request gets exactly one response, and a refused request changes nothing.
 package dap
 
 import (
@@ -62,6 +62,12 @@ type adapter struct {
 	breakpoints breakpointTable
 	// stop is nil while the build runs.
 	stop *debugger.Stop
+	// firstEpoch is the epoch of the stopped event. That of stop is higher after a renumbering.
+	firstEpoch uint64
+	// noStopErr replaces errRunning as the reason why stop is nil.
+	noStopErr error
+	// pendingInspections were requested since the last resume request. It may be nil.
+	pendingInspections *inspectionGroup
 	// deferredRequests wait for the threads of stop.
 	deferredRequests []deferredRequest
 	presentation

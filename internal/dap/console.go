@@ -64,7 +64,7 @@ func (a *adapter) runReport(request *request, line string) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
+	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
 		text, err := stop.RunReport(ctx, line)
 		return newTextResult(text), err
 	})

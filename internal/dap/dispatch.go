@@ -1,6 +1,7 @@
 package dap
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -116,7 +117,7 @@ func (a *adapter) getStop() (*debugger.Stop, error) {
 		return nil, err
 	}
 	if a.stop == nil {
-		return nil, errRunning
+		return nil, cmp.Or(a.noStopErr, errRunning)
 	}
 	return a.stop, nil
 }

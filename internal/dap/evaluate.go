@@ -38,7 +38,7 @@ func (a *adapter) handleEvaluate(request *request, arguments godap.EvaluateArgum
 	}
 	stop := a.stop
 	selector := debugger.Selector{Scope: debugger.ScopeExpression, Thread: frame.thread, Frame: frame.index, Expression: expression}
-	return enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
+	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
 		result, err := stop.InspectValue(ctx, selector, 0, 0)
 		if err != nil {
 			if name, _, _ := strings.Cut(expression, " "); arguments.Context == "repl" && isConsoleCommand(name) {
@@ -75,7 +75,7 @@ func (a *adapter) handleCompletions(request *request, arguments godap.Completion
 		return nil, err
 	}
 	stop := a.stop
-	return enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
+	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
 		names, err := stop.ListCompletions(ctx, frame.thread, frame.index, prefix)
 		for _, name := range names {
 			body.Targets = append(body.Targets, godap.CompletionItem{Label: name})

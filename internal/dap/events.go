@@ -38,13 +38,15 @@ type presentation struct {
 // handleEvent runs on the session's goroutine, which also sends the output: no switch delays the stopped event.
 func (a *adapter) handleEvent(event debugger.Event) {
 	a.mutex.Lock()
+	hasFirstThreads := event.Stop != nil && !event.Stop.GetSnapshot().IsSummary && (a.stop == nil || a.stop.GetSnapshot().IsSummary)
 	if !a.hasEnded {
 		a.applyEvent(event)
 	}
+	a.answerDeferredRequests()
 	a.mutex.Unlock()
 	a.writer.flushMessages()
 	a.writer.waitForCapacity()
-	if event.Kind != debugger.EventStopped {
+	if !hasFirstThreads {
 		return
 	}
 	// The analysis follows the stopped event, which it would otherwise delay.
@@ -57,9 +59,16 @@ func (a *adapter) applyEvent(event debugger.Event) {
 	switch event.Kind {
 	case debugger.EventStopped:
 		a.stop, a.hitCount = event.Stop, event.Stop.CountHits()
+		a.firstEpoch, a.noStopErr = event.Stop.GetSnapshot().Epoch, nil
 		a.sources.forgetSources()
 		if a.isStarted {
 			a.announceStop()
+		}
+	case debugger.EventListed:
+		a.stop = event.Stop
+	case debugger.EventRenumbered:
+		if a.stop = event.Stop; a.isStarted {
+			a.announceRenumbering()
 		}
 	case debugger.EventRevised:
 		a.stop, a.hitCount = event.Stop, event.Stop.CountHits()
@@ -71,8 +80,11 @@ func (a *adapter) applyEvent(event debugger.Event) {
 		a.stop, a.needsCorrection = nil, false
 		a.frames.expireHandles()
 		a.variables.expireHandles()
-		a.isRestarting = a.pendingResume != nil && !a.pendingResume.isAnswered && a.pendingResume.Command == "restartFrame"
-		a.respondToResume(nil)
+		a.isRestarting = event.Err == nil && a.pendingResume != nil && !a.pendingResume.isAnswered && a.pendingResume.Command == "restartFrame"
+		a.noStopErr = cmp.Or(event.Err, errEndedBeforeThreads)
+		a.answerDeferredRequests()
+		a.noStopErr = event.Err
+		a.respondToResume(event.Err)
 		if a.isStarted {
 			a.writer.writeEvent("continued", continuedBody{ThreadID: a.focusThread, AllThreadsContinued: true})
 		}
@@ -141,6 +153,13 @@ func (a *adapter) announceRevision() {
 	}
 	a.writeConsole(fmt.Sprintf("Revision %d of epoch %d: %s.", snapshot.Revision, snapshot.Epoch, state))
 	a.refreshThreads()
+}
+
+// announceRenumbering sends no stopped event, since everything that the client has fetched is still valid.
+func (a *adapter) announceRenumbering() {
+	snapshot := a.stop.GetSnapshot()
+	a.writer.writeEvent("allstop/revision", revisionBody{Epoch: snapshot.Epoch, Revision: snapshot.Revision})
+	a.writeConsole(fmt.Sprintf("The new coordinator numbers this stop as epoch %d. Nothing has run.", snapshot.Epoch))
 }
 
 // refreshThreads updates the client's thread list during a stop. An editor that needs corrections

@@ -89,9 +89,11 @@ func (a *adapter) enqueueResume(request *request, resume func(context.Context, *
 		return nil, errors.New("the build is already resuming")
 	}
 	a.pendingResume = request
-	session := a.session
+	session, inspections := a.session, a.closeInspectionGroup()
 	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
-		if err := resume(ctx, session, stop); err != nil {
+		waitForInspections(ctx, inspections, session.WaitForCoordinator)
+		// A coordinator may have executed the request before it failed, and then its successor refuses the repetition.
+		if err := resume(ctx, session, stop); err != nil && !debugger.HasResumed(err) {
 			return nil, err
 		}
 		return nil, errDeferred

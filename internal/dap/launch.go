@@ -177,7 +177,7 @@ func (a *adapter) requestBuild(request *request, arguments buildArguments, open 
 		defer close(adopted)
 		pool, session, err := open(ctx, cmp.Or(arguments.resolvePath(arguments.Config), a.options.ConfigPath), func(event debugger.Event) {
 			<-adopted
-			a.handleSessionEvent(event)
+			a.handleEvent(event)
 		})
 		if err != nil {
 			if pool != nil {

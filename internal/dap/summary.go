@@ -1,13 +1,14 @@
 package dap
 
 import (
+	"errors"
 	"fmt"
-
-	"allstop/internal/debugger"
 )
 
 // The adapter sends the stopped event from a stop's summary, which the threads follow. Requests that
 // arrive in between are deferred, so a client never sees a stop without its threads.
+
+var errEndedBeforeThreads = errors.New("the stop ended before its threads arrived")
 
 // isAwaitingThreads reports whether requests are deferred.
 func (a *adapter) isAwaitingThreads() bool {
@@ -29,24 +30,6 @@ func (a *adapter) runHandler(request *request, handle handler) (any, error) {
 	}
 	a.deferredRequests = append(a.deferredRequests, deferredRequest{request, handle})
 	return nil, errDeferred
-}
-
-// handleSessionEvent is handleEvent for a session that accepts summaries.
-func (a *adapter) handleSessionEvent(event debugger.Event) {
-	if event.Kind != debugger.EventListed {
-		a.handleEvent(event)
-		a.updateState(a.answerDeferredRequests)
-		return
-	}
-	a.updateState(func() {
-		if !a.hasEnded {
-			a.stop = event.Stop
-		}
-		a.answerDeferredRequests()
-	})
-	if hazards := event.Stop.DescribeHazards(); hazards != "" {
-		a.updateState(func() { a.writeConsole(hazards) })
-	}
 }
 
 // answerDeferredRequests defers them again if the threads are still missing.

@@ -239,7 +239,7 @@ func (a *adapter) handleSnapshot(request *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
+	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
 		document, err := stop.MarshalSnapshot(ctx)
 		return json.RawMessage(document), err
 	})

@@ -78,7 +78,7 @@ func (a *adapter) handleVariables(request *request, arguments variablesArguments
 	if !found {
 		return nil, fmt.Errorf("variablesReference %d is unknown or belongs to an earlier stop", arguments.VariablesReference)
 	}
-	return enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
+	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
 		page, err := fetchPage(ctx, stop, key, arguments)
 		if err != nil {
 			return nil, err
@@ -93,8 +93,8 @@ func (a *adapter) handleVariables(request *request, arguments variablesArguments
 func (a *adapter) respondWithinEpoch(request *request, stop *debugger.Stop, describe func() any) (any, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.stop == nil || a.stop.GetSnapshot().Epoch != stop.GetSnapshot().Epoch {
-		return nil, errors.New("the build resumed before the value arrived")
+	if a.stop == nil || stop.GetSnapshot().Epoch < a.firstEpoch {
+		return nil, errors.New("the stop ended before the value arrived")
 	}
 	a.sendResponse(request, describe(), nil)
 	return nil, nil

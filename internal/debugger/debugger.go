@@ -57,17 +57,14 @@ func RefreshStop(ctx context.Context, caller Caller, build uint64) (*Stop, error
 
 // ResumeBuild ends the open epoch. It names that epoch, so a repetition after a failover cannot end a later one.
 func ResumeBuild(ctx context.Context, caller Caller, build uint64) error {
-	getSnapshot := func() (*pb.Snapshot, error) {
-		return callMethod(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
-	}
-	snapshot, err := getSnapshot()
+	snapshot, err := fetchSnapshot(ctx, caller, build)
 	if err != nil {
 		return err
 	}
 	_, err = callMethod(ctx, caller, build, pb.DebugServiceClient.Resume, &pb.ResumeRequest{Build: build, Epoch: snapshot.Epoch})
 	if status.Code(err) == codes.FailedPrecondition {
 		// The build may run or have ended because of an earlier repetition.
-		if _, stopErr := getSnapshot(); status.Code(stopErr) == codes.FailedPrecondition {
+		if _, stopErr := fetchSnapshot(ctx, caller, build); status.Code(stopErr) == codes.FailedPrecondition {
 			return nil
 		}
 	}
@@ -91,6 +88,10 @@ func callMethod[Request, Response any](ctx context.Context, caller Caller, build
 		return err
 	})
 	return response, err
+}
+
+func fetchSnapshot(ctx context.Context, caller Caller, build uint64) (*pb.Snapshot, error) {
+	return callMethod(ctx, caller, build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: build})
 }
 
 func fetchProgram(ctx context.Context, caller Caller, build uint64) (*pb.Program, error) {

@@ -27,17 +27,21 @@ const (
 // EventKind specifies which fields of an Event are set.
 type EventKind int
 
-// EventStopped and EventRunning alternate, starting with EventStopped. EventRevised occurs only
+// EventStopped and EventRunning alternate, starting with EventStopped. EventRevised and EventRenumbered occur only
 // during a stop, and EventLogs never does. EventEnded or EventDisconnected is the last event.
 const (
 	// EventStopped announces a new epoch, in Stop.
 	EventStopped EventKind = iota + 1
 	// EventListed gives the threads of a stop whose EventStopped had a summary, in Stop. After a failover,
-	// any event that ends or revises the stop may come instead.
+	// any event that ends, revises or renumbers the stop may come instead.
 	EventListed
 	// EventRevised announces a new revision of the same epoch, in Stop.
 	EventRevised
-	// EventRunning announces that the epoch has ended, by a resume or a step of any session.
+	// EventRenumbered gives the same stop under the epoch of the coordinator's successor, with its threads, in Stop.
+	// Nothing has run, and it has no new hit.
+	EventRenumbered
+	// EventRunning announces that the epoch has ended, by a resume or a step of any session. Err is set
+	// if the session has reconnected and found another stop in its place, with no evidence of a resume.
 	EventRunning
 	// EventLogs carries the build's log lines, each once, in Lines.
 	EventLogs
@@ -193,20 +197,33 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 		}
 	}
 	e.recoverLines(ctx)
-	if resume := session.lastResume.Load(); resume != nil && resume.Epoch == state.GetStopped().GetEpoch() && e.repeatResume(ctx, resume) {
-		e.handleRunning()
-		return
+	if snapshot := state.GetStopped(); snapshot != nil {
+		resume, stop := session.getLastResume(), session.GetStop()
+		if resume != nil && e.repeatResume(ctx, resume, snapshot) {
+			e.handleRunning(nil)
+			return
+		}
+		// A coordinator acknowledges a step before it is safe from a failover, but not a resume.
+		hasResumed := resume != nil && resume.thread == 0 && stop != nil && resume.stop.classifySnapshot(stop.snapshot) == relationSame
+		if stop != nil && !hasResumed && stop.classifySnapshot(snapshot) == relationUnknown {
+			err := stop.newReplacedError(snapshot)
+			e.handle(Event{Kind: EventNotice, Text: "After the reconnection, " + err.Error() + "."})
+			e.handleRunning(err)
+		}
 	}
 	e.handleEvent(state)
 }
 
-// repeatResume reports whether the epoch has ended, by this request or by the original's own retry.
-func (e *eventStream) repeatResume(ctx context.Context, resume *pb.ResumeRequest) bool {
+// repeatResume repeats resume if snapshot still shows its stop, and reports whether that stop has ended now.
+func (e *eventStream) repeatResume(ctx context.Context, resume *resumeRequest, snapshot *pb.Snapshot) bool {
+	if resume.stop.classifySnapshot(snapshot) != relationSame {
+		return false
+	}
 	if e.session.sendResume(ctx, resume) == nil {
 		return true
 	}
-	snapshot, err := callMethod(ctx, e.session.pool, resume.Build, pb.DebugServiceClient.GetSnapshot, &pb.BuildRequest{Build: resume.Build})
-	return status.Code(err) == codes.FailedPrecondition || err == nil && snapshot.Epoch != resume.Epoch
+	present, err := fetchSnapshot(ctx, e.session.pool, e.session.GetBuild())
+	return status.Code(err) == codes.FailedPrecondition || err == nil && present.Epoch != snapshot.Epoch
 }
 
 // recoverLines fetches the log lines that were published while the session had no connection. An
@@ -232,7 +249,7 @@ func (e *eventStream) handleEvent(event *pb.DebugEvent) {
 	case *pb.DebugEvent_Stopped:
 		e.handleSnapshot(kind.Stopped)
 	case *pb.DebugEvent_Running:
-		e.handleRunning()
+		e.handleRunning(nil)
 	case *pb.DebugEvent_Logs:
 		e.handleLines(kind.Logs.Lines)
 	case *pb.DebugEvent_LogpointOutput:
@@ -249,26 +266,29 @@ func (e *eventStream) handleSnapshot(snapshot *pb.Snapshot) {
 		return
 	}
 	kind := EventStopped
-	if previous := e.session.GetStop(); previous != nil && previous.snapshot.Epoch == snapshot.Epoch {
-		switch {
-		case previous.snapshot.Revision != snapshot.Revision:
-			kind = EventRevised
-		case previous.snapshot.IsSummary:
-			kind = EventListed
-		default:
-			return
-		}
-	} else {
-		e.handleRunning()
+	switch previous := e.session.GetStop(); {
+	case previous == nil:
+	case previous.snapshot.Epoch == snapshot.Epoch && previous.snapshot.Revision != snapshot.Revision:
+		kind = EventRevised
+	case previous.snapshot.Epoch == snapshot.Epoch && previous.snapshot.IsSummary:
+		kind = EventListed
+	case previous.snapshot.Epoch == snapshot.Epoch:
+		return
+	case previous.classifySnapshot(snapshot) != relationSame:
+		e.handleRunning(nil)
+	case snapshot.IsSummary:
+		return
+	default:
+		kind = EventRenumbered
 	}
 	stop := NewStop(e.session.pool, e.session.program, snapshot)
 	e.session.stop.Store(stop)
 	e.handle(Event{Kind: kind, Stop: stop})
 }
 
-func (e *eventStream) handleRunning() {
+func (e *eventStream) handleRunning(err error) {
 	if e.session.stop.Swap(nil) != nil {
-		e.handle(Event{Kind: EventRunning})
+		e.handle(Event{Kind: EventRunning, Err: err})
 		e.handleLines(nil)
 	}
 }
@@ -287,7 +307,7 @@ func (e *eventStream) handleLines(lines []*pb.LogLine) {
 }
 
 func (e *eventStream) handleEnd(build *pb.BuildStatus) {
-	e.handleRunning()
+	e.handleRunning(nil)
 	e.hasEnded = true
 	e.handle(Event{Kind: EventEnded, Status: build})
 }

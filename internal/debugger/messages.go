@@ -72,14 +72,16 @@ func formatLocation(message *pb.PendingMessage) string {
 
 func (s *Stop) fetchMessages(ctx context.Context, thread uint32) ([]*pb.PendingMessage, error) {
 	return s.messages.getValue(thread, func() (messages []*pb.PendingMessage, err error) {
-		request := &pb.ListMessagesRequest{Build: s.snapshot.Build, Epoch: s.snapshot.Epoch, Revision: s.snapshot.Revision, Thread: thread}
-		err = s.caller.CallBuild(ctx, request.Build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-			messages = nil
-			stream, err := pb.NewDebugServiceClient(connection).ListMessages(ctx, request)
-			if err != nil {
-				return err
-			}
-			return readStream(stream, func(part *pb.MessageList) { messages = append(messages, part.Messages...) })
+		err = s.callInEpoch(ctx, func(id revisionID) error {
+			request := &pb.ListMessagesRequest{Build: s.snapshot.Build, Epoch: id.epoch, Revision: id.revision, Thread: thread}
+			return s.caller.CallBuild(ctx, request.Build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+				messages = nil
+				stream, err := pb.NewDebugServiceClient(connection).ListMessages(ctx, request)
+				if err != nil {
+					return err
+				}
+				return readStream(stream, func(part *pb.MessageList) { messages = append(messages, part.Messages...) })
+			})
 		})
 		return messages, err
 	})

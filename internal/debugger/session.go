@@ -37,7 +37,10 @@ type Session struct {
 	isStarted        atomic.Bool
 	acceptsSummaries atomic.Bool
 	stop             atomic.Pointer[Stop]
-	lastResume       atomic.Pointer[pb.ResumeRequest]
+
+	// resumeMutex is held during a resume or step. lastResume is the last one that a coordinator acknowledged.
+	resumeMutex sync.Mutex
+	lastResume  *resumeRequest
 
 	// breakpointMutex orders the requests that replace the breakpoints.
 	breakpointMutex sync.Mutex
@@ -135,24 +138,49 @@ func (s *Session) PauseBuild(ctx context.Context) error {
 	return err
 }
 
-// ResumeBuild ends the epoch of stop for all sessions. It is refused if that epoch has ended already.
+// ResumeBuild ends the epoch of stop for all sessions. It is refused if that epoch has ended already,
+// unless a failover has only renumbered it.
 func (s *Session) ResumeBuild(ctx context.Context, stop *Stop) error {
 	return s.StepThread(ctx, stop, 0, pb.StepKind_STEP_KIND_UNSPECIFIED)
 }
 
 // StepThread ends the epoch of stop for one thread. The next stop arrives as an event.
 func (s *Session) StepThread(ctx context.Context, stop *Stop, thread uint32, kind pb.StepKind) error {
-	request := &pb.ResumeRequest{Build: s.GetBuild(), Session: s.id, Epoch: stop.snapshot.Epoch, StepThread: thread, StepKind: kind}
-	s.lastResume.Store(request)
-	err := s.sendResume(ctx, request)
-	if err != nil {
-		s.lastResume.CompareAndSwap(request, nil)
+	s.resumeMutex.Lock()
+	defer s.resumeMutex.Unlock()
+	resume := &resumeRequest{stop, thread, kind}
+	err := s.sendResume(ctx, resume)
+	if err == nil {
+		s.lastResume = resume
 	}
 	return err
 }
 
-func (s *Session) sendResume(ctx context.Context, request *pb.ResumeRequest) error {
-	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Resume, request)
+// resumeRequest ends the epoch of stop, with a step unless thread is 0.
+type resumeRequest struct {
+	stop   *Stop
+	thread uint32
+	kind   pb.StepKind
+}
+
+func (s *Session) sendResume(ctx context.Context, resume *resumeRequest) error {
+	return resume.stop.callInEpoch(ctx, func(id revisionID) error {
+		request := &pb.ResumeRequest{Build: s.GetBuild(), Session: s.id, Epoch: id.epoch, StepThread: resume.thread, StepKind: resume.kind}
+		_, err := callMethod(ctx, s.pool, request.Build, pb.DebugServiceClient.Resume, request)
+		return err
+	})
+}
+
+// getLastResume waits for a resume in progress, which follows a failover by itself.
+func (s *Session) getLastResume() *resumeRequest {
+	s.resumeMutex.Lock()
+	defer s.resumeMutex.Unlock()
+	return s.lastResume
+}
+
+// WaitForCoordinator returns once a coordinator of the build answers and has completed its takeover, or with an error.
+func (s *Session) WaitForCoordinator(ctx context.Context) error {
+	_, err := fetchSnapshot(ctx, s.pool, s.GetBuild())
 	return err
 }
 

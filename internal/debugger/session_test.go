@@ -88,6 +88,9 @@ func (p *fakePool) GetSnapshot(context.Context, *pb.BuildRequest) (*pb.Snapshot,
 }
 
 func (p *fakePool) Resume(_ context.Context, request *pb.ResumeRequest) (*pb.Empty, error) {
+	if p.newest != nil && p.newest.Epoch != request.Epoch {
+		return nil, status.Error(codes.FailedPrecondition, "the epoch is not open")
+	}
 	p.calls <- fmt.Sprint("resume ", request.Epoch)
 	return &pb.Empty{}, nil
 }
@@ -140,8 +143,14 @@ func attachRecorder(t *testing.T, pool *fakePool) (*Session, chan string) {
 			descriptions <- fmt.Sprint("listed ", event.Stop.GetSnapshot().Epoch)
 		case EventRevised:
 			descriptions <- fmt.Sprint("revised ", event.Stop.GetSnapshot().Revision)
+		case EventRenumbered:
+			descriptions <- fmt.Sprint("renumbered ", event.Stop.GetSnapshot().Epoch)
 		case EventRunning:
-			descriptions <- "running"
+			if event.Err != nil {
+				descriptions <- "replaced"
+			} else {
+				descriptions <- "running"
+			}
 		case EventEnded:
 			descriptions <- "ended"
 		case EventLogs:
@@ -191,7 +200,7 @@ func TestSummaryAnnouncesStopOnlyIfAccepted(t *testing.T) {
 
 	// The coordinator fails between each summary and its snapshot.
 	pool.sendEvents(newSummaryEvent(3), nil, newStoppedEvent(3, 1), newSummaryEvent(4), nil, newStoppedEvent(4, 2), newSummaryEvent(5), nil, newStoppedEvent(9, 1))
-	expectSequence(t, events, "stopped 3", "listed 3", "running", "stopped 4", "revised 2", "running", "stopped 5", "running", "stopped 9")
+	expectSequence(t, events, "stopped 3", "listed 3", "running", "stopped 4", "revised 2", "running", "stopped 5", "replaced", "stopped 9")
 }
 
 func TestFailoverRepeatsNeitherStopNorLogLine(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
@@ -92,6 +93,9 @@ type Stop struct {
 	// The thread table is decoded on first use, which keeps it off the path to the stopped event.
 	decodeOnce sync.Once
 	threads    []*Thread
+
+	// renumbered identifies this stop at a successor of the coordinator, once a request has found it there.
+	renumbered atomic.Pointer[revisionID]
 
 	queries  cache[queryKey, *pb.QueryResult]
 	messages cache[uint32, []*pb.PendingMessage]

@@ -127,6 +127,11 @@ func (s *Stop) runQuery(ctx context.Context, selector Selector, query *pb.Query)
 	if len(thread.Frames) == 0 {
 		return nil, fmt.Errorf("thread %d has no frames; it is %s", thread.ID, thread.DescribeState())
 	}
-	request := &pb.QueryThreadRequest{Build: s.snapshot.Build, Epoch: s.snapshot.Epoch, Query: query}
-	return callMethod(ctx, s.caller, request.Build, pb.DebugServiceClient.QueryThread, request)
+	var result *pb.QueryResult
+	err = s.callInEpoch(ctx, func(id revisionID) (err error) {
+		request := &pb.QueryThreadRequest{Build: s.snapshot.Build, Epoch: id.epoch, Query: query}
+		result, err = callMethod(ctx, s.caller, request.Build, pb.DebugServiceClient.QueryThread, request)
+		return err
+	})
+	return result, err
 }

@@ -217,7 +217,7 @@ func (c *Coordinator) mergeView(v *view, shards []snapshot.Shard, publishedHits 
 		}
 	}
 	v.Revision = snapshot.NewRevision(shards, hits)
-	v.Snapshot.Build, v.Snapshot.Nodes = c.config.Build, nodes
+	v.Snapshot.Build, v.Snapshot.Nodes, v.Snapshot.RunDigest = c.config.Build, nodes, v.computeRunDigest()
 	for id, shard := range shards {
 		if shard.Report != nil {
 			c.shards[id].unlisted = false

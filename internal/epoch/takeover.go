@@ -3,6 +3,7 @@ package epoch
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -192,4 +193,19 @@ func (v *view) computeDigest() []byte {
 		}
 	}
 	return hash.Sum(nil)
+}
+
+// computeRunDigest lets a client recognize a stop that it was sent before Raft held its record. It is
+// on the path to the summary, so it covers no threads.
+func (v *view) computeRunDigest() []byte {
+	const typicalEntrySize = 32
+	encoded := make([]byte, 0, typicalEntrySize*len(v.nodes))
+	for _, node := range v.nodes {
+		if node.state == stateStopped {
+			encoded = append(append(encoded, node.name...), 0)
+			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, node.incarnation), node.report.RunCount)
+		}
+	}
+	digest := sha256.Sum256(encoded)
+	return digest[:]
 }

@@ -51,7 +51,9 @@ type Snapshot struct {
 	ClockNs       int64       `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// Set if threads, nodes and stacks are omitted. Only a complete stop has a summary, and only in the
 	// event stream, where the whole snapshot follows it.
-	IsSummary     bool `protobuf:"varint,16,opt,name=is_summary,json=isSummary,proto3" json:"is_summary,omitempty"`
+	IsSummary bool `protobuf:"varint,16,opt,name=is_summary,json=isSummary,proto3" json:"is_summary,omitempty"`
+	// Covers each node's name, incarnation and run count. If two complete stops have the same, no thread ran between them.
+	RunDigest     []byte `protobuf:"bytes,17,opt,name=run_digest,json=runDigest,proto3" json:"run_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *Snapshot) GetIsSummary() bool {
 		return x.IsSummary
 	}
 	return false
+}
+
+func (x *Snapshot) GetRunDigest() []byte {
+	if x != nil {
+		return x.RunDigest
+	}
+	return nil
 }
 
 type SnapshotThread struct {
@@ -545,7 +554,7 @@ var File_allstop_v1_snapshot_proto protoreflect.FileDescriptor
 const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/snapshot.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\xc4\x04\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\"\xe3\x04\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -564,7 +573,9 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x06timing\x18\x0e \x01(\v2\x16.allstop.v1.StopTimingR\x06timing\x12\x19\n" +
 	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12\x1d\n" +
 	"\n" +
-	"is_summary\x18\x10 \x01(\bR\tisSummary\"\xcf\x02\n" +
+	"is_summary\x18\x10 \x01(\bR\tisSummary\x12\x1d\n" +
+	"\n" +
+	"run_digest\x18\x11 \x01(\fR\trunDigest\"\xcf\x02\n" +
 	"\x0eSnapshotThread\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12-\n" +

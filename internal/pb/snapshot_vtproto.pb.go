@@ -68,6 +68,11 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		copy(tmpContainer, rhs)
 		r.CutViolations = tmpContainer
 	}
+	if rhs := m.RunDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RunDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -297,6 +302,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if this.IsSummary != that.IsSummary {
 		return false
 	}
+	if string(this.RunDigest) != string(that.RunDigest) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -493,6 +501,15 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RunDigest) > 0 {
+		i -= len(m.RunDigest)
+		copy(dAtA[i:], m.RunDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RunDigest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.IsSummary {
 		i--
@@ -1018,6 +1035,10 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.IsSummary {
 		n += 3
+	}
+	l = len(m.RunDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1590,6 +1611,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSummary = bool(v != 0)
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunDigest = append(m.RunDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.RunDigest == nil {
+				m.RunDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,5 +19,6 @@ func (r *Revision) Summarize() *pb.Snapshot {
 		IsSummary: true, Build: full.Build, Epoch: full.Epoch, Revision: full.Revision, Complete: true,
 		Hits: slices.Clone(full.Hits), FocusThread: chooseFocusAmongHits(full.Hits, func(uint32) bool { return true }),
 		PausedBy: full.PausedBy, StepCancelled: full.StepCancelled, InFlightCount: full.InFlightCount, Timing: full.Timing, ClockNs: full.ClockNs,
+		RunDigest: full.RunDigest,
 	}
 }

@@ -18,6 +18,10 @@ func (s *shell) handleEvent(ctx context.Context, event debugger.Event) {
 		s.handleStop(ctx, event.Stop)
 	case debugger.EventRevised:
 		s.adoptRevision(event.Stop)
+	case debugger.EventRenumbered:
+		if s.stop != nil {
+			s.stop = event.Stop
+		}
 	case debugger.EventRunning:
 		if s.stop != nil {
 			s.stop = nil
