@@ -57,3 +57,30 @@ decoded by the adapter at 1.3 and written at 1.5, while the merge ends at 1.5.
 Decoding and preparing all reports takes 7 ms of CPU time for the typical build and 52 ms for the large one, on all cores and as they arrive. Each report has two counters for
 each shard, so that part is quadratic: 2 million counters and 16 MB for 1,000 shards. A node could send its term of the checksum in place of `sent`, but the exact scan needs `sent`.
 A step still merges and sends every thread, although one node has changed.
+
+## A failover right after `stopped`
+
+Raft gets a stop's record 20 ms after `stopped`. An audit killed the coordinator in that time, 10 times. Each successor published the same hit under a new epoch,
+and the session took that for a resume and a new stop. Deferred requests then failed with "the build is running", which was false (6 times), or with "epoch N is not open" (4 times).
+
+| Option | Verdict |
+|---|---|
+| Save the record before `stopped` | Not built. It puts Raft and a disk on the path of every stop. |
+| Let the successor accept any earlier epoch in a resume | Not built. Without a record it cannot know which hits the user has seen. |
+| Compare hit ids in the client | My first plan, and too weak. A node without a hit may have run a step, which a repetition would run twice, and a pause has no hit. |
+| Compare hit ids and a digest of the nodes' run counts in the client | Chosen. |
+
+The client is the only party that has seen both stops. Summary and snapshot carry `run_digest`. Two complete stops with equal digests, of which the later has no new hit or pause,
+are the same. A refused request fetches the present snapshot, compares, and repeats under the new epoch. It does not wait for the event stream, so it needs no ordering with the reconnection.
+The adapter sends `allstop/revision` and no second `stopped`. A partial stop proves nothing, since an unconfirmed node may run; the error then names both epochs.
+
+The same audit now has no refusal in 10 failovers, all of which renumbered. The digest's cost is below the noise of `-bench Stop` on 6 busy cores:
+to `stopped`, 0.82, 0.70 and 0.91 ms without and 0.85, 0.84 and 0.79 ms with it for 4,000 threads; 3.5, 2.8 and 3.9 against 2.4, 4.2 and 2.3 ms for 40,000.
+
+A successor without the record also omits the hit of a step. The stop is still the same, but `:summary` no longer names the step.
+
+## A resume after an inspection
+
+Inspections and commands have separate queues, so `continue` overtook an earlier `allstop/snapshot`, which then failed. One queue for both would let a query to a silent node hold
+`continue` and `pause` for the 2 s until that node is unreachable. Instead a resume waits for the earlier inspections, with a timeout. A plain timeout would expire in every failover,
+after which both would race again. So after 100 ms the adapter waits until a coordinator answers, and then 500 ms more. A resume with no inspection pending waits for nothing.
