@@ -57,9 +57,12 @@ before `8e91d83`, and seeds 4 and 5 after it. `test/audit/README.md` has the com
 
 | Finding | Measurement |
 |---|---|
-| Storms released by messages split in a pool that mixes congested and ordinary nodes | 30 storms took 41 to 58 epochs in 8 of 10 fresh pools, and 30 in the other two. Whole nodes are late. With all nodes congested, or none, 120 storms took 122. The guess is that aggregation (72 ms) exceeds the window (50 ms) on some paths only. |
+| Storms released by messages split in a pool that mixes congested and ordinary nodes | 30 storms took 41 to 58 epochs in 8 of 10 fresh pools, and 30 in the other two. Whole nodes are late. With all nodes congested, or none, 120 storms took 122. The guess is that aggregation (72 ms) exceeds the window (50 ms) on some paths only. Fixed by `094a098`: 360 storms in 12 pools then took 360 epochs. |
 | Requests are refused if the coordinator dies right after `stopped` | 26 of 26 failovers. In 21 the reason was "the build is running", although nothing ran. A second `stopped` for the same hit follows; no answer was wrong. |
-| `continue` overtakes an earlier `allstop/snapshot`, which then fails | 4 of 4 runs, without a fault |
+| `continue` overtakes an earlier `allstop/snapshot`, which then fails | 7 of 7 runs, without a fault |
+| `allstop/snapshot` fails if a node's death replaces the revision during the request | It failed one run of the traffic test. That test now repeats a refused snapshot once, except under `-open-findings`; this happened once in the next 56 faults. |
+
+After `094a098`, another 56 faults under traffic (367,082 messages, 112 stops) and 192 storms under 24 faults of forwarders showed nothing else.
 
 Two observations are not violations:
 

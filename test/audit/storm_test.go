@@ -40,9 +40,6 @@ func checkStorms(t *testing.T, cluster *harness.Cluster, isCongested bool) {
 		t.Run(name, func(t *testing.T) {
 			hitCounts := runStorms(t, cluster.WithTest(t), wait, leadTimeMs)
 			t.Logf("%d storms took %d epochs, with these hits: %v", *stormCount, len(hitCounts), hitCounts)
-			if isCongested && name == "message" && !*includesOpenFindings {
-				t.Skip("the number of epochs is an open finding; see README.md")
-			}
 			// A stall of the host can spread the hits of a round over more time than an epoch collects.
 			assert.LessOrEqual(t, len(hitCounts), *stormCount+max(2, *stormCount/20))
 		})

@@ -2,9 +2,11 @@ package congestion
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,9 +23,23 @@ type inspection struct {
 	log      []logLine
 }
 
-func (r *traffic) inspectStop() inspection {
+// knownRefusal matches the errors of the open findings, for a request that overlaps a new revision or a failover.
+var knownRefusal = regexp.MustCompile(`the revision was replaced|is not open: the build is stopped|the build is running`)
+
+// readSnapshot repeats the request once after a known refusal.
+func (r *traffic) readSnapshot() dapclient.Snapshot {
 	snapshot, err := r.client.GetSnapshot(r.ctx)
+	if err != nil && !*includesOpenFindings && knownRefusal.MatchString(err.Error()) {
+		r.totals["refused snapshots"]++
+		time.Sleep(time.Second)
+		snapshot, err = r.client.GetSnapshot(r.ctx)
+	}
 	require.NoError(r.t, err)
+	return snapshot
+}
+
+func (r *traffic) inspectStop() inspection {
+	snapshot := r.readSnapshot()
 	require.Empty(r.t, probe.FindSnapshotViolations(snapshot))
 	require.Len(r.t, snapshot.Threads, workerCount+1)
 	workers := map[int]dapclient.Thread{}

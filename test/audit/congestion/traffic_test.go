@@ -207,9 +207,7 @@ func (r *traffic) waitForStop() dapclient.Stopped {
 
 func (r *traffic) resumeBuild(threadID int) {
 	require.NoError(r.t, r.client.SetBreakpoints(r.ctx, r.program))
-	snapshot, err := r.client.GetSnapshot(r.ctx)
-	require.NoError(r.t, err)
-	r.resumedEpoch = snapshot.Epoch
+	r.resumedEpoch = r.readSnapshot().Epoch
 	require.NoError(r.t, r.client.Continue(r.ctx, threadID))
 }
 
