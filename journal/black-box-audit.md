@@ -64,11 +64,13 @@ before `8e91d83`, and seeds 4 and 5 after it. `test/audit/README.md` has the com
 
 After `094a098`, another 56 faults under traffic (367,082 messages, 112 stops) and 192 storms under 24 faults of forwarders showed nothing else.
 
-Two observations are not violations:
+Three observations are not known to be violations:
 
 - The first artifact workload read lost flushed artifacts one after another, and did not end within 3 minutes. Two nodes were dead and not
   removed, so each search took the documented 10 s. With one reader for each artifact, 65 of 513 reads took over 9 s, and the build ended.
 - One run of five storms took 18 s instead of 3 s, at a load average of 2,700. It did not recur.
+- `TestAutomaticResume` once found both resumes attributed to the killed coordinator, and then passed 42 times. Either slow calls of `ps`
+  delayed the kill beyond the resume, or a record was repeated. The test now calls `ps` earlier, and fails differently for a late kill.
 
 ### Review of earlier changes to the checks
 
@@ -79,3 +81,5 @@ Two observations are not violations:
 | `479daa5` allows a failed thread without frames | Justified: one with unknown labels never starts. `Failure` still requires the frames of one that ran. |
 | `TestStorms` has allowed 7 epochs for 5 storms since its first commit | Weaker than the promise, and kept for stalls of the host. A campaign allows 5%. |
 | All changes to `test/faults/checker` | They add rules, follow the workload with exact counts, or rename. None is less strict. |
+  With two copies of the package on six cores, `TestLateConfirmation` also failed once, because `pause` and `inspect` together took over 4 s.
+  The tests with 3,000 threads now run before the parallel ones.

@@ -71,22 +71,24 @@ func TestAutomaticResume(t *testing.T) {
 	pool := harness.StartPool(t, []string{"--max-stop-duration", maxStopDuration.String()}, make([][]string, 3))
 	d := launchProgram(t, pool.Client, "def main():\n    breakpoint()\n    breakpoint()\n    receive_message()\n")
 	build := d.readEvent("allstop/build")["build"].(string)
-	var expectedUsers []string
+	coordinator := pool.GetCoordinator(build)
 	for line := 2; line <= 3; line++ {
 		stopped, _ := d.requireStop("breakpoint", line)
 		if line == 3 {
 			time.Sleep(500 * time.Millisecond) // A crash may lose the audit records of the last 250 ms.
-			pool.GetCoordinator(build).KillProcess()
+			coordinator.KillProcess()
+			require.Less(t, time.Since(time.Unix(0, stopped.Timing.OpenUnixNs)), maxStopDuration, "the test killed the coordinator too late")
 		}
 		continued, err := d.WaitForEvent(d.ctx, "continued")
 		require.NoError(t, err)
 		assert.GreaterOrEqual(t, continued.Time.Sub(time.Unix(0, stopped.Timing.OpenUnixNs)), maxStopDuration)
-		expectedUsers = append(expectedUsers, pool.GetCoordinator(build).Name)
 	}
+	expectedUsers := []string{coordinator.Name, pool.GetCoordinator(build).Name}
 	var users []string
+	var output string
 	harness.WaitUntil(t, "both resumes are recorded", func() bool {
 		users = nil
-		output := pool.Client.Run("audit", build, "--json").RequireSuccess(t)
+		output = pool.Client.Run("audit", build, "--json").RequireSuccess(t)
 		for _, record := range harness.Decode[struct {
 			Records []struct{ User, Action string }
 		}](t, output).Records {
@@ -96,5 +98,5 @@ func TestAutomaticResume(t *testing.T) {
 		}
 		return len(users) >= len(expectedUsers)
 	})
-	assert.Equal(t, expectedUsers, users)
+	assert.Equal(t, expectedUsers, users, output)
 }

@@ -45,7 +45,6 @@ func launchRounds(t *testing.T, cluster *harness.Cluster) debugger {
 
 // TestRequestsRightAfterStopped sends each kind of request as the first after a stopped event.
 func TestRequestsRightAfterStopped(t *testing.T) {
-	t.Parallel()
 	d := launchRounds(t, harness.StartCluster(t, 4))
 	for round := range *stopCount {
 		stopped, err := d.WaitForStop(d.ctx)
@@ -75,7 +74,6 @@ func TestRequestsRightAfterStopped(t *testing.T) {
 // TestFailoverRightAfterStopped kills the coordinator as soon as stopped arrives. Each answer must be from
 // that stop, and continue and next must take effect exactly if they succeed.
 func TestFailoverRightAfterStopped(t *testing.T) {
-	t.Parallel()
 	pool := harness.StartPool(t, nil, make([][]string, 4))
 	d := launchRounds(t, pool.Client)
 	build := d.readEvent("allstop/build")["build"].(string)
