@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,9 @@ func getCheckedSnapshot(ctx context.Context, client *dapclient.Client, stopped d
 	for err != nil && waitForRevision(ctx, client) == nil {
 		snapshot, err = client.GetSnapshot(ctx)
 	}
+	if err == nil && snapshot.Epoch > stopped.Epoch && isEpochAnnounced(client, snapshot) {
+		stopped.Epoch = snapshot.Epoch
+	}
 	if err == nil {
 		err = checkSnapshot(snapshot, stopped, threadCount)
 	}
@@ -27,6 +31,17 @@ func getCheckedSnapshot(ctx context.Context, client *dapclient.Client, stopped d
 		return snapshot, fmt.Errorf("epoch %d: %w", stopped.Epoch, err)
 	}
 	return snapshot, nil
+}
+
+// isEpochAnnounced reports whether the adapter has announced that a failover renumbered the stop to the epoch of snapshot.
+func isEpochAnnounced(client *dapclient.Client, snapshot dapclient.Snapshot) bool {
+	for _, event := range client.TakeEvents("allstop/revision") {
+		var revision dapclient.Snapshot
+		if json.Unmarshal(event.Body, &revision) == nil && revision.Epoch == snapshot.Epoch {
+			return true
+		}
+	}
+	return false
 }
 
 func waitForRevision(ctx context.Context, client *dapclient.Client) error {
