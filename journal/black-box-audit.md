@@ -83,3 +83,6 @@ Three observations are not known to be violations:
 | All changes to `test/faults/checker` | They add rules, follow the workload with exact counts, or rename. None is less strict. |
   With two copies of the package on six cores, `TestLateConfirmation` also failed once, because `pause` and `inspect` together took over 4 s.
   The tests with 3,000 threads now run before the parallel ones.
+
+One failure is unexplained. In one run of the traffic test, a node that was paused for 6 s did not become healthy within 3 minutes, and logged
+no warning. The test's parent shell exited during that pause, which may be the cause. The campaigns' 35 other such pauses passed.
