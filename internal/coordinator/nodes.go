@@ -24,6 +24,8 @@ type nodeIndex struct {
 	byName map[string]*pb.NodeStatus
 	// usable lists the nodes that may be given new shards and backups.
 	usable []*pb.NodeStatus
+	// unstableCount counts the usable nodes that were recently silent.
+	unstableCount int
 	// listBackupKeys is parallel to usable. Most rounds choose no backup, so it is computed on first use.
 	listBackupKeys func() []backupKey
 }
@@ -44,6 +46,9 @@ func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 		index.byName[node.Record.Peer.Name] = node
 		if isUsable(node) {
 			index.usable = append(index.usable, node)
+			if node.WasRecentlySilent {
+				index.unstableCount++
+			}
 		}
 	}
 	index.listBackupKeys = sync.OnceValue(func() (keys []backupKey) {
@@ -57,6 +62,16 @@ func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 
 func isUsable(node *pb.NodeStatus) bool {
 	return node.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && !node.Record.Draining
+}
+
+// getStability returns 0 for a node that is likely to fall silent again, and otherwise 1. Such a node has
+// lost its shards, so by load alone it would be given the next ones, and a build could wait for one
+// recovery after another. If most nodes were silent, the cause was not theirs, and all count as stable.
+func (n nodeIndex) getStability(node *pb.NodeStatus) uint64 {
+	if node.WasRecentlySilent && 2*n.unstableCount <= len(n.usable) {
+		return 0
+	}
+	return 1
 }
 
 // findStatus returns the status of peer, or nil if that incarnation is permanently gone.
@@ -99,7 +114,7 @@ func (n nodeIndex) listLabels() string {
 }
 
 // chooseBackups keeps the usable ones of present, and adds others. It prefers other zones than the
-// owner's, and then follows a rendezvous order, so that all logs of a node share the same two links.
+// owner's, then stable nodes, and then follows a rendezvous order, so that all logs of a node share the same two links.
 func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb.Peer {
 	backups := slices.DeleteFunc(slices.Clone(present), func(peer *pb.Peer) bool {
 		return !isUsable(n.findStatus(peer)) || peer.Name == owner.Record.Peer.Name
@@ -109,11 +124,12 @@ func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb
 		var bestScore uint64
 		ownerKey := newBackupKey(owner)
 		for index, key := range n.listBackupKeys() {
-			score := mixHash(ownerKey.nameHash^key.nameHash*31) >> 1
+			node := n.usable[index]
+			score := n.getStability(node)<<62 | mixHash(ownerKey.nameHash^key.nameHash*31)>>2
 			if key.zone != ownerKey.zone {
 				score |= 1 << 63
 			}
-			if node := n.usable[index]; score >= bestScore && node != owner && !slices.ContainsFunc(backups, node.Record.Peer.EqualVT) {
+			if score >= bestScore && node != owner && !slices.ContainsFunc(backups, node.Record.Peer.EqualVT) {
 				best, bestScore = node.Record.Peer, score
 			}
 		}

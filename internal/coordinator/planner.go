@@ -118,7 +118,7 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 	return true
 }
 
-// rankNodes returns the usable nodes that match selector, least loaded first.
+// rankNodes returns the usable nodes that match selector: the stable ones first, and then the least loaded.
 func (p *plan) rankNodes(selector map[string]string) []*pb.NodeStatus {
 	nodes := filterByLabels(p.nodes.usable, selector)
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
@@ -126,7 +126,10 @@ func (p *plan) rankNodes(selector map[string]string) []*pb.NodeStatus {
 		return float64(node.Load.GetSlotDemand()+node.Load.GetBuildCount()) / float64(max(node.Record.Slots, 1))
 	}
 	slices.SortStableFunc(nodes, func(left, right *pb.NodeStatus) int {
-		return cmp.Or(cmp.Compare(p.shardCounts[left.Record.Peer.Name], p.shardCounts[right.Record.Peer.Name]), cmp.Compare(getLoad(left), getLoad(right)))
+		return cmp.Or(
+			cmp.Compare(p.nodes.getStability(right), p.nodes.getStability(left)),
+			cmp.Compare(p.shardCounts[left.Record.Peer.Name], p.shardCounts[right.Record.Peer.Name]),
+			cmp.Compare(getLoad(left), getLoad(right)))
 	})
 	return nodes
 }

@@ -104,6 +104,35 @@ func TestPlacementFollowsLabels(t *testing.T) {
 	require.Equal(t, "node-1", pool.shards[0].Active.Owner.Name)
 }
 
+func TestShardsAndBackupsAvoidNodesThatWereRecentlySilent(t *testing.T) {
+	pool := newTestPool(12, 6)
+	for _, node := range pool.nodes[:5] {
+		node.WasRecentlySilent = true
+	}
+	for _, node := range pool.nodes[5:] {
+		node.Load = &pb.NodeLoad{BuildCount: 10}
+	}
+	pool.placeThreads(nil, 6)
+	pool.findNode(pool.shards[0].Current.Owner).Health = healthDead
+	pool.repairShards(false)
+	require.EqualValues(t, 2, pool.shards[0].Current.Generation)
+	for _, record := range pool.shards {
+		for _, peer := range append([]*pb.Peer{record.Current.Owner}, record.Current.Backups...) {
+			require.False(t, pool.findNode(peer).WasRecentlySilent, "shard %d uses %s", record.Id, peer.Name)
+		}
+	}
+}
+
+func TestRecentSilenceOfMostNodesIsIgnored(t *testing.T) {
+	pool := newTestPool(12, 1)
+	for _, node := range pool.nodes[1:] {
+		node.WasRecentlySilent = true
+	}
+	pool.nodes[0].Load = &pb.NodeLoad{BuildCount: 1}
+	pool.placeThreads(nil, 1)
+	require.NotEqual(t, "node-0", pool.shards[0].Current.Owner.Name)
+}
+
 func TestBackupsPreferOtherZones(t *testing.T) {
 	pool := newTestPool(12, 12)
 	for index, node := range pool.nodes {

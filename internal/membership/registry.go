@@ -53,6 +53,9 @@ type Registry struct {
 	viewIsStale bool
 }
 
+// instabilityDuration is how long after its return a node is listed as recently silent.
+const instabilityDuration = time.Minute
+
 // nodeEntry is guarded by Registry.mu, apart from silence.
 type nodeEntry struct {
 	// registered is the record in Raft. announced is the record of the latest session, until Raft has
@@ -62,6 +65,8 @@ type nodeEntry struct {
 	session               *nodeSession
 	// wasDeadWithQuorum is set if the present silence had made the node dead before the controller lost its quorum.
 	wasDeadWithQuorum bool
+	// instability is the time for which the node is still listed as recently silent.
+	instability time.Duration
 	// silence covers the control links of all sessions.
 	silence silenceTimer
 }
@@ -133,7 +138,8 @@ func (r *Registry) updateReadiness(ready bool) (resetNodes []string) {
 			entry.wasDeadWithQuorum = entry.health == pb.NodeHealth_NODE_HEALTH_DEAD
 		} else if !entry.wasDeadWithQuorum && entry.health != pb.NodeHealth_NODE_HEALTH_ALIVE {
 			entry.silence.resetSilence()
-			entry.health, resetNodes = pb.NodeHealth_NODE_HEALTH_ALIVE, append(resetNodes, name)
+			entry.health, entry.instability = pb.NodeHealth_NODE_HEALTH_ALIVE, 0
+			resetNodes = append(resetNodes, name)
 			r.invalidateLocked()
 		}
 		if session := entry.session; session != nil && session.bulk != nil {
@@ -154,8 +160,10 @@ func (r *Registry) ListNodes() []*pb.NodeStatus {
 	defer r.mu.RUnlock()
 	statuses := r.buildStatusesLocked()
 	for _, status := range statuses {
-		if session := r.nodes[getNodeName(status)].session; session != nil {
-			status.Load = session.load.Load()
+		entry := r.nodes[getNodeName(status)]
+		status.WasRecentlySilent = entry.instability > 0
+		if entry.session != nil {
+			status.Load = entry.session.load.Load()
 		}
 	}
 	r.statuses.Store(&statuses)
@@ -259,6 +267,10 @@ func (r *Registry) updateHealth(elapsed time.Duration) {
 			health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 		}
 		entry.wasDeadWithQuorum = entry.wasDeadWithQuorum && health == pb.NodeHealth_NODE_HEALTH_DEAD
+		entry.instability = max(0, entry.instability-elapsed)
+		if health != pb.NodeHealth_NODE_HEALTH_ALIVE {
+			entry.instability = instabilityDuration
+		}
 		if health == entry.health {
 			continue
 		}

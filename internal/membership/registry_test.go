@@ -32,3 +32,20 @@ func TestSilenceWithoutAQuorumIsDiscarded(t *testing.T) {
 	registry.SetReady(true)
 	require.Equal(t, dead, getHealth())
 }
+
+func TestNodeIsListedAsRecentlySilentAfterItsReturn(t *testing.T) {
+	member := transporttest.NewPool(t).NewMember(identity.RoleController, "controller-0")
+	registry := NewRegistry(member.Server, RegistryConfig{HandleNodeChange: func() {}})
+	registry.SetPool(buildPool(1))
+	require.False(t, registry.ListNodes()[0].WasRecentlySilent)
+
+	registry.updateHealth(UnreachableTimeout)
+	entry := registry.nodes[getNodeName(registry.ListNodes()[0])]
+	for range instabilityDuration / heartbeatInterval {
+		require.True(t, registry.ListNodes()[0].WasRecentlySilent)
+		entry.silence.resetSilence()
+		registry.updateHealth(heartbeatInterval)
+		require.Equal(t, alive, registry.ListNodes()[0].Health)
+	}
+	require.False(t, registry.ListNodes()[0].WasRecentlySilent)
+}
