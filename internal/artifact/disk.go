@@ -10,7 +10,9 @@ import (
 	"strings"
 )
 
-const formatVersion = "1"
+// formatVersion must change with the layout of a pin record. Records of another size are skipped as
+// damaged, and copies without a pin are deleted.
+const formatVersion = "2"
 
 // disk is the directory layout of a store, and the operations that tests intercept.
 type disk struct {

@@ -60,9 +60,9 @@ func TestStoreRecoversFromPowerLoss(t *testing.T) {
 
 func TestOtherFormatVersionIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "format_version"), []byte("2\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "format_version"), []byte("1\n"), 0o600))
 	_, err := openStore(directory)
-	require.EqualError(t, err, `format version is "2", expected 1`)
+	require.EqualError(t, err, `format version is "1", expected 2`)
 }
 
 func FuzzDamagedPinRecordHidesNoOther(f *testing.F) {
