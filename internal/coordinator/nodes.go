@@ -24,8 +24,8 @@ type nodeIndex struct {
 	byName map[string]*pb.NodeStatus
 	// usable lists the nodes that may be given new shards and backups.
 	usable []*pb.NodeStatus
-	// unstableCount counts the usable nodes that were recently silent.
-	unstableCount int
+	// getMedianInstability covers usable. Like listBackupKeys, it is computed on first use.
+	getMedianInstability func() uint32
 	// listBackupKeys is parallel to usable. Most rounds choose no backup, so it is computed on first use.
 	listBackupKeys func() []backupKey
 }
@@ -46,11 +46,16 @@ func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 		index.byName[node.Record.Peer.Name] = node
 		if isUsable(node) {
 			index.usable = append(index.usable, node)
-			if node.WasRecentlySilent {
-				index.unstableCount++
-			}
 		}
 	}
+	index.getMedianInstability = sync.OnceValue(func() uint32 {
+		values := []uint32{0}
+		for _, node := range index.usable {
+			values = append(values, node.Instability)
+		}
+		slices.Sort(values)
+		return values[len(values)/2]
+	})
 	index.listBackupKeys = sync.OnceValue(func() (keys []backupKey) {
 		for _, node := range index.usable {
 			keys = append(keys, newBackupKey(node))
@@ -66,9 +71,9 @@ func isUsable(node *pb.NodeStatus) bool {
 
 // getStability returns 0 for a node that is likely to fall silent again, and otherwise 1. Such a node has
 // lost its shards, so by load alone it would be given the next ones, and a build could wait for one
-// recovery after another. If most nodes were silent, the cause was not theirs, and all count as stable.
+// recovery after another. A silence that most nodes shared says nothing about any one of them.
 func (n nodeIndex) getStability(node *pb.NodeStatus) uint64 {
-	if node.WasRecentlySilent && 2*n.unstableCount <= len(n.usable) {
+	if node.Instability > 0 && node.Instability > 2*n.getMedianInstability() {
 		return 0
 	}
 	return 1

@@ -107,10 +107,10 @@ func TestPlacementFollowsLabels(t *testing.T) {
 func TestShardsAndBackupsAvoidNodesThatWereRecentlySilent(t *testing.T) {
 	pool := newTestPool(12, 6)
 	for _, node := range pool.nodes[:5] {
-		node.WasRecentlySilent = true
+		node.Instability = 60_000
 	}
 	for _, node := range pool.nodes[5:] {
-		node.Load = &pb.NodeLoad{BuildCount: 10}
+		node.Load, node.Instability = &pb.NodeLoad{BuildCount: 10}, 5000
 	}
 	pool.placeThreads(nil, 6)
 	pool.findNode(pool.shards[0].Current.Owner).Health = healthDead
@@ -118,7 +118,7 @@ func TestShardsAndBackupsAvoidNodesThatWereRecentlySilent(t *testing.T) {
 	require.EqualValues(t, 2, pool.shards[0].Current.Generation)
 	for _, record := range pool.shards {
 		for _, peer := range append([]*pb.Peer{record.Current.Owner}, record.Current.Backups...) {
-			require.False(t, pool.findNode(peer).WasRecentlySilent, "shard %d uses %s", record.Id, peer.Name)
+			require.EqualValues(t, 5000, pool.findNode(peer).Instability, "shard %d uses %s", record.Id, peer.Name)
 		}
 	}
 }
@@ -126,7 +126,7 @@ func TestShardsAndBackupsAvoidNodesThatWereRecentlySilent(t *testing.T) {
 func TestRecentSilenceOfMostNodesIsIgnored(t *testing.T) {
 	pool := newTestPool(12, 1)
 	for _, node := range pool.nodes[1:] {
-		node.WasRecentlySilent = true
+		node.Instability = 60_000
 	}
 	pool.nodes[0].Load = &pb.NodeLoad{BuildCount: 1}
 	pool.placeThreads(nil, 1)

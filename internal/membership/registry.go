@@ -53,8 +53,12 @@ type Registry struct {
 	viewIsStale bool
 }
 
-// instabilityDuration is how long after its return a node is listed as recently silent.
-const instabilityDuration = time.Minute
+// A node that returns counts as unstable for instabilityFactor times as long as it was unreachable or
+// dead, and for at most maxInstability.
+const (
+	instabilityFactor = 30
+	maxInstability    = 2 * time.Minute
+)
 
 // nodeEntry is guarded by Registry.mu, apart from silence.
 type nodeEntry struct {
@@ -65,7 +69,7 @@ type nodeEntry struct {
 	session               *nodeSession
 	// wasDeadWithQuorum is set if the present silence had made the node dead before the controller lost its quorum.
 	wasDeadWithQuorum bool
-	// instability is the time for which the node is still listed as recently silent.
+	// instability is the time until the node's recent silences are forgotten.
 	instability time.Duration
 	// silence covers the control links of all sessions.
 	silence silenceTimer
@@ -161,7 +165,7 @@ func (r *Registry) ListNodes() []*pb.NodeStatus {
 	statuses := r.buildStatusesLocked()
 	for _, status := range statuses {
 		entry := r.nodes[getNodeName(status)]
-		status.WasRecentlySilent = entry.instability > 0
+		status.Instability = uint32(entry.instability.Milliseconds())
 		if entry.session != nil {
 			status.Load = entry.session.load.Load()
 		}
@@ -267,9 +271,10 @@ func (r *Registry) updateHealth(elapsed time.Duration) {
 			health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 		}
 		entry.wasDeadWithQuorum = entry.wasDeadWithQuorum && health == pb.NodeHealth_NODE_HEALTH_DEAD
-		entry.instability = max(0, entry.instability-elapsed)
-		if health != pb.NodeHealth_NODE_HEALTH_ALIVE {
-			entry.instability = instabilityDuration
+		if health == pb.NodeHealth_NODE_HEALTH_ALIVE {
+			entry.instability = max(entry.instability-elapsed, 0)
+		} else {
+			entry.instability = min(entry.instability+instabilityFactor*elapsed, maxInstability)
 		}
 		if health == entry.health {
 			continue

@@ -33,19 +33,19 @@ func TestSilenceWithoutAQuorumIsDiscarded(t *testing.T) {
 	require.Equal(t, dead, getHealth())
 }
 
-func TestNodeIsListedAsRecentlySilentAfterItsReturn(t *testing.T) {
+func TestInstabilityOutlastsTheSilence(t *testing.T) {
 	member := transporttest.NewPool(t).NewMember(identity.RoleController, "controller-0")
 	registry := NewRegistry(member.Server, RegistryConfig{HandleNodeChange: func() {}})
 	registry.SetPool(buildPool(1))
-	require.False(t, registry.ListNodes()[0].WasRecentlySilent)
+	require.Zero(t, registry.ListNodes()[0].Instability)
 
 	registry.updateHealth(UnreachableTimeout)
 	entry := registry.nodes[getNodeName(registry.ListNodes()[0])]
-	for range instabilityDuration / heartbeatInterval {
-		require.True(t, registry.ListNodes()[0].WasRecentlySilent)
+	for range instabilityFactor * UnreachableTimeout / heartbeatInterval {
+		require.Positive(t, registry.ListNodes()[0].Instability)
 		entry.silence.resetSilence()
 		registry.updateHealth(heartbeatInterval)
 		require.Equal(t, alive, registry.ListNodes()[0].Health)
 	}
-	require.False(t, registry.ListNodes()[0].WasRecentlySilent)
+	require.Zero(t, registry.ListNodes()[0].Instability)
 }

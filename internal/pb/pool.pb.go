@@ -343,10 +343,11 @@ type NodeStatus struct {
 	Record *NodeRecord            `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	Health NodeHealth             `protobuf:"varint,2,opt,name=health,proto3,enum=allstop.v1.NodeHealth" json:"health,omitempty"`
 	Load   *NodeLoad              `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
-	// The node has been unreachable or dead within the last minute. Like load, it is not in pool views.
-	WasRecentlySilent bool `protobuf:"varint,4,opt,name=was_recently_silent,json=wasRecentlySilent,proto3" json:"was_recently_silent,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Rises while the node is unreachable or dead, and then falls to 0 within two minutes. Like load, it
+	// is not in pool views.
+	Instability   uint32 `protobuf:"varint,4,opt,name=instability,proto3" json:"instability,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -400,11 +401,11 @@ func (x *NodeStatus) GetLoad() *NodeLoad {
 	return nil
 }
 
-func (x *NodeStatus) GetWasRecentlySilent() bool {
+func (x *NodeStatus) GetInstability() uint32 {
 	if x != nil {
-		return x.WasRecentlySilent
+		return x.Instability
 	}
-	return false
+	return 0
 }
 
 // Shard is the unit of placement and recovery: threads of one build that have the same label
@@ -1271,13 +1272,13 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\fthread_count\x18\x02 \x01(\rR\vthreadCount\x12\x1f\n" +
 	"\vbuild_count\x18\x03 \x01(\rR\n" +
 	"buildCount\x12+\n" +
-	"\x11artifacts_drained\x18\x04 \x01(\bR\x10artifactsDrained\"\xc6\x01\n" +
+	"\x11artifacts_drained\x18\x04 \x01(\bR\x10artifactsDrained\"\xb8\x01\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x12.\n" +
 	"\x06health\x18\x02 \x01(\x0e2\x16.allstop.v1.NodeHealthR\x06health\x12(\n" +
-	"\x04load\x18\x03 \x01(\v2\x14.allstop.v1.NodeLoadR\x04load\x12.\n" +
-	"\x13was_recently_silent\x18\x04 \x01(\bR\x11wasRecentlySilent\"\xff\x01\n" +
+	"\x04load\x18\x03 \x01(\v2\x14.allstop.v1.NodeLoadR\x04load\x12 \n" +
+	"\vinstability\x18\x04 \x01(\rR\vinstability\"\xff\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12;\n" +
 	"\bselector\x18\x02 \x03(\v2\x1f.allstop.v1.Shard.SelectorEntryR\bselector\x126\n" +

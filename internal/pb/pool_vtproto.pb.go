@@ -92,7 +92,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Record = m.Record.CloneVT()
 	r.Health = m.Health
 	r.Load = m.Load.CloneVT()
-	r.WasRecentlySilent = m.WasRecentlySilent
+	r.Instability = m.Instability
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -483,7 +483,7 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if !this.Load.EqualVT(that.Load) {
 		return false
 	}
-	if this.WasRecentlySilent != that.WasRecentlySilent {
+	if this.Instability != that.Instability {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1154,13 +1154,8 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WasRecentlySilent {
-		i--
-		if m.WasRecentlySilent {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Instability != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instability))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -2055,8 +2050,8 @@ func (m *NodeStatus) SizeVT() (n int) {
 		l = m.Load.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.WasRecentlySilent {
-		n += 2
+	if m.Instability != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instability))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3028,9 +3023,9 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasRecentlySilent", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Instability", wireType)
 			}
-			var v int
+			m.Instability = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3040,12 +3035,11 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Instability |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.WasRecentlySilent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
