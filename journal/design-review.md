@@ -34,6 +34,32 @@ does not quote. A separate field would have needed code in each front end; a suf
 The count can be too low: the coordinator decides when `main`'s result arrives, and another shard's event may still be in flight.
 Waiting for it would delay every failed build behind its slowest node.
 
+## Shards that moved among failing nodes
+
+On 600 overloaded machines, 11 of 40 builds stalled without an error while a few nodes were declared dead again and again.
+No logs survive. Reading found no frame, assignment or lease that is never retried, and no local build hung once its faults
+had ended. The local logs did show a livelock. Placement prefers the node with the fewest shards and the least load, which
+is the one that has just lost them all. One shard changed its owner seven times in 29 s, among five nodes that kept pausing.
+
+The registry now keeps an instability for each node, which rises during a silence and decays afterwards. A node with more than
+twice the median ranks last, as an owner and as a backup. The first version was a flag that lasted a minute, ignored if most nodes had
+it. One short silence of 20 of 30 nodes turned it off, and a build took 32 s.
+
+The test ran `bench/typical.star` with 200 threads on 15 of 30 nodes, four builds at a time. Four nodes paused for 3 to 6 s repeatedly. Both
+versions ran at once on the same 8 cores of one busy machine, for three rounds of 50 s:
+
+| | Builds completed | Median duration | Longest | Changes of owner, all rounds |
+|---|---|---|---|---|
+| Before | 23, 28, 19 | 8.4, 8.0, 10.8 s | 18.1, 15.2, 21.9 s | 111 |
+| After | 41, 38, 41 | 5.0, 4.3, 4.3 s | 8.5, 13.8, 15.2 s | 29 |
+
+This is not proved to be the cause on 600 machines. A build that may use every node still grows onto the unstable ones.
+
+## A format that changed without its version
+
+Pin records grew from 45 to 53 bytes under store version 1. An upgraded node would have skipped all old pins as damaged, and then deleted
+its synced artifacts. The version is now 2, so the node refuses the old store and changes nothing.
+
 ## Left as it is
 
 | What | Why |
