@@ -86,3 +86,14 @@ Three observations are not known to be violations:
 
 One failure is unexplained. In one run of the traffic test, a node that was paused for 6 s did not become healthy within 3 minutes, and logged
 no warning. The test's parent shell exited during that pause, which may be the cause. The campaigns' 35 other such pauses passed.
+
+## The campaigns on the final code, and 300 machines
+
+The campaigns were repeated on 7b73577. All passed but `TestArtifactsUnderFaults` with zones (`-seed 2 -cycles 5`), in which **a drain did not end** within 3 minutes. The node's disk had been
+corrupted earlier. The scrubber covers only synced artifacts, so it still listed hundreds of damaged flushed ones, and asked other nodes to copy them. Each such request is a search of up to 10 s
+while two nodes are dead, so the batch timed out and was repeated for ever. That is from reading the code; the run's logs do not prove it. A draining node now verifies its produced
+copies first, and skips those that it has lost (`TestDrainingSkipsLostFlushedArtifacts`).
+
+`test/audit/fleet --duration 100s --hold 12s` ran on 7b73577 on 298 one-core machines; two of the 300 had been killed in the run before. During three held stops a node lost power, the coordinator lost power and
+later returned, and a machine was destroyed. It passed: 2 builds, 50 storms in 50 stops, 9,955 hits (45 late workers skipped their storm), 195 inspections, 21,948 links and 8,049 pending messages
+checked, 164 downloads. Hit to `stopped` was 42 ms at p50 and 65 at most.

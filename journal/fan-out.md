@@ -98,5 +98,8 @@ One run of each row, in this order, so they do not alternate, and the first also
 
 The tree brings the median report forward by 3 ms, and the stop not at all, because a stop waits for the slowest of 300
 machines (stop-latency.md). Its premise had also weakened: once heartbeats no longer came in bursts, the flat median report was 17 ms, not 25.
-Flat stays the default, since it has one failure mode fewer. The tree is for pools where the coordinator's interface is the limit. The comparison
-at 1,000 nodes is not done (overload.md).
+Flat stays the default, since it has one failure mode fewer. The tree is for pools where the coordinator's interface is the limit.
+
+At 1,000 nodes there is a comparison on one 32-core host only (2260a8d, 40,000 threads, 100 storms, alternating). Hit to stopped, p50 / p99 ms:
+flat 103 / 828 and 123 / 2,187, and one run that timed out on a contended host; tree 131 / 7,089, 117 / 4,395 and 100 / 496. The host was saturated, with messages
+2 to 6 s late, so this shows no difference. The runs on real machines gave no figure ([grid](grid.md)).

@@ -177,6 +177,9 @@ those points is only a `write_artifact`, which keeps its thread active. The caus
 | The disk stalled throughout | Another build stored artifacts on one of the three nodes from 1.4 s into the stop. |
 | A second, complete report is lost | With the write held on a FIFO and then released, 15 of 15 stops of this workload completed at the next refresh. The same holds with a debugger attached (`TestThreadOnStalledDiskIsUnconfirmedUntilItsWriteEnds`, 20 of 20). |
 
+On 7b73577, with unchanged checks, `--seed 3 --faults 500 --parallel 12` had 3,400 stops and no violation. Seed 1 with 100 faults and `--nodes 16`, which
+forms a grid, had none on 88ea784. Neither explains the stop above.
+
 ## Not covered
 
 - Power loss, partitions and slow disks need other machines and the external mode, which checks P3 only in part.

@@ -53,3 +53,20 @@ The first benchmark slept for `deadline - get_time_ms()`. A thread that is desch
 its hit is then not concurrent. I first suspected the coalescing window. `sleep_until_ms` removed all splits on Host. On Fleet 45 of 1,000 storms still split.
 A node that misses a stop's deadline must split one, but only 18 stops were incomplete, so there was another cause. [stop-tail](stop-tail.md) has it,
 and shows that the zero for Host was a miscount, and that much of the tail was inside the agent after all.
+
+## With the grid (7b73577)
+
+300 one-core machines, in this order on one fleet, ms:
+
+| Run | Median report, p50 | Hit to stopped, p50 / p99 / max | Split | Incomplete |
+|---|---|---|---|---|
+| Every snapshot fetched with its pending messages; cut off after 676 storms by my timeout, so its result is unchecked | 30 | 56 / 160 / 207 | 0 | 0 of 1,352 |
+| The bare barrier, flat, three runs of 100 | | 35–36 / 78–129 | | |
+| `--snapshot-interval 15`, 1,000 storms | 19 | 30 / 69 / 240 | 0 | 1 of 2,000 |
+
+So the benchmark's own check had doubled the figure, and it probably explains the "regression" above, whose run was also long and fetched every snapshot. The first run slowed as it went, from 0.5 to 0.7 s a storm.
+My guess is a growing backlog of messages, since the build then runs only in short bursts; I did not confirm it. The first run was also the one in which the links were new.
+
+Against `baseline` on Host, alternately, 500 storms each (p50 / p99 ms): 50 / 119, 32 / 52 and 34 / 65 against 17.5 / 32, 17.6 / 35 and 18.3 / 36. The host was contended in the first and
+third run of the baseline, and in the third of the other. On Host the coordinator needs 3 ms at p50 and 14 at p99 to queue 300 directives, against 1.0 and 1.7 on a machine of its own, so it is
+probably preempted by the nodes that it wakes. Queueing all directives before the first is written is the next thing to try there.

@@ -33,6 +33,7 @@ type repairer struct {
 
 	// fingerprint covers the eligible nodes at the last examination of all objects.
 	fingerprint uint64
+	wasDraining bool
 }
 
 // repairReplicas runs one round. Work that fails is left for the next.
@@ -42,6 +43,10 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	if self == nil {
 		return
 	}
+	if self.isDraining && !r.wasDraining {
+		store.verifyProducedCopies(ctx)
+	}
+	r.wasDraining = self.isDraining
 	plan := repairPlan{view: view, self: self, requests: map[*member][]*pb.ArtifactReplica{}}
 	plan.excluded = slices.DeleteFunc(r.excluded.listMembers(view), func(m *member) bool { return !m.acceptsReplicas() })
 	fingerprint := view.fingerprint - computeFingerprint(plan.excluded...)
@@ -101,6 +106,11 @@ func (plan *repairPlan) addObject(name digest, o *object) (isPending bool) {
 	for index := range o.pins {
 		p := &o.pins[index]
 		if p.kind != pinSynced && !p.isInitiator && (p.kind != pinProduced || !self.isDraining) {
+			continue
+		}
+		// Each request for an unsynced artifact without a copy would be a search of all nodes. A batch
+		// of those exceeds its timeout, and the drain would never end.
+		if self.isDraining && p.kind != pinSynced && o.copy == nil {
 			continue
 		}
 		placement := placements[p.group]

@@ -145,6 +145,19 @@ func TestDrainingMovesFlushedArtifacts(t *testing.T) {
 	}
 }
 
+// Other nodes would search for each of them, for up to lossGracePeriod.
+func TestDrainingSkipsLostFlushedArtifacts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	drained := c.nodes[0]
+	for index := range 64 {
+		require.NoError(t, os.Remove(drained.getPath(drained.putContent([]byte{byte(index)}))))
+	}
+	drained.updateStatus(func(status *pb.NodeStatus) { status.Record.Draining = true })
+	drained.repairer.repairReplicas(c.ctx)
+	require.True(t, drained.IsDrained())
+}
+
 func TestScrubFindsDamageInUnreadFiles(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)

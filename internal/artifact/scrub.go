@@ -50,9 +50,28 @@ func (s *scrubber) scrubCopies(ctx context.Context) {
 		case rand.IntN(len(candidates)) >= scrubStatCount || s.isUnchanged(c.id, c.modifiedTime):
 			continue
 		}
-		if err := s.store.readCopy(c.id, io.Discard); err != nil && !errors.Is(err, errAbsent) {
-			slog.Error("cannot verify artifact", "digest", c.id.digest, "error", err)
+		s.store.verifyCopy(c.id)
+	}
+}
+
+// verifyProducedCopies discards the damaged copies among those that scrubCopies does not cover.
+func (s *store) verifyProducedCopies(ctx context.Context) {
+	var ids []contentID
+	s.visitObjects(func(name digest, o *object) {
+		if o.copy != nil && slices.ContainsFunc(o.pins, func(p pin) bool { return p.kind == pinProduced }) {
+			ids = append(ids, contentID{name, o.size})
 		}
+	})
+	for _, id := range ids {
+		if ctx.Err() == nil {
+			s.verifyCopy(id)
+		}
+	}
+}
+
+func (s *store) verifyCopy(id contentID) {
+	if err := s.readCopy(id, io.Discard); err != nil && !errors.Is(err, errAbsent) {
+		slog.Error("cannot verify artifact", "digest", id.digest, "error", err)
 	}
 }
 

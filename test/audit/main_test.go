@@ -3,7 +3,6 @@ package audit
 
 import (
 	"encoding/json"
-	"flag"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,8 +17,6 @@ import (
 )
 
 type object = dapclient.Object
-
-var includesOpenFindings = flag.Bool("open-findings", false, "also run the checks that README.md lists as failing")
 
 func TestMain(m *testing.M) { harness.Main(m) }
 

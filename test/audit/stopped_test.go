@@ -52,11 +52,7 @@ func TestRequestsRightAfterStopped(t *testing.T) {
 		require.Equal(t, []any{"breakpoint", 1}, []any{stopped.Reason, stopped.HitCount})
 		switch round % 5 {
 		case 0:
-			commands := []string{"threads", "stackTrace", "continue"}
-			if *includesOpenFindings {
-				commands = slices.Insert(commands, 2, "allstop/snapshot")
-			}
-			require.Empty(t, d.sendPipelinedRequests(stopped, round, commands...))
+			require.Empty(t, d.sendPipelinedRequests(stopped, round, "threads", "stackTrace", "allstop/snapshot", "continue"))
 			continue
 		case 1:
 			d.requireLocal(stopped.ThreadId, breakpointLine, "round", fmt.Sprint(round))
@@ -84,9 +80,7 @@ func TestFailoverRightAfterStopped(t *testing.T) {
 		coordinator.KillProcess()
 		command := []string{"continue", "next"}[failoverIndex%2]
 		refusals := d.sendPipelinedRequests(stopped, round, "threads", "stackTrace", "allstop/snapshot", command)
-		if *includesOpenFindings {
-			assert.Empty(t, refusals)
-		}
+		assert.Empty(t, refusals)
 		coordinator.StartProcess()
 		pool.WaitUntilHealthy()
 		harness.WaitUntil(t, "the build is stopped", func() bool { return pool.Client.Run("inspect", build).ExitCode == 0 })
