@@ -54,3 +54,19 @@ In a fresh clone of b553578, on 16 cores, with its tools already installed, ever
 | `test_race` | 131 |
 | `check_models` | 310 |
 | `test_clients` | 105 |
+
+## Ten suites at once (4c7e194)
+
+To fit ten runs of `go test ./...` into a quarter of an hour, I ran them together on one machine and one disk: nine on three cores each, and one on two cores as
+another user in a new clone. The load average passed 200. **Four passed and six failed.** No test was changed, and the causes are not fixed.
+
+| Test | Runs | Failure |
+|---|---|---|
+| `TestTrafficUnderFaults` | 3 | Twice a coordinator failover that the test had not caused replaced a partial stop, so `continue` was refused. Once a partial stop listed 44 of 55 threads. |
+| `TestTutorial` | 3 | In the run that I read, a stop had unconfirmed threads, so its text differed. |
+| `TestAutomaticResume` | 2 | One audit record was missing after the coordinator was killed. In the other run the first stop that the client saw was already the second. |
+| `TestCongestedStorms` | 1, and a later one beside the last of these | 5 storms took 8 epochs. On two cores of the idle machine it then passed 8 of 8. |
+| `TestRestartFrame` | 1 | The test indexed an empty list. |
+
+I suspect stalls of the shared disk, which delay Raft's `fsync`, but did not confirm that. Failovers without a fault were also seen in two overloaded starts of 300 nodes, so that is the
+first thing to examine. Alone on 32 cores, the whole of `.ci/run` passed on 7b73577.
