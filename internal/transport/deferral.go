@@ -75,7 +75,7 @@ type deferral struct {
 // A congested node commits at fixed intervals instead.
 func (m *Mesh) SendPaced(to *pb.Peer, protocol Protocol, message Message) {
 	urgency := urgencyPaced
-	if m.IsCongested() {
+	if m.isCongested() {
 		urgency = m.getAggregatedUrgency(urgencyPeriodic)
 	}
 	m.sendWithUrgency(to, protocol, message, urgency)

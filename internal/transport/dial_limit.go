@@ -17,7 +17,12 @@ const (
 
 // isUrgent reports whether dials of protocol bypass the limit, because liveness depends on them.
 func isUrgent(protocol string) bool {
-	return protocol != formatProtocol(ProtocolVersion, grpcService) && protocol != formatProtocol(ProtocolVersion, LanePeer.String())
+	for _, service := range []string{grpcService, streamService, LanePeer.String()} {
+		if protocol == formatProtocol(ProtocolVersion, service) {
+			return false
+		}
+	}
+	return true
 }
 
 // acquireDialSlot waits, in order of arrival, until a handshake may start.

@@ -47,8 +47,8 @@ func (m *Mesh) getAggregatedUrgency(urgency urgency) urgency {
 	return urgency
 }
 
-// IsCongested reports whether the node aggregates its frames.
-func (m *Mesh) IsCongested() bool {
+// isCongested reports whether the node aggregates its frames.
+func (m *Mesh) isCongested() bool {
 	return m.grid.Load() != nil && m.congestion.recordPackets(time.Since(m.startTime), 0)
 }
 

@@ -170,7 +170,7 @@ func (r *route) beginEarlyDial(to *pb.Peer) bool {
 
 // finishEarlyDial dials and returns true, unless a link, a dial or congestion has appeared since beginEarlyDial.
 func (r *route) finishEarlyDial() bool {
-	isCongested := r.mesh.IsCongested()
+	isCongested := r.mesh.isCongested()
 	r.mutex.Lock()
 	r.isEarlyDialDue = false
 	to, isNeeded := r.peer, len(r.links) == 0 && !r.isDialing && !isCongested

@@ -70,11 +70,6 @@ func (p *StreamPool) CallPeer(ctx context.Context, target Target, request Messag
 
 // dialStream outlives the call that caused it, so that a slow first contact serves the next call.
 func (p *StreamPool) dialStream(target Target) (*Stream, error) {
-	release, err := p.dialer.acquireDialSlot(context.Background())
-	if err != nil {
-		return nil, err
-	}
-	defer release()
 	c, err := p.dialer.dialProtocol(context.Background(), target, formatProtocol(ProtocolVersion, streamService))
 	if err != nil {
 		return nil, err
