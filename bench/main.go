@@ -59,6 +59,9 @@ func runScenario(name string, arguments []string) error {
 	if err := flags.Parse(arguments); err != nil {
 		return err
 	}
+	if err := checkFlags(flags); err != nil {
+		return err
+	}
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer cancel()
 	defer env.close()
@@ -66,16 +69,6 @@ func runScenario(name string, arguments []string) error {
 		return err
 	}
 	return run(ctx, env)
-}
-
-// setDefaults changes the default values of flags that shared code has declared.
-func setDefaults(flags *flag.FlagSet, values map[string]string) {
-	for name, value := range values {
-		flags.Lookup(name).DefValue = value
-		if err := flags.Set(name, value); err != nil {
-			panic(err)
-		}
-	}
 }
 
 // runConcurrently calls operation for each element, and returns all errors.
@@ -87,8 +80,4 @@ func runConcurrently[T any](elements []T, operation func(T) error) error {
 	}
 	group.Wait()
 	return errors.Join(errs...)
-}
-
-func defineRepeats(flags *flag.FlagSet) *int {
-	return flags.Int("repeats", 3, "repetitions of the measurement")
 }

@@ -28,6 +28,9 @@ func defineMakespan(flags *flag.FlagSet) func(context.Context, *environment) err
 	prints := flags.Bool("print", false, "each job prints a line before its command")
 	repeatCount := defineRepeats(flags)
 	return func(ctx context.Context, env *environment) (err error) {
+		if *jobCount < *depth {
+			return fmt.Errorf("--jobs is %d, expected at least one for each of the %d layers of --depth", *jobCount, *depth)
+		}
 		if *coreCount == 0 {
 			if *coreCount, err = env.countSlots(ctx); err != nil {
 				return err

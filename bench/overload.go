@@ -23,9 +23,6 @@ func defineOverload(flags *flag.FlagSet) func(context.Context, *environment) err
 	threadCount := flags.Int("threads", 4000, "threads of each build")
 	duration := flags.Duration("duration", 30*time.Second, "the duration of the idle and of the overloaded measurement")
 	return func(ctx context.Context, env *environment) error {
-		if *sessionCount < 2 {
-			return fmt.Errorf("--sessions is %d, expected at least 2", *sessionCount)
-		}
 		builds, err := launchBlockedBuilds(ctx, env, *sessionCount-1, *threadCount, parameters{"stops": math.MaxInt32, "stop_interval_ms": 0})
 		defer builds.close()
 		if err != nil {
