@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -95,8 +96,8 @@ func showStop(ctx context.Context, client *dapclient.Client, stopped dapclient.S
 		return err
 	}
 	frames, err := client.GetStack(ctx, stopped.ThreadId)
-	if err != nil || len(frames) == 0 {
-		return fmt.Errorf("thread %d has %d frames: %w", stopped.ThreadId, len(frames), err)
+	if err := checkStack(frames, err); err != nil {
+		return fmt.Errorf("thread %d: %w", stopped.ThreadId, err)
 	}
 	variables, err := client.GetScope(ctx, frames[0].Id, "Locals")
 	if err == nil && len(variables) == 0 {
@@ -126,9 +127,18 @@ func listStacks(ctx context.Context, client *dapclient.Client, threadCount int, 
 	// Waiting for the last one first leaves the reader undisturbed.
 	for _, request := range slices.Backward(append(requests, client.SendSequentially("stackTrace", argumentsList)...)) {
 		var stack dap.StackTraceResponseBody
-		if err := request.Wait(ctx, &stack); err != nil || len(stack.StackFrames) == 0 {
-			return fmt.Errorf("a stack has %d frames: %w", len(stack.StackFrames), err)
+		err := request.Wait(ctx, &stack)
+		if err := checkStack(stack.StackFrames, err); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkStack returns the error of a stackTrace request, or an error if its response has no frames.
+func checkStack(frames []dap.StackFrame, requestErr error) error {
+	if requestErr == nil && len(frames) == 0 {
+		return errors.New("the stack has no frames")
+	}
+	return requestErr
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/go-dap"
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
@@ -51,4 +52,10 @@ func TestMergeReportsFailedBuildsAndOtherVersions(t *testing.T) {
 	builds := []buildRecord{{Rows: []row{{"stop", samples{time.Second}}}}, {Error: "wrong result", StormCount: 7}}
 	require.EqualError(t, runScenario(mergeCommand, writeRecords(poolRecords{poolRecordsVersion, builds})), "build 1, after 7 storms: wrong result")
 	require.ErrorContains(t, runScenario(mergeCommand, writeRecords(poolRecords{2, builds})), "has version 2, expected 1")
+}
+
+func TestStackWithoutFramesIsAnError(t *testing.T) {
+	require.NoError(t, checkStack([]dap.StackFrame{{}}, nil))
+	require.EqualError(t, checkStack(nil, nil), "the stack has no frames")
+	require.ErrorIs(t, checkStack(nil, os.ErrClosed), os.ErrClosed)
 }

@@ -18,7 +18,6 @@ const (
 	seriesLength = 6
 	// memoryHistoryLength is the number of messages between two calls of continue_as.
 	memoryHistoryLength = 64
-	mainThreadID        = 1
 )
 
 // memoryUsage holds resident anonymous memory, in MB. It leaves out the executable, which all members share.

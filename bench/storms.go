@@ -17,6 +17,7 @@ const (
 	immediateMarker = "# immediate breakpoint"
 	finalMarker     = "# final breakpoint"
 	deliveryLabel   = "7  message delivery (build clock, whole ms)"
+	mainThreadID    = 1
 	// progressInterval is the number of epochs between two lines of progress.
 	progressInterval = 500
 )
@@ -186,7 +187,7 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 func (r *stormRun) countHits(ctx context.Context, stopped dapclient.Stopped) (map[int]int, error) {
 	if r.epochCount%r.snapshotInterval != 0 && stopped.Complete && stopped.HitCount == r.stormThreadCount && len(stopped.HitBreakpointIds) == 1 {
 		frames, err := r.client.GetStack(ctx, stopped.ThreadId)
-		if err == nil {
+		if checkStack(frames, err) == nil {
 			return map[int]int{frames[0].Line: stopped.HitCount}, nil
 		}
 	}
