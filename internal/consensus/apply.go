@@ -23,6 +23,16 @@ type appliedState struct {
 	sizeSinceSnapshot int
 }
 
+// applyEntries applies committed entries, and then reports that to Raft with responses.
+func (n *Node) applyEntries(entries []*raftpb.Entry, responses []*raftpb.Message) error {
+	for _, entry := range entries {
+		if err := n.applyEntry(entry); err != nil {
+			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	return n.sendMessages(responses)
+}
+
 func (n *Node) applyEntry(entry *raftpb.Entry) error {
 	n.applied.index, n.applied.term = entry.GetIndex(), entry.GetTerm()
 	n.applied.sizeSinceSnapshot += len(entry.Data)
@@ -103,9 +113,10 @@ func (n *Node) compactLog() error {
 		return err
 	}
 	// The entries since the previous snapshot stay in memory, for members that lag a little.
-	if err := n.storage.compactLog(applied.index, applied.confState, data, applied.snapshotIndex); err != nil {
+	update, err := n.storage.compactLog(applied.index, applied.confState, data, applied.snapshotIndex)
+	if err != nil {
 		return err
 	}
 	applied.snapshotIndex, applied.sizeSinceSnapshot = applied.index, 0
-	return nil
+	return n.enqueueWrite(update, nil)
 }

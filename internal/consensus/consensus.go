@@ -6,7 +6,8 @@
 // Raft assumes that a disk never loses a synced write. A member cannot detect whether its disk was restored from a
 // backup, so it distrusts it at every start: recovery.go states the protocol.
 //
-// One goroutine, Node.Run, owns the Raft state, the storage and the state machine's updates.
+// One goroutine, Node.Run, owns the Raft state, the storage and the state machine's updates. It does not wait for
+// the disk: see writes.go.
 package consensus
 
 import (
@@ -87,6 +88,8 @@ type Node struct {
 	// actions carries work from other goroutines to Run. Senders wait while it is full.
 	actions chan func()
 	stopped chan struct{}
+	// goroutines holds those that Run has started.
+	goroutines sync.WaitGroup
 
 	statusMu      sync.Mutex
 	status        *Status
@@ -97,6 +100,7 @@ type Node struct {
 	raft    *raft.RawNode
 	applied appliedState
 	network network
+	writes  writeQueue
 	// tickCount is the number of ticks since the start.
 	tickCount uint64
 	recovery  recovery
@@ -122,6 +126,7 @@ func OpenNode(config Config) (*Node, error) {
 		statusChanged: make(chan struct{}),
 		storage:       storage,
 		network:       network{peers: map[string]*peer{}, subscribers: map[chan *pb.RaftStatus]struct{}{}},
+		writes:        writeQueue{results: make(chan error, 1), synced: storage.getState()},
 		reads:         readQueue{process: rand.Uint64(), origin: time.Now()},
 	}
 	if err := n.startRaft(); err != nil {
@@ -143,18 +148,19 @@ func (n *Node) startRaft() error {
 		}
 	}
 	n.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                computeMemberID(n.config.Name),
-		ElectionTick:      electionTicks,
-		HeartbeatTick:     heartbeatTicks,
-		Storage:           n.storage,
-		Applied:           n.applied.index,
-		MaxSizePerMsg:     1 << 20,
-		MaxInflightMsgs:   128,
-		MaxInflightBytes:  16 << 20,
-		CheckQuorum:       true,
-		PreVote:           true,
-		StepDownOnRemoval: true,
-		Logger:            raftLogger{},
+		ID:                 computeMemberID(n.config.Name),
+		ElectionTick:       electionTicks,
+		HeartbeatTick:      heartbeatTicks,
+		Storage:            n.storage,
+		Applied:            n.applied.index,
+		MaxSizePerMsg:      1 << 20,
+		MaxInflightMsgs:    128,
+		MaxInflightBytes:   16 << 20,
+		AsyncStorageWrites: true,
+		CheckQuorum:        true,
+		PreVote:            true,
+		StepDownOnRemoval:  true,
+		Logger:             raftLogger{},
 	})
 	return err
 }
@@ -163,16 +169,20 @@ func (n *Node) startRaft() error {
 // storage or the state machine fails.
 func (n *Node) Run(ctx context.Context) error {
 	defer n.storage.close()
-	defer n.network.group.Wait()
+	defer n.goroutines.Wait()
 	defer close(n.stopped)
 	defer n.setStatus(&Status{WaitingReason: ErrStopped.Error()})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	n.network.group.Go(func() { n.acceptStreams(ctx) })
+	n.goroutines.Go(func() { n.acceptStreams(ctx) })
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	var err error
 	for {
-		if err := n.advanceRaft(ctx); err != nil {
+		if err == nil {
+			err = n.advanceRaft(ctx)
+		}
+		if err != nil {
 			return fmt.Errorf("replicate pool state: %w", err)
 		}
 		isTick := false
@@ -181,6 +191,8 @@ func (n *Node) Run(ctx context.Context) error {
 			return nil
 		case action := <-n.actions:
 			action()
+		case result := <-n.writes.results:
+			err = n.completeTransaction(result)
 		case <-ticker.C:
 			isTick = true
 		}
@@ -217,14 +229,37 @@ func (n *Node) advanceRaft(ctx context.Context) error {
 			return err
 		}
 	}
+	n.startTransaction()
 	n.publishStatus()
 	n.releaseReads()
 	return nil
 }
 
-// processReady syncs, then sends, then applies, as the Raft library requires.
 func (n *Node) processReady(ready raft.Ready) error {
-	if err := n.storage.saveState(ready.Snapshot, ready.HardState, ready.Entries, ready.MustSync); err != nil {
+	for _, message := range ready.Messages {
+		var err error
+		switch message.GetTo() {
+		case raft.LocalAppendThread:
+			err = n.appendToLog(ready, message.Responses)
+		case raft.LocalApplyThread:
+			err = n.applyEntries(message.Entries, message.Responses)
+		default:
+			err = n.sendMessages([]*raftpb.Message{message})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	n.reads.confirmed = append(n.reads.confirmed, ready.ReadStates...)
+	return n.compactLog()
+}
+
+// appendToLog holds back the responses that promise durability, also this member's own vote and
+// acknowledgement. MsgStorageAppendResp only lets Raft read entries from the storage and apply those that are
+// committed, which are on a quorum's disks. So it is delivered at once.
+func (n *Node) appendToLog(ready raft.Ready, responses []*raftpb.Message) error {
+	update, err := n.storage.saveState(ready.Snapshot, ready.HardState, ready.Entries, ready.MustSync)
+	if err != nil {
 		return err
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
@@ -232,27 +267,15 @@ func (n *Node) processReady(ready raft.Ready) error {
 			return err
 		}
 	}
-	var snapshotRecipients []uint64
-	for _, message := range ready.Messages {
-		if err := n.sendMessage(message); err != nil {
+	var promises []*raftpb.Message
+	for _, response := range responses {
+		if response.GetType() != raftpb.MsgStorageAppendResp {
+			promises = append(promises, response)
+		} else if err := n.raft.Step(response); err != nil {
 			return err
 		}
-		if message.GetType() == raftpb.MsgSnap {
-			snapshotRecipients = append(snapshotRecipients, message.GetTo())
-		}
 	}
-	for _, entry := range ready.CommittedEntries {
-		if err := n.applyEntry(entry); err != nil {
-			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
-		}
-	}
-	n.reads.confirmed = append(n.reads.confirmed, ready.ReadStates...)
-	n.raft.Advance(ready)
-	// The stream is ordered, so the next append either follows the snapshot or reveals its loss.
-	for _, recipient := range snapshotRecipients {
-		n.raft.ReportSnapshot(recipient, raft.SnapshotFinish)
-	}
-	return n.compactLog()
+	return n.enqueueWrite(update, promises)
 }
 
 // submitAction hands action to Run.

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
@@ -39,7 +40,6 @@ const (
 
 // network is the state of all streams. Run owns it.
 type network struct {
-	group sync.WaitGroup
 	peers map[string]*peer
 	// newestConfiguration is the newest one in any peer's status.
 	newestConfiguration *pb.RaftConfiguration
@@ -94,7 +94,7 @@ func (n *Node) updatePeers(ctx context.Context) {
 			peerCtx, cancel := context.WithCancel(ctx)
 			peer := &peer{name: name, addresses: addresses[name], requests: make(chan *pb.RaftRequest, requestQueueLength), cancel: cancel}
 			n.network.peers[name] = peer
-			n.network.group.Go(func() { n.keepStream(peerCtx, peer) })
+			n.goroutines.Go(func() { n.keepStream(peerCtx, peer) })
 		}
 	}
 }
@@ -122,14 +122,25 @@ func (n *Node) handleStatus(peer *peer, status *pb.RaftStatus) {
 	n.sendFence(peer)
 }
 
-func (n *Node) sendMessage(message *raftpb.Message) error {
-	data, err := proto.Marshal(message)
-	if err != nil {
-		return err
-	}
-	for name, peer := range n.network.peers {
-		if computeMemberID(name) == message.GetTo() {
-			peer.sendRequest(&pb.RaftRequest{Kind: &pb.RaftRequest_Message{Message: data}})
+// sendMessages passes each message to its peer, or to this member's own Raft state.
+func (n *Node) sendMessages(messages []*raftpb.Message) error {
+	for _, message := range messages {
+		if message.GetTo() == computeMemberID(n.config.Name) {
+			_ = n.raft.Step(message) // Fails only if this member has been removed.
+			continue
+		}
+		data, err := proto.Marshal(message)
+		if err != nil {
+			return err
+		}
+		for name, peer := range n.network.peers {
+			if computeMemberID(name) == message.GetTo() {
+				peer.sendRequest(&pb.RaftRequest{Kind: &pb.RaftRequest_Message{Message: data}})
+			}
+		}
+		// The stream is ordered, so the next append either follows the snapshot or reveals its loss.
+		if message.GetType() == raftpb.MsgSnap {
+			n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 		}
 	}
 	return nil
@@ -190,7 +201,7 @@ func (n *Node) acceptStreams(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		n.network.group.Go(func() { n.serveStream(ctx, stream) })
+		n.goroutines.Go(func() { n.serveStream(ctx, stream) })
 	}
 }
 

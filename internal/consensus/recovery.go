@@ -151,7 +151,11 @@ func (n *Node) bootstrapGroup() error {
 	slog.Info("creating a new pool", "controllers", listVoters(configuration.Members))
 	metadata := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: confState}
 	term := max(n.raft.BasicStatus().GetTerm(), n.recovery.fenceTerm)
-	if err := n.storage.saveState(&raftpb.Snapshot{Data: data, Metadata: metadata}, &raftpb.HardState{Term: &term, Commit: metadata.Index}, nil, true); err != nil {
+	update, err := n.storage.saveState(&raftpb.Snapshot{Data: data, Metadata: metadata}, &raftpb.HardState{Term: &term, Commit: metadata.Index}, nil, true)
+	if err != nil {
+		return err
+	}
+	if err := n.enqueueWrite(update, nil); err != nil {
 		return err
 	}
 	return n.startRaft()
@@ -172,9 +176,9 @@ func (n *Node) raiseTerm(term uint64) {
 	}
 }
 
-// isRecovered reports whether this member's log has reached the watermark.
+// isRecovered reports whether this member's synced log has reached the watermark.
 func (n *Node) isRecovered() bool {
-	return n.recovery.complete && compareLogPositions(n.storage.getLastPosition(), n.recovery.watermark) >= 0
+	return n.recovery.complete && compareLogPositions(n.writes.synced.last, n.recovery.watermark) >= 0
 }
 
 // stepMessage passes a peer's message to Raft, unless recovery forbids it.

@@ -89,11 +89,11 @@ func (n *Node) publishStatus() {
 		logStatusChange(n.config.Name, n.status, status)
 		n.setStatus(status)
 	}
-	last := n.storage.getLastPosition()
+	synced := n.writes.synced
 	n.network.broadcastStatus(n.tickCount, &pb.RaftStatus{
-		Term:          raftStatus.GetTerm(),
-		LastLogTerm:   last.term,
-		LastLogIndex:  last.index,
+		Term:          synced.term,
+		LastLogTerm:   synced.last.term,
+		LastLogIndex:  synced.last.index,
 		Recovered:     n.isRecovered(),
 		Ready:         status.Ready,
 		Configuration: n.applied.configuration,
@@ -108,10 +108,10 @@ func (n *Node) getWaitingReason() string {
 		return n.recovery.waitingReason
 	case findMember(members, n.config.Name) == nil:
 		return n.describeNonMembership()
-	case n.reads.hasQuorum():
-		return ""
 	case !n.isRecovered():
 		return fmt.Sprintf("catching up to log index %d", n.recovery.watermark.index)
+	case n.reads.hasQuorum():
+		return ""
 	default:
 		return "waiting for a majority of " + strings.Join(listVoters(members), ", ")
 	}

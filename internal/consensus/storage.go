@@ -55,14 +55,17 @@ var syncDuration = promauto.NewHistogram(prometheus.HistogramOpts{
 	Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 })
 
-// storage keeps the Raft state in memory, which serves all reads, and in one bbolt file. Each change
-// is one synced transaction.
+// storage keeps the Raft state in memory, which serves all reads, and in one bbolt file. A method that changes
+// the memory returns the matching fileUpdate, which the caller passes to updateFile in the same order.
 type storage struct {
 	*raft.MemoryStorage
 	path     string
 	lock     *flock.Flock
 	database *bbolt.DB
 }
+
+// fileUpdate is a change of the file's snapshot and log.
+type fileUpdate func(snapshots, log *bbolt.Bucket) error
 
 // errDamaged means that the file does not hold what was written to it.
 var errDamaged = errors.New("the file is damaged")
@@ -137,7 +140,7 @@ func (s *storage) replaceFile() error {
 			return err
 		}
 	}
-	if err := s.writeState(snapshot, entries); err != nil {
+	if err := s.updateFile(s.getHardState(), newLogUpdate(snapshot, entries)); err != nil {
 		return err
 	}
 	if err := os.Rename(newPath, s.path); err != nil {
@@ -191,16 +194,17 @@ func (s *storage) loadState(transaction *bbolt.Tx) error {
 	return s.updateMemory(snapshot, hardState, entries)
 }
 
-// saveState replaces the whole log with snapshot, unless that is empty, and its tail with entries.
-func (s *storage) saveState(snapshot *raftpb.Snapshot, hardState *raftpb.HardState, entries []*raftpb.Entry, mustSync bool) error {
+// saveState replaces the whole log with snapshot, unless that is empty, and its tail with entries. The update
+// is nil if the file need not change.
+func (s *storage) saveState(snapshot *raftpb.Snapshot, hardState *raftpb.HardState, entries []*raftpb.Entry, mustSync bool) (fileUpdate, error) {
 	if err := s.updateMemory(snapshot, hardState, entries); err != nil || !mustSync && raft.IsEmptySnap(snapshot) {
-		return err
+		return nil, err
 	}
-	return s.writeState(snapshot, entries)
+	return newLogUpdate(snapshot, entries), nil
 }
 
-func (s *storage) writeState(snapshot *raftpb.Snapshot, entries []*raftpb.Entry) error {
-	return s.updateFile(func(snapshots, log *bbolt.Bucket) error {
+func newLogUpdate(snapshot *raftpb.Snapshot, entries []*raftpb.Entry) fileUpdate {
+	return func(snapshots, log *bbolt.Bucket) error {
 		if !raft.IsEmptySnap(snapshot) {
 			if err := errors.Join(putMessage(snapshots, snapshotKey, snapshot), deleteEntries(log, 0, math.MaxUint64)); err != nil {
 				return err
@@ -217,21 +221,31 @@ func (s *storage) writeState(snapshot *raftpb.Snapshot, entries []*raftpb.Entry)
 			}
 		}
 		return nil
-	})
+	}
 }
 
 // compactLog stores the snapshot at index, and keeps in memory only the entries after previousIndex.
-func (s *storage) compactLog(index uint64, confState *raftpb.ConfState, data []byte, previousIndex uint64) error {
+func (s *storage) compactLog(index uint64, confState *raftpb.ConfState, data []byte, previousIndex uint64) (fileUpdate, error) {
 	snapshot, err := s.CreateSnapshot(index, confState, data)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := s.Compact(previousIndex); err != nil && !errors.Is(err, raft.ErrCompacted) {
-		return err
+		return nil, err
 	}
-	return s.updateFile(func(snapshots, log *bbolt.Bucket) error {
+	return func(snapshots, log *bbolt.Bucket) error {
 		return errors.Join(putMessage(snapshots, snapshotKey, snapshot), deleteEntries(log, 0, index))
-	})
+	}, nil
+}
+
+func (s *storage) getHardState() *raftpb.HardState {
+	hardState, _, _ := s.InitialState() // It cannot fail for a MemoryStorage.
+	return hardState
+}
+
+// getState describes the memory, which may be ahead of the file.
+func (s *storage) getState() storageState {
+	return storageState{term: s.getHardState().GetTerm(), last: s.getLastPosition()}
 }
 
 func (s *storage) getLastPosition() logPosition {
@@ -255,21 +269,25 @@ func (s *storage) updateMemory(snapshot *raftpb.Snapshot, hardState *raftpb.Hard
 	return s.Append(entries)
 }
 
-// updateFile runs update and writes the present hard state, in one synced transaction.
-func (s *storage) updateFile(update func(snapshots, log *bbolt.Bucket) error) error {
-	defer prometheus.NewTimer(syncDuration).ObserveDuration()
-	hardState, _, err := s.InitialState()
-	if err != nil {
-		return err
+// updateFile runs updates, if there are any, and writes hardState, in one synced transaction. It does not use the memory.
+func (s *storage) updateFile(hardState *raftpb.HardState, updates ...fileUpdate) error {
+	if len(updates) == 0 {
+		return nil
 	}
-	err = s.database.Update(func(transaction *bbolt.Tx) error {
+	defer prometheus.NewTimer(syncDuration).ObserveDuration()
+	err := s.database.Update(func(transaction *bbolt.Tx) error {
 		state, stateErr := transaction.CreateBucketIfNotExists(stateBucket)
 		log, logErr := transaction.CreateBucketIfNotExists(entryBucket)
 		snapshots, snapshotErr := transaction.CreateBucketIfNotExists(snapshotBucket)
 		if err := errors.Join(stateErr, logErr, snapshotErr); err != nil {
 			return err
 		}
-		return errors.Join(state.Put(versionKey, []byte(storageFormatVersion)), putMessage(state, hardStateKey, hardState), update(snapshots, log))
+		for _, update := range updates {
+			if err := update(snapshots, log); err != nil {
+				return err
+			}
+		}
+		return errors.Join(state.Put(versionKey, []byte(storageFormatVersion)), putMessage(state, hardStateKey, hardState))
 	})
 	if err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)

@@ -22,7 +22,7 @@ func TestDamagedFileYieldsNoWrongEntry(t *testing.T) {
 	for index := range uint64(40) {
 		entries = append(entries, &raftpb.Entry{Index: new(index + 1), Term: new(uint64(1)), Data: bytes.Repeat([]byte{byte(index + 1)}, 300)})
 	}
-	require.NoError(t, s.saveState(&raftpb.Snapshot{}, &raftpb.HardState{Term: new(uint64(1))}, entries, true))
+	require.NoError(t, s.updateFile(&raftpb.HardState{Term: new(uint64(1))}, newLogUpdate(&raftpb.Snapshot{}, entries)))
 	s.close()
 	intact, err := os.ReadFile(path)
 	require.NoError(t, err)

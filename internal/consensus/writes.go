@@ -1,0 +1,79 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Run changes the state in memory at once, and the file follows in the background. Only votes and
+// acknowledgements of entries wait for it. A stalled disk therefore delays neither heartbeats nor reads,
+// and delays commands only if the other members form no quorum.
+
+// maxQueuedWriteCount bounds the memory that a stalled disk costs. At the bound Run waits for the disk, so the
+// member falls silent and the others replace it.
+const maxQueuedWriteCount = 1024
+
+// write is a change of the file, if any, and the messages that must follow it and all earlier changes.
+type write struct {
+	update    fileUpdate
+	responses []*raftpb.Message
+}
+
+// storageState is the part of the storage that recovery depends on.
+type storageState struct {
+	term uint64
+	last logPosition
+}
+
+// writeQueue keeps one transaction in flight. The next takes all writes that arrived meanwhile.
+type writeQueue struct {
+	waiting, inFlight []write
+	// results receives the error of the transaction in flight, whose success makes inFlightState the synced one.
+	results               chan error
+	synced, inFlightState storageState
+}
+
+func (n *Node) enqueueWrite(update fileUpdate, responses []*raftpb.Message) error {
+	queue := &n.writes
+	if update == nil && len(queue.waiting)+len(queue.inFlight) == 0 {
+		return n.sendMessages(responses)
+	}
+	if update != nil || len(responses) > 0 {
+		queue.waiting = append(queue.waiting, write{update: update, responses: responses})
+	}
+	if len(queue.waiting) >= maxQueuedWriteCount && len(queue.inFlight) > 0 {
+		return n.completeTransaction(<-queue.results)
+	}
+	return nil
+}
+
+// startTransaction writes all waiting changes, unless a transaction is in flight.
+func (n *Node) startTransaction() {
+	queue := &n.writes
+	if len(queue.inFlight) > 0 || len(queue.waiting) == 0 {
+		return
+	}
+	queue.inFlight, queue.waiting, queue.inFlightState = queue.waiting, nil, n.storage.getState()
+	var updates []fileUpdate
+	for _, write := range queue.inFlight {
+		if write.update != nil {
+			updates = append(updates, write.update)
+		}
+	}
+	hardState := n.storage.getHardState()
+	n.goroutines.Go(func() { queue.results <- n.storage.updateFile(hardState, updates...) })
+}
+
+func (n *Node) completeTransaction(err error) error {
+	if err != nil {
+		return err
+	}
+	queue := &n.writes
+	completed := queue.inFlight
+	queue.inFlight, queue.synced = nil, queue.inFlightState
+	for _, write := range completed {
+		if err := n.sendMessages(write.responses); err != nil {
+			return err
+		}
+	}
+	return nil
+}
