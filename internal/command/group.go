@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 
 	"allstop/internal/wakeup"
@@ -64,6 +65,16 @@ func (g *Group) Freeze() <-chan struct{} {
 	}
 	g.runner.slots.setFrozen(&g.account, true)
 	return g.freeze.confirmed
+}
+
+// ListUnconfirmed returns the commands that may have a running process. While the group is frozen, no command joins them.
+func (g *Group) ListUnconfirmed() map[*Command]struct{} {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	if g.freeze == nil {
+		return maps.Clone(g.running)
+	}
+	return maps.Clone(g.freeze.unconfirmed)
 }
 
 // Thaw lets the group run again. It never blocks, and does nothing unless the group is frozen.

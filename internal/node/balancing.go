@@ -47,7 +47,7 @@ func (b *build) addWaitingThread(t *thread) {
 
 func (w waitingThread) isStale() bool {
 	t := w.thread
-	return t.command != w.run || w.run.hasSlots || t.isInterrupted() || t.build.gate.stepper == t
+	return t.command != w.run || w.run.scheduled != nil || t.isInterrupted() || t.build.gate.stepper == t
 }
 
 func (b *build) noteSlotChange() {

@@ -22,8 +22,8 @@ type commandRun struct {
 	rank uint64
 	// staging is nil for a regeneration.
 	staging *stagingRequest
-	// hasSlots is set, under the build's lock, once the command no longer waits for CPU slots.
-	hasSlots bool
+	// scheduled is set, under the build's lock, once the command has its CPU slots, and before it starts.
+	scheduled *command.Command
 	// started is set, under the build's lock, once the process exists.
 	started *command.Command
 	// result is set, under the build's lock, once the process has ended.
@@ -128,7 +128,7 @@ func (b *build) acquireCPUSlots(ctx context.Context, run *commandRun, process *c
 		return err
 	}
 	b.runLocked(func() {
-		run.hasSlots = true
+		run.scheduled = process
 		b.noteSlotChange()
 	})
 	// A thread that was ordered to move in the meantime must not also start its command here.

@@ -3,8 +3,23 @@ package node
 import (
 	"time"
 
+	"allstop/internal/command"
 	"allstop/internal/pb"
 )
+
+// sendPartialReport names the threads that have not stopped. A report cannot name a command without a thread, such as a
+// regeneration. While one of those is unconfirmed, the node sends none, and so is unconfirmed as a whole.
+func (b *build) sendPartialReport(pending *pendingReport) {
+	unconfirmed := b.commands.ListUnconfirmed()
+	ownerCount := 0
+	for _, t := range b.threads {
+		ownerCount += toCount(t.hasCommandIn(unconfirmed))
+	}
+	if ownerCount == len(unconfirmed) {
+		pending.partial = true
+		b.sendReport(pending)
+	}
+}
 
 // sendReport describes the build's state at the cut to the coordinator.
 func (b *build) sendReport(pending *pendingReport) {
@@ -63,10 +78,18 @@ func (t *thread) getState() pb.ThreadState {
 	switch {
 	case t.recovering:
 		return pb.ThreadState_THREAD_STATE_LOST
-	case t.status == statusActive, t.activity == pb.Activity_ACTIVITY_COMMAND && !t.build.gate.frozen:
+	case t.status == statusActive, !t.build.gate.frozen && t.hasCommandIn(t.build.commands.ListUnconfirmed()):
 		return pb.ThreadState_THREAD_STATE_UNCONFIRMED
 	}
 	return pb.ThreadState_THREAD_STATE_STOPPED
+}
+
+func (t *thread) hasCommandIn(commands map[*command.Command]struct{}) bool {
+	if t.command == nil {
+		return false
+	}
+	_, found := commands[t.command.scheduled]
+	return found
 }
 
 // getFrames returns the stack of a thread at a safe point. It is captured again only after the thread has run.

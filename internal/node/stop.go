@@ -200,8 +200,7 @@ func (b *build) advanceStop() {
 	case now.Before(deadline):
 		g.setTimer(deadline)
 	case !report.partial:
-		report.partial = true
-		b.sendReport(report)
+		b.sendPartialReport(report)
 	}
 }
 

@@ -1,13 +1,18 @@
 package stops_test
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/test/dapclient"
 	"allstop/test/e2e"
 	"allstop/test/harness"
 )
@@ -43,4 +48,73 @@ def main():
 		defer reader.Close()
 	}
 	require.NotEqualValues(t, 1, s.RequireCompleteSnapshot(cluster).Revision)
+}
+
+// stalledStartProgram runs two threads on one node. The test stops the supervisor of the producer's command, which the
+// node's next command reuses. That one then neither starts nor confirms a freeze.
+const stalledStartProgram = `
+def wait():
+    if get_param("stalled") == "command":
+        run_command(["sh", "-c", 'echo > "$0/started"; sleep 1000', get_param("directory")])
+    receive_message()
+
+def produce(parent):
+    script = 'echo $PPID > "$0/supervisor"; echo content > output'
+    send_message(parent, run_command(["sh", "-c", script, get_param("directory")], outputs = ["output"]).outputs["output"])
+    if receive_message() == "command":
+        run_command(["true"])
+
+def main():
+    directory = get_param("directory")
+    spawn_thread(wait, labels = {"os": "windows"})
+    if get_param("stalled") == "command":
+        wait_for_file(directory + "/started")
+    producer = spawn_thread(produce, get_current_thread(), labels = {"os": "windows"})
+    spawn_thread(use_output, producer, receive_message(), labels = {"os": "macos"})
+
+def use_output(producer, output):
+    print("produced")
+    wait_for_file(get_param("directory") + "/stalled")
+    send_message(producer, get_param("stalled"))
+    read_artifact(output)
+` + e2e.WaitForFileFunction
+
+func TestUnconfirmedCommandMarksOnlyItsThread(t *testing.T) {
+	t.Parallel()
+	cluster, build, directory := startStalledProgram(t, "command")
+	e2e.CreateFile(t, filepath.Join(directory, "stalled"))
+	waitForStop(t, cluster, build, func(snapshot dapclient.Snapshot) bool {
+		producer := e2e.FindThread(t, snapshot, "produce")
+		return producer.State == "unconfirmed" && e2e.FindThread(t, snapshot, "wait").State == "stopped"
+	})
+}
+
+func TestUnconfirmedRegenerationMakesStopIncomplete(t *testing.T) {
+	t.Parallel()
+	cluster, build, directory := startStalledProgram(t, "regeneration")
+	digest := sha256.Sum256([]byte("content\n"))
+	require.NoError(t, os.Remove(filepath.Join(cluster.GetMember("node-2").DataDirectory, "artifacts", "objects", hex.EncodeToString(digest[:]))))
+	e2e.CreateFile(t, filepath.Join(directory, "stalled"))
+	waitForStop(t, cluster, build, func(snapshot dapclient.Snapshot) bool { return !snapshot.Complete })
+}
+
+// startStalledProgram returns once the supervisor is stopped.
+func startStalledProgram(t *testing.T, stalled string) (cluster *harness.Cluster, build, directory string) {
+	cluster, directory = harness.StartCluster(t, 4, "--slots", "2"), t.TempDir()
+	build = cluster.SubmitProgram(stalledStartProgram, "directory="+directory, "stalled="+stalled)
+	cluster.WaitForLog(build, "produced")
+	pid, err := strconv.Atoi(strings.TrimSpace(e2e.ReadFile(filepath.Join(directory, "supervisor"))))
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	t.Cleanup(func() { require.NoError(t, syscall.Kill(pid, syscall.SIGCONT)) })
+	return cluster, build, directory
+}
+
+// waitForStop pauses and resumes the build until a stop matches.
+func waitForStop(t *testing.T, cluster *harness.Cluster, build string, matches func(dapclient.Snapshot) bool) {
+	harness.WaitUntil(t, "a stop shows the stalled command", func() bool {
+		cluster.Run("pause", build).RequireSuccess(t)
+		defer func() { cluster.Run("resume", build).RequireSuccess(t) }()
+		return matches(cluster.Inspect(build))
+	})
 }
