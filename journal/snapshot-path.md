@@ -84,3 +84,17 @@ A successor without the record also omits the hit of a step. The stop is still t
 Inspections and commands have separate queues, so `continue` overtook an earlier `allstop/snapshot`, which then failed. One queue for both would let a query to a silent node hold
 `continue` and `pause` for the 2 s until that node is unreachable. Instead a resume waits for the earlier inspections, with a timeout. A plain timeout would expire in every failover,
 after which both would race again. So after 100 ms the adapter waits until a coordinator answers, and then 500 ms more. A resume with no inspection pending waits for nothing.
+
+## A revision during an inspection
+
+Message values come from the nodes, so a listing that waits for a dead node ends when the revision does, 2 s later. The command line already repeated it.
+The adapter and the terminal passed the refusal on: for `allstop/snapshot`, which an audit found, and also for `:messages`, the `Messages` scope and `messages`.
+
+| Option | Verdict |
+|---|---|
+| Let the coordinator continue the listing in the new revision | Not built. The client has the threads and pending counts of the old one, and may have received messages that the new one leaves out. |
+| Fetch the newest snapshot and repeat the request | Chosen for the terminal, whose one goroutine cannot wait for its own events. In the adapter a response would precede `allstop/revision` and disagree with `threads`. |
+| Wait for the session's event and repeat the request | Chosen for the adapter. It repeats after 1 s without an event, and never in a later stop. |
+
+The regression test found two wrong answers. A `variablesReference` of a message was an index into the newest list, so after a revision it expanded
+another message; such references now name their revision. And the `Command` scope of an unreachable thread was empty instead of an error.

@@ -62,6 +62,8 @@ type adapter struct {
 	breakpoints breakpointTable
 	// stop is nil while the build runs.
 	stop *debugger.Stop
+	// stopChanged is nil unless an inspection waits for the next event, which closes it.
+	stopChanged chan struct{}
 	// firstEpoch is the epoch of the stopped event. That of stop is higher after a renumbering.
 	firstEpoch uint64
 	// noStopErr replaces errRunning as the reason why stop is nil.

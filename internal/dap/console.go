@@ -60,11 +60,10 @@ func formatConsoleHelp() string {
 }
 
 func (a *adapter) runReport(request *request, line string) (any, error) {
-	stop, err := a.getStop()
-	if err != nil {
+	if _, err := a.getStop(); err != nil {
 		return nil, err
 	}
-	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
+	return a.enqueueInspection(request, func(ctx context.Context, stop *debugger.Stop) (any, error) {
 		text, err := stop.RunReport(ctx, line)
 		return newTextResult(text), err
 	})

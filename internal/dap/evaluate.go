@@ -36,9 +36,8 @@ func (a *adapter) handleEvaluate(request *request, arguments godap.EvaluateArgum
 	if err != nil {
 		return nil, err
 	}
-	stop := a.stop
 	selector := debugger.Selector{Scope: debugger.ScopeExpression, Thread: frame.thread, Frame: frame.index, Expression: expression}
-	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
+	return a.enqueueInspection(request, func(ctx context.Context, stop *debugger.Stop) (any, error) {
 		result, err := stop.InspectValue(ctx, selector, 0, 0)
 		if err != nil {
 			if name, _, _ := strings.Cut(expression, " "); arguments.Context == "repl" && isConsoleCommand(name) {
@@ -47,7 +46,7 @@ func (a *adapter) handleEvaluate(request *request, arguments godap.EvaluateArgum
 			return nil, err
 		}
 		return a.respondWithinEpoch(request, stop, func() any {
-			variable := a.describeVariable(selector, result.Variable)
+			variable := a.describeVariable(variableKey{selector: selector}, result.Variable)
 			return godap.EvaluateResponseBody{
 				Result: variable.Value, Type: variable.Type, VariablesReference: variable.VariablesReference,
 				NamedVariables: variable.NamedVariables, IndexedVariables: variable.IndexedVariables,
@@ -74,8 +73,7 @@ func (a *adapter) handleCompletions(request *request, arguments godap.Completion
 	if err != nil {
 		return nil, err
 	}
-	stop := a.stop
-	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
+	return a.enqueueInspection(request, func(ctx context.Context, stop *debugger.Stop) (any, error) {
 		names, err := stop.ListCompletions(ctx, frame.thread, frame.index, prefix)
 		for _, name := range names {
 			body.Targets = append(body.Targets, godap.CompletionItem{Label: name})

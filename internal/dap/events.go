@@ -43,6 +43,7 @@ func (a *adapter) handleEvent(event debugger.Event) {
 		a.applyEvent(event)
 	}
 	a.answerDeferredRequests()
+	a.signalStopChange()
 	a.mutex.Unlock()
 	a.writer.flushMessages()
 	a.writer.waitForCapacity()

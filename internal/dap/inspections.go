@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"allstop/internal/debugger"
 )
 
 // Inspections run concurrently with commands. A resume therefore waits for the inspections that the
@@ -14,6 +16,8 @@ const (
 	coordinatorProbeDelay = 100 * time.Millisecond
 	// inspectionTimeout bounds the rest of the wait. It counts from the coordinator's answer to the probe.
 	inspectionTimeout = 500 * time.Millisecond
+	// revisionTimeout bounds the wait for the event of a new revision, which a failover can lose.
+	revisionTimeout = time.Second
 )
 
 // inspectionGroup counts the unanswered inspections that precede one resume request. The adapter's mutex guards it.
@@ -23,14 +27,17 @@ type inspectionGroup struct {
 	done chan struct{}
 }
 
-// enqueueInspection is enqueueTask for a request that reads from the present stop.
-func (a *adapter) enqueueInspection(request *request, run func(ctx context.Context) (any, error)) (any, error) {
+// inspector answers a request from one revision. It does not hold the adapter's mutex.
+type inspector func(ctx context.Context, stop *debugger.Stop) (body any, err error)
+
+// enqueueInspection is enqueueTask for a request that reads from the present stop, which must exist.
+func (a *adapter) enqueueInspection(request *request, inspect inspector) (any, error) {
 	if a.pendingInspections == nil {
 		a.pendingInspections = &inspectionGroup{}
 	}
-	group := a.pendingInspections
+	group, stop := a.pendingInspections, a.stop
 	body, err := enqueueTask(a.inspections, request, func(ctx context.Context) (any, error) {
-		body, err := run(ctx)
+		body, err := a.inspectNewestRevision(ctx, stop, inspect)
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.sendResponse(request, body, err)
@@ -43,6 +50,58 @@ func (a *adapter) enqueueInspection(request *request, run func(ctx context.Conte
 		group.pendingCount++
 	}
 	return body, err
+}
+
+// inspectNewestRevision calls inspect again whenever it fails because the revision was replaced, as long as the stop
+// lasts. It takes the revision from the session's event, so a response never precedes the announcement of its revision.
+func (a *adapter) inspectNewestRevision(ctx context.Context, stop *debugger.Stop, inspect inspector) (any, error) {
+	for {
+		body, err := inspect(ctx, stop)
+		if !debugger.IsRevisionReplaced(err) {
+			return body, err
+		}
+		if stop = a.waitForRevision(ctx, stop); stop == nil {
+			return nil, err
+		}
+	}
+}
+
+// waitForRevision returns the successor of replaced, replaced itself after revisionTimeout, or nil if the stop or ctx has ended.
+func (a *adapter) waitForRevision(ctx context.Context, replaced *debugger.Stop) *debugger.Stop {
+	timeout := time.After(revisionTimeout)
+	for {
+		a.mutex.Lock()
+		if a.stopChanged == nil {
+			a.stopChanged = make(chan struct{})
+		}
+		present, isOpen, changed := a.stop, a.isStopOpen(replaced), a.stopChanged
+		a.mutex.Unlock()
+		if !isOpen {
+			return nil
+		}
+		if present != replaced && !present.GetSnapshot().IsSummary {
+			return present
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return replaced
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// isStopOpen reports whether stop is a revision of the present stop, under any of its epoch numbers.
+func (a *adapter) isStopOpen(stop *debugger.Stop) bool {
+	return a.stop != nil && stop.GetSnapshot().Epoch >= a.firstEpoch
+}
+
+func (a *adapter) signalStopChange() {
+	if a.stopChanged != nil {
+		close(a.stopChanged)
+		a.stopChanged = nil
+	}
 }
 
 // closeInspectionGroup returns a channel that is closed once the inspections so far are answered, or nil if they are.

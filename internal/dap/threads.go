@@ -235,11 +235,10 @@ func (a *adapter) handleExceptionInfo(_ *request, arguments threadArguments) (an
 }
 
 func (a *adapter) handleSnapshot(request *request) (any, error) {
-	stop, err := a.getStop()
-	if err != nil {
+	if _, err := a.getStop(); err != nil {
 		return nil, err
 	}
-	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
+	return a.enqueueInspection(request, func(ctx context.Context, stop *debugger.Stop) (any, error) {
 		document, err := stop.MarshalSnapshot(ctx)
 		return json.RawMessage(document), err
 	})

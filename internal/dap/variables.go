@@ -1,6 +1,7 @@
 package dap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ const pageSize = 1000
 type variableKey struct {
 	selector     debugger.Selector
 	start, count uint32
+	// revision is the one that listed the value, if its selector depends on that. Otherwise it is nil.
+	revision *debugger.Stop
 }
 
 // frameScopes marks as expensive the scopes that clients should fetch only on demand.
@@ -70,21 +73,27 @@ type variablesArguments struct {
 }
 
 func (a *adapter) handleVariables(request *request, arguments variablesArguments) (any, error) {
-	stop, err := a.getStop()
-	if err != nil {
+	if _, err := a.getStop(); err != nil {
 		return nil, err
 	}
 	key, found := a.variables.getKey(arguments.VariablesReference)
 	if !found {
 		return nil, fmt.Errorf("variablesReference %d is unknown or belongs to an earlier stop", arguments.VariablesReference)
 	}
-	return a.enqueueInspection(request, func(ctx context.Context) (any, error) {
-		page, err := fetchPage(ctx, stop, key, arguments)
+	return a.enqueueInspection(request, func(ctx context.Context, stop *debugger.Stop) (any, error) {
+		parent := key
+		if parent.revision == nil && key.selector.DependsOnRevision() {
+			parent.revision = stop
+		}
+		page, err := fetchPage(ctx, cmp.Or(parent.revision, stop), key, arguments)
+		if key.revision != nil && debugger.IsRevisionReplaced(err) {
+			return nil, fmt.Errorf("variablesReference %d belongs to an earlier revision", arguments.VariablesReference)
+		}
 		if err != nil {
 			return nil, err
 		}
 		return a.respondWithinEpoch(request, stop, func() any {
-			return godap.VariablesResponseBody{Variables: a.describePage(key.selector, page)}
+			return godap.VariablesResponseBody{Variables: a.describePage(parent, page)}
 		})
 	})
 }
@@ -93,7 +102,7 @@ func (a *adapter) handleVariables(request *request, arguments variablesArguments
 func (a *adapter) respondWithinEpoch(request *request, stop *debugger.Stop, describe func() any) (any, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.stop == nil || stop.GetSnapshot().Epoch < a.firstEpoch {
+	if !a.isStopOpen(stop) {
 		return nil, errors.New("the stop ended before the value arrived")
 	}
 	a.sendResponse(request, describe(), nil)
@@ -133,11 +142,12 @@ func fetchPage(ctx context.Context, stop *debugger.Stop, key variableKey, argume
 	return page{start: start, end: start + len(result.Children), children: result.Children}, nil
 }
 
-func (a *adapter) describePage(parent debugger.Selector, page page) []godap.Variable {
+func (a *adapter) describePage(parent variableKey, page page) []godap.Variable {
 	variables := []godap.Variable{}
 	if page.children != nil {
 		for index, child := range page.children {
-			variables = append(variables, a.describeVariable(parent.SelectChild(uint32(page.start+index)), child))
+			key := variableKey{selector: parent.selector.SelectChild(uint32(page.start + index)), revision: parent.revision}
+			variables = append(variables, a.describeVariable(key, child))
 		}
 		return variables
 	}
@@ -149,22 +159,22 @@ func (a *adapter) describePage(parent debugger.Selector, page page) []godap.Vari
 		count := min(rangeSize, page.end-start)
 		variables = append(variables, godap.Variable{
 			Name: fmt.Sprintf("[%d..%d]", start, start+count-1), Value: debugger.FormatCount(count, "element"),
-			VariablesReference: a.variables.getID(variableKey{parent, uint32(start), uint32(count)}),
+			VariablesReference: a.variables.getID(variableKey{parent.selector, uint32(start), uint32(count), parent.revision}),
 			PresentationHint:   &godap.VariablePresentationHint{Kind: "virtual"},
 		})
 	}
 	return variables
 }
 
-func (a *adapter) describeVariable(selector debugger.Selector, value *pb.Variable) godap.Variable {
+func (a *adapter) describeVariable(key variableKey, value *pb.Variable) godap.Variable {
 	variable := godap.Variable{Name: value.GetName(), Value: value.GetValue(), Type: value.GetType()}
-	if selector.Scope != debugger.ScopeMessages {
+	if key.selector.Scope != debugger.ScopeMessages {
 		variable.EvaluateName = value.GetExpression()
 	}
 	if value.GetChildCount() == 0 {
 		return variable
 	}
-	variable.VariablesReference = a.variables.getID(variableKey{selector: selector})
+	variable.VariablesReference = a.variables.getID(key)
 	if value.Indexed {
 		variable.IndexedVariables = int(value.ChildCount)
 	} else {

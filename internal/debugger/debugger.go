@@ -10,6 +10,7 @@ package debugger
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -34,10 +35,14 @@ func GetStop(ctx context.Context, caller Caller, build uint64) (*Stop, error) {
 }
 
 // IsRevisionReplaced reports whether a request failed because its revision is no longer the newest.
-func IsRevisionReplaced(err error) bool { return status.Code(err) == codes.Aborted }
+func IsRevisionReplaced(err error) bool {
+	_, isRevised := errors.AsType[revisedError](err)
+	_, isReplaced := errors.AsType[replacedError](err)
+	return isRevised || isReplaced || status.Code(err) == codes.Aborted
+}
 
 // InspectNewestRevision calls inspect with this revision, and again with the newest one whenever
-// inspect fails because its revision was replaced.
+// inspect fails because its revision was replaced. After a resume or a failover, that is of a later epoch.
 func (s *Stop) InspectNewestRevision(ctx context.Context, inspect func(*Stop) error) error {
 	for {
 		err := inspect(s)

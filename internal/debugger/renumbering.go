@@ -87,8 +87,11 @@ func (s *Stop) callInEpoch(ctx context.Context, call func(revisionID) error) err
 		if status.Code(fetchErr) == codes.FailedPrecondition {
 			return resumedError{err}
 		}
-		if fetchErr != nil || present.Epoch == id.epoch {
+		if fetchErr != nil || id == (revisionID{present.Epoch, present.Revision}) {
 			return err
+		}
+		if present.Epoch == id.epoch {
+			return revisedError{err}
 		}
 		switch s.classifySnapshot(present) {
 		case relationResumed:
@@ -101,6 +104,13 @@ func (s *Stop) callInEpoch(ctx context.Context, call func(revisionID) error) err
 		}
 	}
 }
+
+// revisedError is the refusal of a request for a stop that has a newer revision, as when the thread has become unreachable.
+type revisedError struct{ error }
+
+func (e revisedError) Unwrap() error { return e.error }
+
+func (e revisedError) GRPCStatus() *status.Status { return status.Convert(e.error) }
 
 // resumedError is the refusal of a request for a stop after which the build has run or ended.
 type resumedError struct{ error }

@@ -83,6 +83,10 @@ func (p *fakePool) ListMessages(request *pb.ListMessagesRequest, _ grpc.ServerSt
 	return nil
 }
 
+func (p *fakePool) QueryThread(context.Context, *pb.QueryThreadRequest) (*pb.QueryResult, error) {
+	return nil, status.Error(codes.FailedPrecondition, "the thread is not stopped")
+}
+
 func (p *fakePool) GetSnapshot(context.Context, *pb.BuildRequest) (*pb.Snapshot, error) {
 	return p.newest, nil
 }
@@ -262,6 +266,18 @@ func TestInspectionMovesOnFromAReplacedRevision(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, []uint32{1, 2}, revisions)
+}
+
+func TestRefusedQueryMovesOnToTheRevisionThatExplainsIt(t *testing.T) {
+	pool := newFakePool(t)
+	pool.newest = newPartialSnapshot()
+	pool.newest.Revision = 2
+	err := NewStop(pool, testProgram, newSnapshot(newReceiver(4))).InspectNewestRevision(t.Context(), func(stop *Stop) error {
+		_, err := stop.EvaluateExpression(t.Context(), 4, 0, "x")
+		return err
+	})
+	require.ErrorContains(t, err, "unreachable: node node-0 sends no heartbeat")
+	require.False(t, IsRevisionReplaced(err))
 }
 
 func TestResumeWithoutASessionNamesTheEpoch(t *testing.T) {

@@ -46,6 +46,9 @@ func (s Selector) SelectChild(index uint32) Selector {
 // IsScope reports whether the selector names a whole scope rather than a value.
 func (s Selector) IsScope() bool { return s.path == "" && s.Scope != ScopeExpression }
 
+// DependsOnRevision reports whether a child index of the selector may name another value in the next revision.
+func (s Selector) DependsOnRevision() bool { return s.Scope == ScopeMessages || s.Scope == ScopeBuild }
+
 func (s Selector) decodePath() []uint32 {
 	var path []uint32
 	for encoded := []byte(s.path); len(encoded) > 0; encoded = encoded[4:] {
@@ -109,7 +112,7 @@ func (s *Stop) runQuery(ctx context.Context, selector Selector, query *pb.Query)
 		}
 		return s.queryTree(s.newMessageTree(thread, messages), query), nil
 	case ScopeCommand:
-		if thread.Activity != pb.Activity_ACTIVITY_COMMAND {
+		if thread.IsStopped() && thread.Activity != pb.Activity_ACTIVITY_COMMAND {
 			return s.queryTree(treeNode{}, query), nil
 		}
 		query.Root = &pb.Query_Command{Command: true}

@@ -54,6 +54,16 @@ func (s *shell) adoptRevision(revised *debugger.Stop) (isAdopted bool) {
 	return true
 }
 
+// inspectStop calls inspect, which reads s.stop, and again after each revision that makes it fail.
+func (s *shell) inspectStop(ctx context.Context, inspect func() error) error {
+	return s.stop.InspectNewestRevision(ctx, func(stop *debugger.Stop) error {
+		if stop != s.stop && !s.adoptRevision(stop) {
+			return fmt.Errorf("epoch %d ended before the answer arrived", s.stop.GetSnapshot().Epoch)
+		}
+		return inspect()
+	})
+}
+
 // handleStop selects the thread that explains the stop, and shows why and where it stopped.
 func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 	previousThread, previousFunction := s.thread, s.listing.function

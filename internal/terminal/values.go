@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"allstop/internal/debugger"
+	"allstop/internal/pb"
 	"allstop/internal/safetext"
 )
 
@@ -48,7 +49,11 @@ func (s *shell) printInfo(ctx context.Context, arguments string) error {
 
 func newReportCommand(name string) func(*shell, context.Context, string) error {
 	return func(s *shell, ctx context.Context, arguments string) error {
-		text, err := s.stop.RunReport(ctx, name+" "+arguments)
+		var text string
+		err := s.inspectStop(ctx, func() (err error) {
+			text, err = s.stop.RunReport(ctx, name+" "+arguments)
+			return err
+		})
 		if _, isInteractive := s.console.(*editingConsole); isInteractive && name == "threads" && arguments == "" {
 			text = truncateThreadTable(text)
 		}
@@ -85,7 +90,11 @@ func newScopeCommand(scope debugger.Scope) func(*shell, context.Context, string)
 }
 
 func (s *shell) printScope(ctx context.Context, scope debugger.Scope, frameIndex int, indent string) error {
-	result, err := s.stop.InspectValue(ctx, debugger.Selector{Scope: scope, Thread: s.thread, Frame: uint32(frameIndex)}, 0, variableLimit)
+	var result *pb.QueryResult
+	err := s.inspectStop(ctx, func() (err error) {
+		result, err = s.stop.InspectValue(ctx, debugger.Selector{Scope: scope, Thread: s.thread, Frame: uint32(frameIndex)}, 0, variableLimit)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -105,7 +114,11 @@ func (s *shell) evaluateExpression(ctx context.Context, expression string) (stri
 	if _, err := s.getSelectedFrame(); err != nil {
 		return "", err
 	}
-	variable, err := s.stop.EvaluateExpression(ctx, s.thread, uint32(s.frameIndex), expression)
+	var variable *pb.Variable
+	err := s.inspectStop(ctx, func() (err error) {
+		variable, err = s.stop.EvaluateExpression(ctx, s.thread, uint32(s.frameIndex), expression)
+		return err
+	})
 	return variable.GetValue(), err
 }
 
