@@ -2,11 +2,9 @@ package congestion
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,17 +21,8 @@ type inspection struct {
 	log      []logLine
 }
 
-// knownRefusal matches the errors of the open findings, for a request that overlaps a new revision or a failover.
-var knownRefusal = regexp.MustCompile(`the revision was replaced|is not open: the build is stopped|the build is running`)
-
-// readSnapshot repeats the request once after a known refusal.
 func (r *traffic) readSnapshot() dapclient.Snapshot {
 	snapshot, err := r.client.GetSnapshot(r.ctx)
-	if err != nil && !*includesOpenFindings && knownRefusal.MatchString(err.Error()) {
-		r.totals["refused snapshots"]++
-		time.Sleep(time.Second)
-		snapshot, err = r.client.GetSnapshot(r.ctx)
-	}
 	require.NoError(r.t, err)
 	return snapshot
 }

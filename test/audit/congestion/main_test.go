@@ -25,8 +25,6 @@ const (
 var (
 	seed       = flag.Uint64("seed", 1, "seed of the faults and of the traffic")
 	cycleCount = flag.Int("cycles", 1, "how many times each kind of fault is injected")
-
-	includesOpenFindings = flag.Bool("open-findings", false, "also run the checks that ../README.md lists as failing")
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
