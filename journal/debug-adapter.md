@@ -72,3 +72,5 @@ The same trial found two silent failures. VS Code ends a session without a messa
 - **`--listen` reads the peer's user from `/proc/net/tcp`,** because TCP has no `SO_PEERCRED`, and a token would need support from each editor. Rows of closed
   sockets are skipped. Other systems refuse `--listen` rather than serve everybody.
 - **The spawn-site frame and `[hit]` marks go only to known editors,** so that a script sees exactly the names and frames of the snapshot.
+- **A stop does not wait for the answer to `Start`.** The coordinator starts `main` at once, and answers when Raft has the start. The adapter announced stops only after that answer,
+  so a stalled disk delayed the first `stopped`, and hid the stop altogether if `--max-stop-duration` or another user ended it first. The first stop now answers `configurationDone`.

@@ -62,7 +62,7 @@ func (a *adapter) applyEvent(event debugger.Event) {
 		a.stop, a.hitCount = event.Stop, event.Stop.CountHits()
 		a.firstEpoch, a.noStopErr = event.Stop.GetSnapshot().Epoch, nil
 		a.sources.forgetSources()
-		if a.isStarted {
+		if a.confirmStart(); a.isStarted {
 			a.announceStop()
 		}
 	case debugger.EventListed:

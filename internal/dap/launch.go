@@ -22,6 +22,8 @@ type lifecycle struct {
 	isConfigured             bool
 	// isStarted is set once there is both a session and a configuration. Stops are announced from then on.
 	isStarted bool
+	// startRequest is the request that waits for the coordinator to start the build, or nil.
+	startRequest *request
 	// hasEnded is set once the terminated event is sent.
 	hasEnded  bool
 	isClosing bool
@@ -228,15 +230,29 @@ func (a *adapter) startIfReady(ctx context.Context, request *request) error {
 	if err := a.installBreakpoints(ctx); err != nil {
 		return err
 	}
-	if err := session.StartBuild(ctx); err != nil {
-		return err
-	}
+	a.mutex.Lock()
+	a.startRequest = request
+	a.mutex.Unlock()
+	err := session.StartBuild(ctx)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.sendResponse(request, nil, nil)
-	a.isStarted = true
-	if a.stop != nil {
-		a.announceStop()
+	switch {
+	case err == nil && !a.isStarted:
+		if a.confirmStart(); a.stop != nil {
+			a.announceStop()
+		}
+	case err != nil && a.isStarted && ctx.Err() == nil:
+		a.writeConsole("Could not confirm the start of the build: " + err.Error())
 	}
-	return nil
+	a.startRequest = nil
+	return err
+}
+
+// confirmStart answers startRequest, if there is one. The coordinator starts the build at once, but answers
+// only when Raft has that. A stop does not wait for this answer, since it could end in the meantime.
+func (a *adapter) confirmStart() {
+	if a.startRequest != nil {
+		a.sendResponse(a.startRequest, nil, nil)
+		a.startRequest, a.isStarted = nil, true
+	}
 }
