@@ -62,3 +62,9 @@ for the NUL byte, the others were invalid Starlark or JSON and were refused with
   group bits also show the mask of an access control list, which systemd uses for credentials.
 - Nine new fuzz tests ran for 5 s each, 4,000 to 30,000 inputs on the loaded host, and found nothing.
   That is a smoke test, not a campaign.
+
+## The record of an automatic resume
+
+With disks that stalled for seconds, a test killed a coordinator 500 ms after a resume at `--max-stop-duration`, and the list never showed that resume. Records are saved in the background, so the
+documented loss of 250 ms held only for a fast disk. Nobody waits for an automatic resume, so it now waits for its record. The price is a record without a resume if a user or a failover comes in between.
+A user's actions are still recorded in the background, because a step must not wait for a disk; the documentation now states that limit.

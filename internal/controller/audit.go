@@ -22,7 +22,7 @@ const (
 )
 
 // auditLog writes who did what to the structured log, and saves it in Raft in the background. A crash
-// can lose the last auditSaveInterval of records from Raft.
+// loses the records that Raft does not have yet: those of the last auditSaveInterval, or more if its writes are slow.
 type auditLog struct {
 	applyCommand func(context.Context, *pb.PoolCommand) (poolstate.Result, error)
 	// unlogged keeps a slow log output off the path of a stop.

@@ -53,9 +53,11 @@ func newCoordinatorSet(ctx context.Context, controllerName string, create func(*
 func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordinator {
 	return coordinator.New(coordinator.Config{
 		Record: record, Pool: c, Artifacts: c.artifacts, Tree: c.tree, MaxStopDuration: c.config.MaxStopDuration,
-		HandleStopExpiry: func() {
+		RecordStopExpiry: func() error {
 			detail := fmt.Sprintf("automatic, at the maximum stop duration of %v", c.config.MaxStopDuration)
 			c.audit.addRecord(identity.Identity{Role: identity.RoleController, Name: c.name}, "resume", record.Id, detail)
+			// A save that the end of the term cancelled could write the record twice.
+			return c.audit.saveRecords(c.coordinators.ctx)
 		},
 	})
 }

@@ -40,8 +40,8 @@ type Config struct {
 	Pool            Pool
 	Artifacts       *artifact.Remote
 	MaxStopDuration time.Duration
-	// HandleStopExpiry is described in debugserver.Config.
-	HandleStopExpiry func()
+	// RecordStopExpiry is described in debugserver.Config.
+	RecordStopExpiry func() error
 	// Tree may be nil, and then all directives are sent directly.
 	Tree *fanout.Tree
 }
@@ -116,7 +116,7 @@ func New(config Config) *Coordinator {
 	c.router = fanout.NewRouter(c.done, config.Tree, c.record.Id, c.record.Term, c.sendFrame)
 	c.debug = debugserver.New(debugserver.Config{
 		Record: config.Record, Host: debugHost{c}, ObserveEvent: c.addEpochSpans,
-		MaxStopDuration: config.MaxStopDuration, HandleStopExpiry: config.HandleStopExpiry,
+		MaxStopDuration: config.MaxStopDuration, RecordStopExpiry: config.RecordStopExpiry,
 	})
 	return c
 }

@@ -33,6 +33,8 @@ type harness struct {
 	server *debugserver.Server
 	cancel context.CancelFunc
 	frames chan func()
+	// config has the options of the next term.
+	config debugserver.Config
 
 	mutex       sync.Mutex
 	record      *pb.BuildRecord
@@ -80,7 +82,8 @@ func (h *harness) startNextTerm() {
 	h.lines = nil
 	var ctx context.Context
 	ctx, h.cancel = context.WithCancel(h.t.Context())
-	h.server = debugserver.New(debugserver.Config{Record: h.record.CloneVT(), Host: h})
+	h.config.Record, h.config.Host = h.record.CloneVT(), h
+	h.server = debugserver.New(h.config)
 	h.server.SetTopology(h.record.Shards, h.statuses)
 	go h.server.Run(ctx)
 	synctest.Wait()

@@ -45,8 +45,8 @@ type Config struct {
 	Host   Host
 	// MaxStopDuration is the time after which a stop ends by itself; 0 for no limit.
 	MaxStopDuration time.Duration
-	// HandleStopExpiry, unless nil, runs with the mutex held when MaxStopDuration has ended a stop.
-	HandleStopExpiry func()
+	// RecordStopExpiry, unless nil, runs without the mutex when a stop reaches MaxStopDuration. The build resumes once it has succeeded.
+	RecordStopExpiry func() error
 	// ObserveEvent, unless nil, sees each event of the state machine after the sessions have. It runs with the mutex held.
 	ObserveEvent func(*pb.DebugEvent)
 }
@@ -67,7 +67,7 @@ type Server struct {
 	term             uint64
 	log              *slog.Logger
 	observeEvent     func(*pb.DebugEvent)
-	handleStopExpiry func()
+	recordStopExpiry func() error
 	// closed is closed with closeError set, when the server stops serving.
 	closed chan struct{}
 
@@ -78,6 +78,8 @@ type Server struct {
 	changed  chan struct{}
 	timer    *time.Timer
 	deadline time.Time
+	// expiredDeadline is that of the last stop for which expireStop was started.
+	expiredDeadline time.Time
 	// phase and broadcastDuration describe the last transition whose effects were executed.
 	phase             epoch.Phase
 	broadcastDuration time.Duration
@@ -100,7 +102,7 @@ func New(config Config) *Server {
 	record := config.Record
 	s := &Server{
 		host: config.Host, term: record.Term, log: slog.With("build", record.Id, "term", record.Term),
-		observeEvent: config.ObserveEvent, handleStopExpiry: config.HandleStopExpiry,
+		observeEvent: config.ObserveEvent, recordStopExpiry: config.RecordStopExpiry,
 		closed: make(chan struct{}), changed: make(chan struct{}),
 		sessions: map[string]*session{}, launchSession: record.Options.GetDebugSession(),
 		hitCountAnswers: map[string]*answerHistory{}, inspectionSlots: map[string]chan struct{}{},
@@ -235,7 +237,32 @@ func (s *Server) endLocked() {
 
 func (s *Server) handleTimeout() {
 	s.applyEvent(func(now time.Time) {
-		s.deadline = time.Time{}
+		deadline := s.machine.GetDeadline()
+		isStopExpired := s.machine.GetPhase() == epoch.PhaseStopped && !deadline.IsZero() && !now.Before(deadline)
+		if !isStopExpired || s.recordStopExpiry == nil {
+			s.deadline = time.Time{}
+			s.machine.HandleTimeout(now)
+		} else if !deadline.Equal(s.expiredDeadline) {
+			s.expiredDeadline = deadline
+			go s.expireStop(deadline)
+		}
+	})
+}
+
+// expireStop records the expiry and then ends the stop with this deadline, unless a user has. No client waits for
+// this resume, so it can wait for its record, and a crash cannot leave it unexplained.
+func (s *Server) expireStop(deadline time.Time) {
+	if err := s.recordStopExpiry(); err != nil {
+		s.log.Warn("cannot record the expiry of the stop, so the build stays stopped", "error", err)
+		return
+	}
+	s.applyEvent(func(now time.Time) {
+		if !s.machine.GetDeadline().Equal(deadline) {
+			return
+		}
+		if now.Before(deadline) {
+			now = deadline // The wall clock was set back.
+		}
 		s.machine.HandleTimeout(now)
 	})
 }
@@ -265,9 +292,6 @@ func (s *Server) flushLocked() {
 	}
 	for _, event := range effects.Events {
 		s.publishEventLocked(event)
-	}
-	if effects.HasStopExpired && s.handleStopExpiry != nil {
-		s.handleStopExpiry()
 	}
 	if phase != epoch.PhaseStopped && !s.machine.IsTakingOver() {
 		s.releaseOutputLocked()

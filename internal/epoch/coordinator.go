@@ -75,8 +75,6 @@ type Effects struct {
 	Directives []NodeDirective
 	// Events go to every debug session.
 	Events []*pb.DebugEvent
-	// HasStopExpired is set if MaxStopDuration has ended a stop.
-	HasStopExpired bool
 }
 
 // Coordinator is the coordinator's side of the protocol for one term. The first event must be
@@ -173,7 +171,6 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 		c.publishIfReady(now)
 	default:
 		c.emitNotice("The build resumed because it was stopped for the pool's limit of %v.", c.config.MaxStopDuration)
-		c.effects.HasStopExpired = true
 		c.resumeAll(now)
 	}
 }
