@@ -27,12 +27,14 @@ def work(parent):
     save_checkpoint()
     stage = "after"
     return finish(parent, stage)
-def count():
+def count(parent):
     value = 0
+    send_message(parent, "counting")
     while True:
         value += 1
 def main():
-    counter = spawn_thread(count)
+    counter = spawn_thread(count, get_current_thread())
+    receive_message()
     sleep_ms(100)
     result = join_thread(spawn_thread(work, get_current_thread()))
     cancel_thread(counter)
@@ -42,6 +44,7 @@ def main():
 	readCounter := func() string {
 		frames, err := d.GetStack(d.ctx, findThread(d.readSnapshot(), "count").ID)
 		require.NoError(t, err)
+		require.NotEmpty(t, frames)
 		value, err := d.Evaluate(d.ctx, frames[0].Id, "value")
 		require.NoError(t, err)
 		return value
