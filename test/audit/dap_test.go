@@ -23,11 +23,17 @@ type debugger struct {
 	ctx context.Context
 }
 
-func startDebugger(t *testing.T, request string, arguments object, program string, breakpoints ...dap.SourceBreakpoint) debugger {
+// requestBuild sends launch or attach, and returns when the adapter expects its configuration.
+func requestBuild(t *testing.T, request string, arguments object) (debugger, dapclient.Pending) {
 	d := debugger{harness.StartAdapter(t), t, harness.NewContext(t)}
 	d.sendRequest("initialize", object{"adapterID": "allstop"})
 	pending := d.Send(request, arguments)
 	d.readEvent("initialized")
+	return d, pending
+}
+
+func startDebugger(t *testing.T, request string, arguments object, program string, breakpoints ...dap.SourceBreakpoint) debugger {
+	d, pending := requestBuild(t, request, arguments)
 	if len(breakpoints) > 0 {
 		require.NoError(t, d.SetBreakpoints(d.ctx, program, breakpoints...))
 	}

@@ -72,13 +72,17 @@ func TestAutomaticResume(t *testing.T) {
 	t.Parallel()
 	const maxStopDuration = 2 * time.Second
 	pool := harness.StartPool(t, []string{"--max-stop-duration", maxStopDuration.String()}, make([][]string, 3))
-	d := launchProgram(t, pool.Client, "def main():\n    breakpoint()\n    breakpoint()\n    receive_message()\n")
+	program := harness.WriteProgram(t, "def main():\n    breakpoint()\n    breakpoint()\n    receive_message()\n")
+	d, launch := requestBuild(t, "launch", object{"program": program, "config": pool.Client.ConfigPath})
 	build := d.readEvent("allstop/build")["build"].(string)
+	// The lookup needs Raft and can outlast a stop, so it precedes the start.
 	coordinator := pool.GetCoordinator(build)
+	d.sendRequest("configurationDone", object{})
+	require.NoError(t, launch.Wait(d.ctx, nil))
 	for line := 2; line <= 3; line++ {
 		stopped, _ := d.requireStop("breakpoint", line)
 		if line == 3 {
-			time.Sleep(500 * time.Millisecond) // A crash may lose the audit records of the last 250 ms.
+			time.Sleep(500 * time.Millisecond) // The coordinator saves the record of the stop meanwhile.
 			coordinator.KillProcess()
 			require.Less(t, time.Since(time.Unix(0, stopped.Timing.OpenUnixNs)), maxStopDuration, "the test killed the coordinator too late")
 		}
