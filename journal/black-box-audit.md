@@ -97,3 +97,20 @@ copies first, and skips those that it has lost (`TestDrainingSkipsLostFlushedArt
 `test/audit/fleet --duration 100s --hold 12s` ran on 7b73577 on 298 one-core machines; two of the 300 had been killed in the run before. During three held stops a node lost power, the coordinator lost power and
 later returned, and a machine was destroyed. It passed: 2 builds, 50 storms in 50 stops, 9,955 hits (45 late workers skipped their storm), 195 inspections, 21,948 links and 8,049 pending messages
 checked, 164 downloads. Hit to `stopped` was 42 ms at p50 and 65 at most.
+
+## Third audit: the interface and the manual
+
+The rows that `test/audit/README.md` lists as not checked were run by script against local clusters, before any product code was read.
+
+| Finding | Change |
+|---|---|
+| A second `ignore 1 2` in `allstop debug` skips nothing | |
+| After 50 collected failures, the page of `--report-on-failure` presents the 50th as if it had ended the build | |
+| A function in a result is `<function #1>`, not its `repr`; `{1: 2, "1": 3}` gives a JSON object with a duplicate key | |
+| `debug --attach` of an ended build, and `cluster up` with fewer nodes, exit with 3 instead of 2 | |
+| `help UNKNOWN`, `controllers remove UNKNOWN`, `--max-nodes 0`, `inspect timing EXTRA` and `debug --attach --param` succeed | |
+| The filter `state=stoped` and `messages` of an unknown thread report nothing instead of an error | |
+| One undefined name in a logpoint replaces the whole line by an error without a location | |
+| A debugger script with a byte order mark loses its first command | |
+| `allstop_builds` lags behind `ps` | |
+| `docs/cli.md` has backticks for apostrophes and lacks the default of `cluster up --nodes`; the artifact metrics are listed twice | |
