@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -32,8 +34,10 @@ var braceEscaper = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, `{`, 
 // parseIgnoreFile returns the rules of the ignore file at filePath. Like Git, it skips invalid patterns.
 func parseIgnoreFile(filePath, content string) []ignoreRule {
 	prefix, name := path.Split(filePath)
+	// PowerShell's redirection writes UTF-16. The decoder replaces invalid input, and does not fail.
+	content, _, _ = transform.String(unicode.BOMOverride(transform.Nop), content)
 	var rules []ignoreRule
-	for line := range strings.Lines(strings.TrimPrefix(content, "\ufeff")) {
+	for line := range strings.Lines(content) {
 		line = strings.TrimRight(line, "\r\n")
 		pattern := strings.TrimRight(line, " ")
 		if strings.HasSuffix(pattern, `\`) && pattern != line {

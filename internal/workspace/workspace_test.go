@@ -73,6 +73,14 @@ func TestAllstopIgnoreOverridesGitIgnore(t *testing.T) {
 	require.Equal(t, "x = 1", string(content))
 }
 
+func TestIgnoreFileMayBeUTF16(t *testing.T) {
+	directory := writeFiles(t, t.TempDir(), map[string]string{
+		".allstopignore": "\xff\xfe\xe9\x00*\x00\r\x00\n\x00", "é.secret": "", "main.c": "",
+	})
+	_, paths := scanPaths(t, directory)
+	require.Equal(t, []string{".allstopignore", "main.c"}, paths)
+}
+
 func TestCredentialsAreLeftOut(t *testing.T) {
 	bundle := transporttest.NewPool(t).IssueBundle(identity.RoleUser, "alice")
 	configuration, err := json.Marshal(map[string]any{"version": 1, "credentials": string(bundle)})
