@@ -20,6 +20,19 @@ type breakpoint struct {
 	isTemporary bool
 	isDisabled  bool
 	hitCount    int
+	// isIgnoreCountSpent is set by the first hit after `ignore`. resolved keeps the count for the next run.
+	isIgnoreCountSpent bool
+}
+
+// getDefinition returns what the build is to install. It leaves out a spent ignore count, because the
+// coordinator counts from zero again whenever a breakpoint is edited or enabled.
+func (b *breakpoint) getDefinition() *pb.Breakpoint {
+	if !b.isIgnoreCountSpent {
+		return b.resolved
+	}
+	definition := b.resolved.CloneVT()
+	definition.HitCondition = ""
+	return definition
 }
 
 var conditionPattern = regexp.MustCompile(`(^|\s)if(\s|$)`)
@@ -73,7 +86,7 @@ func (s *shell) addBreakpoint(ctx context.Context, locationText string, requeste
 
 func (s *shell) setCondition(ctx context.Context, arguments string) error {
 	number, condition := cutWord(arguments)
-	return s.editBreakpoint(ctx, number, func(edited *pb.Breakpoint) { edited.Condition = condition })
+	return s.editBreakpoint(ctx, number, func(edited *breakpoint) { edited.resolved.Condition = condition })
 }
 
 func (s *shell) setIgnoreCount(ctx context.Context, arguments string) error {
@@ -82,22 +95,27 @@ func (s *shell) setIgnoreCount(ctx context.Context, arguments string) error {
 	if err != nil {
 		return fmt.Errorf("invalid count %q, expected `ignore N COUNT`", countText)
 	}
-	return s.editBreakpoint(ctx, number, func(edited *pb.Breakpoint) {
-		if edited.HitCondition = ""; count > 0 {
-			edited.HitCondition = fmt.Sprintf(">%d", count)
-		}
-	})
+	setHitCondition := func(text string) error {
+		return s.editBreakpoint(ctx, number, func(edited *breakpoint) {
+			edited.resolved.HitCondition, edited.isIgnoreCountSpent = text, false
+		})
+	}
+	// An unchanged breakpoint would keep its pass count on the coordinator, so the old count is removed first.
+	if err := setHitCondition(""); err != nil || count == 0 {
+		return err
+	}
+	return setHitCondition(fmt.Sprintf(">%d", count))
 }
 
-func (s *shell) editBreakpoint(ctx context.Context, number string, edit func(*pb.Breakpoint)) error {
+func (s *shell) editBreakpoint(ctx context.Context, number string, edit func(*breakpoint)) error {
 	index, err := s.findBreakpoint(number)
 	if err != nil {
 		return err
 	}
 	edited := *s.breakpoints[index]
-	requested := edited.resolved.CloneVT()
-	edit(requested)
-	if edited.resolved, err = s.session.ResolveBreakpoint(requested); err != nil {
+	edited.resolved = edited.resolved.CloneVT()
+	edit(&edited)
+	if edited.resolved, err = s.session.ResolveBreakpoint(edited.resolved); err != nil {
 		return err
 	}
 	breakpoints := slices.Clone(s.breakpoints)
@@ -172,7 +190,7 @@ func (s *shell) selectBreakpoints(breakpoints []*breakpoint) debugger.Breakpoint
 	selected := debugger.Breakpoints{StopOnFailure: s.stopOnFailure}
 	for _, breakpoint := range breakpoints {
 		if !breakpoint.isDisabled {
-			selected.List = append(selected.List, breakpoint.resolved)
+			selected.List = append(selected.List, breakpoint.getDefinition())
 		}
 	}
 	return selected
@@ -186,7 +204,7 @@ func (s *shell) reinstallBreakpoints(ctx context.Context) error {
 			s.printErrorf("Deleted breakpoint %d: %v\n", carried.resolved.Id, err)
 			return nil
 		}
-		carried.resolved, carried.hitCount = resolved, 0
+		carried.resolved, carried.hitCount, carried.isIgnoreCountSpent = resolved, 0, false
 		return &carried
 	})
 }
@@ -201,7 +219,10 @@ func (s *shell) countBreakpointHits(ctx context.Context) error {
 	}
 	var remaining []*breakpoint
 	for _, breakpoint := range s.breakpoints {
-		breakpoint.hitCount += hitCounts[breakpoint.resolved.Id]
+		if count := hitCounts[breakpoint.resolved.Id]; count > 0 {
+			breakpoint.hitCount += count
+			breakpoint.isIgnoreCountSpent = true
+		}
 		if !breakpoint.isTemporary || breakpoint.hitCount == 0 {
 			remaining = append(remaining, breakpoint)
 		}
@@ -239,7 +260,7 @@ func (b *breakpoint) describeBreakpoint() string {
 		}
 	}
 	addPart(b.resolved.Condition != "", "if "+b.resolved.Condition)
-	addPart(b.resolved.HitCondition != "", "on hits "+b.resolved.HitCondition)
+	addPart(b.getDefinition().HitCondition != "", "on hits "+b.resolved.HitCondition)
 	addPart(b.resolved.LogMessage != "", "logs "+b.resolved.LogMessage)
 	addPart(b.isTemporary, "temporary")
 	addPart(b.isDisabled, "disabled")

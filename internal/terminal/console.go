@@ -47,7 +47,7 @@ type scriptConsole struct {
 
 func (c *scriptConsole) readLine() (string, error) {
 	for c.scanner.Scan() {
-		if line := strings.TrimSpace(c.scanner.Text()); line != "" && !strings.HasPrefix(line, "#") {
+		if line := strings.TrimSpace(strings.TrimPrefix(c.scanner.Text(), "\ufeff")); line != "" && !strings.HasPrefix(line, "#") {
 			return line, nil
 		}
 	}
@@ -127,6 +127,8 @@ func (c *editingConsole) readLine() (string, error) {
 		line, err := c.editor.ReadLine()
 		if errors.Is(err, io.EOF) {
 			fmt.Fprint(c.output, "quit\r\n")
+			// The editor still regards the line as open, and repeats the prompt after any output.
+			c.editor.SetPrompt("")
 		}
 		if err != nil {
 			return "", err
