@@ -38,6 +38,7 @@ func ExecuteCommand(ctx context.Context, arguments []string, streams Streams) in
 	app := &application{Streams: streams}
 	root := app.newRootCommand()
 	root.SetArgs(arguments)
+	validateHelpTopics(root)
 	command, err := root.ExecuteContextC(ctx)
 	return app.reportError(command, err)
 }
@@ -65,6 +66,20 @@ inspect and resume on all machines at once.`,
 		app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
 	root.AddCommand(app.newVersionCommand())
 	return root
+}
+
+// validateHelpTopics makes `help` with an unknown command a usage error; cobra's own succeeds.
+func validateHelpTopics(root *cobra.Command) {
+	root.InitDefaultHelpCmd()
+	if help, _, err := root.Find([]string{"help"}); err == nil {
+		help.Args = func(_ *cobra.Command, arguments []string) error {
+			topic, remaining, err := root.Find(arguments)
+			if err == nil && topic.HasSubCommands() {
+				return cobra.NoArgs(topic, remaining)
+			}
+			return err
+		}
+	}
 }
 
 func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {

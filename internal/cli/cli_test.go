@@ -40,9 +40,13 @@ func TestUsageErrorsExitWithTwo(t *testing.T) {
 		"run valid.star --param x":                     "expected KEY=VALUE",
 		"run valid.star --workspace other":             "outside the workspace",
 		"run valid.star --output-directory valid.star": "--output-directory",
-		"debug":             "either FILE or --attach",
-		"debug --attach 1x": "invalid build id",
-		"credentials issue node n --authority c -o n":                        "open authority",
+		"run valid.star --max-nodes 0":                 "--max-nodes is 0, expected at least 1",
+		"help unknown":                                 "unknown command",
+		"help cluster start":                           "unknown command",
+		"debug --attach b-1 --param x=1":               "--param applies to FILE",
+		"debug":                                        "either FILE or --attach",
+		"debug --attach 1x":                            "invalid build id",
+		"credentials issue node n --authority c -o n":  "open authority",
 		"node --listen 1 --data-directory d --credentials c --controllers 2": "expected HOST:PORT",
 	} {
 		var stdout, stderr strings.Builder
@@ -111,10 +115,12 @@ b-1: stopped by a breakpoint
 
 func TestFailurePageIsThatOfTheRootCause(t *testing.T) {
 	pages := []failurePage{
-		{failure: "retried\n  at f", content: []byte("retried")},
-		{failure: "root cause\n  at g", content: []byte("root")},
-		{failure: "join_thread: root cause\n  at main", content: []byte("joiner")},
+		{threadID: 2, content: []byte("collected")},
+		{threadID: 12, content: []byte("retried")},
+		{threadID: 12, content: []byte("root")},
+		{threadID: 1, content: []byte("joiner")},
 	}
-	require.Equal(t, "root", string(selectFailurePage(pages, "thread 1 failed: join_thread: root cause").content))
-	require.Equal(t, "joiner", string(selectFailurePage(pages, "the event log is incomplete").content))
+	const buildError = "thread 1 (main) on n1 failed: join_thread: thread 12 (f) on n2 failed in attempt 2: root cause"
+	require.Equal(t, "root", string(pages[selectFailurePage(pages, buildError)].content))
+	require.Equal(t, "joiner", string(pages[selectFailurePage(pages, "the event log is incomplete")].content))
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -39,9 +40,9 @@ Node k is named node-k. Its label os is linux if k % 4 < 2, windows if k % 4 == 
   export ALLSTOP_CONFIG=/tmp/pool/client.json`,
 	}
 	flags := command.Flags()
-	flags.IntVar(&options.NodeCount, "nodes", 0, "number `N` of nodes, at least 3")
+	flags.IntVar(&options.NodeCount, "nodes", 0, "number `N` of nodes, at least 3; it cannot shrink (default 8)")
 	flags.IntVar(&options.ControllerCount, "controllers", 0, "number `N` of controllers: 1, 3 or 5 (default 3)")
-	flags.IntVar(&options.Slots, "slots", 0, "number `N` of CPU slots of each node")
+	flags.IntVar(&options.Slots, "slots", 0, "number `N` of CPU slots of each node (default its share of the CPUs, at least 2)")
 	addFreezerFlag(command, &options.Freezer, "")
 	addFanOutFlags(command, &options.FanOut, &options.TreeMinNodeCount)
 	command.RunE = app.wrapRun(func(ctx context.Context, _ []string) (err error) {
@@ -57,7 +58,9 @@ Node k is named node-k. Its label os is linux if k % 4 < 2, windows if k % 4 == 
 		if options.Executable, err = os.Executable(); err != nil {
 			return err
 		}
-		if err := localcluster.StartCluster(ctx, options); err != nil {
+		if err := localcluster.StartCluster(ctx, options); errors.Is(err, localcluster.ErrConflict) {
+			return withExitCode(exitUsage, err)
+		} else if err != nil {
 			return err
 		}
 		if app.json {

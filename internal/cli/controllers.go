@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -26,9 +27,7 @@ func (app *application) newControllersCommand() *cobra.Command {
 		Long: `List the controllers. The role is leader, follower or learner (added, and catching up). A ready
 controller is in contact with a quorum and has caught up.`,
 		Args: cobra.NoArgs,
-	}, func(ctx context.Context, pool *client.Client, _ []string) (*pb.ControllerList, error) {
-		return client.CallMethod(ctx, pool, pb.NewPoolServiceClient, pb.PoolServiceClient.ListControllers, &pb.Empty{})
-	})
+	}, listControllers)
 	add := app.newControllerListCommand(&cobra.Command{
 		Use:   "add NAME HOST:PORT",
 		Short: "Add a controller",
@@ -44,11 +43,23 @@ controller is in contact with a quorum and has caught up.`,
 		Long:  "Remove the controller NAME, unless the remaining ready controllers would be no quorum. For administrators.",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, pool *client.Client, arguments []string) (*pb.ControllerList, error) {
+		// RemoveController accepts an absent name, so that a request can be repeated after a failover.
+		members, err := listControllers(ctx, pool, nil)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(members.Controllers, func(member *pb.ControllerStatus) bool { return member.Name == arguments[0] }) {
+			return nil, newUsageError("controller %q not found", arguments[0])
+		}
 		request := &pb.RemoveControllerRequest{Name: arguments[0]}
 		return client.CallMethod(ctx, pool, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.RemoveController, request)
 	})
 	list.AddCommand(add, remove)
 	return list
+}
+
+func listControllers(ctx context.Context, pool *client.Client, _ []string) (*pb.ControllerList, error) {
+	return client.CallMethod(ctx, pool, pb.NewPoolServiceClient, pb.PoolServiceClient.ListControllers, &pb.Empty{})
 }
 
 // newControllerListCommand completes a command that prints the controllers which call returns.

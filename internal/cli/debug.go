@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
@@ -32,6 +34,11 @@ the debugger quits, the exit code is that of run.
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if (len(arguments) == 1) == (attachedBuild != "") {
 				return newUsageError("expected either FILE or --attach BUILD")
+			}
+			for _, name := range []string{"param", "workspace", "nodes", "max-nodes"} {
+				if attachedBuild != "" && command.Flags().Changed(name) {
+					return newUsageError("--%s applies to FILE, so it excludes --attach", name)
+				}
 			}
 			app.hasStarted = true
 			// SIGINT belongs to the debugger, so only SIGTERM and the loss of the terminal end it.
@@ -60,7 +67,14 @@ func (app *application) attachDebugger(ctx context.Context, buildID string) erro
 	}
 	defer pool.Close()
 	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
-		return debugger.AttachToBuild(ctx, pool, build, handle)
+		session, err := debugger.AttachToBuild(ctx, pool, build, handle)
+		// An error with a status code, such as that of an unreachable pool, has its exit code already.
+		if err != nil && status.Code(err) == codes.Unknown {
+			if buildStatus, statusErr := pool.GetBuild(ctx, build); statusErr == nil && buildStatus.End != nil {
+				return nil, withExitCode(exitUsage, err)
+			}
+		}
+		return session, err
 	})
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,11 +19,15 @@ import (
 // failurePageLimit bounds the stops and the memory that a build with many handled failures pays for a report.
 const failurePageLimit = 50
 
+// failurePageLimitWarning is on the last page that failurePageLimit allows.
+var failurePageLimitWarning = fmt.Sprintf("Only the first %d stops at failures are recorded, and this report shows the last of them. "+
+	"A later failure may have ended the build.", failurePageLimit)
+
 // failurePage is the report of one stop in which threads failed.
 type failurePage struct {
-	// failure is the message and the stack of the thread that the page focuses on.
-	failure string
-	content []byte
+	// threadID is that of the failed thread that the page focuses on.
+	threadID uint32
+	content  []byte
 }
 
 // runWithFailureReport runs a build under a debug session that renders a page at each failure of a
@@ -75,7 +80,11 @@ func (app *application) writeFailureReport(path string, pages []failurePage, end
 		return writeText(app.Stderr, "No report was written, because no thread stopped at a failure.")
 	}
 	cause := end.GetError()[:max(len(end.GetError())-int(end.GetOtherFailuresSize()), 0)]
-	return app.writePage(path, selectFailurePage(pages, cause).content)
+	index := selectFailurePage(pages, cause)
+	if err := app.writePage(path, pages[index].content); err != nil || index < failurePageLimit-1 {
+		return err
+	}
+	return writeText(app.Stderr, failurePageLimitWarning)
 }
 
 // recordFailures handles stops until ctx ends or the limit is reached, and returns their pages in order.
@@ -89,11 +98,15 @@ func (app *application) recordFailures(ctx context.Context, session *debugger.Se
 			return pages
 		}
 		if hit := stop.GetPrimaryHit(); hit.GetReason() == pb.HitReason_HIT_REASON_FAILURE {
+			var warnings []string
+			if len(pages) == failurePageLimit-1 {
+				warnings = append(warnings, failurePageLimitWarning)
+			}
 			// Rendering fails only if ctx has ended or another user has resumed the build.
 			_ = stop.InspectNewestRevision(ctx, func(revised *debugger.Stop) error {
-				content, err := htmlreport.RenderPage(ctx, revised, failures)
+				content, err := htmlreport.RenderPage(ctx, revised, failures, warnings...)
 				if err == nil {
-					pages = append(pages, failurePage{failure: revised.GetPrimaryHit().GetText(), content: content})
+					pages = append(pages, failurePage{threadID: revised.GetPrimaryHit().GetThread(), content: content})
 				}
 				return err
 			})
@@ -116,13 +129,15 @@ func (app *application) recordFailures(ctx context.Context, session *debugger.Se
 	return pages
 }
 
-// selectFailurePage returns the first page whose failure is part of buildError: the root cause,
-// which the failures of its joiners quote. Without such a page it returns the last.
-func selectFailurePage(pages []failurePage, buildError string) failurePage {
-	for _, page := range pages {
-		if message, _, _ := strings.Cut(page.failure, "\n"); strings.Contains(buildError, message) {
-			return page
+// selectFailurePage returns the index of the first page that shows the last attempt of a thread which
+// buildError names: the root cause, which the failures of its joiners quote. Without such a page it
+// returns the last index. Messages cannot identify the page, because threads often fail with equal ones.
+func selectFailurePage(pages []failurePage, buildError string) int {
+	for index, page := range pages {
+		wasRetried := slices.ContainsFunc(pages[index+1:], func(later failurePage) bool { return later.threadID == page.threadID })
+		if !wasRetried && strings.Contains(buildError, fmt.Sprintf("thread %d (", page.threadID)) {
+			return index
 		}
 	}
-	return pages[len(pages)-1]
+	return len(pages) - 1
 }

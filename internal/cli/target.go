@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/limits"
 	"allstop/internal/localcluster"
 	"allstop/internal/pb"
 )
@@ -31,7 +32,7 @@ func (f *submissionFlags) registerFlags(command *cobra.Command) {
 	flags.StringArrayVar(&f.params, "param", nil, "`KEY=VALUE` for get_param; repeatable")
 	flags.StringVar(&f.workspace, "workspace", "", "workspace `DIR` (default the directory of FILE)")
 	flags.IntVar(&f.nodeCount, "nodes", defaultNodeCount, "size `N` of the temporary cluster, at least 3")
-	flags.Uint32Var(&f.maxNodeCount, "max-nodes", 0, "spread threads over at most `N` nodes (default 300)")
+	flags.Uint32Var(&f.maxNodeCount, "max-nodes", limits.DefaultNodeCount, "spread threads over at most `N` nodes")
 	command.ValidArgsFunction = cobra.FixedCompletions([]string{"star"}, cobra.ShellCompDirectiveFilterFileExt)
 }
 
@@ -41,6 +42,9 @@ func (f *submissionFlags) prepareBuild(ctx context.Context, file string) (client
 	submission := client.Submission{File: file, Workspace: f.workspace, Params: params, Options: &pb.BuildOptions{MaxNodes: f.maxNodeCount}}
 	if err := cmp.Or(err, validateNodeCount(f.nodeCount)); err != nil {
 		return submission, nil, err
+	}
+	if f.maxNodeCount == 0 {
+		return submission, nil, newUsageError("--max-nodes is 0, expected at least 1")
 	}
 	build, err := client.PrepareBuild(ctx, submission)
 	return submission, build, err

@@ -54,7 +54,8 @@ type page struct {
 // RenderPage returns the page for stop. It fetches variables and messages from the build, which must
 // still be stopped; where that fails, the page shows the error in their place. It fails if the
 // revision was replaced meanwhile. earlierFailures are those of the build's previous stops, if known.
-func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Failure) ([]byte, error) {
+// The page shows warnings at its top.
+func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Failure, warnings ...string) ([]byte, error) {
 	style, err := assets.ReadFile("page.css")
 	if err != nil {
 		return nil, err
@@ -74,7 +75,7 @@ func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Fail
 		Style: template.CSS(style), Script: template.JS(script),
 		Build: client.FormatBuildID(snapshot.Build), MainFile: stop.GetProgram().MainFile, Cause: stop.DescribeStop(),
 		Epoch: snapshot.Epoch, Revision: snapshot.Revision,
-		Hazards:     strings.FieldsFunc(stop.DescribeHazards(), func(r rune) bool { return r == '\n' }),
+		Hazards:     append(strings.FieldsFunc(stop.DescribeHazards(), func(r rune) bool { return r == '\n' }), warnings...),
 		ThreadCount: len(threads), Statuses: countStatuses(threads),
 		Focus: focus, EarlierFailures: newFailureList(earlierFailures),
 		Icicle:    newIcicle(groups),

@@ -92,13 +92,13 @@ func configureCluster(options Options, ports *portReservation) (*cluster, error)
 	case nodeCount < minimumNodeCount:
 		return nil, fmt.Errorf("node count is %d, expected at least %d", nodeCount, minimumNodeCount)
 	case nodeCount < len(c.NodePorts):
-		return nil, fmt.Errorf("node count is %d, but the cluster in %s has %d nodes and cannot shrink",
-			nodeCount, c.directory, len(c.NodePorts))
+		return nil, fmt.Errorf("%w: node count is %d, but the cluster in %s has %d nodes and cannot shrink",
+			ErrConflict, nodeCount, c.directory, len(c.NodePorts))
 	case !slices.Contains([]int{1, 3, 5}, controllerCount):
 		return nil, fmt.Errorf("controller count is %d, expected 1, 3 or 5", controllerCount)
 	case len(c.ControllerPorts) > 0 && controllerCount != len(c.ControllerPorts):
-		return nil, fmt.Errorf("controller count is %d, but the cluster in %s has %d, which cannot change",
-			controllerCount, c.directory, len(c.ControllerPorts))
+		return nil, fmt.Errorf("%w: controller count is %d, but the cluster in %s has %d, which cannot change",
+			ErrConflict, controllerCount, c.directory, len(c.ControllerPorts))
 	case options.Slots < 0:
 		return nil, fmt.Errorf("slot count is %d, expected at least 1", options.Slots)
 	}

@@ -11,7 +11,14 @@
 // StartCluster and StopCluster hold a lock on the directory, so concurrent calls run one after another.
 package localcluster
 
-import "allstop/internal/identity"
+import (
+	"errors"
+
+	"allstop/internal/identity"
+)
+
+// ErrConflict marks Options that an existing cluster cannot adopt.
+var ErrConflict = errors.New("conflicting options")
 
 // Options configures StartCluster. A zero count or an empty string keeps the value of an existing cluster,
 // and selects the default for a new one.

@@ -111,6 +111,7 @@ func TestOperatorSetsUpAndAdministersAPool(t *testing.T) {
 		pool.startDaemon("controller", "c1", "--listen", newAddress, "--controllers", "c0="+address+",c1="+newAddress)
 		require.Regexp(t, `c1 +\S+ +follower`, pool.runAs("operator", "controllers", "add", "c1", newAddress).RequireSuccess(t))
 		require.NotContains(t, pool.runAs("operator", "controllers", "remove", "c1").RequireSuccess(t), "c1")
+		requireFailure(t, pool.runAs("operator", "controllers", "remove", "c9"), 2, `controller "c9" not found`)
 	})
 
 	t.Run("renew and revoke", func(t *testing.T) {

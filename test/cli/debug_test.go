@@ -7,10 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/creack/pty"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
@@ -60,6 +62,23 @@ func TestDebuggerScripts(t *testing.T) {
 		requireInOrder(t, result.RequireSuccess(t), "1: value = 3", "total is 20", "succeeded]", "Starting build", "1: value = 3", "Killing build")
 	})
 
+	t.Run("an ignore count applies once, from the command that sets it", func(t *testing.T) {
+		for name, script := range map[string][]string{
+			"repeated":         {"ignore 1 1", "run", "ignore 1 1", "c"},
+			"repeated early":   {"ignore 1 2", "tbreak 3", "run", "ignore 1 2", "c"},
+			"later condition":  {"ignore 1 2", "run", "condition 1 True", "c"},
+			"later reenabling": {"ignore 1 2", "run", "disable 1", "enable 1", "c"},
+		} {
+			result := runScript(t, cluster.NewCommand("debug", program), slices.Concat([]string{"break 2"}, script, []string{"p value"})...)
+			assert.Contains(t, result.RequireSuccess(t), "$1 = 3\n", name)
+		}
+	})
+
+	t.Run("byte order mark and CRLF", func(t *testing.T) {
+		result := runScript(t, cluster.NewCommand("debug", program), "\ufeffbreak double\r", "run\r", "p value\r")
+		requireInOrder(t, result.RequireSuccess(t), "Breakpoint 1 at", "$1 = 0\n")
+	})
+
 	t.Run("step into a spawned thread", func(t *testing.T) {
 		result := runScript(t, cluster.NewCommand("debug", program), "start", "step", "next 2", "thread apply 1 2 bt")
 		requireInOrder(t, result.RequireSuccess(t), "Paused on entry", "12\t", "Thread 2 (worker)", "6\t", "7\t", "8\t", "#0  main", "#0  work")
@@ -106,6 +125,7 @@ def main():
 		cluster.Inspect(build)
 		require.Equal(t, 1, runScript(t, cluster.NewCommand("debug", "--attach", build), "kill").ExitCode)
 		requireFailure(t, cluster.Run("inspect", build), 2, "`allstop wait "+build+"` prints its outcome")
+		requireFailure(t, cluster.Run("debug", "--attach", build), 2, "has already ended")
 	})
 }
 

@@ -84,6 +84,29 @@ def main():
 	require.Equal(t, "failed", harness.Decode[dapclient.Build](t, result.Stdout).State)
 	requireInOrder(t, readFile(t, path), "Paused on failure", "division by zero", "second-label", "Earlier failures", "fail: collected")
 	requireInOrder(t, result.Stderr, "division by zero", "1 other thread failed:", "fail: collected")
+
+	program = harness.WriteProgram(t, `
+def check_unit(index):
+    label = "label-%d" % index
+    fail(label if get_param("distinct", False) else "equal")
+
+def main():
+    count = get_param("collected", 0)
+    for index in range(1, count + 1):
+        join_thread(spawn_thread(check_unit, index), check = False)
+    join_thread(spawn_thread(check_unit, count * 10))
+`)
+	for name, param := range map[string]string{"a collected failure has the same message": "distinct=false", "its message is a prefix": "distinct=true"} {
+		t.Run(name, func(t *testing.T) {
+			requireFailure(t, cluster.Run("run", program, "--report-on-failure", path, "--param", "collected=1", "--param", param), 1, "build.star:4")
+			require.True(t, strings.Contains(readFile(t, path), "label-10"), "the page lacks the locals of the thread that ended the build")
+		})
+	}
+	t.Run("the failure is beyond the recorded stops", func(t *testing.T) {
+		const notice = "first 50 stops at failures"
+		requireFailure(t, cluster.Run("run", program, "--report-on-failure", path, "--param", "collected=51"), 1, notice)
+		require.True(t, strings.Contains(readFile(t, path), notice), "the page lacks the notice")
+	})
 }
 
 func TestInterruptRemovesTheTemporaryCluster(t *testing.T) {
@@ -181,4 +204,12 @@ func TestPauseInspectResumeAndKill(t *testing.T) {
 	require.Equal(t, build+": cancelled\n", cluster.Run("kill", build).RequireSuccess(t))
 	requireFailure(t, cluster.Run("wait", build), 1, "cancelled")
 	requireFailure(t, cluster.Run("pause", build), 2, "has ended")
+}
+
+func TestClusterUpRefusesConflictingCounts(t *testing.T) {
+	directory := t.TempDir()
+	t.Cleanup(func() { harness.Run(t, "cluster", "down", "--directory", directory).RequireSuccess(t) })
+	harness.Run(t, "cluster", "up", "--directory", directory, "--nodes", "4", "--controllers", "1").RequireSuccess(t)
+	requireFailure(t, harness.Run(t, "cluster", "up", "--directory", directory, "--nodes", "3"), 2, "cannot shrink")
+	requireFailure(t, harness.Run(t, "cluster", "up", "--directory", directory, "--controllers", "3"), 2, "cannot change")
 }
