@@ -71,6 +71,8 @@ Three observations are not known to be violations:
 - One run of five storms took 18 s instead of 3 s, at a load average of 2,700. It did not recur.
 - `TestAutomaticResume` once found both resumes attributed to the killed coordinator, and then passed 42 times. Either slow calls of `ps`
   delayed the kill beyond the resume, or a record was repeated. The test now calls `ps` earlier, and fails differently for a late kill.
+  With two copies of the package on six cores, `TestLateConfirmation` also failed once, because `pause` and `inspect` together took over 4 s.
+  The tests with 3,000 threads now run before the parallel ones.
 
 ### Review of earlier changes to the checks
 
@@ -81,8 +83,6 @@ Three observations are not known to be violations:
 | `479daa5` allows a failed thread without frames | Justified: one with unknown labels never starts. `Failure` still requires the frames of one that ran. |
 | `TestStorms` has allowed 7 epochs for 5 storms since its first commit | Weaker than the promise, and kept for stalls of the host. A campaign allows 5%. |
 | All changes to `test/faults/checker` | They add rules, follow the workload with exact counts, or rename. None is less strict. |
-  With two copies of the package on six cores, `TestLateConfirmation` also failed once, because `pause` and `inspect` together took over 4 s.
-  The tests with 3,000 threads now run before the parallel ones.
 
 One failure is unexplained. In one run of the traffic test, a node that was paused for 6 s did not become healthy within 3 minutes, and logged
 no warning. The test's parent shell exited during that pause, which may be the cause. The campaigns' 35 other such pauses passed.
@@ -104,13 +104,15 @@ The rows that `test/audit/README.md` lists as not checked were run by script aga
 
 | Finding | Change |
 |---|---|
-| A second `ignore 1 2` in `allstop debug` skips nothing | |
-| After 50 collected failures, the page of `--report-on-failure` presents the 50th as if it had ended the build | |
-| A function in a result is `<function #1>`, not its `repr`; `{1: 2, "1": 3}` gives a JSON object with a duplicate key | |
-| `debug --attach` of an ended build, and `cluster up` with fewer nodes, exit with 3 instead of 2 | |
-| `help UNKNOWN`, `controllers remove UNKNOWN`, `--max-nodes 0`, `inspect timing EXTRA` and `debug --attach --param` succeed | |
-| The filter `state=stoped` and `messages` of an unknown thread report nothing instead of an error | |
-| One undefined name in a logpoint replaces the whole line by an error without a location | |
-| A debugger script with a byte order mark loses its first command | |
-| `allstop_builds` lags behind `ps` | |
-| `docs/cli.md` has backticks for apostrophes and lacks the default of `cluster up --nodes`; the artifact metrics are listed twice | |
+| A second `ignore 1 2` in `allstop debug` skipped nothing; editing or enabling the breakpoint skipped again | The coordinator restarts a pass count exactly when the definition changes. `ignore` now removes the old count first, and a spent count is not sent again. |
+| After 50 collected failures, the page of `--report-on-failure` presented the 50th as if it had ended the build | The page and stderr say so. |
+| That page showed a collected failure whose message was equal to the fatal one's, or a prefix of it (found in the code) | It is selected by thread id. |
+| An ignore file in UTF-16, as PowerShell writes it, was silently without effect, so its files were uploaded | Decoded like the client configuration. A bare CR is no line end, as in Git. |
+| `debug --attach` of an ended build, and `cluster up` with conflicting counts, exited with 3 | Exit code 2 |
+| `help UNKNOWN`, `controllers remove UNKNOWN`, `--max-nodes 0` and `debug --attach --param` succeeded | Usage errors |
+| A debugger script with a byte order mark lost its first command; a prompt followed Ctrl-D | Fixed |
+| A function in a result is `<function #1>`; a controller's gauges lag by up to 1 s | Documented |
+| `docs/cli.md` had backticks for apostrophes and lacked two defaults; the artifact metrics were listed twice | Fixed |
+| `{1: 2, "1": 3}` in a result gives a JSON object with a duplicate key | None |
+| The filter `state=stoped` and `messages` of an unknown thread report nothing instead of an error; `inspect timing EXTRA` succeeds | None |
+| One undefined name in a logpoint replaces the whole line by an error without a location | None |
