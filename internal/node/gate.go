@@ -25,8 +25,9 @@ type gate struct {
 	participant *epoch.Participant
 	phase       phase
 	// phaseDeadline ends phaseCoalescing, and each tick of phaseDraining.
-	phaseDeadline       time.Time
-	remainingDrainTicks int
+	phaseDeadline time.Time
+	// drainTick numbers the present tick from 1.
+	drainTick, lastDrainTick int
 	// broadcast may extend phaseCoalescing.
 	broadcast broadcast
 	// timer fires at timerDeadline, only to make build.unlock call advanceStop.

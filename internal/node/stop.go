@@ -19,10 +19,11 @@ const (
 	minCoalescingWindow = time.Millisecond
 	// broadcastTimeout bounds the extension of the window for the other receivers of a broadcast.
 	broadcastTimeout = 50 * time.Millisecond
-	// The threads that were woken in the window have drainTickCount ticks to get their turn. A stall
-	// of the process counts as one tick, since no thread has run in it.
+	// The threads that were woken in the window have drainTickCount ticks to get their turn. Each hit among them
+	// restarts that count, up to maxDrainTickCount in all. A stall of the process counts as one tick, since no thread has run in it.
 	drainTickInterval = 5 * time.Millisecond
 	drainTickCount    = 10
+	maxDrainTickCount = 24
 	// logCommitTimeout bounds the wait for log lines from before the cut to be committed.
 	logCommitTimeout = 30 * time.Millisecond
 	// reportTimeout is when a node reports what has stopped, and names the rest as unconfirmed.
@@ -69,6 +70,8 @@ func (b *build) addHit(hit *pb.Hit) {
 	case phaseOpen:
 		b.beginCoalescing(coalescingWindow)
 		b.awaitBroadcast(releasedFunction)
+	case phaseDraining:
+		b.gate.lastDrainTick = min(b.gate.drainTick+drainTickCount, maxDrainTickCount)
 	case phaseStepping:
 		b.setPhase(phaseClosed)
 	}
@@ -164,14 +167,14 @@ func (b *build) advanceStop() {
 			return
 		}
 		b.clock.fireAlarms()
-		g.remainingDrainTicks = drainTickCount + 1
+		g.drainTick, g.lastDrainTick = 0, drainTickCount
 		b.setPhase(phaseDraining)
 	}
 	if g.phase == phaseDraining && !now.Before(g.phaseDeadline) {
 		g.phaseDeadline = now.Add(drainTickInterval)
-		g.remainingDrainTicks--
+		g.drainTick++
 	}
-	if g.phase == phaseDraining && (g.freshCount == 0 || g.remainingDrainTicks == 0) {
+	if g.phase == phaseDraining && (g.freshCount == 0 || g.drainTick > g.lastDrainTick) {
 		b.setPhase(phaseClosed)
 	}
 	if g.phase != phaseClosed {
