@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
 
@@ -35,7 +36,7 @@ func (g replicaGroup) computeScore(m *member) uint64 {
 	if uint64(g)>>generationBits == m.nameHash>>generationBits {
 		return math.MaxUint64
 	}
-	return mixBits(uint64(g) ^ mixBits(m.nameHash))
+	return membership.NewCandidate(m.nameHash).ComputeScore(uint64(g))
 }
 
 // resolveGroup replaces groupByDigest. The result does not depend on the health of nodes, so a death

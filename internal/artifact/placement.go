@@ -1,18 +1,14 @@
 package artifact
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
+	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
 
-const (
-	// replicaCount is the number of copies that repair maintains.
-	replicaCount = 3
-	zoneLabel    = "zone"
-)
+// replicaCount is the number of copies that repair maintains.
+const replicaCount = 3
 
 // member is a node as of one poolView.
 type member struct {
@@ -48,10 +44,10 @@ func newPoolView(nodes []*pb.NodeStatus) *poolView {
 		record := node.GetRecord()
 		m := &member{
 			Peer:       record.GetPeer(),
-			zone:       record.GetLabels()[zoneLabel],
+			zone:       record.GetLabels()[membership.ZoneLabel],
 			health:     node.GetHealth(),
 			isDraining: record.GetDraining(),
-			nameHash:   hashName(record.GetPeer().GetName()),
+			nameHash:   membership.HashName(record.GetPeer().GetName()),
 		}
 		view.members = append(view.members, m)
 		view.membersByName[m.GetName()] = m
@@ -66,24 +62,12 @@ func newPoolView(nodes []*pb.NodeStatus) *poolView {
 	return view
 }
 
-func hashName(name string) uint64 {
-	sum := sha256.Sum256([]byte(name))
-	return binary.LittleEndian.Uint64(sum[:])
-}
-
 // computeFingerprint hashes a set of incarnations.
 func computeFingerprint(members ...*member) (fingerprint uint64) {
 	for _, m := range members {
-		fingerprint += mixBits(m.nameHash ^ m.GetIncarnation())
+		fingerprint += membership.MixBits(m.nameHash ^ m.GetIncarnation())
 	}
 	return fingerprint
-}
-
-// mixBits is the SplitMix64 finalizer.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
 }
 
 // isCurrent reports whether m, from an earlier view, is still the node's incarnation and not dead.

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
 
@@ -44,7 +46,7 @@ func TestPlacementIsBalancedStableAndSpansZones(t *testing.T) {
 }
 
 func TestSmallArtifactsOfOneProducerShareGroup(t *testing.T) {
-	groups := groupSequence{nameHash: hashName("node")}
+	groups := groupSequence{nameHash: membership.HashName("node")}
 	first := groups.assignGroup(10)
 	for range generationSize/generationFileCost - 1 {
 		require.Equal(t, first, groups.assignGroup(10))
@@ -63,4 +65,19 @@ func TestPlacementByDigestUsesFewSetsOfNodes(t *testing.T) {
 		require.Contains(t, afterDeath, replicas[1])
 	}
 	require.InDelta(t, digestGenerationCount*len(view.members), len(placements), 5)
+}
+
+// References and pin records hold replica groups, so a new release must compute the same placements.
+func TestPlacementOfStoredArtifactsIsConstant(t *testing.T) {
+	view := newTwoZoneView(30)
+	listNames := func(name digest, group replicaGroup) (names []string) {
+		for _, m := range view.selectReplicas(name, group, (*member).acceptsReplicas) {
+			names = append(names, m.GetName())
+		}
+		return names
+	}
+	group := newReplicaGroup(view.membersByName["node-7"].nameHash, 3)
+	assert.Equal(t, replicaGroup(0xf050219a87d30003), group)
+	assert.Equal(t, []string{"node-7", "node-2", "node-9"}, listNames(digest{}, group))
+	assert.Equal(t, []string{"node-17", "node-14", "node-23"}, listNames(computeID([]byte("content")).digest, groupByDigest))
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -53,7 +54,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 		return nil, fmt.Errorf("open artifact store %s: %w", config.Directory, err)
 	}
 	s := &Service{name: config.Self.GetName(), store: opened}
-	s.groups.nameHash = hashName(s.name)
+	s.groups.nameHash = membership.HashName(s.name)
 	s.remote = NewRemote(config.Dialer, config.Pool)
 	s.remote.local = s
 	s.repairer = &repairer{service: s}

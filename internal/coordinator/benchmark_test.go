@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -37,7 +38,7 @@ func newEncodingPool(nodeCount int) *encodingPool {
 	pool := &encodingPool{nodes: newTestPool(nodeCount, nodeCount).nodes}
 	for index, node := range pool.nodes {
 		node.Record.Peer.Address, node.Record.Peer.Incarnation = fmt.Sprintf("10.0.%d.%d:7420", index/256, index%256), rand.Uint64()
-		node.Record.Labels = map[string]string{"os": "linux", zoneLabel: fmt.Sprint(index % 3)}
+		node.Record.Labels = map[string]string{"os": "linux", membership.ZoneLabel: fmt.Sprint(index % 3)}
 	}
 	return pool
 }

@@ -2,21 +2,17 @@ package coordinator
 
 import (
 	"cmp"
-	"hash/fnv"
 	"slices"
 	"strings"
 	"sync"
 	"unique"
 
+	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
 
-const (
-	backupCount = 2
-	// zoneLabel names a node's failure domain.
-	zoneLabel = "zone"
-)
+const backupCount = 2
 
 // nodeIndex is the pool at one moment.
 type nodeIndex struct {
@@ -32,12 +28,9 @@ type nodeIndex struct {
 
 // backupKey is what ranks a node as a backup.
 type backupKey struct {
-	nameHash uint64
-	zone     unique.Handle[string]
-}
-
-func newBackupKey(node *pb.NodeStatus) backupKey {
-	return backupKey{hashName(node.Record.Peer.Name), unique.Make(node.Record.Labels[zoneLabel])}
+	candidate membership.Candidate
+	stability uint64
+	zone      unique.Handle[string]
 }
 
 func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
@@ -58,11 +51,16 @@ func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 	})
 	index.listBackupKeys = sync.OnceValue(func() (keys []backupKey) {
 		for _, node := range index.usable {
-			keys = append(keys, newBackupKey(node))
+			candidate := membership.NewCandidate(membership.HashName(node.Record.Peer.Name))
+			keys = append(keys, backupKey{candidate, index.getStability(node), getZone(node)})
 		}
 		return keys
 	})
 	return index
+}
+
+func getZone(node *pb.NodeStatus) unique.Handle[string] {
+	return unique.Make(node.Record.Labels[membership.ZoneLabel])
 }
 
 func isUsable(node *pb.NodeStatus) bool {
@@ -71,7 +69,7 @@ func isUsable(node *pb.NodeStatus) bool {
 
 // getStability returns 0 for a node that is likely to fall silent again, and otherwise 1. Such a node has
 // lost its shards, so by load alone it would be given the next ones, and a build could wait for one
-// recovery after another. A silence that most nodes shared says nothing about any one of them.
+// recovery after another. A silence that most nodes shared is no evidence against any one of them.
 func (n nodeIndex) getStability(node *pb.NodeStatus) uint64 {
 	if node.Instability > 0 && node.Instability > 2*n.getMedianInstability() {
 		return 0
@@ -127,14 +125,13 @@ func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb
 	for len(backups) < backupCount {
 		var best *pb.Peer
 		var bestScore uint64
-		ownerKey := newBackupKey(owner)
+		ownerHash, ownerZone := membership.HashName(owner.Record.Peer.Name), getZone(owner)
 		for index, key := range n.listBackupKeys() {
-			node := n.usable[index]
-			score := n.getStability(node)<<62 | mixHash(ownerKey.nameHash^key.nameHash*31)>>2
-			if key.zone != ownerKey.zone {
+			score := key.stability<<62 | key.candidate.ComputeScore(ownerHash)>>2
+			if key.zone != ownerZone {
 				score |= 1 << 63
 			}
-			if score >= bestScore && node != owner && !slices.ContainsFunc(backups, node.Record.Peer.EqualVT) {
+			if node := n.usable[index]; score >= bestScore && node != owner && !slices.ContainsFunc(backups, node.Record.Peer.EqualVT) {
 				best, bestScore = node.Record.Peer, score
 			}
 		}
@@ -144,17 +141,4 @@ func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb
 		backups = append(backups, best)
 	}
 	return backups
-}
-
-func hashName(name string) uint64 {
-	hasher := fnv.New64a()
-	hasher.Write([]byte(name))
-	return hasher.Sum64()
-}
-
-// mixHash spreads the few bits in which the hashes of similar names differ.
-func mixHash(value uint64) uint64 {
-	const oddConstant = 0x9e3779b97f4a7c15
-	value = (value ^ value>>32) * oddConstant
-	return (value ^ value>>29) * oddConstant
 }

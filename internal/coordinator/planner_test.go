@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
 
@@ -136,7 +137,7 @@ func TestRecentSilenceOfMostNodesIsIgnored(t *testing.T) {
 func TestBackupsPreferOtherZones(t *testing.T) {
 	pool := newTestPool(12, 12)
 	for index, node := range pool.nodes {
-		node.Record.Labels = map[string]string{zoneLabel: fmt.Sprint(index % 2)}
+		node.Record.Labels = map[string]string{membership.ZoneLabel: fmt.Sprint(index % 2)}
 	}
 	pool.placeThreads(nil, 12)
 	for _, record := range pool.shards {
