@@ -119,7 +119,7 @@ func (s *Service) sendFrame(to *pb.Peer, frame *pb.EventLogFrame) {
 	case frame.GetWrite() != nil:
 		s.mesh.SendPaced(to, transport.ProtocolEventLog, frame)
 	default:
-		s.mesh.Send(to, transport.ProtocolEventLog, frame)
+		s.mesh.SendMessage(to, transport.ProtocolEventLog, frame)
 	}
 }
 
@@ -156,7 +156,7 @@ func (s *Service) handleWrite(from *pb.Peer, write *pb.EventLogWrite) {
 	s.backupMutex.Unlock()
 	if acknowledgement != nil {
 		frame := &pb.EventLogFrame{Kind: &pb.EventLogFrame_Acknowledgement{Acknowledgement: acknowledgement}}
-		s.mesh.Send(from, transport.ProtocolEventLog, frame)
+		s.mesh.SendMessage(from, transport.ProtocolEventLog, frame)
 	}
 }
 

@@ -53,7 +53,7 @@ func (s *Service) OpenWriter(config WriterConfig) *Writer {
 	s.writers.Store(w.machine.writerID, w)
 	w.isClosed = s.ctx.Err() != nil
 	for _, backup := range config.Backups {
-		s.mesh.Connect(backup)
+		s.mesh.ConnectPeer(backup)
 	}
 	if w.machine.isReady() && w.onReady != nil {
 		go w.onReady()

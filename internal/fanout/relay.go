@@ -110,7 +110,7 @@ func (b *batcher) endInterval() {
 }
 
 func (b *batcher) flushLocked() {
-	b.link.Send(&b.batch)
+	b.link.SendMessage(&b.batch)
 	b.batch.Answers, b.size = nil, 0
 	if !b.isThrottled {
 		b.isThrottled = true

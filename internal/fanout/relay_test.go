@@ -24,15 +24,15 @@ func TestRelayServesControllersOnly(t *testing.T) {
 	for _, role := range []identity.Role{identity.RoleNode, identity.RoleAdministrator} {
 		link, err := pool.NewDialer(role, "intruder").DialLink(t.Context(), member.Target, transport.LaneRelay)
 		if err == nil {
-			link.Send(batch)
-			_, err = link.Receive()
+			link.SendMessage(batch)
+			_, err = link.ReceiveFrame()
 		}
 		require.Error(t, err)
 	}
 
 	link, err := pool.NewDialer(identity.RoleController, "origin").DialLink(t.Context(), member.Target, transport.LaneRelay)
 	require.NoError(t, err)
-	link.Send(batch)
+	link.SendMessage(batch)
 	require.Equal(t, "origin", (<-forwarded).GetRelayedDirective().Origin)
 	relay.ForwardAnswer("node-1", &pb.NodeFrame{RelayTarget: "other"})
 	relay.ForwardAnswer("node-0", &pb.NodeFrame{RelayTarget: "origin"})

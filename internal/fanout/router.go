@@ -99,7 +99,7 @@ func (r *Router) SendDirectives(directives []epoch.NodeDirective) {
 	// The batches go first, because their path is longer.
 	for index, share := range shares {
 		if len(share) > 0 {
-			relays[index].Send(&pb.DirectiveBatch{Build: r.build, Term: r.term, Directives: share})
+			relays[index].SendMessage(&pb.DirectiveBatch{Build: r.build, Term: r.term, Directives: share})
 		}
 	}
 	for _, outgoing := range direct {

@@ -38,7 +38,7 @@ var (
 
 type senderFunc func(transport.Message)
 
-func (f senderFunc) Send(message transport.Message) { f(message) }
+func (f senderFunc) SendMessage(message transport.Message) { f(message) }
 
 // newRouterHarness has sent the first directives.
 func newRouterHarness(ctx context.Context, minNodeCount int) *routerHarness {

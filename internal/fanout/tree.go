@@ -52,7 +52,7 @@ type TreeConfig struct {
 
 // sender is the sending half of a transport.Link.
 type sender interface {
-	Send(message transport.Message)
+	SendMessage(message transport.Message)
 }
 
 // Tree is the coordinators' end of the relay links of one controller. It has no relay unless Run runs.
@@ -125,7 +125,7 @@ func (t *Tree) runLink(ctx context.Context, peer transport.Target) error {
 }
 
 func receiveBatch(link *transport.Link, batch interface{ UnmarshalVT(data []byte) error }) error {
-	data, err := link.Receive()
+	data, err := link.ReceiveFrame()
 	if err != nil {
 		return err
 	}

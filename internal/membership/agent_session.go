@@ -40,11 +40,11 @@ func (s *Session) Send(frame *pb.NodeFrame) {
 	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report, *pb.NodeFrame_AppliedSequence:
 		link = s.control
 	}
-	link.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}})
+	link.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}})
 }
 
 func (s *Session) sendSubscription(subscription *pb.ViewSubscription) {
-	s.control.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Subscription{Subscription: subscription}})
+	s.control.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Subscription{Subscription: subscription}})
 }
 
 // handleTick sends the heartbeats that are due, and closes the session if a link is silent.
@@ -56,10 +56,10 @@ func (s *Session) handleTick(elapsed time.Duration, heartbeat *pb.NodeSessionFra
 	if bulk == nil {
 		return
 	}
-	s.control.Send(heartbeat)
+	s.control.SendMessage(heartbeat)
 	if s.sinceBulkHeartbeat += elapsed; s.sinceBulkHeartbeat >= bulkHeartbeatInterval {
 		s.sinceBulkHeartbeat = 0
-		bulk.Send(heartbeat)
+		bulk.SendMessage(heartbeat)
 	}
 	if s.bulkSilence.advanceTime(elapsed) >= bulkSilenceTimeout {
 		s.cancel(fmt.Errorf("bulk link silent for %v", bulkSilenceTimeout))
@@ -89,7 +89,7 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	defer a.removeSession(session)
 
 	hello := &pb.SessionHello{Session: rand.Uint64(), Record: a.config.Self}
-	control.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: hello}})
+	control.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: hello}})
 	firstFrame, err := receiveFirstFrame[pb.ControllerSessionFrame](control)
 	if err != nil {
 		return fmt.Errorf("wait for the first heartbeat: %w", err)
@@ -101,9 +101,9 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	}
 	a.mu.Lock() // No heartbeat may precede the hello.
 	session.bulk.Store(bulk)
-	bulk.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: &pb.SessionHello{Session: hello.Session}}})
+	bulk.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: &pb.SessionHello{Session: hello.Session}}})
 	a.mu.Unlock()
-	control.Send(a.buildHeartbeat())
+	control.SendMessage(a.buildHeartbeat())
 
 	handle := func(frame *pb.ControllerSessionFrame) { a.handleSessionFrame(session, frame) }
 	handle(firstFrame)

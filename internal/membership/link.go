@@ -82,7 +82,7 @@ type framePointer[Frame any] interface {
 
 // receiveFrame returns the next frame of link. The frame shares no memory with the link.
 func receiveFrame[Frame any, Pointer framePointer[Frame]](link *transport.Link) (*Frame, error) {
-	data, err := link.Receive()
+	data, err := link.ReceiveFrame()
 	if err != nil {
 		return nil, err
 	}

@@ -147,7 +147,7 @@ func (r *Registry) updateReadiness(ready bool) (resetNodes []string) {
 			r.invalidateLocked()
 		}
 		if session := entry.session; session != nil && session.bulk != nil {
-			session.control.Send(r.buildHeartbeatLocked())
+			session.control.SendMessage(r.buildHeartbeatLocked())
 		}
 	}
 	return resetNodes
@@ -221,7 +221,7 @@ func (r *Registry) SendFrame(node string, frame *pb.ControllerFrame) {
 	}
 	r.mu.RUnlock()
 	if link != nil {
-		link.Send(&pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}})
+		link.SendMessage(&pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}})
 	}
 }
 

@@ -129,7 +129,7 @@ func (r *Registry) addSession(session *nodeSession, record *pb.NodeRecord) *node
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	session.acceptsBulkLink = true
-	session.control.Send(r.buildHeartbeatLocked())
+	session.control.SendMessage(r.buildHeartbeatLocked())
 	return entry
 }
 
@@ -185,7 +185,7 @@ func (r *Registry) handleSessionFrame(name string, session *nodeSession, frame *
 		}
 		// An answer carries TCP's acknowledgement, and the answers are spread over time as the nodes'
 		// heartbeats are. A burst to all nodes would delay any stop that met it.
-		session.control.Send(r.buildHeartbeatLocked())
+		session.control.SendMessage(r.buildHeartbeatLocked())
 	case *pb.NodeSessionFrame_Subscription:
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -220,7 +220,7 @@ func (r *Registry) tickSessions(elapsed time.Duration) {
 		if session.sinceBulkHeartbeat += elapsed; session.sinceBulkHeartbeat >= bulkHeartbeatInterval {
 			session.sinceBulkHeartbeat = 0
 			// An empty frame, because a delayed heartbeat would carry stale readiness.
-			session.bulk.Send(&pb.ControllerSessionFrame{})
+			session.bulk.SendMessage(&pb.ControllerSessionFrame{})
 		}
 		if session.bulkSilence.advanceTime(elapsed) >= bulkSilenceTimeout {
 			session.close()

@@ -90,7 +90,7 @@ func broadcastView(links []*transport.Link, view *pb.PoolView) {
 		panic(err) // The generated encoder has no failure path for this message.
 	}
 	for _, link := range links {
-		link.Send(encodedFrame(data))
+		link.SendMessage(encodedFrame(data))
 	}
 }
 

@@ -212,8 +212,8 @@ func TestNodeCannotRegisterUnderAnotherName(t *testing.T) {
 	controller := startController(t, pool, "controller-0")
 	link, err := pool.NewDialer(identity.RoleNode, "node-1").DialLink(t.Context(), controller.member.Target, transport.LaneControl)
 	require.NoError(t, err)
-	link.Send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: &pb.SessionHello{Record: buildRecord("node-0", 2)}}})
-	_, err = link.Receive()
+	link.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: &pb.SessionHello{Record: buildRecord("node-0", 2)}}})
+	_, err = link.ReceiveFrame()
 	require.Error(t, err)
 	require.Empty(t, controller.ListUnregistered())
 

@@ -37,7 +37,7 @@ func runVariants(b *testing.B, run func(*testing.B, dialEcho)) {
 func receiveLines(link *transport.Link, handle func(*pb.LogLine)) {
 	for {
 		line := &pb.LogLine{}
-		if frame, err := link.Receive(); err != nil || line.UnmarshalVT(frame) != nil {
+		if frame, err := link.ReceiveFrame(); err != nil || line.UnmarshalVT(frame) != nil {
 			return
 		}
 		handle(line)
@@ -47,19 +47,19 @@ func receiveLines(link *transport.Link, handle func(*pb.LogLine)) {
 func startLinkEcho(b *testing.B) dialEcho {
 	pool := transporttest.NewPool(b)
 	controller := startController(pool, func(link *transport.Link) {
-		receiveLines(link, func(line *pb.LogLine) { link.Send(line) })
+		receiveLines(link, func(line *pb.LogLine) { link.SendMessage(line) })
 	})
 	dialer := pool.NewDialer(identity.RoleNode, "node-1")
 	return func(onEcho func()) func(*pb.LogLine) {
 		link, err := dialer.DialLink(b.Context(), controller.Target, transport.LaneControl)
 		require.NoError(b, err)
 		go receiveLines(link, func(*pb.LogLine) { onEcho() })
-		return func(line *pb.LogLine) { link.Send(line) }
+		return func(line *pb.LogLine) { link.SendMessage(line) }
 	}
 }
 
 // startDirectWriteEcho writes each frame in the sender's goroutine. It may block, so it is a lower
-// bound on the cost of a Send that writes directly and never blocks.
+// bound on the cost of a SendMessage that writes directly and never blocks.
 func startDirectWriteEcho(b *testing.B) dialEcho {
 	writeLine := func(stream io.Writer, line *pb.LogLine) {
 		frame, _ := transport.AppendMessage(binary.BigEndian.AppendUint32(nil, uint32(line.SizeVT())), line)
@@ -197,7 +197,7 @@ func BenchmarkIdleLink(b *testing.B) {
 	})
 }
 
-// BenchmarkConnectFullMesh has each of 60 nodes call Connect for all others at once.
+// BenchmarkConnectFullMesh has each of 60 nodes call ConnectPeer for all others at once.
 func BenchmarkConnectFullMesh(b *testing.B) {
 	const nodeCount = 60
 	pool := transporttest.NewPool(b)
@@ -215,7 +215,7 @@ func BenchmarkConnectFullMesh(b *testing.B) {
 				}
 			}
 		}
-		forEachPair(func(from, to *meshNode) { from.mesh.Connect(to.Peer) })
+		forEachPair(func(from, to *meshNode) { from.mesh.ConnectPeer(to.Peer) })
 		forEachPair(func(from, to *meshNode) {
 			for from.getRoute(to).LinkCount == 0 {
 				time.Sleep(time.Millisecond)

@@ -70,7 +70,7 @@ type deferral struct {
 	pacedSequence uint64
 }
 
-// SendPaced is Send for a frame that the node answers at once. While an earlier such frame is
+// SendPaced is SendMessage for a frame that the node answers at once. While an earlier such frame is
 // unanswered, it waits for that answer together with all that follow: a group commit across callers.
 // A congested node commits at fixed intervals instead.
 func (m *Mesh) SendPaced(to *pb.Peer, protocol Protocol, message Message) {

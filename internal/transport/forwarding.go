@@ -52,7 +52,7 @@ func (m *Mesh) isCongested() bool {
 	return m.grid.Load() != nil && m.congestion.recordPackets(time.Since(m.startTime), 0)
 }
 
-// SendUnordered is Send for frames that may overtake each other. A small one goes through the grid
+// SendUnordered is SendMessage for frames that may overtake each other. A small one goes through the grid
 // if the node is congested, or has no link to its destination.
 func (m *Mesh) SendUnordered(to *pb.Peer, protocol Protocol, message Message) {
 	m.sendUnordered(to, protocol, message, urgencyPrompt)
@@ -87,7 +87,7 @@ func (m *Mesh) sendUnordered(to *pb.Peer, protocol Protocol, message Message, ur
 	}
 	m.sendWithUrgency(corner, protocolToCorner, newForwardedFrame(to, protocol, message, urgency), urgency)
 	if !isCongested && urgency == urgencyPrompt && r.recordForwardedFrame(now) {
-		m.Connect(to)
+		m.ConnectPeer(to)
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 
 // Link carries frames in both directions, in order, until it is closed.
 //
-// An idle link has no buffer, timer or goroutine of its own. Send starts a goroutine that writes
+// An idle link has no buffer, timer or goroutine of its own. SendMessage starts a goroutine that writes
 // until the backlog is empty, so frames sent during a write share the next system call, and a
 // broadcast uses all cores. journal/link-transport.md compares the alternatives.
 type Link struct {
@@ -41,9 +41,9 @@ func (l *Link) GetPeer() identity.Identity {
 	return l.connection.peer
 }
 
-// Send encodes message and queues it as one frame. It never blocks, and does nothing on a closed
+// SendMessage encodes message and queues it as one frame. It never blocks, and does nothing on a closed
 // link. It closes the link if message exceeds MaxFrameSize or the backlog overflows.
-func (l *Link) Send(message Message) {
+func (l *Link) SendMessage(message Message) {
 	l.queueFrame(nil, message)
 	l.flushFrames()
 }
@@ -116,9 +116,9 @@ func (l *Link) writeBacklog() {
 	}
 }
 
-// Receive returns the next frame, which is valid until the next call. Only one goroutine may call
+// ReceiveFrame returns the next frame, which is valid until the next call. Only one goroutine may call
 // it. An error closes the link, and names the first cause of its closing.
-func (l *Link) Receive() ([]byte, error) {
+func (l *Link) ReceiveFrame() ([]byte, error) {
 	frame, err := l.decoder.readFrame()
 	if err == nil {
 		return frame, nil
@@ -129,7 +129,7 @@ func (l *Link) Receive() ([]byte, error) {
 	return nil, l.closeCause
 }
 
-// Close interrupts Receive and returns at once. Frames that were sent before are still written,
+// Close interrupts ReceiveFrame and returns at once. Frames that were sent before are still written,
 // for up to one second.
 func (l *Link) Close() {
 	l.mutex.Lock()

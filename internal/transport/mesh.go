@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// The dials of Connect must leave CPU for real traffic. At most maxEarlyDialCount are in progress,
+	// The dials of ConnectPeer must leave CPU for real traffic. At most maxEarlyDialCount are in progress,
 	// or have started within earlyDialInterval.
 	maxEarlyDialCount = 2
 	earlyDialInterval = 50 * time.Millisecond
-	// earlyDialDelay is the time that Connect gives a node with a lower name to dial first.
+	// earlyDialDelay is the time that ConnectPeer gives a node with a lower name to dial first.
 	earlyDialDelay = time.Second
 )
 
@@ -78,9 +78,9 @@ func (m *Mesh) Handle(protocol Protocol, handle func(from *pb.Peer, frame []byte
 	m.handlers[protocol] = handle
 }
 
-// Send encodes message and queues it for the node with the name of to, whatever its incarnation.
+// SendMessage encodes message and queues it for the node with the name of to, whatever its incarnation.
 // It never blocks and never calls a handler. to must not be this node, nor be changed later.
-func (m *Mesh) Send(to *pb.Peer, protocol Protocol, message Message) {
+func (m *Mesh) SendMessage(to *pb.Peer, protocol Protocol, message Message) {
 	m.sendWithUrgency(to, protocol, message, urgencyPrompt)
 }
 
@@ -94,8 +94,8 @@ func (m *Mesh) sendThroughRelay(relay, to *pb.Peer, protocol Protocol, message M
 	m.getRoute(relay.Name).sendDirect(relay, meshFrame{hop: hopToRelay, protocol: protocol, remote: to}, message)
 }
 
-// Connect dials to in the background, unless there is a link already. It never blocks.
-func (m *Mesh) Connect(to *pb.Peer) {
+// ConnectPeer dials to in the background, unless there is a link already. It never blocks.
+func (m *Mesh) ConnectPeer(to *pb.Peer) {
 	r := m.getRoute(to.Name)
 	if !r.beginEarlyDial(to) {
 		return
@@ -159,9 +159,9 @@ func (m *Mesh) dialPeer(to *pb.Peer) (*Link, *pb.Peer, error) {
 func (m *Mesh) exchangePeers(link *Link) (*pb.Peer, error) {
 	timeout := time.AfterFunc(handshakeTimeout, link.Close)
 	defer timeout.Stop()
-	link.Send(m.self)
+	link.SendMessage(m.self)
 	peer := &pb.Peer{}
-	frame, err := link.Receive()
+	frame, err := link.ReceiveFrame()
 	if err == nil {
 		err = peer.UnmarshalVT(frame)
 	}
@@ -178,7 +178,7 @@ func (m *Mesh) exchangePeers(link *Link) (*pb.Peer, error) {
 func (m *Mesh) readLink(r *route, link *Link, peer *pb.Peer) {
 	defer r.removeLink(link)
 	for {
-		encoded, err := link.Receive()
+		encoded, err := link.ReceiveFrame()
 		if err != nil || m.ctx.Err() != nil {
 			return
 		}

@@ -63,7 +63,7 @@ func startMesh(t *testing.T, nodeCount int, fault *pathFault) []*meshNode {
 }
 
 func (n *meshNode) sendPayload(to *meshNode, payload string) {
-	n.mesh.Send(to.Peer, transport.ProtocolEnvelopes, transport.RawMessage(payload))
+	n.mesh.SendMessage(to.Peer, transport.ProtocolEnvelopes, transport.RawMessage(payload))
 }
 
 func (n *meshNode) listPayloads() []string {
@@ -143,7 +143,7 @@ func TestMeshKeepsOrderAcrossSimultaneousDials(t *testing.T) {
 
 func TestMeshSharesOneSilentLinkForBothDirections(t *testing.T) {
 	nodes := startMesh(t, 2, nil)
-	nodes[0].mesh.Connect(nodes[1].Peer)
+	nodes[0].mesh.ConnectPeer(nodes[1].Peer)
 	waitUntil(t, "both ends have a link", func() bool {
 		return nodes[0].getRoute(nodes[1]).LinkCount > 0 && nodes[1].getRoute(nodes[0]).LinkCount > 0
 	})

@@ -85,30 +85,30 @@ func TestLinkDeliversFramesInOrderBeforeClosing(t *testing.T) {
 	require.Equal(t, "node-1", accepted.GetPeer().Name)
 	getFrame := func(index int) []byte { return bytes.Repeat([]byte(strconv.Itoa(index)), index%50*index%700) }
 	for index := range 300 {
-		dialled.Send(transport.RawMessage(getFrame(index)))
+		dialled.SendMessage(transport.RawMessage(getFrame(index)))
 	}
 	dialled.Close()
 	for index := range 300 {
-		frame, err := accepted.Receive()
+		frame, err := accepted.ReceiveFrame()
 		require.NoError(t, err)
 		require.Equal(t, string(getFrame(index)), string(frame))
 	}
-	_, err := accepted.Receive()
+	_, err := accepted.ReceiveFrame()
 	require.ErrorIs(t, err, io.EOF)
-	_, err = dialled.Receive()
+	_, err = dialled.ReceiveFrame()
 	require.ErrorIs(t, err, net.ErrClosed)
 }
 
 func TestLinkEnforcesFrameSizeLimit(t *testing.T) {
 	dialled, accepted := dialLinkPair(t)
 	content := make([]byte, transport.MaxFrameSize+1)
-	dialled.Send(transport.RawMessage(content[1:]))
-	frame, err := accepted.Receive()
+	dialled.SendMessage(transport.RawMessage(content[1:]))
+	frame, err := accepted.ReceiveFrame()
 	require.NoError(t, err)
 	require.Len(t, frame, transport.MaxFrameSize)
 
-	dialled.Send(transport.RawMessage(content))
-	_, err = dialled.Receive()
+	dialled.SendMessage(transport.RawMessage(content))
+	_, err = dialled.ReceiveFrame()
 	require.ErrorContains(t, err, "frame of 83886081 bytes exceeds the limit of 83886080 bytes")
 }
 
@@ -117,9 +117,9 @@ func TestLinkClosesWhenPeerDoesNotRead(t *testing.T) {
 	content := make([]byte, 60<<20)
 	// At most two frames are in the blocked write, and three overflow the backlog.
 	for range 5 {
-		dialled.Send(transport.RawMessage(content))
+		dialled.SendMessage(transport.RawMessage(content))
 	}
-	_, err := dialled.Receive()
+	_, err := dialled.ReceiveFrame()
 	require.ErrorContains(t, err, "backlog of")
 }
 
