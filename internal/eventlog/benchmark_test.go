@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 // These benchmarks run three nodes in this process, over TLS on loopback.
@@ -93,7 +94,7 @@ func BenchmarkGroupCommit(b *testing.B) {
 	w.commitEntries(benchmarkEntry)
 	getFrameCount := countFrames(w.Writer)
 	for b.Loop() {
-		index := w.AppendEntry(rawEntry(benchmarkEntry))
+		index := w.AppendEntry(transport.RawMessage(benchmarkEntry))
 		w.FlushEntries()
 		if index%1000 == 0 {
 			w.waitForCommit(index - 1000)

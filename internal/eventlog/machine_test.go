@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 // writerFixture connects a writer to the backups "a" and "b" over a network that delivers on request.
@@ -32,7 +33,7 @@ func newWriterFixture() *writerFixture {
 }
 
 func (f *writerFixture) appendAndFlush(size int) (deadline time.Duration) {
-	f.appendEntry(f.now, rawEntry(randomContent[:size]))
+	f.appendEntry(f.now, transport.RawMessage(randomContent[:size]))
 	f.flushEntries()
 	return f.advanceTime(f.now)
 }
@@ -68,7 +69,7 @@ func TestFlushesShareFramesWhileWindowIsFull(t *testing.T) {
 
 func TestUnflushedEntryIsSentAfterLazyDelay(t *testing.T) {
 	f := newWriterFixture()
-	f.appendEntry(0, rawEntry("entry"))
+	f.appendEntry(0, transport.RawMessage("entry"))
 	require.Equal(t, lazyDelay, f.advanceTime(0))
 	require.Empty(t, f.sent)
 	f.advanceTime(lazyDelay)

@@ -13,6 +13,7 @@ import (
 
 	"allstop/internal/identity"
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
 )
 
@@ -97,7 +98,7 @@ func (w *testWriter) waitForCommit(index uint64) {
 func (w *testWriter) commitEntries(entries ...[]byte) {
 	var index uint64
 	for _, entry := range entries {
-		index = w.AppendEntry(rawEntry(entry))
+		index = w.AppendEntry(transport.RawMessage(entry))
 		w.FlushEntries()
 	}
 	w.waitForCommit(index)
@@ -132,11 +133,11 @@ func TestRecoveryFencesWriter(t *testing.T) {
 	w := c.openWriter(testID, []byte("state"))
 	<-w.ready
 	w.commitEntries([]byte("flushed"), nil)
-	w.waitForCommit(w.AppendEntry(rawEntry("lazy")))
+	w.waitForCommit(w.AppendEntry(transport.RawMessage("lazy")))
 	require.Zero(t, w.GetBacklogSize())
 	c.requireRecovery(c.first, []byte("state"), []byte("flushed"), nil, []byte("lazy"))
 
-	w.AppendEntry(rawEntry("fenced"))
+	w.AppendEntry(transport.RawMessage("fenced"))
 	w.FlushEntries()
 	require.Never(t, func() bool { return w.getCommitIndex() > 3 }, 300*time.Millisecond, 10*time.Millisecond)
 	c.requireRecovery(c.second, []byte("state"), []byte("flushed"), nil, []byte("lazy"))

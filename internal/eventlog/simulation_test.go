@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 var (
@@ -21,12 +22,6 @@ var (
 )
 
 var testID = ID{Build: 12, Shard: 3, Generation: 2}
-
-type rawEntry []byte
-
-func (e rawEntry) SizeVT() int { return len(e) }
-
-func (e rawEntry) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, e), nil }
 
 // randomContent is the source of all entries and snapshots.
 var randomContent = func() []byte {
@@ -134,7 +129,7 @@ func (s *simulation) drawContent() []byte {
 func (s *simulation) appendEntry() {
 	entry := s.drawContent()
 	s.entries = append(s.entries, entry)
-	s.writer.appendEntry(s.now, rawEntry(entry))
+	s.writer.appendEntry(s.now, transport.RawMessage(entry))
 }
 
 func (s *simulation) createSnapshot() []byte {

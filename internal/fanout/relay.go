@@ -64,7 +64,7 @@ func (r *Relay) serveLink(link *transport.Link) {
 func (r *Relay) forwardDirectives(origin string, link *transport.Link) error {
 	for {
 		batch := &pb.DirectiveBatch{}
-		if err := receiveBatch(link, batch); err != nil {
+		if err := link.ReceiveMessage(batch); err != nil {
 			return err
 		}
 		for node, relayed := range batch.Directives {

@@ -37,7 +37,7 @@ func TestRelayServesControllersOnly(t *testing.T) {
 	relay.ForwardAnswer("node-1", &pb.NodeFrame{RelayTarget: "other"})
 	relay.ForwardAnswer("node-0", &pb.NodeFrame{RelayTarget: "origin"})
 	answers := &pb.AnswerBatch{}
-	require.NoError(t, receiveBatch(link, answers))
+	require.NoError(t, link.ReceiveMessage(answers))
 	require.Equal(t, "node-0", answers.Answers[0].Node)
 }
 

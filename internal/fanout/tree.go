@@ -55,7 +55,7 @@ type sender interface {
 	SendMessage(message transport.Message)
 }
 
-// Tree is the coordinators' end of the relay links of one controller. It has no relay unless Run runs.
+// Tree is the coordinators' end of the relay links of one controller. It has no relay unless MaintainLinks runs.
 type Tree struct {
 	config TreeConfig
 
@@ -71,24 +71,10 @@ func NewTree(config TreeConfig) *Tree {
 
 // MaintainLinks keeps a link to each ready controller until ctx ends.
 func (t *Tree) MaintainLinks(ctx context.Context) {
-	var group sync.WaitGroup
-	defer group.Wait()
-	cancels := map[transport.Target]context.CancelFunc{}
+	var workers transport.PeerWorkers[transport.Target]
+	defer workers.WaitForWorkers()
 	for ctx.Err() == nil {
-		peers := t.config.ListPeers()
-		for peer, cancel := range cancels {
-			if !slices.Contains(peers, peer) {
-				cancel()
-				delete(cancels, peer)
-			}
-		}
-		for _, peer := range peers {
-			if cancels[peer] == nil {
-				peerCtx, cancel := context.WithCancel(ctx)
-				cancels[peer] = cancel
-				group.Go(func() { t.maintainLink(peerCtx, peer) })
-			}
-		}
+		workers.SetPeers(ctx, t.config.ListPeers(), t.maintainLink)
 		wakeup.SleepFor(ctx, peerCheckInterval)
 	}
 }
@@ -115,21 +101,13 @@ func (t *Tree) runLink(ctx context.Context, peer transport.Target) error {
 	defer t.removeLink(peer.Name, link)
 	for {
 		batch := &pb.AnswerBatch{}
-		if err := receiveBatch(link, batch); err != nil {
+		if err := link.ReceiveMessage(batch); err != nil {
 			return err
 		}
 		for _, answer := range batch.Answers {
 			t.config.HandleAnswer(answer.Node, answer.Frame)
 		}
 	}
-}
-
-func receiveBatch(link *transport.Link, batch interface{ UnmarshalVT(data []byte) error }) error {
-	data, err := link.ReceiveFrame()
-	if err != nil {
-		return err
-	}
-	return batch.UnmarshalVT(data)
 }
 
 func (t *Tree) addLink(relay string, link sender) {

@@ -95,22 +95,10 @@ func (a *Agent) MaintainSessions(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { runTicker(ctx, heartbeatInterval, a.tickSessions) })
-	cancelByAddress := map[string]context.CancelFunc{}
+	var workers transport.PeerWorkers[string]
+	defer workers.WaitForWorkers()
 	for {
-		addresses := slices.Concat(a.config.Controllers, a.view.Load().ControllerAddresses)
-		for address, cancel := range cancelByAddress {
-			if !slices.Contains(addresses, address) {
-				cancel()
-				delete(cancelByAddress, address)
-			}
-		}
-		for _, address := range addresses {
-			if cancelByAddress[address] == nil {
-				addressCtx, cancel := context.WithCancel(ctx)
-				cancelByAddress[address] = cancel
-				group.Go(func() { a.keepSession(addressCtx, address) })
-			}
-		}
+		workers.SetPeers(ctx, slices.Concat(a.config.Controllers, a.view.Load().ControllerAddresses), a.keepSession)
 		select {
 		case <-ctx.Done():
 			return

@@ -15,7 +15,6 @@ package membership
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -77,33 +76,21 @@ func runTicker(ctx context.Context, interval time.Duration, tick func(elapsed ti
 // framePointer is the pointer type of a session frame.
 type framePointer[Frame any] interface {
 	*Frame
-	UnmarshalVT(data []byte) error
+	transport.DecodableMessage
 }
 
-// receiveFrame returns the next frame of link. The frame shares no memory with the link.
-func receiveFrame[Frame any, Pointer framePointer[Frame]](link *transport.Link) (*Frame, error) {
-	data, err := link.ReceiveFrame()
-	if err != nil {
-		return nil, err
-	}
-	frame := new(Frame)
-	if err := Pointer(frame).UnmarshalVT(data); err != nil {
-		return nil, fmt.Errorf("decode session frame of %d bytes: %w", len(data), err)
-	}
-	return frame, nil
-}
-
-// receiveFirstFrame is receiveFrame, but closes link if no frame arrives within handshakeTimeout.
+// receiveFirstFrame returns the next frame of link, and closes link if none arrives within handshakeTimeout.
 func receiveFirstFrame[Frame any, Pointer framePointer[Frame]](link *transport.Link) (*Frame, error) {
 	defer time.AfterFunc(handshakeTimeout, link.Close).Stop()
-	return receiveFrame[Frame, Pointer](link)
+	frame := new(Frame)
+	return frame, link.ReceiveMessage(Pointer(frame))
 }
 
 // readFrames passes each frame of link to handle, and resets timer, until the link fails.
 func readFrames[Frame any, Pointer framePointer[Frame]](link *transport.Link, timer *silenceTimer, handle func(*Frame)) error {
 	for {
-		frame, err := receiveFrame[Frame, Pointer](link)
-		if err != nil {
+		frame := new(Frame)
+		if err := link.ReceiveMessage(Pointer(frame)); err != nil {
 			return err
 		}
 		timer.handling.Store(true)

@@ -90,17 +90,6 @@ func broadcastView(links []*transport.Link, view *pb.PoolView) {
 		panic(err) // The generated encoder has no failure path for this message.
 	}
 	for _, link := range links {
-		link.SendMessage(encodedFrame(data))
+		link.SendMessage(transport.RawMessage(data))
 	}
-}
-
-// encodedFrame is a transport.Message that is already encoded.
-type encodedFrame []byte
-
-func (f encodedFrame) SizeVT() int {
-	return len(f)
-}
-
-func (f encodedFrame) MarshalToSizedBufferVT(buffer []byte) (int, error) {
-	return copy(buffer[len(buffer)-len(f):], f), nil
 }

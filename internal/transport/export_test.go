@@ -9,9 +9,6 @@ import (
 	"allstop/internal/pb"
 )
 
-// RawMessage lets external tests send arbitrary bytes.
-type RawMessage = rawMessage
-
 // WrapSockets passes every TCP connection of the dialer through wrap.
 func (d *Dialer) WrapSockets(wrap func(address string, socket net.Conn) (net.Conn, error)) {
 	dial := d.dialSocket

@@ -24,12 +24,19 @@ type Message interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-// rawMessage is a Message that is already encoded.
-type rawMessage []byte
+// DecodableMessage is the decoding interface of vtprotobuf. A decoded message shares no memory with its encoding.
+type DecodableMessage interface {
+	UnmarshalVT([]byte) error
+}
 
-func (m rawMessage) SizeVT() int { return len(m) }
+// RawMessage is a Message that is already encoded.
+type RawMessage []byte
 
-func (m rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, m), nil }
+// SizeVT implements Message.
+func (m RawMessage) SizeVT() int { return len(m) }
+
+// MarshalToSizedBufferVT implements Message.
+func (m RawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, m), nil }
 
 // AppendMessage appends the encoding of message to buffer.
 func AppendMessage(buffer []byte, message Message) ([]byte, error) {

@@ -29,7 +29,7 @@ func FuzzFrameDecoder(f *testing.F) {
 				return
 			}
 			require.LessOrEqual(t, len(frame), maxSize)
-			encoded, err = appendFrame(encoded, nil, rawMessage(frame))
+			encoded, err = appendFrame(encoded, nil, RawMessage(frame))
 			require.NoError(t, err)
 		}
 	})

@@ -126,7 +126,7 @@ func (messageCodec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (messageCodec) Unmarshal(data mem.BufferSlice, value any) error {
-	message, isMessage := value.(interface{ UnmarshalVT([]byte) error })
+	message, isMessage := value.(DecodableMessage)
 	if !isMessage {
 		return fmt.Errorf("type %T has no vtprotobuf decoder", value)
 	}

@@ -112,9 +112,9 @@ func newServerTLSConfig(credentials *identity.Credentials) *tls.Config {
 // writeAdmission sends one frame, which is empty for a nil refusal. Its layout is the same in every
 // protocol version.
 func writeAdmission(writer io.Writer, refusal error) error {
-	var reason rawMessage
+	var reason RawMessage
 	if refusal != nil {
-		reason = rawMessage(refusal.Error())
+		reason = RawMessage(refusal.Error())
 	}
 	frame, err := appendFrame(nil, nil, reason[:min(len(reason), maxRefusalSize)])
 	if err == nil {

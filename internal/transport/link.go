@@ -129,6 +129,18 @@ func (l *Link) ReceiveFrame() ([]byte, error) {
 	return nil, l.closeCause
 }
 
+// ReceiveMessage is ReceiveFrame, and decodes the frame into message. A decoding error leaves the link open.
+func (l *Link) ReceiveMessage(message DecodableMessage) error {
+	frame, err := l.ReceiveFrame()
+	if err != nil {
+		return err
+	}
+	if err := message.UnmarshalVT(frame); err != nil {
+		return fmt.Errorf("decode frame of %d bytes: %w", len(frame), err)
+	}
+	return nil
+}
+
 // Close interrupts ReceiveFrame and returns at once. Frames that were sent before are still written,
 // for up to one second.
 func (l *Link) Close() {

@@ -161,10 +161,7 @@ func (m *Mesh) exchangePeers(link *Link) (*pb.Peer, error) {
 	defer timeout.Stop()
 	link.SendMessage(m.self)
 	peer := &pb.Peer{}
-	frame, err := link.ReceiveFrame()
-	if err == nil {
-		err = peer.UnmarshalVT(frame)
-	}
+	err := link.ReceiveMessage(peer)
 	if err == nil && peer.Name != link.GetPeer().Name {
 		err = fmt.Errorf("%s claims the name %q", link.GetPeer(), peer.Name)
 	}
@@ -194,7 +191,7 @@ func (m *Mesh) readLink(r *route, link *Link, peer *pb.Peer) {
 		case hopToRelay:
 			// A relay uses only its direct path, so a frame cannot loop.
 			forwarded := meshFrame{hop: hopFromRelay, protocol: frame.protocol, remote: peer}
-			m.getRoute(frame.remote.Name).sendDirect(frame.remote, forwarded, rawMessage(payload))
+			m.getRoute(frame.remote.Name).sendDirect(frame.remote, forwarded, RawMessage(payload))
 		case hopFromRelay:
 			m.receiveRelayed(peer, frame.remote, frame.protocol, payload)
 		}
@@ -204,7 +201,7 @@ func (m *Mesh) readLink(r *route, link *Link, peer *pb.Peer) {
 func (m *Mesh) receiveRelayed(relay, origin *pb.Peer, protocol Protocol, payload []byte) {
 	switch protocol {
 	case protocolPing:
-		m.sendThroughRelay(relay, origin, protocolPong, rawMessage(nil))
+		m.sendThroughRelay(relay, origin, protocolPong, RawMessage(nil))
 		// The origin suspects the direct path, so the opposite direction has probably failed too.
 		m.getRoute(origin.Name).checkDirectPath(origin)
 	case protocolPong:
@@ -247,6 +244,6 @@ func (m *Mesh) probeRelays(to *pb.Peer) {
 	}
 	candidates := slices.Concat(linked, others)
 	for _, relay := range candidates[:min(len(candidates), relayCandidateCount)] {
-		m.sendThroughRelay(relay, to, protocolPing, rawMessage(nil))
+		m.sendThroughRelay(relay, to, protocolPing, RawMessage(nil))
 	}
 }

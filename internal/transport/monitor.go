@@ -83,7 +83,7 @@ func (r *route) startMonitorLocked() {
 	m.timer = time.AfterFunc(tickInterval, func() {
 		switch to, relay := r.advanceMonitor(m); {
 		case relay != nil:
-			r.mesh.sendThroughRelay(relay, to, protocolPing, rawMessage(nil))
+			r.mesh.sendThroughRelay(relay, to, protocolPing, RawMessage(nil))
 		case to != nil:
 			r.mesh.probeRelays(to)
 		}
@@ -113,7 +113,7 @@ func (r *route) advanceMonitor(m *monitor) (to, relay *pb.Peer) {
 		r.links = r.links[1:]
 	}
 	if hasReplacement || m.tick == pingTick && len(r.links) > 0 {
-		r.sendLocked(meshFrame{protocol: protocolPing}, rawMessage(nil), urgencyPrompt)
+		r.sendLocked(meshFrame{protocol: protocolPing}, RawMessage(nil), urgencyPrompt)
 	}
 	if m.relay != nil && m.tick-m.relayTick > relayTimeoutTicks {
 		m.relay, m.probes.nextTick = nil, m.tick

@@ -48,7 +48,7 @@ type route struct {
 
 type queuedFrame struct {
 	frame   meshFrame
-	payload rawMessage
+	payload RawMessage
 }
 
 func newRoute(mesh *Mesh) *route {
@@ -140,7 +140,7 @@ func (r *route) recordArrival(link *Link, frame *meshFrame) {
 	}
 	r.recordEchoLocked(frame.echo)
 	if frame.hop == hopDirect && frame.protocol == protocolPing {
-		r.queueLocked(link, meshFrame{protocol: protocolPong}, rawMessage(nil))
+		r.queueLocked(link, meshFrame{protocol: protocolPong}, RawMessage(nil))
 		link.flushFrames()
 	}
 }

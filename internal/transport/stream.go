@@ -63,7 +63,7 @@ func (s *Stream) SendMessage(message Message, content []byte) (err error) {
 }
 
 // ReceiveMessage decodes the next message.
-func (s *Stream) ReceiveMessage(message interface{ UnmarshalVT([]byte) error }) error {
+func (s *Stream) ReceiveMessage(message DecodableMessage) error {
 	frame, err := s.decoder.readFrame()
 	if err != nil {
 		return err
