@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/limits"
+	"allstop/internal/wakeup"
 )
 
 func newTestGroup(t *testing.T) *Group {
@@ -78,7 +79,7 @@ func TestProgramResolution(t *testing.T) {
 			require.Equal(t, "tool\n", waitForSuccess(t, command))
 		} else {
 			require.ErrorContains(t, err, test.expectedError)
-			require.True(t, isClosed(command.Done()))
+			require.True(t, wakeup.IsClosed(command.Done()))
 		}
 		require.Equal(t, 2, group.runner.GetFreeSlots())
 	}

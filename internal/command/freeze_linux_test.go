@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"allstop/internal/wakeup"
+
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -61,7 +63,7 @@ func TestFreezeAffectsOnlyItsGroup(t *testing.T) {
 
 func TestStartWaitsForThaw(t *testing.T) {
 	group := newTestRunner(t, Config{Slots: 1}).NewGroup("build")
-	require.True(t, isClosed(group.Freeze()), "a group without processes confirms at once")
+	require.True(t, wakeup.IsClosed(group.Freeze()), "a group without processes confirms at once")
 	startInBackground := func(ctx context.Context) (*Command, <-chan error) {
 		command, result := newTestCommand(t, group), make(chan error, 1)
 		go func() { result <- command.Start(ctx, []string{"touch", "started"}, nil) }()
@@ -107,7 +109,7 @@ func TestCommandsProgressUnderFreezeCycles(t *testing.T) {
 
 		random := rand.New(rand.NewPCG(3, 4))
 		deadline := time.Now().Add(testTimeout)
-		for cycle := 0; cycle < 2000 || !isClosed(finished); cycle++ {
+		for cycle := 0; cycle < 2000 || !wakeup.IsClosed(finished); cycle++ {
 			require.True(t, time.Now().Before(deadline), "the commands have not finished")
 			confirmed := group.Freeze()
 			if random.IntN(2) == 0 {

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"time"
 
+	"allstop/internal/wakeup"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -116,19 +118,10 @@ func (t *supervisedTree) freeze(thawed, killed <-chan struct{}, confirm func()) 
 		// Go's timers have a resolution of a millisecond in an idle process.
 		interval := unix.NsecToTimespec(int64(min(max(elapsed/16, minimumPollInterval), maximumPollInterval)))
 		_ = unix.Nanosleep(&interval, nil)
-		isAbandoned := isClosed(thawed) && (!boost.isActive() || elapsed > boostCompletionTimeout)
-		if isAbandoned || isClosed(killed) || len(t.exit) > 0 {
+		isAbandoned := wakeup.IsClosed(thawed) && (!boost.isActive() || elapsed > boostCompletionTimeout)
+		if isAbandoned || wakeup.IsClosed(killed) || len(t.exit) > 0 {
 			return
 		}
-	}
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
 	}
 }
 

@@ -198,14 +198,8 @@ func (r *Registry) HasSession(node string) bool {
 func (r *Registry) IsSessionStarted(node string) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if entry := r.nodes[node]; entry != nil && entry.session != nil {
-		select {
-		case <-entry.session.started:
-			return true
-		default:
-		}
-	}
-	return false
+	entry := r.nodes[node]
+	return entry != nil && entry.session != nil && wakeup.IsClosed(entry.session.started)
 }
 
 // SendFrame encodes frame and queues it on the link for its kind. It never blocks or calls a handler,

@@ -14,6 +14,7 @@ import (
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 var sessionCount = promauto.NewCounter(prometheus.CounterOpts{
@@ -41,18 +42,9 @@ type nodeSession struct {
 	hasFullView bool
 }
 
-func (s *nodeSession) isClosed() bool {
-	select {
-	case <-s.closed:
-		return true
-	default:
-		return false
-	}
-}
-
 // close ends both readers. Registry.mu must be held.
 func (s *nodeSession) close() {
-	if s.isClosed() {
+	if wakeup.IsClosed(s.closed) {
 		return
 	}
 	close(s.closed)
@@ -159,7 +151,7 @@ func (r *Registry) attachBulkLink(name string, id uint64, link *transport.Link) 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	entry := r.nodes[name]
-	if entry == nil || entry.session == nil || entry.session.id != id || !entry.session.acceptsBulkLink || entry.session.isClosed() {
+	if entry == nil || entry.session == nil || entry.session.id != id || !entry.session.acceptsBulkLink || wakeup.IsClosed(entry.session.closed) {
 		return nil
 	}
 	session := entry.session

@@ -1,5 +1,5 @@
-// Package wakeup provides the two events for which background goroutines wait: a signal from another
-// goroutine, and a delay that a context can cancel.
+// Package wakeup provides the events for which background goroutines wait: a signal from another
+// goroutine, a channel that it closes, and a delay that a context can cancel.
 package wakeup
 
 import (
@@ -18,6 +18,16 @@ func (s Signal) NotifyReceiver() {
 	select {
 	case s <- struct{}{}:
 	default:
+	}
+}
+
+// IsClosed reports, without blocking, whether channel is closed. Nothing may send on channel.
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
 	}
 }
 

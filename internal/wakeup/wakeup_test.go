@@ -16,6 +16,13 @@ func TestNotificationsMergeUntilTheyAreReceived(t *testing.T) {
 	require.Len(t, signal, 1)
 }
 
+func TestIsClosedDoesNotBlock(t *testing.T) {
+	channel := make(chan struct{})
+	require.False(t, IsClosed(channel))
+	close(channel)
+	require.True(t, IsClosed(channel))
+}
+
 func TestSleepEndsWithTheContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	require.True(t, SleepFor(ctx, time.Millisecond))
