@@ -8,9 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"allstop/internal/pb"
 )
 
@@ -161,24 +158,6 @@ func (c *Coordinator) endMembers() {
 	})
 }
 
-// waitUntil returns true once isMetLocked does, or false when ctx ends or the coordinator stops.
-func (c *Coordinator) waitUntil(ctx context.Context, isMetLocked func() bool) bool {
-	for {
-		isOver := ctx.Err() != nil || c.done.Err() != nil
-		c.mu.Lock()
-		isMet, changed := isMetLocked(), c.changed
-		c.mu.Unlock()
-		if isMet || isOver {
-			return isMet
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		case <-c.done.Done():
-		}
-	}
-}
-
 // KillBuild cancels the build, and returns once it has ended and its commands are dead.
 func (c *Coordinator) KillBuild(ctx context.Context, user string) (*pb.BuildStatus, error) {
 	c.mu.Lock()
@@ -191,12 +170,4 @@ func (c *Coordinator) KillBuild(ctx context.Context, user string) (*pb.BuildStat
 		return nil, getInterruptionError(ctx)
 	}
 	return c.GetStatus(), nil
-}
-
-// getInterruptionError explains why a call ends early: the caller left, or else the coordinator did.
-func getInterruptionError(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
-		return status.FromContextError(err).Err()
-	}
-	return status.Error(codes.Unavailable, ErrDeposed.Error())
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"allstop/internal/artifact"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -115,13 +114,7 @@ func (c *Coordinator) awaitSavedTail(ctx context.Context) {
 func (c *Coordinator) runLogSaver(ctx context.Context) {
 	ticker := time.NewTicker(logSaveInterval)
 	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-c.logSignal:
-		case <-ctx.Done():
-			return
-		}
+	for waitForRound(ctx, ticker, c.logSignal) {
 		if _, err := c.saveSegment(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("log lines were not saved and will be retried", "build", c.record.Id, "error", err)
 		}
@@ -154,11 +147,7 @@ func (c *Coordinator) saveSegment(ctx context.Context) (int, error) {
 	if count == 0 {
 		return 0, nil
 	}
-	content, err := (&pb.LogSegment{FormatVersion: logFormatVersion, Lines: lines[:count]}).MarshalVT()
-	if err != nil {
-		return 0, err
-	}
-	ref, err := c.artifacts.WriteArtifact(ctx, c.record.Id, content)
+	ref, err := writeMessage(ctx, c.artifacts, c.record.Id, &pb.LogSegment{FormatVersion: logFormatVersion, Lines: lines[:count]})
 	if err != nil {
 		return 0, err
 	}
@@ -189,19 +178,4 @@ func (c *Coordinator) acknowledgeLinesLocked(shardID uint32) {
 		c.sendFrame(c.shards[shardID].Current.GetOwner().GetName(),
 			&pb.ControllerFrame{Kind: &pb.ControllerFrame_LogAcknowledgement{LogAcknowledgement: acknowledgement}})
 	}
-}
-
-func readSegment(ctx context.Context, artifacts *artifact.Remote, build uint64, ref *pb.ArtifactRef) ([]*pb.LogLine, error) {
-	content, err := artifacts.ReadArtifact(ctx, build, ref)
-	if err != nil {
-		return nil, err
-	}
-	segment := &pb.LogSegment{}
-	if err := segment.UnmarshalVT(content); err != nil {
-		return nil, err
-	}
-	if segment.FormatVersion != logFormatVersion {
-		return nil, fmt.Errorf("log segment has format version %d, expected %d", segment.FormatVersion, logFormatVersion)
-	}
-	return segment.Lines, nil
 }

@@ -20,15 +20,12 @@ func storeOutcome(ctx context.Context, artifacts *artifact.Remote, build uint64,
 	if outcome.SizeVT() <= limits.InlineOutcomeSize {
 		return end, nil
 	}
-	content, err := outcome.MarshalVT()
+	ref, err := writeMessage(ctx, artifacts, build, outcome)
 	if err != nil {
 		return nil, err
 	}
 	stored := end.CloneVT()
-	if stored.StoredOutcome, err = artifacts.WriteArtifact(ctx, build, content); err != nil {
-		return nil, err
-	}
-	stored.Result = nil
+	stored.StoredOutcome, stored.Result = ref, nil
 	if keptSize := limits.InlineOutcomeSize / 2; len(end.Error) > keptSize {
 		stored.Error = fmt.Sprintf("%s\n[%d bytes omitted]", strings.ToValidUTF8(end.Error[:keptSize], ""), len(end.Error)-keptSize)
 	}
@@ -40,16 +37,9 @@ func loadOutcome(ctx context.Context, artifacts *artifact.Remote, build uint64, 
 	if stored.StoredOutcome == nil {
 		return stored, nil
 	}
-	content, err := artifacts.ReadArtifact(ctx, build, stored.StoredOutcome)
-	if err != nil {
-		return nil, err
-	}
 	outcome := &pb.StoredOutcome{}
-	if err := outcome.UnmarshalVT(content); err != nil {
+	if err := readMessage(ctx, artifacts, build, stored.StoredOutcome, outcome, "stored outcome", outcomeFormatVersion); err != nil {
 		return nil, err
-	}
-	if outcome.FormatVersion != outcomeFormatVersion {
-		return nil, fmt.Errorf("stored outcome has format version %d, expected %d", outcome.FormatVersion, outcomeFormatVersion)
 	}
 	end := stored.CloneVT()
 	end.Result, end.Error, end.StoredOutcome = outcome.Result, outcome.Error, nil

@@ -45,10 +45,7 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 	ticker := time.NewTicker(placementInterval)
 	defer ticker.Stop()
 	for p.runRound(ctx) == nil {
-		select {
-		case <-c.placementSignal:
-		case <-ticker.C:
-		case <-ctx.Done():
+		if !waitForRound(ctx, ticker, c.placementSignal) {
 			return
 		}
 	}

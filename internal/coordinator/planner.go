@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -270,7 +271,7 @@ func (p *plan) growShards(selector map[string]string, count int) (added, rotatio
 	var usable, others []uint32
 	covered := map[string]bool{}
 	for _, record := range p.shards {
-		if len(record.Selector) != len(selector) || !shard.MatchLabels(record.Selector, selector) {
+		if !maps.Equal(record.Selector, selector) {
 			continue
 		}
 		if owner := record.Current.GetOwner(); isUsable(p.nodes.findStatus(owner)) && !covered[owner.Name] {

@@ -56,13 +56,7 @@ func (c *Coordinator) getTraceContent() ([]*pb.ArtifactRef, *pb.TraceSegment) {
 func (c *Coordinator) runTraceSaver(ctx context.Context) {
 	ticker := time.NewTicker(traceSaveInterval)
 	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-c.traceSignal:
-		case <-ctx.Done():
-			return
-		}
+	for waitForRound(ctx, ticker, c.traceSignal) {
 		if !wakeup.SleepFor(ctx, epochSaveDelay) {
 			return
 		}
@@ -104,10 +98,8 @@ func (c *Coordinator) writeTraceTail(ctx context.Context) (*pb.TraceSegment, *pb
 	if len(tail.Batches) == 0 {
 		return tail, update, nil
 	}
-	content, err := tail.MarshalVT()
-	if err == nil {
-		update.TraceSegment, err = c.artifacts.WriteArtifact(ctx, c.record.Id, content)
-	}
+	var err error
+	update.TraceSegment, err = writeMessage(ctx, c.artifacts, c.record.Id, tail)
 	return tail, update, err
 }
 

@@ -1,11 +1,8 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -17,53 +14,6 @@ import (
 
 // statusInterval is how often a watcher is notified of changed thread counts.
 const statusInterval = 200 * time.Millisecond
-
-// DescribeBuild returns what record alone reports about a build.
-func DescribeBuild(record *pb.BuildRecord) *pb.BuildStatus {
-	return describeBuild(record, record.End)
-}
-
-func describeBuild(record *pb.BuildRecord, end *pb.BuildEnd) *pb.BuildStatus {
-	return &pb.BuildStatus{
-		Build: record.Id, Name: record.Name, Owner: record.Owner, SubmitTimeUnixMs: record.SubmitTimeUnixMs, Coordinator: record.Coordinator,
-		State: cmp.Or(end.GetState(), pb.BuildState_BUILD_STATE_RUNNING), End: end, EndedThreadCount: end.GetThreadCount(),
-	}
-}
-
-// GetStatus returns the present status of the build.
-func (c *Coordinator) GetStatus() *pb.BuildStatus {
-	debugState := c.debug.GetState()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	result := describeBuild(c.record, c.end)
-	result.NodeCount, result.FailedThreadCount = uint32(len(c.members)), uint32(len(c.threads.failures))
-	if c.end != nil {
-		return result
-	}
-	result.LiveThreadCount, result.EndedThreadCount = uint32(len(c.threads.locations)), uint64(len(c.threads.ended))
-	result.Debuggers = debugState.Debuggers
-	result.WaitingReason = cmp.Or(c.waitingReason, debugState.WaitingReason)
-	switch {
-	case debugState.Stopped:
-		result.State, result.Epoch = pb.BuildState_BUILD_STATE_STOPPED, debugState.Epoch
-		result.StoppedBy, result.StopTimeUnixMs = debugState.StoppedBy, debugState.StopTime.UnixMilli()
-	case result.WaitingReason == "" && c.pendingEnd == nil && c.threads.isQuiescent():
-		result.WaitingReason = fmt.Sprintf("no thread can make progress; `allstop pause b-%[1]d` and `allstop inspect b-%[1]d` show why", c.record.Id)
-	}
-	return result
-}
-
-// ListThreads returns the threads last known to be alive, sorted by id.
-func (c *Coordinator) ListThreads() *pb.ThreadList {
-	list := &pb.ThreadList{}
-	c.mu.Lock()
-	for _, entry := range c.threads.shards {
-		list.Threads = slices.AppendSeq(list.Threads, maps.Values(entry.threads))
-	}
-	c.mu.Unlock()
-	slices.SortFunc(list.Threads, func(left, right *pb.ThreadInfo) int { return cmp.Compare(left.Id, right.Id) })
-	return list
-}
 
 // logReader sends one client the lines that it does not have.
 type logReader struct {
@@ -82,14 +32,15 @@ func newLogReader(build uint64, artifacts *artifact.Remote, request *pb.WatchBui
 	return reader
 }
 
-func (r *logReader) catchUp(ctx context.Context, log buildLog) error {
+func (r *logReader) sendNewLines(ctx context.Context, log buildLog) error {
 	for ; r.segmentCount < len(log.segments); r.segmentCount, r.tailCount = r.segmentCount+1, 0 {
 		lines := log.lastSegment
 		if lines == nil || r.segmentCount < len(log.segments)-1 {
-			var err error
-			if lines, err = readSegment(ctx, r.artifacts, r.build, log.segments[r.segmentCount]); err != nil {
+			segment := &pb.LogSegment{}
+			if err := readMessage(ctx, r.artifacts, r.build, log.segments[r.segmentCount], segment, "log segment", logFormatVersion); err != nil {
 				return status.Errorf(codes.DataLoss, "read part %d of the build's log: %v", r.segmentCount+1, err)
 			}
+			lines = segment.Lines
 		}
 		if err := r.sendLines(lines); err != nil {
 			return err
@@ -145,7 +96,7 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 			c.mu.Lock()
 			log := c.log
 			c.mu.Unlock()
-			if err := reader.catchUp(ctx, log); err != nil {
+			if err := reader.sendNewLines(ctx, log); err != nil {
 				return err
 			}
 		}
@@ -171,7 +122,7 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 // WatchEndedBuild serves BuildService.WatchBuild for a build that has ended.
 func WatchEndedBuild(ctx context.Context, record *pb.BuildRecord, artifacts *artifact.Remote, request *pb.WatchBuildRequest, send func(*pb.BuildProgress) error) error {
 	if request.Logs {
-		if err := newLogReader(record.Id, artifacts, request, send).catchUp(ctx, buildLog{segments: record.LogSegments}); err != nil {
+		if err := newLogReader(record.Id, artifacts, request, send).sendNewLines(ctx, buildLog{segments: record.LogSegments}); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+
+	"allstop/internal/artifact"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// storedMessage is a part of a build's log, trace or outcome, which is saved as an artifact.
+type storedMessage interface {
+	transport.Message
+	transport.DecodableMessage
+	GetFormatVersion() uint32
+}
+
+// writeMessage returns once message is synced for build.
+func writeMessage(ctx context.Context, artifacts *artifact.Remote, build uint64, message storedMessage) (*pb.ArtifactRef, error) {
+	content, err := transport.AppendMessage(nil, message)
+	if err != nil {
+		return nil, err
+	}
+	return artifacts.WriteArtifact(ctx, build, content)
+}
+
+// readMessage decodes ref into message, and refuses a format version other than expectedVersion. formatName appears in that error.
+func readMessage(ctx context.Context, artifacts *artifact.Remote, build uint64, ref *pb.ArtifactRef,
+	message storedMessage, formatName string, expectedVersion uint32,
+) error {
+	content, err := artifacts.ReadArtifact(ctx, build, ref)
+	if err != nil {
+		return err
+	}
+	if err := message.UnmarshalVT(content); err != nil {
+		return err
+	}
+	if version := message.GetFormatVersion(); version != expectedVersion {
+		return fmt.Errorf("%s has format version %d, expected %d", formatName, version, expectedVersion)
+	}
+	return nil
+}
