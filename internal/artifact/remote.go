@@ -30,16 +30,17 @@ func NewRemote(dialer *transport.Dialer, pool Pool) *Remote {
 	return &Remote{dialer: dialer, streams: transport.NewStreamPool(dialer), pool: pool}
 }
 
-// WriteArtifact stores content, of up to limits.ReadSize bytes, and syncs it for build.
+// WriteArtifact stores content, of up to limits.ReadSize bytes, and syncs it for build. content must
+// not be changed later: the request for the third copy may outlive the call.
 func (r *Remote) WriteArtifact(ctx context.Context, build uint64, content []byte) (*pb.ArtifactRef, error) {
 	if err := checkSize(int64(len(content)), limits.ReadSize); err != nil {
 		return nil, err
 	}
-	ref := computeID(content).newRef("")
-	if err := r.syncReplicas(ctx, newInlineReplica(ref, build, content)); err != nil {
+	id := computeID(content)
+	if err := r.syncReplicas(ctx, newInlineReplica(id.newRef(""), build, content)); err != nil {
 		return nil, err
 	}
-	return ref, nil
+	return id.newRef(""), nil
 }
 
 // ReadArtifact returns the verified content of ref, of up to limits.ReadSize bytes. It adds no pin.

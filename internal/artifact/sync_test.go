@@ -143,6 +143,20 @@ func TestSyncReportsLoss(t *testing.T) {
 	require.ErrorIs(t, c.newRemote().SyncArtifact(c.ctx, testBuild, ref), ErrLost)
 }
 
+// The request for the third copy outlives the write, so the race detector reports any memory that it shares with the result.
+func TestCallerOwnsTheReferenceOfAWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	// A new Remote encodes each request only after its handshake, which may end after the write has.
+	for seed := range uint64(20) {
+		remote, content := c.newRemote(), generateContent(seed, 100)
+		ref, err := remote.WriteArtifact(c.ctx, testBuild, content)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, len(c.listHolders(ref, testBuild)), 2)
+		ref.Reset()
+	}
+}
+
 func TestRemoteWritesSyncsAndReads(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5)
