@@ -2,6 +2,7 @@ package artifact
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 )
 
@@ -23,6 +24,14 @@ func createFile(path string, executable bool, write contentWriter) error {
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// removeFile is os.Remove, and succeeds if path does not exist.
+func removeFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }

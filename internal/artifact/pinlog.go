@@ -2,9 +2,7 @@ package artifact
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -132,12 +130,5 @@ func (l *pinLog) appendDurably(records ...pinRecord) error {
 		return err
 	}
 	l.isEntryDurable.Store(true)
-	return nil
-}
-
-func removeFile(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	return nil
 }

@@ -61,8 +61,3 @@ func receiveArtifact(stream grpc.ClientStreamingServer[pb.WriteArtifactRequest, 
 	})
 	return header, id, io.LimitReader(content, id.size+1), err
 }
-
-// readerFunc adapts a function to io.Reader.
-type readerFunc func(buffer []byte) (int, error)
-
-func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }

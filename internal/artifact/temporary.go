@@ -1,60 +1,10 @@
 package artifact
 
 import (
-	"crypto/sha256"
-	"hash"
 	"io"
 	"os"
 	"sync"
-
-	"allstop/internal/limits"
 )
-
-var bufferPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
-
-// copyChunks copies source to destination in writes of up to chunkSize bytes.
-func copyChunks(destination io.Writer, source io.Reader) error {
-	buffer := bufferPool.Get().(*[chunkSize]byte)
-	defer bufferPool.Put(buffer)
-	// The wrappers hide WriteTo and ReadFrom, which would use their own, smaller buffers.
-	_, err := io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer[:])
-	return err
-}
-
-// writerFunc adapts a function to io.Writer.
-type writerFunc func(content []byte) error
-
-func (write writerFunc) Write(content []byte) (int, error) {
-	if err := write(content); err != nil {
-		return 0, err
-	}
-	return len(content), nil
-}
-
-// hashingWriter computes the contentID of what passes through it. It is unusable after an error.
-type hashingWriter struct {
-	destination io.Writer
-	hash        hash.Hash
-	size        int64
-}
-
-func newHashingWriter(destination io.Writer) *hashingWriter {
-	w := &hashingWriter{hash: sha256.New()}
-	w.destination = newParallelWriter(w.hash, destination)
-	return w
-}
-
-func (w *hashingWriter) Write(content []byte) (int, error) {
-	w.size += int64(len(content))
-	if err := checkSize(w.size, limits.ArtifactSize); err != nil {
-		return 0, err
-	}
-	return w.destination.Write(content)
-}
-
-func (w *hashingWriter) getID() contentID {
-	return contentID{digest(w.hash.Sum(nil)), w.size}
-}
 
 // temporaryFile receives content before it has a name in the store. One goroutine writes; others
 // may follow its progress, to forward content that is still arriving.

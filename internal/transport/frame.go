@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 )
 
 const (
@@ -14,8 +13,6 @@ const (
 	MaxFrameSize = 80 << 20
 	// A frame is its size as a big-endian uint32, followed by that many bytes.
 	frameHeaderSize = 4
-	// maxPooledSize keeps the buffers of rare large frames out of bufferPool.
-	maxPooledSize = 2 << 20
 )
 
 // Message is the encoding interface of vtprotobuf.
@@ -61,20 +58,6 @@ func appendFrame(buffer, prefix []byte, message Message) ([]byte, error) {
 	}
 	binary.BigEndian.PutUint32(buffer[start:], uint32(size))
 	return buffer, nil
-}
-
-// bufferPool lends buffers to links while they have frames, so that an idle link holds none.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
-func acquireBuffer() *[]byte {
-	return bufferPool.Get().(*[]byte)
-}
-
-func releaseBuffer(buffer *[]byte) {
-	if buffer != nil && cap(*buffer) <= maxPooledSize {
-		*buffer = (*buffer)[:0]
-		bufferPool.Put(buffer)
-	}
 }
 
 // frameDecoder splits a stream into frames. It does not read ahead: a tls.Conn buffers already.
