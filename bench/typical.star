@@ -115,10 +115,10 @@ def main():
 
     queues = by_node.values()
     storm_queues = queues[:max(1, min(STORM_THREAD_COUNT * 3 // 4, len(queues)))]
-    stormers = take_workers(storm_queues, STORM_THREAD_COUNT)
+    storm_workers = take_workers(storm_queues, STORM_THREAD_COUNT)
     compilers = take_workers(queues[::-1], COMPILER_COUNT)
     messengers = take_workers(queues, MESSENGER_COUNT)
-    for worker in stormers:
+    for worker in storm_workers:
         send_message(worker, (run_storms, (get_current_thread(),)))
     for index, worker in enumerate(compilers):
         send_message(worker, (run_compiler, (index,)))
@@ -133,7 +133,7 @@ def main():
     print("started %d threads on %d nodes" % (THREAD_COUNT, len(by_node)))
 
     passes = 0
-    for _ in stormers:
+    for _ in storm_workers:
         passes += receive_message()
     duration_ms = get_time_ms() - start_ms  # final breakpoint
     sent_count, received_count, delivery_ms = 0, 0, {}
@@ -142,7 +142,7 @@ def main():
         received_count += result.received_count
         for delay_ms, count in result.delivery_ms.items():
             delivery_ms[delay_ms] = delivery_ms.get(delay_ms, 0) + count
-    for worker in compilers + stormers:
+    for worker in compilers + storm_workers:
         cancel_thread(worker)
     return {
         "node_count": len(by_node),

@@ -60,7 +60,7 @@ func TestSyncOfDiscardedCopyLeavesErrorOfReplacement(t *testing.T) {
 func TestPinLogIsOpenedForFsyncBeforeWrite(t *testing.T) {
 	s, replicas := openStoreWithCopy(t)
 	path := s.getPinLog(testBuild).path
-	// After the write, the name of the log leads to another file, which tells a later descriptor apart.
+	// After the write, the name of the log leads to another file, which distinguishes a later descriptor.
 	var written os.FileInfo
 	s.disk.writeAt = func(file *os.File, content []byte, offset int64) (size int, err error) {
 		if written, err = file.Stat(); err != nil {

@@ -31,8 +31,8 @@ func (t *fetchTable) findTemporary(id contentID) *temporaryFile {
 }
 
 // fetchCopy transfers id to this node and pins it for build, or waits for another caller's
-// transfer. If isDelivered is true, destination has received the verified content too. Otherwise it
-// holds garbage, and unless there is an error, the caller must look for the copy again.
+// transfer. If isDelivered is true, destination has received the verified content too. Otherwise its
+// content is undefined, and unless there is an error, the caller must look for the copy again.
 func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint locationHint, destination io.Writer) (isDelivered bool, err error) {
 	own := &fetch{done: make(chan struct{})}
 	for waitCount := 0; ; waitCount++ {

@@ -83,7 +83,7 @@ func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.Reu
 		accept: func(index int, location *pb.ArtifactLocation) bool {
 			return location.GetSize() == refs[index].GetSize() && slices.ContainsFunc(location.GetBuilds(), isReadable)
 		}}
-	s.askPredicted(ctx)
+	s.queryPredictedNodes(ctx)
 
 	response := &pb.ReuseResponse{}
 	var replicas []*pb.ArtifactReplica
@@ -201,8 +201,8 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStream
 	s := &search{remote: g.remote, digests: []digest{name}, hint: hint, accept: func(_ int, location *pb.ArtifactLocation) bool {
 		return slices.ContainsFunc(location.GetBuilds(), func(build uint64) bool { return g.access.CanReadBuild(user, build) })
 	}}
-	s.askPredicted(ctx)
-	if err := s.askAll(ctx); err != nil {
+	s.queryPredictedNodes(ctx)
+	if err := s.queryAllNodes(ctx); err != nil {
 		return convertToStatus(err)
 	}
 	found, ok := s.holders[0]

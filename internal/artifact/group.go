@@ -60,7 +60,7 @@ func (s *groupSequence) assignGroup(size int64) replicaGroup {
 	return newReplicaGroup(s.nameHash, uint16((s.producedSize.Add(cost)-cost)/generationSize))
 }
 
-// locationHint says where to look for an artifact first. A wrong one costs a search of all nodes.
+// locationHint specifies where to look for an artifact first. A wrong one costs a search of all nodes.
 type locationHint struct {
 	node  string
 	group replicaGroup

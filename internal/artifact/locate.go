@@ -50,8 +50,8 @@ type search struct {
 
 func (s *search) isComplete() bool { return len(s.holders) == len(s.digests) }
 
-// askPredicted asks the nodes where replicas belong, for at most predictionTimeout.
-func (s *search) askPredicted(ctx context.Context) {
+// queryPredictedNodes asks the nodes where replicas belong, for at most predictionTimeout.
+func (s *search) queryPredictedNodes(ctx context.Context) {
 	view := s.remote.getView()
 	queries := map[*member][]int{}
 	for index, name := range s.digests {
@@ -64,9 +64,9 @@ func (s *search) askPredicted(ctx context.Context) {
 	s.queryMembers(ctx, queries, predictionTimeout, nil)
 }
 
-// askLikely asks the node of the hint and those where replicas belong, until the search is complete,
+// queryLikelyNodes asks the node of the hint and those where replicas belong, until the search is complete,
 // each has answered or is dead, or likelyHolderTimeout has passed. The search has one digest.
-func (s *search) askLikely(ctx context.Context) {
+func (s *search) queryLikelyNodes(ctx context.Context) {
 	view := s.remote.getView()
 	queries := map[*member][]int{}
 	for _, m := range append(view.selectReplicas(s.digests[0], s.hint.group, (*member).acceptsReplicas), view.membersByName[s.hint.node]) {
@@ -77,9 +77,9 @@ func (s *search) askLikely(ctx context.Context) {
 	s.queryMembers(ctx, queries, likelyHolderTimeout, nil)
 }
 
-// askAll returns once the search is complete, or at least two nodes and every node that is not
+// queryAllNodes returns once the search is complete, or at least two nodes and every node that is not
 // dead have answered. Dead nodes are asked once too, since the verdict may be out of date.
-func (s *search) askAll(ctx context.Context) error {
+func (s *search) queryAllNodes(ctx context.Context) error {
 	answered := map[uint64]bool{} // by fingerprint, so that a new incarnation is asked again
 	for isFirstRound := true; !s.isComplete(); isFirstRound = false {
 		var indexes []int
@@ -171,8 +171,8 @@ func (r *Remote) findHolder(ctx context.Context, id contentID, hint locationHint
 	for startTime := time.Now(); ; {
 		s := &search{remote: r, digests: []digest{id.digest}, hint: hint, buildLimit: 1,
 			accept: func(_ int, location *pb.ArtifactLocation) bool { return location.GetSize() == id.size }}
-		s.askLikely(ctx)
-		if err := s.askAll(ctx); err != nil {
+		s.queryLikelyNodes(ctx)
+		if err := s.queryAllNodes(ctx); err != nil {
 			return route{}, err
 		}
 		if s.isComplete() {

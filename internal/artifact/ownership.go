@@ -38,8 +38,8 @@ func (r *Remote) checkPinned(ctx context.Context, build uint64, refs ...*pb.Arti
 		accept: func(index int, location *pb.ArtifactLocation) bool {
 			return location.GetSize() == refs[index].GetSize()
 		}}
-	s.askPredicted(ctx)
-	if err := s.askAll(ctx); err != nil {
+	s.queryPredictedNodes(ctx)
+	if err := s.queryAllNodes(ctx); err != nil {
 		return err
 	}
 	for index, name := range digests {

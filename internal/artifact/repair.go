@@ -24,7 +24,7 @@ const (
 )
 
 // repairer keeps replicaCount copies of every synced artifact that this node holds, and of every
-// produced one while the node is draining. Requests are idempotent; replication says who sends them.
+// produced one while the node is draining. Requests are idempotent; replication determines their sender.
 // An object is examined when it changes, and all objects when the pool does.
 type repairer struct {
 	service   *Service

@@ -149,7 +149,7 @@ func (s *Service) CopyToFile(ctx context.Context, build uint64, ref *pb.Artifact
 	})
 }
 
-// contentWriter writes an artifact's content to destination, which holds garbage after an error.
+// contentWriter writes an artifact's content to destination, whose content is undefined after an error.
 type contentWriter = func(destination io.Writer) error
 
 // useContent calls use with the local copy, or else with a fetch, until one of them yields intact

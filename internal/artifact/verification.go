@@ -41,7 +41,7 @@ func (s *store) openCopy(id contentID) (*openedCopy, error) {
 	return &openedCopy{file, s, id, stored, info.ModTime()}, nil
 }
 
-// verifyContent copies the content to destination. After an error, destination holds garbage.
+// verifyContent copies the content to destination. After an error, the content of destination is undefined.
 // The error is errAbsent if the copy was damaged and is now discarded.
 func (c *openedCopy) verifyContent(destination io.Writer) error {
 	var readError error

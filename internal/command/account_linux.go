@@ -101,7 +101,7 @@ func (a *account) transferDirectory(directory commandDirectory) error {
 }
 
 // checkOwner refuses a file of another user. Where fs.protected_hardlinks is off, a command can link a
-// file that it cannot read into its directory, and the agent would read it in the command's stead.
+// file that it cannot read into its directory, and the agent would read it on the command's behalf.
 func (a *account) checkOwner(info fs.FileInfo) error {
 	if owner := info.Sys().(*syscall.Stat_t).Uid; owner != a.Uid {
 		return fmt.Errorf("the file belongs to uid %d, expected the command's uid %d", owner, a.Uid)

@@ -95,7 +95,7 @@ func (c *Command) Start(ctx context.Context, argv, env []string) error {
 	c.group.runner.mutex.Unlock()
 	go func() {
 		exitCode := c.controlTree(tree)
-		tree.release()
+		tree.releaseResources()
 		c.recordExit(exitCode)
 	}()
 	return nil
@@ -123,10 +123,10 @@ func (c *Command) startTree(ctx context.Context, argv, env []string) (processTre
 		return nil, err
 	}
 	if err = c.group.admitCommand(ctx, c); err == nil {
-		err = tree.start(argv, c.buildEnvironment(env))
+		err = tree.startProcess(argv, c.buildEnvironment(env))
 	}
 	if err != nil {
-		tree.release()
+		tree.releaseResources()
 		return nil, err
 	}
 	return tree, nil
@@ -152,7 +152,7 @@ func (c *Command) controlTree(tree processTree) int {
 		case exitCode := <-tree.getExit():
 			return exitCode
 		case <-c.killed:
-			tree.kill()
+			tree.killProcesses()
 			return <-tree.getExit()
 		case <-c.freezeRequested:
 			if request := c.group.getFreezeRequest(); request != nil {
@@ -166,8 +166,8 @@ func (c *Command) controlTree(tree processTree) int {
 
 // holdFrozen keeps tree frozen until request is thawed or tree has exited.
 func (c *Command) holdFrozen(tree processTree, request *freezeRequest) (exitCode int, hasExited bool) {
-	defer tree.thaw()
-	tree.freeze(request.thawed, c.killed, func() {
+	defer tree.thawProcesses()
+	tree.freezeProcesses(request.thawed, c.killed, func() {
 		c.group.runner.mutex.Lock()
 		defer c.group.runner.mutex.Unlock()
 		c.group.confirmFreezeLocked(request, c)
@@ -178,7 +178,7 @@ func (c *Command) holdFrozen(tree processTree, request *freezeRequest) (exitCode
 	case exitCode := <-tree.getExit():
 		return exitCode, true
 	case <-c.killed:
-		tree.kill()
+		tree.killProcesses()
 		return <-tree.getExit(), true
 	}
 }
@@ -186,10 +186,10 @@ func (c *Command) holdFrozen(tree processTree, request *freezeRequest) (exitCode
 func (c *Command) recordExit(exitCode int) {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
-	c.finishLocked(exitCode)
+	c.recordExitLocked(exitCode)
 }
 
-func (c *Command) finishLocked(exitCode int) {
+func (c *Command) recordExitLocked(exitCode int) {
 	c.exitCode = exitCode
 	c.releaseSlotsLocked()
 	delete(c.group.running, c)
@@ -212,7 +212,7 @@ func (c *Command) Kill() {
 	c.isKilled = true
 	close(c.killed)
 	if !c.isStarted {
-		c.finishLocked(-1)
+		c.recordExitLocked(-1)
 	}
 }
 

@@ -14,7 +14,7 @@ type freezer interface {
 	// advanceFreeze asks every thread to stop, without waiting. Unless isFrozen, it must be called
 	// again; tids then holds threads that were asked and may need the processor in order to comply.
 	advanceFreeze() (isFrozen bool, tids []int, err error)
-	thaw() error
+	thawProcesses() error
 }
 
 // cgroupFreezer uses the cgroup v2 freezer.
@@ -43,7 +43,7 @@ func (f *cgroupFreezer) advanceFreeze() (bool, []int, error) {
 	return false, tids, err
 }
 
-func (f *cgroupFreezer) thaw() error {
+func (f *cgroupFreezer) thawProcesses() error {
 	f.isRequested = false
 	return f.cgroup.writeFile("cgroup.freeze", "0")
 }
@@ -109,8 +109,8 @@ func (f *signalFreezer) stopThreads(threads []threadStatus) (tids []int, err err
 	return tids, nil
 }
 
-// thaw continues children first, so that a parent with job control does not find them stopped.
-func (f *signalFreezer) thaw() error {
+// thawProcesses continues children first, so that a parent with job control does not find them stopped.
+func (f *signalFreezer) thawProcesses() error {
 	var failure error
 	for _, process := range slices.Backward(f.signalled) {
 		if err := process.Signal(unix.SIGCONT); !errors.Is(err, os.ErrProcessDone) {

@@ -78,12 +78,12 @@ func (p *outputPipe) captureChunk(descriptor uintptr) (int, error) {
 	defer p.mutex.Unlock()
 	size, err := unix.Read(int(descriptor), buffer[:])
 	if size > 0 {
-		p.appendLocked(buffer[:size])
+		p.appendChunkLocked(buffer[:size])
 	}
 	return size, err
 }
 
-func (p *outputPipe) appendLocked(chunk []byte) {
+func (p *outputPipe) appendChunkLocked(chunk []byte) {
 	p.totalSize += int64(len(chunk))
 	headSize := min(len(chunk), outputHeadSize-len(p.head))
 	p.head = append(p.head, chunk[:headSize]...)
@@ -125,7 +125,7 @@ func (p *outputPipe) appendNotice(text string) {
 	p.capturePending()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.appendLocked([]byte("\n[allstop: " + text + "]\n"))
+	p.appendChunkLocked([]byte("\n[allstop: " + text + "]\n"))
 }
 
 func (p *outputPipe) close() {

@@ -16,16 +16,16 @@ type platform interface {
 // processTree is the first process of a command and all its descendants. Only readOutput is safe for
 // concurrent use.
 type processTree interface {
-	// start returns once the first process has executed argv[0].
-	start(argv, env []string) error
+	// startProcess returns once the first process has executed argv[0].
+	startProcess(argv, env []string) error
 	// getExit returns the channel that delivers the exit code once every process has exited.
 	getExit() <-chan int
-	// freeze calls confirm once the kernel has confirmed that no process runs. It may return without
-	// doing so once thawed or killed has closed, or the tree has exited. A call of thaw must follow.
-	freeze(thawed, killed <-chan struct{}, confirm func())
-	thaw()
-	kill()
+	// freezeProcesses calls confirm once the kernel has confirmed that no process runs. It may return without
+	// doing so once thawed or killed has closed, or the tree has exited. A call of thawProcesses must follow.
+	freezeProcesses(thawed, killed <-chan struct{}, confirm func())
+	thawProcesses()
+	killProcesses()
 	readOutput() (stdout, stderr []byte)
-	// release requires that the tree is thawed, and has exited or was never started.
-	release()
+	// releaseResources requires that the tree is thawed, and has exited or was never started.
+	releaseResources()
 }

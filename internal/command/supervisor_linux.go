@@ -80,7 +80,7 @@ func (s *supervisor) destroyCgroup() error {
 	return s.cgroup.removeTree()
 }
 
-// close ends the supervisor and waits for it. If it was killed, close cleans up in its stead.
+// close ends the supervisor and waits for it. If it was killed, close removes its cgroup.
 func (s *supervisor) close() {
 	s.socket.connection.Close()
 	if err := s.process.Wait(); err != nil {

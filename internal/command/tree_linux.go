@@ -27,14 +27,14 @@ type supervisedTree struct {
 	supervisor     *supervisor
 	stdout, stderr *outputPipe
 	exit           chan int
-	// isSupervisorBroken is set before start fails or exit delivers.
+	// isSupervisorBroken is set before startProcess fails or exit delivers.
 	isSupervisorBroken bool
 }
 
 func (p *linuxPlatform) prepareTree(directory commandDirectory) (processTree, error) {
 	tree := &supervisedTree{platform: p, directory: directory, exit: make(chan int, 1)}
 	if err := tree.acquireResources(); err != nil {
-		tree.release()
+		tree.releaseResources()
 		return nil, err
 	}
 	return tree, nil
@@ -60,7 +60,7 @@ func (t *supervisedTree) acquireResources() (err error) {
 	return err
 }
 
-func (t *supervisedTree) start(argv, env []string) error {
+func (t *supervisedTree) startProcess(argv, env []string) error {
 	request := &startRequest{Argv: argv, Env: env, Directory: t.directory.getWorkPath(), Account: t.platform.account}
 	var reply supervisorReply
 	err := t.supervisor.socket.sendMessage(supervisorRequest{Start: request}, t.stdout.writer, t.stderr.writer)
@@ -98,8 +98,8 @@ func (t *supervisedTree) getExit() <-chan int {
 	return t.exit
 }
 
-// freeze retries after an error, such as a lack of descriptors; the group stays unconfirmed meanwhile.
-func (t *supervisedTree) freeze(thawed, killed <-chan struct{}, confirm func()) {
+// freezeProcesses retries after an error, such as a lack of descriptors; the group stays unconfirmed meanwhile.
+func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm func()) {
 	var boost priorityBoost
 	defer boost.restorePriorities(t.supervisor.process.Process.Pid)
 	hasLogged := false
@@ -125,13 +125,13 @@ func (t *supervisedTree) freeze(thawed, killed <-chan struct{}, confirm func()) 
 	}
 }
 
-func (t *supervisedTree) thaw() {
-	if err := t.supervisor.freezer.thaw(); err != nil {
+func (t *supervisedTree) thawProcesses() {
+	if err := t.supervisor.freezer.thawProcesses(); err != nil {
 		slog.Warn("cannot thaw a command", "directory", t.directory, "error", err)
 	}
 }
 
-func (t *supervisedTree) kill() {
+func (t *supervisedTree) killProcesses() {
 	// If the supervisor is gone, receiveExit notices.
 	_ = t.supervisor.socket.sendMessage(supervisorRequest{})
 }
@@ -140,7 +140,7 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 	return t.stdout.readContent(), t.stderr.readContent()
 }
 
-func (t *supervisedTree) release() {
+func (t *supervisedTree) releaseResources() {
 	if t.isSupervisorBroken {
 		t.platform.closeSupervisor(t.supervisor)
 	} else if t.supervisor != nil {

@@ -24,13 +24,13 @@ func (c *Coordinator) applySlotStatusLocked(m *member, status *pb.SlotStatus) {
 		c.hasMovableThreads = true
 	}
 	if status.SizeVT() > 0 {
-		c.balanceLocked()
+		c.balanceThreadsLocked()
 	}
 }
 
-// balanceLocked gives every free CPU slot a thread from the longest queue with the same selector.
+// balanceThreadsLocked gives every free CPU slot a thread from the longest queue with the same selector.
 // If a slot stays free, it has the log saved, so that threads that have printed can move too.
-func (c *Coordinator) balanceLocked() {
+func (c *Coordinator) balanceThreadsLocked() {
 	if !c.hasMovableThreads {
 		return
 	}

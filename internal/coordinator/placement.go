@@ -65,7 +65,7 @@ func (p *placer) runRound(ctx context.Context) error {
 	plan.recoveryErrors = maps.Clone(c.recoveryErrors)
 	c.leaseRequests, c.nodes = nil, plan.nodes
 	c.checkTerminationLocked(isStopped)
-	c.balanceLocked()
+	c.balanceThreadsLocked()
 	c.mu.Unlock()
 
 	plan.repairShards(readyGenerations, isStopped, time.Now())

@@ -106,7 +106,7 @@ func (s *blockStore) releaseBlocks(blocks []*block) {
 	defer s.mutex.Unlock()
 	for _, b := range blocks {
 		b.isReleased = true
-		s.evictLocked(b)
+		s.evictBlockLocked(b)
 		if b.path != "" {
 			s.obsoletePaths = append(s.obsoletePaths, b.path)
 			s.hasWork.NotifyReceiver()
@@ -114,7 +114,7 @@ func (s *blockStore) releaseBlocks(blocks []*block) {
 	}
 }
 
-func (s *blockStore) evictLocked(b *block) {
+func (s *blockStore) evictBlockLocked(b *block) {
 	if b.element != nil {
 		s.fullBlocks.Remove(b.element)
 	}
@@ -177,7 +177,7 @@ func (s *blockStore) spillOldestBlock() (hasSpilled bool, err error) {
 		s.obsoletePaths = append(s.obsoletePaths, path)
 	} else {
 		b.path, b.checksum = path, checksum
-		s.evictLocked(b)
+		s.evictBlockLocked(b)
 	}
 	return true, nil
 }

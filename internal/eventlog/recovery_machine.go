@@ -11,7 +11,7 @@ import (
 )
 
 // recoveryMachine seals every copy of a log, and then reads the longest. It has no lock, clock or
-// I/O. After each input the caller runs advance, and runs it again at the deadline that it returns.
+// I/O. After each input the caller runs advanceTime, and runs it again at the deadline that it returns.
 type recoveryMachine struct {
 	id         ID
 	recoveryID uint64

@@ -58,7 +58,7 @@ func (s *Service) OpenWriter(config WriterConfig) *Writer {
 	if w.machine.isReady() && w.onReady != nil {
 		go w.onReady()
 	}
-	w.advanceLocked(s.getTime())
+	w.advanceTimeLocked(s.getTime())
 	return w
 }
 
@@ -69,7 +69,7 @@ func (w *Writer) AppendEntry(entry transport.Message) uint64 {
 	defer w.mutex.Unlock()
 	now := w.service.getTime()
 	index := w.machine.appendEntry(now, entry)
-	w.advanceLocked(now)
+	w.advanceTimeLocked(now)
 	return index
 }
 
@@ -79,7 +79,7 @@ func (w *Writer) FlushEntries() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.machine.flushEntries()
-	w.advanceLocked(w.service.getTime())
+	w.advanceTimeLocked(w.service.getTime())
 }
 
 // GetBacklogSize returns the bytes that are appended and not committed. The caller bounds them by
@@ -104,7 +104,7 @@ func (w *Writer) CompactLog(snapshot []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.machine.compactLog(snapshot)
-	w.advanceLocked(w.service.getTime())
+	w.advanceTimeLocked(w.service.getTime())
 }
 
 // Close ends replication. The backups keep their copies.
@@ -120,14 +120,14 @@ func (w *Writer) handleTimer() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.timerTime = never
-	w.advanceLocked(w.service.getTime())
+	w.advanceTimeLocked(w.service.getTime())
 }
 
 func (w *Writer) handleAcknowledgement(from *pb.Peer, acknowledgement *pb.EventLogWriteAcknowledgement) {
 	w.mutex.Lock()
 	now, wasReady, previousIndex := w.service.getTime(), w.machine.isReady(), w.machine.commitIndex
 	w.machine.handleAcknowledgement(now, from, acknowledgement)
-	w.advanceLocked(now)
+	w.advanceTimeLocked(now)
 	isReady, index := w.machine.isReady(), w.machine.commitIndex
 	w.mutex.Unlock()
 	if isReady && !wasReady && w.onReady != nil {
@@ -138,7 +138,7 @@ func (w *Writer) handleAcknowledgement(from *pb.Peer, acknowledgement *pb.EventL
 	}
 }
 
-func (w *Writer) advanceLocked(now time.Duration) {
+func (w *Writer) advanceTimeLocked(now time.Duration) {
 	if w.isClosed {
 		return
 	}

@@ -31,7 +31,7 @@ const (
 type sendFunc func(to *pb.Peer, frame *pb.EventLogFrame)
 
 // writerMachine is the writer's side of the protocol. It has no lock, clock or I/O. After each
-// input the caller runs advance, and runs it again at the deadline that it returns.
+// input the caller runs advanceTime, and runs it again at the deadline that it returns.
 //
 // Due entries go to the primary: the backup that last advanced the commit offset. The other backup
 // receives them only while the primary is overdue, or when it lags by maxSecondaryLag. That is safe

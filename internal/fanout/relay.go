@@ -96,7 +96,7 @@ func (b *batcher) addAnswer(answer *pb.RelayedAnswer) {
 	defer b.mutex.Unlock()
 	b.batch.Answers = append(b.batch.Answers, answer)
 	if b.size += size; !b.isThrottled || b.size >= maxBatchSize {
-		b.flushLocked()
+		b.flushBatchLocked()
 	}
 }
 
@@ -105,11 +105,11 @@ func (b *batcher) endInterval() {
 	defer b.mutex.Unlock()
 	b.isThrottled = false
 	if len(b.batch.Answers) > 0 {
-		b.flushLocked()
+		b.flushBatchLocked()
 	}
 }
 
-func (b *batcher) flushLocked() {
+func (b *batcher) flushBatchLocked() {
 	b.link.SendMessage(&b.batch)
 	b.batch.Answers, b.size = nil, 0
 	if !b.isThrottled {

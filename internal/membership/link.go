@@ -33,7 +33,7 @@ const (
 	bulkHeartbeatInterval = 5 * time.Second
 	bulkSilenceTimeout    = 20 * time.Second
 	// handshakeTimeout bounds the dialling of a link, and the wait for its first frame. An
-	// overloaded node that gave up sooner would only start the same work again.
+	// overloaded node that timed out sooner would only start the same work again.
 	handshakeTimeout = 8 * time.Second
 )
 

@@ -31,7 +31,8 @@ type RegistryConfig struct {
 	HandleSessionStart func(node string)
 	// HandleFrame runs in the reader goroutine of the frame's link, and may keep the frame.
 	HandleFrame func(node string, frame *pb.NodeFrame)
-	// HandleNodeChange runs after the health or the record of some node has changed. It must not block.
+	// HandleNodeChange runs after the health or the record of some node has changed, unless SetReady
+	// changed it. It must not block.
 	HandleNodeChange func()
 }
 
@@ -114,7 +115,7 @@ func (r *Registry) SetPool(pool *pb.PoolView) {
 		entry.registered, changed = node.Record, true
 	}
 	r.pool = pool
-	r.invalidateLocked()
+	r.invalidateViewLocked()
 	r.mu.Unlock()
 	if changed {
 		r.config.HandleNodeChange()
@@ -144,7 +145,7 @@ func (r *Registry) updateReadiness(ready bool) (resetNodes []string) {
 			entry.silence.resetSilence()
 			entry.health, entry.instability = pb.NodeHealth_NODE_HEALTH_ALIVE, 0
 			resetNodes = append(resetNodes, name)
-			r.invalidateLocked()
+			r.invalidateViewLocked()
 		}
 		if session := entry.session; session != nil && session.bulk != nil {
 			session.control.SendMessage(r.buildHeartbeatLocked())
@@ -227,7 +228,7 @@ func (r *Registry) getEntryLocked(name string) *nodeEntry {
 	return r.nodes[name]
 }
 
-func (r *Registry) invalidateLocked() {
+func (r *Registry) invalidateViewLocked() {
 	r.statuses.Store(nil)
 	r.viewIsStale = true
 	r.viewChanged.NotifyReceiver()
@@ -277,7 +278,7 @@ func (r *Registry) updateHealth(elapsed time.Duration) {
 		if health != pb.NodeHealth_NODE_HEALTH_ALIVE && entry.session != nil {
 			entry.session.close()
 		}
-		r.invalidateLocked()
+		r.invalidateViewLocked()
 	}
 	r.statuses.Store(nil) // The loads have changed.
 	r.mu.Unlock()

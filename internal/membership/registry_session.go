@@ -108,7 +108,7 @@ func (r *Registry) addSession(session *nodeSession, record *pb.NodeRecord) *node
 	}
 	entry.session, entry.announced, entry.health = session, record, alive
 	entry.silence.resetSilence()
-	r.invalidateLocked()
+	r.invalidateViewLocked()
 	r.mu.Unlock()
 
 	r.config.HandleNodeChange()

@@ -47,7 +47,7 @@ type Shard struct {
 	peers []peer
 	// waitingPeers lists the peers whose inbox is not empty.
 	waitingPeers []uint32
-	// releasedPeers is scratch space for release.
+	// releasedPeers is scratch space for releaseEnvelopes.
 	releasedPeers []uint32
 	needsTick     bool
 }
@@ -198,7 +198,7 @@ func (s *Shard) recordAndDeliver(record *pb.Record) *pb.Outcome {
 	return outcome
 }
 
-// appendRecord is the only way in which the state changes.
+// appendRecord is the only way in which the state changes, apart from CountCrash.
 func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
 	if s.lastIndex == 0 {
 		record.FormatVersion = imageFormatVersion

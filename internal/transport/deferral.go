@@ -81,8 +81,8 @@ func (m *Mesh) SendPaced(to *pb.Peer, protocol Protocol, message Message) {
 	m.sendWithUrgency(to, protocol, message, urgency)
 }
 
-// deferLocked notes a frame of size bytes that has been queued in the link, and flushes if it cannot wait.
-func (r *route) deferLocked(protocol Protocol, size int, urgency urgency) {
+// deferFrameLocked notes a frame of size bytes that has been queued in the link, and flushes if it cannot wait.
+func (r *route) deferFrameLocked(protocol Protocol, size int, urgency urgency) {
 	d := &r.deferral
 	d.size += size
 	d.hasPacedFrame = d.hasPacedFrame || urgency == urgencyPaced
@@ -90,7 +90,7 @@ func (r *route) deferLocked(protocol Protocol, size int, urgency urgency) {
 		d.answerTimeout = timeout
 	}
 	if urgency == urgencyPrompt || urgency == urgencyPaced && d.pacedSequence == 0 || d.size > maxDeferredSize {
-		r.flushLocked()
+		r.flushDeferredLocked()
 		return
 	}
 	now := time.Now()
@@ -107,11 +107,11 @@ func (r *route) deferLocked(protocol Protocol, size int, urgency urgency) {
 func (r *route) flushDeferred() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.flushLocked()
+	r.flushDeferredLocked()
 }
 
-// flushLocked writes the queued frames. Those of a link that has closed are lost.
-func (r *route) flushLocked() {
+// flushDeferredLocked writes the queued frames. Those of a link that has closed are lost.
+func (r *route) flushDeferredLocked() {
 	d := &r.deferral
 	if !d.deadline.IsZero() {
 		d.timer.Stop()
@@ -122,7 +122,7 @@ func (r *route) flushLocked() {
 			d.pacedSequence = r.sentSequence
 		}
 		if d.answerTimeout != 0 {
-			r.markLocked(d.answerTimeout)
+			r.awaitEchoLocked(d.answerTimeout)
 		}
 	}
 	d.size, d.deadline, d.answerTimeout, d.hasPacedFrame = 0, time.Time{}, 0, false
@@ -132,7 +132,7 @@ func (r *route) flushLocked() {
 func (r *route) recordEchoLocked(echo uint64) {
 	if d := &r.deferral; d.pacedSequence != 0 && d.pacedSequence <= echo && echo <= r.sentSequence {
 		if d.pacedSequence = 0; d.hasPacedFrame {
-			r.flushLocked()
+			r.flushDeferredLocked()
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 // Hundreds of handshakes at once keep a small node from its heartbeats. It is then declared dead,
 // and the recovery causes more handshakes everywhere. journal/overload.md describes that collapse.
 const (
-	// maxDialCount bounds the handshakes in progress, other than those of node sessions and Raft.
+	// maxDialCount bounds the handshakes in progress, other than those of node sessions and between controllers.
 	maxDialCount = 16
 	// dialSlotTimeout frees the slot of a dial to a silent peer, which uses no processor time.
 	dialSlotTimeout = 500 * time.Millisecond

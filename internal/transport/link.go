@@ -67,7 +67,7 @@ func (l *Link) queueFrame(prefix []byte, message Message) (frameSize int) {
 	if err != nil {
 		slog.Warn("closing link", "peer", l.GetPeer().Name, "error", err)
 		l.backlog = nil
-		l.closeLocked(err)
+		l.closeWithCauseLocked(err)
 		return 0
 	}
 	return len(*l.backlog) - start
@@ -107,7 +107,7 @@ func (l *Link) writeBacklog() {
 		l.mutex.Lock()
 		if err != nil {
 			l.backlog = nil
-			l.closeLocked(err)
+			l.closeWithCauseLocked(err)
 		}
 	}
 	l.isWriting = false
@@ -125,7 +125,7 @@ func (l *Link) ReceiveFrame() ([]byte, error) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.closeLocked(err)
+	l.closeWithCauseLocked(err)
 	return nil, l.closeCause
 }
 
@@ -146,10 +146,10 @@ func (l *Link) ReceiveMessage(message DecodableMessage) error {
 func (l *Link) Close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.closeLocked(net.ErrClosed)
+	l.closeWithCauseLocked(net.ErrClosed)
 }
 
-func (l *Link) closeLocked(cause error) {
+func (l *Link) closeWithCauseLocked(cause error) {
 	if l.closeCause != nil {
 		return
 	}

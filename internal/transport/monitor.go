@@ -102,7 +102,7 @@ func (r *route) advanceMonitor(m *monitor) (to, relay *pb.Peer) {
 	}
 	m.tick++
 	if m.tick-m.demandTick > idleTicks {
-		r.resetLocked()
+		r.resetRouteLocked()
 		return nil, nil
 	}
 	m.timer.Reset(tickInterval)
@@ -113,7 +113,7 @@ func (r *route) advanceMonitor(m *monitor) (to, relay *pb.Peer) {
 		r.links = r.links[1:]
 	}
 	if hasReplacement || m.tick == pingTick && len(r.links) > 0 {
-		r.sendLocked(meshFrame{protocol: protocolPing}, RawMessage(nil), urgencyPrompt)
+		r.sendFrameLocked(meshFrame{protocol: protocolPing}, RawMessage(nil), urgencyPrompt)
 	}
 	if m.relay != nil && m.tick-m.relayTick > relayTimeoutTicks {
 		m.relay, m.probes.nextTick = nil, m.tick

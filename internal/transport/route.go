@@ -66,7 +66,7 @@ func (r *route) sendOrGetRelay(to *pb.Peer, protocol Protocol, message Message, 
 	if r.monitor != nil && r.monitor.relay != nil {
 		return r.monitor.relay
 	}
-	r.sendLocked(meshFrame{protocol: protocol}, message, urgency)
+	r.sendFrameLocked(meshFrame{protocol: protocol}, message, urgency)
 	return nil
 }
 
@@ -74,7 +74,7 @@ func (r *route) sendDirect(to *pb.Peer, frame meshFrame, message Message) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.recordDemandLocked(to)
-	r.sendLocked(frame, message, urgencyPrompt)
+	r.sendFrameLocked(frame, message, urgencyPrompt)
 }
 
 func (r *route) recordDemandLocked(to *pb.Peer) {
@@ -86,7 +86,7 @@ func (r *route) recordDemandLocked(to *pb.Peer) {
 	}
 }
 
-func (r *route) sendLocked(frame meshFrame, message Message, urgency urgency) {
+func (r *route) sendFrameLocked(frame meshFrame, message Message, urgency urgency) {
 	if len(r.links) == 0 {
 		r.queueForDialLocked(frame, message)
 		return
@@ -94,17 +94,17 @@ func (r *route) sendLocked(frame meshFrame, message Message, urgency urgency) {
 	if r.isSuspectLocked() && r.links[0].getBacklogSize() > maxSuspectBacklogSize {
 		return
 	}
-	r.deferLocked(frame.protocol, r.queueLocked(r.links[0], frame, message), urgency)
+	r.deferFrameLocked(frame.protocol, r.queueInLinkLocked(r.links[0], frame, message), urgency)
 }
 
-// markLocked awaits the echo of the last frame for timeout, unless an earlier one is awaited.
-func (r *route) markLocked(timeout time.Duration) {
+// awaitEchoLocked awaits the echo of the last frame for timeout, unless an earlier one is awaited.
+func (r *route) awaitEchoLocked(timeout time.Duration) {
 	if r.markSequence == 0 {
 		r.markSequence, r.markDeadline = r.sentSequence, time.Now().Add(timeout)
 	}
 }
 
-func (r *route) queueLocked(link *Link, frame meshFrame, message Message) (frameSize int) {
+func (r *route) queueInLinkLocked(link *Link, frame meshFrame, message Message) (frameSize int) {
 	r.sentSequence++
 	frame.sequence, frame.echo = r.sentSequence, r.receivedSequence
 	var header [meshHeaderSize]byte
@@ -140,7 +140,7 @@ func (r *route) recordArrival(link *Link, frame *meshFrame) {
 	}
 	r.recordEchoLocked(frame.echo)
 	if frame.hop == hopDirect && frame.protocol == protocolPing {
-		r.queueLocked(link, meshFrame{protocol: protocolPong}, RawMessage(nil))
+		r.queueInLinkLocked(link, meshFrame{protocol: protocolPong}, RawMessage(nil))
 		link.flushFrames()
 	}
 }
@@ -215,7 +215,7 @@ func (r *route) addLink(link *Link, peer *pb.Peer) {
 	if len(r.links) == 1 {
 		r.confirmDirectPathLocked()
 		for _, queued := range r.takeQueueLocked() {
-			r.sendLocked(queued.frame, queued.payload, urgencyPrompt)
+			r.sendFrameLocked(queued.frame, queued.payload, urgencyPrompt)
 		}
 	}
 }
@@ -237,10 +237,10 @@ func (r *route) closeLinksLocked() {
 func (r *route) close() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.resetLocked()
+	r.resetRouteLocked()
 }
 
-func (r *route) resetLocked() {
+func (r *route) resetRouteLocked() {
 	r.closeLinksLocked()
 	r.takeQueueLocked()
 	r.stopMonitorLocked()

@@ -44,7 +44,7 @@ func (s *Server) HandleStreams(roles []identity.Role, serveCall func(*Stream) er
 	}}
 }
 
-// SendMessage writes message and then content, whose size message must tell the receiver.
+// SendMessage writes message and then content, whose size message must specify.
 func (s *Stream) SendMessage(message Message, content []byte) (err error) {
 	record := acquireBuffer()
 	defer releaseBuffer(record)
