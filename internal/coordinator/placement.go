@@ -70,6 +70,7 @@ func (p *placer) runRound(ctx context.Context) error {
 
 	plan.repairShards(readyGenerations, isStopped, time.Now())
 	if plan.fatalError != "" {
+		slog.Error("a shard is unrecoverable", "build", c.record.Id, "error", plan.fatalError)
 		c.failBuild(plan.fatalError)
 		return nil
 	}
