@@ -23,6 +23,21 @@ graph, the list of all identifiers and the paths of a breakpoint and a message; 
 
 `deadcode -test` found nothing. Without `-test` it lists only test support.
 
+## A second review, of every file in nine packages
+
+Another model read every non-test Go file of `transport`, `artifact`, `coordinator`, `eventlog`, `membership`, `shard`, `command`,
+`fanout` and `bench`, and the programs of `bench`. Of their tests it read only a few. A search for runs of six equal or equally
+shaped lines, without imports and generated code, gave 54 pairs in the repository. Four were product code with the same logic, and are merged.
+
+| Finding | Change |
+|---|---|
+| `Remote.WriteArtifact` returned the reference that the request for the third copy was still encoding. A test changed it, and 2 of 6 runs of the package had a data race. No caller in the product changes it. | It returns another one. The new test failed 7 of 10 times under `-race` before. |
+| Three flags of `bench` divided by zero, and a positional argument discarded the flags behind it. | `checkFlags` requires a positive number unless it lists the flag. |
+| A node logs an error for a failed recovery that a later generation supersedes. The loss of an owner with its backup logged none. | The coordinator, which alone knows that a failure is final, logs the error. |
+| `coordinator` and `artifact` each had a rendezvous hash. Only the store's is persistent: the shard table records backups, and nothing derives them again. | `membership/rendezvous.go` has the store's, and a test fixes its placements. Mixing each name's hash for each score made `BenchmarkGrowBuild` about 10% slower, so `Candidate` mixes it once: 30.6 ms before and 29.8 ms after at 1,000 nodes (medians of 7). |
+| Copies of the decoding of a frame, an encoded message, one goroutine for each peer, the test for a closed channel, and the coordinator's waits and stored messages. | `Link.ReceiveMessage`, `RawMessage`, `PeerWorkers`, `wakeup.IsClosed`, `coordinator/wait.go` and `stored.go`. |
+| Six files had a second job, and about 25 functions had no noun. | Split and renamed. |
+
 ## Other failures in a build's error
 
 A failure collected with `check = False` is often why `main` fails later, and the error did not mention it
@@ -64,7 +79,7 @@ its synced artifacts. The version is now 2, so the node refuses the old store an
 
 | What | Why |
 |---|---|
-| One-word methods of an external interface or an RPC (`Read`, `Pause`), `Close`, `New`, and some whose receiver is their noun (`Link.Send`, `Group.Freeze`, `Thread.Run`) | The first are fixed by the interface. The last are a remaining deviation from the verb-and-noun rule, as are those of `test/harness` and `test/dapclient`. |
+| One-word methods of an external interface or an RPC (`Read`, `Pause`), `Close`, `New`, and some whose receiver is their noun (`Session.Send`, `Group.Freeze`, `Thread.Run`) | The first are fixed by the interface. The last are a remaining deviation from the verb-and-noun rule, as are those of `test/harness` and `test/dapclient`. |
 | "got 0 arguments, want 1" in `guard` | It must equal Starlark's own message. |
 | "deposed", "witness", "ballast", "linger" | Established terms of consensus, of Go's collector and of sockets. |
 | Three formats of labels | They are a flag's syntax, a debugger variable and a Starlark dict. Merging them changes output. |
@@ -72,6 +87,8 @@ its synced artifacts. The version is now 2, so the node refuses the old store an
 | Two `cleanPath` functions | One accepts the root, for globs; the other must refuse it. |
 | `artifact`'s own `fsync` calls and temporary files | They batch syncs, and tests inject failures there. |
 | Test helpers of a few lines in several packages (`waitUntil`, `requireCode`, `readFile`, `runInBackground`), and those of `test/faults` | Most wrap one testify call. The fault suite must not import the product. |
+| Own buffer pool for gRPC | gRPC's public pools clear every buffer. |
+| Own reading of `/proc` in `command` | A freeze polls it as often as every 100 µs, and needs each thread's children. |
 | Own DAP framing | `go-dap`'s reader cannot answer an oversized or malformed request and continue. |
 | Own ignore rules on top of `doublestar` | They also decide whether a credential may be uploaded. |
 | Own atomic write | It must also work on Windows, and create a file without replacing one. |
