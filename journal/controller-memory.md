@@ -32,3 +32,36 @@ Four more runs of the same build under `bench storms` grew by 40, 41, 41 and 49 
 An idle controller of 300 nodes went from 42 to 26 MB.
 
 The adapter's and the node's floors have still not been measured.
+
+## Listing large backlogs
+
+A controller reached 2.8 GB while 13 overloaded builds listed their pending messages ([grid.md](grid.md)). No profile survives. Every buffer on that path had a bound, but the bounds were multiplied:
+
+- All counted encoded bytes. A small message of about 30 bytes takes about 230 once decoded, and the collector doubles that.
+- A listing held two pages of 256 KiB for every node, which is 150 MB encoded on 300 nodes.
+- Each build cached 64 MiB of pages until its resume, and checked that bound only at the next request.
+
+Now sizes are those of decoded messages. The coordinator names the size of each page, from what remains of a budget of 32 MiB for the whole process. The cache has 8 MiB and keeps only
+lists of one page. A semaphore was not built: a client that stops reading would hold it against other users.
+
+One controller, builds of 400 threads with 600,000 small pending messages each, `inspect --json`, on 8 cores of a machine with a load average of 18 to 50. Three alternating runs.
+The peak is the controller's `VmHWM`. The cases ran in this order in one process, so a peak includes what the earlier cases left.
+
+| 40 nodes | One build: peak, MB | Four builds at once: peak, MB | Their time, s | Four clients of one build, s |
+|---|---|---|---|---|
+| Before | 217; 215; 218 | 704; 709; 717 | 4.2; 4.0; 4.6 | 3.4; 3.2; 3.7 |
+| The smaller cache and batches alone | 209; 206; 207 | 685; 687; 685 | 4.4; 4.0; 4.0 | 3.5; 3.6; 3.4 |
+| Also the page budget, caching every page | 106; 109; 105 | 141; 144; 146 | 4.6; 3.8; 4.2 | 4.3; 3.7; 3.8 |
+| Also the page budget (in use) | 109; 106; 104 | 129; 127; 126 | 4.5; 4.6; 4.0 | 4.2; 4.0; 4.5 |
+| **150 nodes** | | | | |
+| Before | 239; 238; 228 | 733; 726; 723 | 3.9; 4.4; 4.1 | 3.3; 3.3; 3.3 |
+| In use | 124; 126; 124 | 195; 199; 209 | 5.4; 5.0; 5.7 | 5.1; 5.6; 4.8 |
+
+I had suspected the cache. It gains almost nothing by itself at this size, because two pages of each node were already the whole backlog.
+
+An ordinary listing, of 4,000 threads with one message each, is still one request to each node. On 150 nodes its median was 100, 112 and 121 ms before, and 119, 107 and 100 ms after.
+With 200,000 messages in one mailbox it was 1.14, 1.28 and 1.17 s, against 1.24, 1.03 and 1.10 s. Large listings need more requests, and no longer share pages. On 150 nodes one alone took 2.7, 2.9 and 2.9 s before and 3.7, 2.9 and 3.3 s after,
+and concurrent ones take 33 to 57% longer at the median.
+
+**What is left.** A page has at least one message, so messages of many megabytes on many nodes still exceed the budget. Bounding that needs a merge of headers, with the values fetched afterwards.
+The smallest pages and the cache add up over listings and builds. A node of an earlier version ignores the page size.

@@ -1,6 +1,7 @@
 package debugserver_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -18,13 +19,16 @@ import (
 	"allstop/internal/pb"
 )
 
-// fakeNode hosts the shard with its index, and in it the thread index+1, which has one message.
+// fakeNode hosts the shard with its index, and in it the thread index+1, which has messageCount messages.
 type fakeNode struct {
 	participant  *epoch.Participant
 	breakpoints  *pb.BreakpointSet
 	silent       bool
 	requestCount int
 	hitAnswers   []bool
+	messageCount uint64
+	// pageMemorySize is that of the last request for messages.
+	pageMemorySize uint32
 }
 
 // harness is the Host of a server, with Raft and two nodes. It runs in a synctest bubble.
@@ -54,7 +58,7 @@ func runTest(t *testing.T, options *pb.BuildOptions, test func(t *testing.T, h *
 			configuration := &pb.LogConfiguration{Generation: 1, Owner: peer}
 			h.record.Shards = append(h.record.Shards, &pb.Shard{Id: index, Current: configuration, Active: configuration})
 			h.statuses = append(h.statuses, &pb.NodeStatus{Record: &pb.NodeRecord{Peer: peer}, Health: pb.NodeHealth_NODE_HEALTH_ALIVE})
-			h.nodes = append(h.nodes, &fakeNode{participant: epoch.NewParticipant(0)})
+			h.nodes = append(h.nodes, &fakeNode{participant: epoch.NewParticipant(0), messageCount: 1})
 		}
 		go func() {
 			for {
@@ -128,7 +132,7 @@ func (h *harness) applyDirective(index int, directive *pb.Directive) {
 	}
 	if effects.ReportDue {
 		report := node.participant.NewReport(0)
-		thread := &pb.ThreadReport{Info: h.ListThreads(uint32(index))[0], State: pb.ThreadState_THREAD_STATE_STOPPED, MailboxCount: 1}
+		thread := &pb.ThreadReport{Info: h.ListThreads(uint32(index))[0], State: pb.ThreadState_THREAD_STATE_STOPPED, MailboxCount: uint32(node.messageCount)}
 		report.Shards = []*pb.ShardReport{{Shard: uint32(index), Generation: 1, Threads: []*pb.ThreadReport{thread}}}
 		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report.CloneVT()}})
 	}
@@ -144,7 +148,15 @@ func (h *harness) answerRequest(index int, request *pb.NodeRequest) {
 	case request.GetQuery() != nil:
 		response.Query = &pb.QueryResult{Variable: &pb.Variable{Value: fmt.Sprint("answer ", node.requestCount)}}
 	default:
-		response.Messages = []*pb.PendingMessage{{From: 9, To: uint32(index + 1), Sequence: 1}}
+		filter := request.GetMessages()
+		node.pageMemorySize = filter.PageMemorySize
+		first := filter.After.GetSequence() + 1
+		last := min(node.messageCount, first+uint64(cmp.Or(filter.PageMemorySize, 2<<20)/256))
+		for sequence := first; sequence <= last; sequence++ {
+			message := &pb.PendingMessage{From: 9, To: uint32(index + 1), Sequence: sequence, Value: &pb.Value{Data: make([]byte, 8)}}
+			response.Messages = append(response.Messages, message)
+		}
+		response.More = last < node.messageCount
 	}
 	h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
 }

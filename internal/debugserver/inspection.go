@@ -111,7 +111,7 @@ func (s *Server) startQuery(ctx context.Context, request *pb.QueryThreadRequest)
 	if _, found := revision.FindReportingShard(id); !found {
 		return nil, nil, nil
 	}
-	inspection, err := s.inspectLocked(thread.Node, &pb.NodeRequest{Kind: &pb.NodeRequest_Query{Query: request.Query}})
+	inspection, err := s.inspectLocked(thread.Node, &pb.NodeRequest{Kind: &pb.NodeRequest_Query{Query: request.Query}}, 0)
 	return inspection, s.requests.revisionEnded, err
 }
 

@@ -5,7 +5,7 @@ import (
 )
 
 const (
-	// batchSize bounds the encoded size of one message of a stream, unless it has a single element.
+	// batchSize bounds the size of one message of a stream, unless it has a single element.
 	batchSize = 1 << 20
 	// maxHeldLogpointCount bounds the logpoint outputs that wait for a resume; later ones are dropped.
 	maxHeldLogpointCount = 1024

@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// maxCacheSize bounds the cached answers of one epoch. A frozen node gives an evicted answer again.
-	maxCacheSize = 64 << 20
-	// maxCachedRequestCount bounds the requests that are cached or unanswered.
-	maxCachedRequestCount = 100_000
+	// maxCacheSize bounds the memory of the cached answers of one epoch. A frozen node gives an evicted answer again.
+	maxCacheSize = 8 << 20
+	// answerOverhead and variableOverhead approximate the memory of an answer and of each of its variables, beyond their encoded sizes.
+	answerOverhead   = 768
+	variableOverhead = 160
+	// maxPendingRequestCount bounds the requests that are unanswered.
+	maxPendingRequestCount = 50_000
 )
 
 // nodeRequest is a request to a node. Its results are immutable once done is closed.
@@ -27,6 +30,8 @@ type nodeRequest struct {
 
 	err      error
 	response *pb.NodeResponse
+	// memorySize is that of response.
+	memorySize int
 }
 
 // requestKey identifies an inspection: the encoded request includes the node's run count.
@@ -40,7 +45,7 @@ type requestTable struct {
 	lastID      uint64
 	pending     map[uint64]*nodeRequest
 	inspections map[requestKey]*nodeRequest
-	// cachedSize is the size of the answered inspections.
+	// cachedSize is the memory of the answered inspections.
 	cachedSize int
 	// revisionEnded is closed when shown is no longer the published snapshot.
 	shown         *pb.Snapshot
@@ -84,7 +89,8 @@ func (t *requestTable) evictAnswers() {
 }
 
 // inspectLocked returns the request for an inspection of a stopped node, and sends it unless it is cached.
-func (s *Server) inspectLocked(nodeIndex uint32, request *pb.NodeRequest) (*nodeRequest, error) {
+// pageMemorySize applies to a request for messages. It is not part of the key, since a page of any size serves.
+func (s *Server) inspectLocked(nodeIndex uint32, request *pb.NodeRequest, pageMemorySize int) (*nodeRequest, error) {
 	t := &s.requests
 	request.RunCount = s.machine.GetRunCount(nodeIndex)
 	encoded, err := request.MarshalVT()
@@ -95,11 +101,11 @@ func (s *Server) inspectLocked(nodeIndex uint32, request *pb.NodeRequest) (*node
 	if cached := t.inspections[key]; cached != nil {
 		return cached, nil
 	}
-	if len(t.pending) >= maxCachedRequestCount/2 {
+	if len(t.pending) >= maxPendingRequestCount {
 		return nil, status.Errorf(codes.ResourceExhausted, "%d requests to nodes are unanswered, which is the limit", len(t.pending))
 	}
-	if t.cachedSize > maxCacheSize || len(t.inspections) >= maxCachedRequestCount {
-		t.evictAnswers()
+	if filter := request.GetMessages(); filter != nil {
+		filter.PageMemorySize = uint32(pageMemorySize)
 	}
 	inspection := &nodeRequest{node: key.node, request: request, key: key, done: make(chan struct{})}
 	t.inspections[key] = inspection
@@ -129,21 +135,42 @@ func (s *Server) repeatRequestsLocked(node string) {
 	}
 }
 
-func (s *Server) handleResponseLocked(node string, response *pb.NodeResponse) {
+func (s *Server) handleResponseLocked(node string, response *pb.NodeResponse, memorySize int) {
 	t := &s.requests
 	request := t.pending[response.Id]
 	if request == nil || request.node != node {
 		return
 	}
-	t.removePending(request)
 	if response.Error != "" {
 		request.err = status.Errorf(codes.FailedPrecondition, "node %s: %s", node, response.Error)
-		delete(t.inspections, request.key)
 	} else {
-		request.response = response
-		t.cachedSize += response.SizeVT() + len(request.key.encoded)
+		request.response, request.memorySize = response, memorySize
 	}
+	t.cacheAnswer(request)
+	t.removePending(request)
 	close(request.done)
+}
+
+// cacheAnswer keeps the answer to a request that is still pending, or drops the request from the inspections.
+// The pages of a list that has several would only evict each other, so they are not kept.
+func (t *requestTable) cacheAnswer(request *nodeRequest) {
+	size := request.memorySize + len(request.key.encoded)
+	if request.err != nil || size > maxCacheSize || request.response.More || request.request.GetMessages().GetAfter() != nil {
+		delete(t.inspections, request.key)
+		return
+	}
+	if t.cachedSize+size > maxCacheSize {
+		t.evictAnswers()
+	}
+	t.cachedSize += size
+}
+
+func estimateResponseMemory(response *pb.NodeResponse) int {
+	size := answerOverhead + response.Query.SizeVT() + variableOverhead*len(response.Query.GetChildren())
+	for _, message := range response.Messages {
+		size += snapshot.EstimateMessageMemory(message)
+	}
+	return size
 }
 
 // waitForAnswer needs no timeout: if the node stays silent, a new revision replaces this one.

@@ -157,11 +157,14 @@ func (s *Server) HandleSessionStart(node string) {
 	})
 }
 
-// HandleFrame takes ownership of frame. It does the work for each report in the caller's goroutine.
+// HandleFrame takes ownership of frame. It does the work for each report and response in the caller's goroutine.
 func (s *Server) HandleFrame(node string, frame *pb.NodeFrame) {
 	var report *snapshot.Report
+	var responseSize int
 	if frame.GetReport() != nil {
 		report = snapshot.PrepareReport(frame.GetReport())
+	} else if frame.GetResponse() != nil {
+		responseSize = estimateResponseMemory(frame.GetResponse())
 	}
 	s.applyEvent(func(now time.Time) {
 		if frame.Term > s.term {
@@ -181,7 +184,7 @@ func (s *Server) HandleFrame(node string, frame *pb.NodeFrame) {
 			s.machine.HandleGateStatus(node, kind.GateStatus, now)
 			s.signalChangeLocked()
 		case *pb.NodeFrame_Response:
-			s.handleResponseLocked(node, kind.Response)
+			s.handleResponseLocked(node, kind.Response, responseSize)
 		case *pb.NodeFrame_HitCountRequest:
 			s.answerHitCountLocked(node, kind.HitCountRequest)
 		case *pb.NodeFrame_LogpointOutput:

@@ -11,7 +11,7 @@ import (
 	"allstop/internal/snapshot"
 )
 
-// messagePageSize is the size at which a page of messages ends. The coordinator holds two for each node.
+// messagePageSize is the encoded size at which a page of messages ends, unless the coordinator asks for less.
 const messagePageSize = 256 << 10
 
 // answerRequest serves a debugger's request from the stopped state.
@@ -82,16 +82,18 @@ func selectPage(messages []*pb.PendingMessage, filter *pb.MessageFilter) (page [
 	start := sort.Search(len(messages), func(index int) bool {
 		return filter.After == nil || snapshot.CompareMessages(messages[index], filter.After) > 0
 	})
-	size := 0
+	size, memorySize := 0, 0
 	for _, message := range messages[start:] {
 		if filter.Thread != 0 && filter.Thread != message.To && filter.Thread != message.From {
 			continue
 		}
-		if size >= messagePageSize && snapshot.CompareMessages(message, page[len(page)-1]) != 0 {
+		isFull := size >= messagePageSize || filter.PageMemorySize > 0 && memorySize >= int(filter.PageMemorySize)
+		if isFull && snapshot.CompareMessages(message, page[len(page)-1]) != 0 {
 			return page, true
 		}
 		page = append(page, message)
 		size += message.SizeVT()
+		memorySize += snapshot.EstimateMessageMemory(message)
 	}
 	return page, false
 }

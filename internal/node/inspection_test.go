@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/pb"
+	"allstop/internal/snapshot"
 )
 
 func TestPagesCoverEveryCopyOfEverySelectedMessage(t *testing.T) {
@@ -30,4 +31,17 @@ func TestPagesCoverEveryCopyOfEverySelectedMessage(t *testing.T) {
 		filter.After = page[len(page)-1]
 	}
 	require.Equal(t, expected, listed)
+}
+
+func TestPageEndsAtTheRequestedMemorySize(t *testing.T) {
+	var messages []*pb.PendingMessage
+	for sequence := range uint64(100) {
+		messages = append(messages, &pb.PendingMessage{From: 2, To: 1, Sequence: sequence + 1})
+	}
+	messageSize := uint32(snapshot.EstimateMessageMemory(messages[0]))
+	for memorySize, expectedCount := range map[uint32]int{0: 100, 1: 1, 10 * messageSize: 10} {
+		page, hasMore := selectPage(messages, &pb.MessageFilter{PageMemorySize: memorySize})
+		require.Len(t, page, expectedCount)
+		require.Equal(t, expectedCount < len(messages), hasMore)
+	}
 }

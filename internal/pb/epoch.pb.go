@@ -1470,9 +1470,11 @@ type MessageFilter struct {
 	// Messages to or from this thread; 0 for all.
 	Thread uint32 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
 	// If set, selects only later messages in the order of to, from and sequence. Its other fields are absent.
-	After         *PendingMessage `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	After *PendingMessage `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// If not 0, the page also ends once its messages take this many bytes of the receiver's memory.
+	PageMemorySize uint32 `protobuf:"varint,3,opt,name=page_memory_size,json=pageMemorySize,proto3" json:"page_memory_size,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MessageFilter) Reset() {
@@ -1517,6 +1519,13 @@ func (x *MessageFilter) GetAfter() *PendingMessage {
 		return x.After
 	}
 	return nil
+}
+
+func (x *MessageFilter) GetPageMemorySize() uint32 {
+	if x != nil {
+		return x.PageMemorySize
+	}
+	return 0
 }
 
 type NodeResponse struct {
@@ -1871,10 +1880,11 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x05query\x18\x03 \x01(\v2\x11.allstop.v1.QueryH\x00R\x05query\x127\n" +
 	"\bmessages\x18\x04 \x01(\v2\x19.allstop.v1.MessageFilterH\x00R\bmessages\x12'\n" +
 	"\x0erestart_thread\x18\x05 \x01(\rH\x00R\rrestartThreadB\x06\n" +
-	"\x04kind\"Y\n" +
+	"\x04kind\"\x83\x01\n" +
 	"\rMessageFilter\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x120\n" +
-	"\x05after\x18\x02 \x01(\v2\x1a.allstop.v1.PendingMessageR\x05after\"\xaf\x01\n" +
+	"\x05after\x18\x02 \x01(\v2\x1a.allstop.v1.PendingMessageR\x05after\x12(\n" +
+	"\x10page_memory_size\x18\x03 \x01(\rR\x0epageMemorySize\"\xaf\x01\n" +
 	"\fNodeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12-\n" +

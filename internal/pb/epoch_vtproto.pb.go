@@ -391,6 +391,7 @@ func (m *MessageFilter) CloneVT() *MessageFilter {
 	r := new(MessageFilter)
 	r.Thread = m.Thread
 	r.After = m.After.CloneVT()
+	r.PageMemorySize = m.PageMemorySize
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1096,6 +1097,9 @@ func (this *MessageFilter) EqualVT(that *MessageFilter) bool {
 		return false
 	}
 	if !this.After.EqualVT(that.After) {
+		return false
+	}
+	if this.PageMemorySize != that.PageMemorySize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2282,6 +2286,11 @@ func (m *MessageFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PageMemorySize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageMemorySize))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.After != nil {
 		size, err := m.After.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2966,6 +2975,9 @@ func (m *MessageFilter) SizeVT() (n int) {
 	if m.After != nil {
 		l = m.After.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PageMemorySize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PageMemorySize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5828,6 +5840,25 @@ func (m *MessageFilter) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PageMemorySize", wireType)
+			}
+			m.PageMemorySize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PageMemorySize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,14 @@ func CompareMessages(a, b *pb.PendingMessage) int {
 	return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From), cmp.Compare(a.Sequence, b.Sequence))
 }
 
+// messageOverhead approximates the memory of a decoded message beyond its encoded size.
+const messageOverhead = 200
+
+// EstimateMessageMemory returns the bytes that message takes once it is decoded, which for a small one is 8 times its encoded size.
+func EstimateMessageMemory(message *pb.PendingMessage) int {
+	return messageOverhead*(1+len(message.Value.GetArtifacts())) + message.SizeVT()
+}
+
 // PageReader returns the next of a holder's messages in the order of CompareMessages, and none after the last.
 type PageReader func() ([]*pb.PendingMessage, error)
 
