@@ -88,3 +88,25 @@ running build, 12 faults a row:
 
 My first version judged a controller by Raft alone. One that reached its peers but no node would have
 kept its builds forever. It now hands them to a peer that reaches more than twice as many nodes.
+
+## A stalled disk
+
+Ten test suites on one disk had coordinator failovers without a fault. The loop that steps Raft also ran `fsync`, so a stall
+stopped heartbeats, reads and statuses. After 2 s the controller counted as failed, and after 3 s it ended its own coordinators.
+
+| Option | Result |
+|---|---|
+| Longer timeouts | Not built. It slows every real failover, and a longer stall has the same effect. |
+| The library's asynchronous writes as documented | Not built. A member applies only what its own disk has, so a leader with a stalled disk would keep leading, never be ready, and reassign nothing. |
+| The same, but memory counts as stable for applying, and only votes and acknowledgements wait for the disk | Built. A committed entry is on a quorum's disks, and the state machine is in memory. A witness reports its synced state. |
+
+`strace -f -e inject=fdatasync:delay_enter=Ns` stalled controllers of a pool with one running build, while a client repeated `pause` and `resume`. Three runs a cell, all at once on one host:
+
+| Stalled | Failovers before | After | Longest pause and resume before | After |
+|---|---|---|---|---|
+| The coordinator's disk, 8 s | 3 | 0 | 2.4 s | 0.3 s |
+| The same, 25 s | 3 | 2 | 2.4 s | 3.2 s; 0.3 s without a failover |
+| All disks, 8 s and 25 s | 3 and 3 | 0 and 0 | The whole stall | The whole stall |
+
+A held pause is saved before it returns, which explains the last row. In the second row the coordinator was probably on a follower twice: the leader stops sending after 128 unacknowledged
+messages, so such a follower falls behind and is replaced. That, and a bound of 1,024 waiting writes, limit the memory that a dead disk costs.

@@ -112,3 +112,12 @@ measures the whole life of `/bin/true`, with its three directories:
 
 Each supervisor keeps one cgroup for all its commands and forks into it with `CLONE_INTO_CGROUP`. It stays in the agent's
 session, because `setsid` creates a scheduler autogroup, which competes with the agent as an equal.
+
+## One command that does not confirm
+
+On a stalled disk, a stop of the tutorial's build had 99 unconfirmed threads on two nodes. A node had one flag for all commands of a build, so one process in
+uninterruptible sleep also marked the threads that only waited for a CPU slot. Each thread now depends on its own command.
+
+The same flag hid a worse case. A regeneration's command has no thread, so if no other thread of the node was in `run_command`, the report named nothing and the stop
+counted as complete. The node now sends no report until that command has confirmed. A field for it in the report was not built: a debugger shows only threads.
+If the node has no thread at all, the stop still counts as complete, as it does with a silent node without threads.

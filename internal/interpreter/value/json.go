@@ -28,14 +28,15 @@ func AppendJSON(data []byte, v starlark.Value) []byte {
 		return fmt.Appendf(data, `{"digest":"%x","size":%d}`, v.Ref.GetDigest(), v.Ref.GetSize())
 	case *starlark.Dict:
 		data = append(data, '{')
+		formatKey := chooseKeyFormat(v)
 		for key, element := range v.Entries() {
-			data = appendMember(data, key, element)
+			data = appendMember(data, formatKey(key), element)
 		}
 		return closeContainer(data, '}')
 	case *starlarkstruct.Struct:
 		data = append(data, '{')
 		for name, field := range v.Entries() {
-			data = appendMember(data, starlark.String(name), field)
+			data = appendMember(data, name, field)
 		}
 		return closeContainer(data, '}')
 	case starlark.Iterable:
@@ -45,11 +46,23 @@ func AppendJSON(data []byte, v starlark.Value) []byte {
 		}
 		return closeContainer(data, ']')
 	}
-	return appendString(data, v)
+	return appendString(data, formatText(v))
 }
 
-func appendMember(data []byte, key, element starlark.Value) []byte {
-	return append(AppendJSON(append(appendString(data, key), ':'), element), ',')
+// chooseKeyFormat selects repr if two keys, such as 1 and "1", would otherwise have one name.
+func chooseKeyFormat(dict *starlark.Dict) func(starlark.Value) string {
+	names := make(map[string]struct{}, dict.Len())
+	for key := range dict.Entries() {
+		names[formatText(key)] = struct{}{}
+	}
+	if len(names) < dict.Len() {
+		return starlark.Value.String
+	}
+	return formatText
+}
+
+func appendMember(data []byte, name string, element starlark.Value) []byte {
+	return append(AppendJSON(append(appendString(data, name), ':'), element), ',')
 }
 
 func closeContainer(data []byte, closing byte) []byte {
@@ -59,11 +72,14 @@ func closeContainer(data []byte, closing byte) []byte {
 	return append(data, closing)
 }
 
-func appendString(data []byte, v starlark.Value) []byte {
-	text, isText := GetText(v)
-	if !isText || !utf8.ValidString(text) {
-		text = v.String()
+func formatText(v starlark.Value) string {
+	if text, isText := GetText(v); isText && utf8.ValidString(text) {
+		return text
 	}
+	return v.String()
+}
+
+func appendString(data []byte, text string) []byte {
 	quoted, _ := json.Marshal(text) // Marshalling a string cannot fail.
 	return append(data, quoted...)
 }

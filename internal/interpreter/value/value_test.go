@@ -67,6 +67,15 @@ func TestValuesSurviveEncodingAndFormatAsInStarlark(t *testing.T) {
 	}
 }
 
+func TestJSONKeepsKeysWithEqualText(t *testing.T) {
+	dict := starlark.NewDict(2)
+	require.NoError(t, dict.SetKey(starlark.MakeInt(1), starlark.True))
+	require.NoError(t, dict.SetKey(starlark.String("2"), starlark.True))
+	require.JSONEq(t, `{"1": true, "2": true}`, string(AppendJSON(nil, dict)))
+	require.NoError(t, dict.SetKey(starlark.String("1"), starlark.False))
+	require.JSONEq(t, `{"1": true, "\"2\"": true, "\"1\"": false}`, string(AppendJSON(nil, dict)))
+}
+
 func TestArtifactIdentityIgnoresHints(t *testing.T) {
 	var original, relocated starlark.Tuple
 	for _, ref := range testArtifacts {
