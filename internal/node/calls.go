@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -19,6 +20,9 @@ func (t *thread) Call(request *pb.Request) *pb.Outcome {
 	outcome, replayed := t.replayCall(request)
 	if !replayed {
 		outcome = t.performCall(request)
+	}
+	if _, isTimeReading := request.Kind.(*pb.Request_GetTime); !isTimeReading {
+		t.timeReadingNs = 0
 	}
 	if outcome == nil {
 		return interruptedOutcome
@@ -77,14 +81,15 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 		call.Request = request
 		return t.passGate()
 	case *pb.Request_SleepNs:
-		return t.sleepUntil(b.clock.getDeadlineNs(kind.SleepNs))
+		return t.sleepUntil(addDelayNs(cmp.Or(t.timeReadingNs, b.clock.readNs()), kind.SleepNs))
 	case *pb.Request_SleepUntilNs:
 		return t.sleepUntil(kind.SleepUntilNs)
 	case *pb.Request_Print:
 		return t.printLine(kind.Print, call)
 	case *pb.Request_GetTime:
 		passed := t.passGate()
-		call.Outcome = &pb.Outcome{Number: uint64(b.clock.readNs())}
+		t.timeReadingNs = b.clock.readNs()
+		call.Outcome = &pb.Outcome{Number: uint64(t.timeReadingNs)}
 		return passed
 	case *pb.Request_GetNode:
 		call.Outcome = &pb.Outcome{NodeName: b.node.record.Peer.Name, NodeLabels: b.node.record.Labels}

@@ -59,14 +59,13 @@ func (c *clock) advanceTo(readingNs int64) {
 	}
 }
 
-// getDeadlineNs returns the reading after delayNs, which does not overflow.
-func (c *clock) getDeadlineNs(delayNs int64) int64 {
-	nowNs := c.readNs()
-	return nowNs + min(delayNs, math.MaxInt64-nowNs)
+// addDelayNs returns the reading delayNs after startNs, which does not overflow.
+func addDelayNs(startNs, delayNs int64) int64 {
+	return startNs + min(delayNs, math.MaxInt64-startNs)
 }
 
 func (c *clock) setAlarm(delayNs int64, fire func()) *alarm {
-	return c.setAlarmAt(c.getDeadlineNs(delayNs), fire)
+	return c.setAlarmAt(addDelayNs(c.readNs(), delayNs), fire)
 }
 
 func (c *clock) setAlarmAt(deadlineNs int64, fire func()) *alarm {

@@ -243,6 +243,7 @@ func (t *thread) releaseSlot() {
 func (t *thread) Yield() {
 	t.build.mu.Lock()
 	defer t.build.unlock()
+	t.timeReadingNs = 0
 	if t.hasWholeSlice {
 		t.wokenByPeer = false
 		t.setFresh(false)

@@ -104,7 +104,7 @@ func (h *shardHost) recoverState(ctx context.Context, source *pb.LogConfiguratio
 		switch {
 		case h.closed || b.ctx.Err() != nil:
 		case err != nil:
-			slog.Error("cannot recover a shard", "build", b.id, "shard", h.id, "error", err)
+			slog.Warn("cannot recover a shard", "build", b.id, "shard", h.id, "error", err)
 			h.recoveryError = fmt.Sprintf("on %s: cannot recover the threads of %s, because their event log cannot be proved complete: %v",
 				b.node.record.Peer.Name, source.Owner.Name, err)
 			h.reportRecoveryError()

@@ -38,6 +38,9 @@ type thread struct {
 	// hasWholeSlice is set from a yield to the next wait. The interpreter counts a wait towards its
 	// time slice, so it may yield immediately after one.
 	hasWholeSlice bool
+	// timeReadingNs is the result of get_time_ms until the thread's next call or yield, and otherwise 0. A sleep counts
+	// from it, so sleep_ms(deadline - get_time_ms()) ends on time although the process was descheduled between the calls.
+	timeReadingNs int64
 	// fresh, deferred and throttled record whether the thread is counted or listed under that name by its gate or shard host.
 	fresh, deferred, throttled bool
 	hasSlot                    bool
@@ -173,7 +176,7 @@ func (t *thread) runInterpreter() interpreter.Exit {
 	b := t.build
 	isFirstRun := t.interpreter == nil && len(t.image.History) == 0 && !t.image.Trapped
 	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
-	t.outputs.lost = nil
+	t.outputs.lost, t.timeReadingNs = nil, 0
 	t.beginReplay()
 	t.beginEntryStep(isFirstRun)
 	b.unlock()

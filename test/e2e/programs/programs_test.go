@@ -24,6 +24,17 @@ def get_os():
     return get_node().labels["os"]
 def main():
     return [join_thread(spawn_thread(get_os, labels = {"os": name})) for name in ["linux", "windows", "macos"]]`},
+		{name: "a sleep counts from the time that was read last, unless the thread has computed or waited", expectedResult: `[true, true, true]`, source: `
+def measure(between):
+    start = get_time_ms()
+    between()
+    sleep_ms(200)
+    return get_time_ms() - start
+def compute():
+    for _ in range(3000000):
+        pass
+def main():
+    return [measure(lambda: None) >= 200, measure(lambda: sleep_ms(100)) >= 300, measure(compute) >= 210]`},
 		{name: "unknown labels fail the child", expectedErrors: []string{`"plan9"`, "os=linux, os=macos, os=windows"}, source: `
 def work():
     pass
