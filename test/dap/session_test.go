@@ -98,6 +98,8 @@ func TestSessionSurvivesCoordinatorFailover(t *testing.T) {
 	e, program := launchProgram(t, cluster, twoStopProgram, "first", "second")
 	stopped := e.waitForStop()
 	before := e.getSnapshot()
+	// This returns once Raft has the debug state, which includes the stop. A successor renumbers a stop that was not saved.
+	e.setBreakpoints(program, "first", "second")
 
 	listing := harness.Decode[struct {
 		Builds []struct{ Coordinator string }
