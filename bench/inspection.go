@@ -6,22 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/google/go-dap"
 
 	"allstop/test/dapclient"
 )
 
-// revisionTimeout bounds the delay between a refusal for an outdated revision and the event for the new one.
-const revisionTimeout = time.Second
-
-// getCheckedSnapshot repeats a failed request only if a new revision explains the failure.
 func getCheckedSnapshot(ctx context.Context, client *dapclient.Client, stopped dapclient.Stopped, threadCount int) (dapclient.Snapshot, error) {
 	snapshot, err := client.GetSnapshot(ctx)
-	for err != nil && waitForRevision(ctx, client) == nil {
-		snapshot, err = client.GetSnapshot(ctx)
-	}
 	if err == nil && snapshot.Epoch > stopped.Epoch && isEpochAnnounced(client, snapshot) {
 		stopped.Epoch = snapshot.Epoch
 	}
@@ -43,13 +35,6 @@ func isEpochAnnounced(client *dapclient.Client, snapshot dapclient.Snapshot) boo
 		}
 	}
 	return false
-}
-
-func waitForRevision(ctx context.Context, client *dapclient.Client) error {
-	ctx, cancel := context.WithTimeout(ctx, revisionTimeout)
-	defer cancel()
-	_, err := client.WaitForEvent(ctx, "allstop/revision")
-	return err
 }
 
 // checkSnapshot returns an error unless snapshot is the coherent picture that stopped announced.

@@ -55,10 +55,10 @@ type Coordinator struct {
 	debug     *debugserver.Server
 	router    *fanout.Router
 
-	// done ends when Run returns or a node reveals a higher term.
+	// done ends when RunBuild returns or a node reveals a higher term.
 	done context.Context
 	stop context.CancelFunc
-	// Each of these wakes one goroutine of Run.
+	// Each of these wakes one goroutine of RunBuild.
 	placementSignal, logSignal, traceSignal wakeup.Signal
 	// endDecided closes when pendingEnd is set.
 	endDecided chan struct{}
@@ -94,7 +94,7 @@ type Coordinator struct {
 	changed chan struct{}
 }
 
-// New returns a coordinator that does nothing until Run.
+// New returns a coordinator that does nothing until RunBuild.
 func New(config Config) *Coordinator {
 	c := &Coordinator{
 		record: config.Record, pool: config.Pool, artifacts: config.Artifacts,
@@ -171,12 +171,7 @@ func (c *Coordinator) updateBuild(ctx context.Context, update *pb.BuildUpdate) (
 }
 
 func (c *Coordinator) isEnding() bool {
-	select {
-	case <-c.endDecided:
-		return true
-	default:
-		return false
-	}
+	return wakeup.IsClosed(c.endDecided)
 }
 
 func (c *Coordinator) notifyWatchersLocked() {

@@ -2,10 +2,13 @@ package debugger
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"allstop/internal/pb"
 )
 
 // FilterHelp describes the syntax that ParseFilter accepts.
@@ -83,9 +86,10 @@ func parseTerm(word string) (func(*Thread) bool, error) {
 			return found && matches(value)
 		}, nil
 	case "state":
-		return func(thread *Thread) bool { return matches(FormatState(thread.State)) }, nil
+		return func(thread *Thread) bool { return matches(FormatState(thread.State)) }, checkAlternatives(word, pattern, pb.ThreadState_name, FormatState)
 	case "activity":
-		return func(thread *Thread) bool { return thread.IsStopped() && matches(FormatActivity(thread.Activity)) }, nil
+		err := checkAlternatives(word, pattern, pb.Activity_name, FormatActivity)
+		return func(thread *Thread) bool { return thread.IsStopped() && matches(FormatActivity(thread.Activity)) }, err
 	case "function":
 		return func(thread *Thread) bool {
 			return slices.ContainsFunc(thread.Frames, func(frame Frame) bool { return matches(frame.Function) })
@@ -96,4 +100,20 @@ func parseTerm(word string) (func(*Thread) bool, error) {
 		}, nil
 	}
 	return nil, fmt.Errorf("filter term %q has unknown key %q; expected name, node, label, activity, state, function, file or id", word, key)
+}
+
+// checkAlternatives refuses an alternative of pattern that has no wildcard and is not a value of the enumeration.
+func checkAlternatives[Enum ~int32](word, pattern string, enumNames map[int32]string, format func(Enum) string) error {
+	var names []string
+	for _, number := range slices.Sorted(maps.Keys(enumNames)) {
+		if name := format(Enum(number)); name != "unspecified" {
+			names = append(names, name)
+		}
+	}
+	for alternative := range strings.SplitSeq(pattern, ",") {
+		if !strings.Contains(alternative, "*") && !slices.Contains(names, alternative) {
+			return fmt.Errorf("filter term %q has unknown value %q; expected one of %s", word, alternative, strings.Join(names, ", "))
+		}
+	}
+	return nil
 }

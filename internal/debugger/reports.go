@@ -3,6 +3,7 @@ package debugger
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -48,6 +49,9 @@ var Reports = []Report{
 func (s *Stop) RunReport(ctx context.Context, line string) (string, error) {
 	name, arguments, _ := strings.Cut(strings.TrimSpace(line), " ")
 	arguments = strings.TrimSpace(arguments)
+	if arguments != "" && slices.ContainsFunc(Reports, func(report Report) bool { return report.Name == name && report.Arguments == "" }) {
+		return "", fmt.Errorf("report %s takes no arguments, got %q", name, arguments)
+	}
 	var text strings.Builder
 	var err error
 	switch name {
@@ -191,6 +195,10 @@ func (s *Stop) writeMessages(ctx context.Context, text *strings.Builder, argumen
 	}
 	messages, err := s.ListMessages(ctx, thread)
 	if err != nil {
+		return err
+	}
+	// A thread that has ended can still be the sender of pending messages.
+	if _, err := s.GetThread(thread); thread != 0 && len(messages) == 0 && err != nil {
 		return err
 	}
 	messagesByReceiver := map[uint32][]Message{}

@@ -134,6 +134,14 @@ func TestReportsDescribePartialStop(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, text)
 	}
+	for line, expected := range map[string]string{
+		"threads state=stoped":          `unknown value "stoped"; expected one of stopped, unconfirmed, unreachable, lost`,
+		"stacks activity=receive,bogus": `unknown value "bogus"`,
+		"timing x":                      "takes no arguments",
+	} {
+		_, err := stop.RunReport(t.Context(), line)
+		require.ErrorContains(t, err, expected)
+	}
 	_, err := stop.RunReport(t.Context(), "frames")
 	require.ErrorContains(t, err, "expected one of summary, stacks")
 }
