@@ -129,12 +129,12 @@ func (e *environment) launchProgram(ctx context.Context, name string, params par
 // beginSession sends a launch or attach request to a new debug adapter.
 func (e *environment) beginSession(ctx context.Context, command string, arguments dapclient.Object, name string, markers ...string) (*dapclient.Client, error) {
 	// The adapter outlives ctx, so that it kills its build when its input closes.
-	client, err := dapclient.Start(e.newCommand(context.WithoutCancel(ctx), "dap"))
+	client, err := dapclient.StartClient(e.newCommand(context.WithoutCancel(ctx), "dap"))
 	if err != nil {
 		return nil, err
 	}
 	arguments["config"] = e.configPath
-	if err := client.Begin(ctx, command, arguments, func() error { return e.setBreakpoints(ctx, client, name, markers...) }); err != nil {
+	if err := client.BeginSession(ctx, command, arguments, func() error { return e.setBreakpoints(ctx, client, name, markers...) }); err != nil {
 		client.Close()
 		return nil, err
 	}

@@ -77,7 +77,7 @@ func checkSnapshot(snapshot dapclient.Snapshot, stopped dapclient.Stopped, threa
 
 // showStop makes the requests with which an editor shows a stop.
 func showStop(ctx context.Context, client *dapclient.Client, stopped dapclient.Stopped) error {
-	if err := client.Call(ctx, "threads", nil, &dap.ThreadsResponseBody{}); err != nil {
+	if err := client.CallAdapter(ctx, "threads", nil, &dap.ThreadsResponseBody{}); err != nil {
 		return err
 	}
 	frames, err := client.GetStack(ctx, stopped.ThreadId)
@@ -94,7 +94,7 @@ func showStop(ctx context.Context, client *dapclient.Client, stopped dapclient.S
 // listStacks requests the thread list and every stack.
 func listStacks(ctx context.Context, client *dapclient.Client, threadCount int, pipelined bool) error {
 	var list dap.ThreadsResponseBody
-	if err := client.Call(ctx, "threads", nil, &list); err != nil {
+	if err := client.CallAdapter(ctx, "threads", nil, &list); err != nil {
 		return err
 	}
 	if len(list.Threads) != threadCount {
@@ -104,7 +104,7 @@ func listStacks(ctx context.Context, client *dapclient.Client, threadCount int, 
 	var requests []dapclient.Pending
 	for _, thread := range list.Threads {
 		if arguments := (dapclient.Object{"threadId": thread.Id}); pipelined {
-			requests = append(requests, client.Send("stackTrace", arguments))
+			requests = append(requests, client.SendRequest("stackTrace", arguments))
 		} else {
 			argumentsList = append(argumentsList, arguments)
 		}
@@ -112,7 +112,7 @@ func listStacks(ctx context.Context, client *dapclient.Client, threadCount int, 
 	// Waiting for the last one first leaves the reader undisturbed.
 	for _, request := range slices.Backward(append(requests, client.SendSequentially("stackTrace", argumentsList)...)) {
 		var stack dap.StackTraceResponseBody
-		err := request.Wait(ctx, &stack)
+		err := request.WaitForResponse(ctx, &stack)
 		if err := checkStack(stack.StackFrames, err); err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.RunTests(m) }
 
 // The scenarios check their own answers, so a tiny run of each keeps it in step with the product.
 func TestScenariosRunAgainstExistingCluster(t *testing.T) {

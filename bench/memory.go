@@ -113,7 +113,7 @@ func (r *memoryRun) measurePause(ctx context.Context, idle memoryUsage) error {
 		return err
 	}
 	return runConcurrently(runs, func(run *stormRun) error {
-		return cmp.Or(r.env.setBreakpoints(ctx, run.client, typicalProgram), run.client.Continue(ctx, mainThreadID), run.checkResult(ctx))
+		return cmp.Or(r.env.setBreakpoints(ctx, run.client, typicalProgram), run.client.ContinueBuild(ctx, mainThreadID), run.checkResult(ctx))
 	})
 }
 

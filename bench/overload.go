@@ -82,9 +82,9 @@ func attachWithoutReading(ctx context.Context, env *environment, build *blockedB
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		for ctx.Err() == nil {
-			client.Send("threads", nil)
+			client.SendRequest("threads", nil)
 			for _, thread := range snapshot.Threads {
-				client.Send("stackTrace", dapclient.Object{"threadId": thread.ID})
+				client.SendRequest("stackTrace", dapclient.Object{"threadId": thread.ID})
 			}
 		}
 	}()

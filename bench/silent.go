@@ -120,7 +120,7 @@ func (r *silentRun) observeStops(ctx context.Context) error {
 		if r.env.clusterDirectory != "" && r.incident == nil && time.Now().After(r.nextFaultTime) {
 			err = r.continueWithFault(ctx, stopped, snapshot)
 		} else {
-			err = r.client.Continue(ctx, stopped.ThreadId)
+			err = r.client.ContinueBuild(ctx, stopped.ThreadId)
 		}
 		if err != nil {
 			return err
@@ -215,7 +215,7 @@ func (r *silentRun) continueWithFault(ctx context.Context, stopped dapclient.Sto
 	if err != nil {
 		return err
 	}
-	if err := r.client.Continue(ctx, stopped.ThreadId); err != nil {
+	if err := r.client.ContinueBuild(ctx, stopped.ThreadId); err != nil {
 		return err
 	}
 	time.Sleep(injectionDelay)

@@ -64,7 +64,7 @@ func (builds blockedBuilds) takeLatencies() (latencies samples) {
 
 func (b *blockedBuild) continueToStop(ctx context.Context) (err error) {
 	b.client.TakeEvents()
-	if err := b.client.Continue(ctx, b.stopped.ThreadId); err != nil {
+	if err := b.client.ContinueBuild(ctx, b.stopped.ThreadId); err != nil {
 		return err
 	}
 	if b.stopped, err = b.client.WaitForStop(ctx); err != nil {
@@ -126,7 +126,7 @@ func defineSpawns(flags *flag.FlagSet) func(context.Context, *environment) error
 			var result struct {
 				SpawnMs int `json:"spawn_ms"`
 			}
-			if err := b.client.Continue(ctx, b.stopped.ThreadId); err != nil {
+			if err := b.client.ContinueBuild(ctx, b.stopped.ThreadId); err != nil {
 				return err
 			}
 			if err := waitForResult(ctx, b.client, &result); err != nil {

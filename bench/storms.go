@@ -115,7 +115,7 @@ func (r *stormRun) driveBuild(ctx context.Context) error {
 	}
 	for index := 0; index < r.stepCount && stopped.ThreadId != mainThreadID; index++ {
 		start := time.Now()
-		if err := r.client.Call(ctx, "next", dapclient.Object{"threadId": stopped.ThreadId}, nil); err != nil {
+		if err := r.client.CallAdapter(ctx, "next", dapclient.Object{"threadId": stopped.ThreadId}, nil); err != nil {
 			return err
 		}
 		if stopped, err = r.client.WaitForStop(ctx); err != nil {
@@ -123,7 +123,7 @@ func (r *stormRun) driveBuild(ctx context.Context) error {
 		}
 		r.steps.addSample(stopped.Time.Sub(start))
 	}
-	if err := r.client.Continue(ctx, stopped.ThreadId); err != nil {
+	if err := r.client.ContinueBuild(ctx, stopped.ThreadId); err != nil {
 		return err
 	}
 	return r.checkResult(ctx)
@@ -176,7 +176,7 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 		}
 		r.client.TakeEvents()
 		continueTime = time.Now()
-		if err := r.client.Continue(ctx, stopped.ThreadId); err != nil {
+		if err := r.client.ContinueBuild(ctx, stopped.ThreadId); err != nil {
 			return stopped, err
 		}
 	}

@@ -131,7 +131,7 @@ func BenchmarkLimitLoopback(b *testing.B) {
 	benchmarkSizes(b, func(b *testing.B, content []byte) {
 		member := startCluster(b, 0).pool.NewMember(identity.RoleNode, "node")
 		listener := member.Server.ListenStreams(transport.LaneRaft, []identity.Role{identity.RoleNode})
-		member.Start()
+		member.StartServer()
 		go func() {
 			server, err := listener.Accept()
 			for err == nil {

@@ -99,11 +99,11 @@ func (c *testCluster) startNode(index int, directory string) *testNode {
 		Directory: directory, Self: member.Peer, Server: member.Server, Dialer: member.Dialer, Pool: testView{c, member.Peer.GetName()},
 	})
 	require.NoError(c.t, err)
-	n := &testNode{Service: service, cluster: c, index: index, directory: directory, stop: member.Stop}
+	n := &testNode{Service: service, cluster: c, index: index, directory: directory, stop: member.StopServer}
 	n.freeSize.Store(1 << 60)
 	service.store.disk.writeAt = n.writeAt
 	service.store.disk.syncFile = n.syncFile
-	member.Start()
+	member.StartServer()
 	n.updateStatus(func(status *pb.NodeStatus) {
 		status.Record.Peer, status.Health = member.Peer, pb.NodeHealth_NODE_HEALTH_ALIVE
 	})

@@ -26,8 +26,8 @@ const (
 
 // Access decides what users may do through the gateway.
 type Access interface {
-	// Synchronize returns a gRPC status error unless the controller's state is up to date.
-	Synchronize(ctx context.Context) error
+	// SynchronizeState returns a gRPC status error unless the controller's state is up to date.
+	SynchronizeState(ctx context.Context) error
 	// ReserveBuild returns the id of the build that uploadID will submit. It is idempotent, and a
 	// reservation that is never submitted expires. Its errors are gRPC status errors.
 	ReserveBuild(ctx context.Context, user identity.Identity, uploadID string) (build uint64, err error)
@@ -51,7 +51,7 @@ func (g *gateway) admitUser(ctx context.Context) (identity.Identity, error) {
 	if err != nil {
 		return user, err
 	}
-	return user, g.access.Synchronize(ctx)
+	return user, g.access.SynchronizeState(ctx)
 }
 
 func (g *gateway) admitUpload(ctx context.Context, request *pb.UploadRequest) (user identity.Identity, build uint64, err error) {

@@ -24,7 +24,7 @@ import (
 // testAccess takes an upload id as the build id. Alice owns the builds below 100, Bob the others.
 type testAccess struct{}
 
-func (testAccess) Synchronize(context.Context) error { return nil }
+func (testAccess) SynchronizeState(context.Context) error { return nil }
 
 func (testAccess) ReserveBuild(_ context.Context, _ identity.Identity, uploadID string) (uint64, error) {
 	return strconv.ParseUint(uploadID, 10, 64)
@@ -37,7 +37,7 @@ func (testAccess) CanReadBuild(user identity.Identity, build uint64) bool {
 func (c *testCluster) startGateway() transport.Target {
 	member := c.pool.NewMember(identity.RoleController, "controller")
 	RegisterGateway(member.Server, c.newRemote(), testAccess{})
-	member.Start()
+	member.StartServer()
 	return member.Target
 }
 

@@ -30,7 +30,7 @@ func (app *application) submitBuild(ctx context.Context, pool *client.Client, bu
 		case <-ctx.Done():
 		}
 	})
-	return pool.Submit(ctx, build)
+	return pool.SubmitBuild(ctx, build)
 }
 
 func (app *application) reportNodeShortage(ctx context.Context, pool *client.Client) {

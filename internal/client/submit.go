@@ -110,12 +110,12 @@ func resolveDirectory(directory string) (string, error) {
 	return filepath.EvalSymlinks(absolute)
 }
 
-// Submit uploads the workspace and starts the build. If ctx ends during the upload, no build starts.
+// SubmitBuild uploads the workspace and starts the build. If ctx ends during the upload, no build starts.
 // The final request ignores the end of ctx, so that no build starts without the caller learning its id.
-func (c *Client) Submit(ctx context.Context, build *PreparedBuild) (*pb.BuildStatus, error) {
+func (c *Client) SubmitBuild(ctx context.Context, build *PreparedBuild) (*pb.BuildStatus, error) {
 	request := &pb.SubmitBuildRequest{UploadId: rand.Text(), Program: build.Program, Options: build.Options}
 	err := c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
-		build.Program.Workspace, err = build.snapshot.Upload(ctx, connection, request.UploadId)
+		build.Program.Workspace, err = build.snapshot.UploadFiles(ctx, connection, request.UploadId)
 		return err
 	})
 	if err != nil {

@@ -55,10 +55,10 @@ func measureFreeze(b *testing.B, runner *Runner, script string, otherCount int) 
 		time.Sleep(runDuration)
 		startTime := time.Now()
 		wakeLatencies = append(wakeLatencies, startTime.Sub(wakeTime))
-		<-target.Freeze()
+		<-target.FreezeCommands()
 		freezeLatencies = append(freezeLatencies, time.Since(startTime))
 		time.Sleep(5 * time.Millisecond)
-		target.Thaw()
+		target.ThawCommands()
 	}
 	reportPercentiles(b, "freeze", freezeLatencies)
 	reportPercentiles(b, "wake", wakeLatencies)
@@ -85,7 +85,7 @@ func BenchmarkRun(b *testing.B) {
 			group := newTestRunner(b, Config{Freezer: freezer, Slots: 1}).NewGroup("build")
 			for b.Loop() {
 				command := newTestCommand(b, group)
-				require.NoError(b, command.Start(b.Context(), []string{"/bin/true"}, nil))
+				require.NoError(b, command.StartProcess(b.Context(), []string{"/bin/true"}, nil))
 				<-command.Done()
 				command.Close()
 			}

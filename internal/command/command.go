@@ -32,7 +32,7 @@ type Command struct {
 	exitCode            int
 }
 
-// GetDirectory returns the working directory of the command. The caller puts inputs there before Start.
+// GetDirectory returns the working directory of the command. The caller puts inputs there before StartProcess.
 func (c *Command) GetDirectory() string {
 	return c.directory.getWorkPath()
 }
@@ -65,7 +65,7 @@ func (c *Command) requestSlots(cpus int, rank uint64) (*slotRequest, error) {
 		return nil, ErrKilled
 	}
 	if c.isStarted || c.slots != nil {
-		return nil, errors.New("AcquireSlots was called twice or after Start")
+		return nil, errors.New("AcquireSlots was called twice or after StartProcess")
 	}
 	c.slots = runner.slots.requestSlots(&c.group.account, cpus, rank)
 	return c.slots, nil
@@ -78,10 +78,10 @@ func (c *Command) releaseSlotsLocked() {
 	}
 }
 
-// Start runs argv, after waiting while the group is frozen; ctx bounds that wait only. env holds
+// StartProcess runs argv, after waiting while the group is frozen; ctx bounds that wait only. env holds
 // NAME=value entries, which override the defaults of PATH, HOME and TMPDIR. An argv[0] with a slash
-// resolves in the working directory, and any other in PATH. If Start fails, Done closes.
-func (c *Command) Start(ctx context.Context, argv, env []string) error {
+// resolves in the working directory, and any other in PATH. If StartProcess fails, Done closes.
+func (c *Command) StartProcess(ctx context.Context, argv, env []string) error {
 	if err := c.markStarted(); err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func (c *Command) buildEnvironment(env []string) []string {
 	return environment
 }
 
-// controlTree applies the group's freezes and Kill to tree until it has exited, and returns the exit code.
+// controlTree applies the group's freezes and KillProcesses to tree until it has exited, and returns the exit code.
 func (c *Command) controlTree(tree processTree) int {
 	for {
 		select {
@@ -202,8 +202,8 @@ func (c *Command) Done() <-chan struct{} {
 	return c.done
 }
 
-// Kill kills all processes of the command, also while it is frozen, or prevents its start. It never blocks.
-func (c *Command) Kill() {
+// KillProcesses kills all processes of the command, also while it is frozen, or prevents its start. It never blocks.
+func (c *Command) KillProcesses() {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
 	if c.isKilled {
@@ -245,7 +245,7 @@ func (c *Command) OpenOutput(path string) (*os.File, error) {
 // Close kills the command, waits for it and removes its directory.
 func (c *Command) Close() {
 	c.closeOnce.Do(func() {
-		c.Kill()
+		c.KillProcesses()
 		<-c.done
 		if err := removeTree(string(c.directory)); err != nil {
 			slog.Warn("cannot remove the directory of a command", "group", c.group.name, "error", err)

@@ -39,7 +39,7 @@ func TestEnvironmentIsFixed(t *testing.T) {
 	group := newTestGroup(t)
 	command := newTestCommand(t, group)
 	longEntry := "LONG=\xff" + strings.Repeat("x", 100_000)
-	require.NoError(t, command.Start(t.Context(), []string{"env"}, []string{longEntry, "TMPDIR=/elsewhere"}))
+	require.NoError(t, command.StartProcess(t.Context(), []string{"env"}, []string{longEntry, "TMPDIR=/elsewhere"}))
 	require.ElementsMatch(t,
 		[]string{longEntry, "TMPDIR=/elsewhere", "PATH=" + defaultPath, "HOME=" + command.directory.getHomePath()},
 		strings.Fields(waitForSuccess(t, command)))
@@ -73,7 +73,7 @@ func TestProgramResolution(t *testing.T) {
 		command := newTestCommand(t, group)
 		require.NoError(t, os.WriteFile(filepath.Join(command.GetDirectory(), "tool"), []byte("#!/bin/sh\necho tool"), 0o755))
 		require.NoError(t, command.AcquireSlots(t.Context(), 2, 0))
-		err := command.Start(t.Context(), []string{test.program}, []string{test.env})
+		err := command.StartProcess(t.Context(), []string{test.program}, []string{test.env})
 		if test.expectedError == "" {
 			require.NoError(t, err)
 			require.Equal(t, "tool\n", waitForSuccess(t, command))
@@ -94,7 +94,7 @@ func TestStartRetriesBusyExecutable(t *testing.T) {
 	_, err = writer.WriteString("#!/bin/sh\necho tool")
 	require.NoError(t, err)
 	time.AfterFunc(50*time.Millisecond, func() { writer.Close() })
-	require.NoError(t, command.Start(t.Context(), []string{"./tool"}, nil))
+	require.NoError(t, command.StartProcess(t.Context(), []string{"./tool"}, nil))
 	require.Equal(t, "tool\n", waitForSuccess(t, command))
 }
 
@@ -145,13 +145,13 @@ func TestAcquireSlotsEndsOnCancelAndKill(t *testing.T) {
 	defer cancel()
 	require.ErrorIs(t, newTestCommand(t, group).AcquireSlots(ctx, 1, 0), context.DeadlineExceeded)
 	killed := newTestCommand(t, group)
-	time.AfterFunc(10*time.Millisecond, killed.Kill)
+	time.AfterFunc(10*time.Millisecond, killed.KillProcesses)
 	require.ErrorIs(t, killed.AcquireSlots(t.Context(), 1, 0), ErrKilled)
 	require.Equal(t, 2, group.runner.GetSlotDemand())
 
-	group.Freeze()
+	group.FreezeCommands()
 	require.Zero(t, group.runner.GetSlotDemand())
-	group.Thaw()
+	group.ThawCommands()
 	require.Zero(t, group.runner.GetFreeSlots())
 	holder.Close()
 	require.Equal(t, 2, group.runner.GetFreeSlots())
@@ -179,7 +179,7 @@ func TestCommandUserCannotReadAgentFiles(t *testing.T) {
 		require.NoError(t, os.Mkdir(filepath.Join(command.GetDirectory(), "src"), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(command.GetDirectory(), "src/input"), []byte("input\n"), 0o400))
 		script := `set -e; id -un >/dev/stdout; cat src/input; touch src/output "$HOME/a" "$TMPDIR/a"; cat "$KEY" || echo denied`
-		require.NoError(t, command.Start(t.Context(), []string{"sh", "-c", script}, []string{"KEY=" + keyPath}))
+		require.NoError(t, command.StartProcess(t.Context(), []string{"sh", "-c", script}, []string{"KEY=" + keyPath}))
 		require.Equal(t, "nobody\ninput\ndenied\n", waitForSuccess(t, command))
 		require.NoError(t, os.Link(keyPath, filepath.Join(command.GetDirectory(), "link")))
 		_, err = command.OpenOutput("link")

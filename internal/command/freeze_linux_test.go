@@ -24,11 +24,11 @@ func requireNoProgress(t *testing.T, group *Group, command *Command, cycleCount 
 	for range cycleCount {
 		waitUntil(t, "new output", func() bool { return readStdout(command) != frozenOutput })
 		time.Sleep(time.Duration(random.IntN(2000)) * time.Microsecond)
-		waitForClose(t, group.Freeze(), "the freeze")
+		waitForClose(t, group.FreezeCommands(), "the freeze")
 		frozenOutput = readStdout(command)
 		time.Sleep(5 * time.Millisecond)
 		require.Equal(t, frozenOutput, readStdout(command))
-		group.Thaw()
+		group.ThawCommands()
 	}
 }
 
@@ -54,19 +54,19 @@ func TestFreezeAffectsOnlyItsGroup(t *testing.T) {
 	runForFreezers(t, func(t *testing.T, runner *Runner) {
 		frozen := runner.NewGroup("frozen")
 		startScript(t, frozen, "sleep 600")
-		confirmed := frozen.Freeze()
+		confirmed := frozen.FreezeCommands()
 		waitForClose(t, confirmed, "the freeze")
-		require.Equal(t, confirmed, frozen.Freeze())
+		require.Equal(t, confirmed, frozen.FreezeCommands())
 		require.Equal(t, "done\n", waitForSuccess(t, startScript(t, runner.NewGroup("other"), "echo done")))
 	})
 }
 
 func TestStartWaitsForThaw(t *testing.T) {
 	group := newTestRunner(t, Config{Slots: 1}).NewGroup("build")
-	require.True(t, wakeup.IsClosed(group.Freeze()), "a group without processes confirms at once")
+	require.True(t, wakeup.IsClosed(group.FreezeCommands()), "a group without processes confirms at once")
 	startInBackground := func(ctx context.Context) (*Command, <-chan error) {
 		command, result := newTestCommand(t, group), make(chan error, 1)
-		go func() { result <- command.Start(ctx, []string{"touch", "started"}, nil) }()
+		go func() { result <- command.StartProcess(ctx, []string{"touch", "started"}, nil) }()
 		return command, result
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -76,12 +76,12 @@ func TestStartWaitsForThaw(t *testing.T) {
 	time.Sleep(100 * time.Millisecond)
 	cancel()
 	require.ErrorIs(t, <-cancelledResult, context.Canceled)
-	killed.Kill()
+	killed.KillProcesses()
 	require.ErrorIs(t, <-killedResult, ErrKilled)
 	require.Empty(t, waitingResult)
 	require.NoFileExists(t, filepath.Join(waiting.GetDirectory(), "started"))
 
-	group.Thaw()
+	group.ThawCommands()
 	require.NoError(t, <-waitingResult)
 	waitForSuccess(t, waiting)
 }
@@ -111,14 +111,14 @@ func TestCommandsProgressUnderFreezeCycles(t *testing.T) {
 		deadline := time.Now().Add(testTimeout)
 		for cycle := 0; cycle < 2000 || !wakeup.IsClosed(finished); cycle++ {
 			require.True(t, time.Now().Before(deadline), "the commands have not finished")
-			confirmed := group.Freeze()
+			confirmed := group.FreezeCommands()
 			if random.IntN(2) == 0 {
 				waitForClose(t, confirmed, "the freeze")
 				frozenLog := readLog()
 				time.Sleep(time.Duration(random.IntN(200)) * time.Microsecond)
 				require.Equal(t, frozenLog, readLog())
 			}
-			group.Thaw()
+			group.ThawCommands()
 			time.Sleep(time.Duration(random.IntN(200)) * time.Microsecond)
 		}
 		require.Len(t, readLog(), 3*workerCount*commandCount)
@@ -144,8 +144,8 @@ func TestParentDoesNotSeeFrozenChild(t *testing.T) {
 		command := startScript(t, group, `bash -c 'set -m; while :; do sh -c "while :; do :; done"; echo "job returned $?"; done'`)
 		for range 300 {
 			time.Sleep(time.Millisecond)
-			waitForClose(t, group.Freeze(), "the freeze")
-			group.Thaw()
+			waitForClose(t, group.FreezeCommands(), "the freeze")
+			group.ThawCommands()
 			require.Empty(t, readStdout(command))
 		}
 	})
@@ -157,7 +157,7 @@ func TestPriorityStaysLowAfterFreezes(t *testing.T) {
 		command := startScript(t, group, "while :; do nice; done")
 		requireNoProgress(t, group, command, 50)
 		require.GreaterOrEqual(t, getCommandNice(), 10)
-		command.Kill()
+		command.KillProcesses()
 		waitForClose(t, command.Done(), "the kill")
 		for line := range strings.Lines(readStdout(command)) {
 			require.Equal(t, fmt.Sprintln(getCommandNice()), line)

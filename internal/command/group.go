@@ -24,7 +24,7 @@ type Group struct {
 	closed bool
 }
 
-// freezeRequest lasts from a Freeze to the next Thaw.
+// freezeRequest lasts from a FreezeCommands to the next ThawCommands.
 type freezeRequest struct {
 	// unconfirmed holds the commands that have neither confirmed this request nor exited.
 	unconfirmed map[*Command]struct{}
@@ -42,10 +42,10 @@ func (r *Runner) NewGroup(name string) *Group {
 	return group
 }
 
-// Freeze begins to freeze the group and lends its slots to other groups. It never blocks. The channel
-// closes once the kernel has confirmed that no process of the group runs; it never closes if Thaw comes
-// first. Repeated calls return the same channel until Thaw.
-func (g *Group) Freeze() <-chan struct{} {
+// FreezeCommands begins to freeze the group and lends its slots to other groups. It never blocks. The channel
+// closes once the kernel has confirmed that no process of the group runs; it never closes if ThawCommands comes
+// first. Repeated calls return the same channel until ThawCommands.
+func (g *Group) FreezeCommands() <-chan struct{} {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
 	if g.freeze != nil {
@@ -77,8 +77,8 @@ func (g *Group) ListUnconfirmed() map[*Command]struct{} {
 	return maps.Clone(g.freeze.unconfirmed)
 }
 
-// Thaw lets the group run again. It never blocks, and does nothing unless the group is frozen.
-func (g *Group) Thaw() {
+// ThawCommands lets the group run again. It never blocks, and does nothing unless the group is frozen.
+func (g *Group) ThawCommands() {
 	g.runner.mutex.Lock()
 	defer g.runner.mutex.Unlock()
 	if g.freeze == nil {
@@ -131,7 +131,7 @@ func (g *Group) NewCommand() (*Command, error) {
 }
 
 // admitCommand waits until the group is not frozen, and marks command as running in the same critical
-// section, so that every later Freeze waits for it.
+// section, so that every later FreezeCommands waits for it.
 func (g *Group) admitCommand(ctx context.Context, command *Command) error {
 	for {
 		if err := ctx.Err(); err != nil {

@@ -35,13 +35,13 @@ func TestKillEndsOnlyItsTree(t *testing.T) {
 		for _, isFrozen := range []bool{true, false} {
 			command, pids := startTree(t, group)
 			if isFrozen {
-				waitForClose(t, group.Freeze(), "the freeze")
+				waitForClose(t, group.FreezeCommands(), "the freeze")
 			}
-			command.Kill()
+			command.KillProcesses()
 			waitForClose(t, command.Done(), "the kill")
 			require.Equal(t, 137, command.GetExitCode())
 			requireExited(t, pids)
-			group.Thaw()
+			group.ThawCommands()
 		}
 		for _, pid := range bystanderPIDs {
 			require.False(t, hasExited(pid))
@@ -54,7 +54,7 @@ func TestCloseWhileFrozenLeavesNothing(t *testing.T) {
 		group := runner.NewGroup("build")
 		command, pids := startTree(t, group)
 		pids = append(pids, getSupervisorPID(command))
-		waitForClose(t, group.Freeze(), "the freeze")
+		waitForClose(t, group.FreezeCommands(), "the freeze")
 		runner.Close()
 		requireExited(t, pids)
 		require.Empty(t, listCgroups(t, runner))
@@ -89,7 +89,7 @@ func runAgent(directory, freezer string, shouldFreeze bool) {
 	group := runner.NewGroup("build")
 	command, err := group.NewCommand()
 	if err == nil {
-		err = command.Start(context.Background(), []string{"sh", "-c", treeScript}, nil)
+		err = command.StartProcess(context.Background(), []string{"sh", "-c", treeScript}, nil)
 	}
 	if err != nil {
 		panic(err)
@@ -98,7 +98,7 @@ func runAgent(directory, freezer string, shouldFreeze bool) {
 		time.Sleep(time.Millisecond)
 	}
 	if shouldFreeze {
-		<-group.Freeze()
+		<-group.FreezeCommands()
 	}
 	fmt.Print(readStdout(command))
 	time.Sleep(testTimeout)
@@ -158,7 +158,7 @@ func TestNewRunnerRemovesEarlierState(t *testing.T) {
 	earlier := newTestRunner(t, Config{Freezer: FreezerCgroup, Slots: 1})
 	group := earlier.NewGroup("build")
 	command, pids := startTree(t, group)
-	waitForClose(t, group.Freeze(), "the freeze")
+	waitForClose(t, group.FreezeCommands(), "the freeze")
 
 	later := newTestRunner(t, Config{Directory: earlier.directory, Freezer: FreezerCgroup, Slots: 1})
 	require.Empty(t, listCgroups(t, later))

@@ -84,7 +84,7 @@ func newTestCommand(t testing.TB, group *Group) *Command {
 
 func startScript(t testing.TB, group *Group, script string, env ...string) *Command {
 	command := newTestCommand(t, group)
-	require.NoError(t, command.Start(t.Context(), []string{"sh", "-c", script}, env))
+	require.NoError(t, command.StartProcess(t.Context(), []string{"sh", "-c", script}, env))
 	return command
 }
 
@@ -95,7 +95,7 @@ func runScript(group *Group, script string) error {
 		return err
 	}
 	defer command.Close()
-	err = command.Start(context.Background(), []string{"sh", "-c", script}, nil)
+	err = command.StartProcess(context.Background(), []string{"sh", "-c", script}, nil)
 	<-command.Done()
 	return err
 }

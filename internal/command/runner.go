@@ -2,12 +2,12 @@
 //
 // A Runner serves one agent, a Group one build, and a Command one process tree. The package guarantees:
 //
-//   - When the channel of Group.Freeze closes, the kernel has reported every thread of every process
-//     of the group as stopped, and no command of the group starts until Group.Thaw.
-//   - No descendant outlives the first process of its command, Kill, Close or the agent, even if it has
+//   - When the channel of Group.FreezeCommands closes, the kernel has reported every thread of every process
+//     of the group as stopped, and no command of the group starts until Group.ThawCommands.
+//   - No descendant outlives the first process of its command, KillProcesses, Close or the agent, even if it has
 //     called setsid, is frozen, or the agent receives SIGKILL.
 //   - A command inherits no environment variable, descriptor or terminal, and runs at low priority.
-//   - Runner.mutex is never held during a system call, so Freeze and Thaw never block.
+//   - Runner.mutex is never held during a system call, so FreezeCommands and ThawCommands never block.
 //
 // Each running command has a supervisor: a helper process that is the subreaper of the tree, and kills
 // it when the agent's socket closes. Supervisors are reused, and an idle Runner has none.
@@ -34,7 +34,7 @@ const (
 // ErrKilled is returned by operations on a command that was killed, or whose group or runner was closed.
 var ErrKilled = errors.New("command was killed")
 
-// ProgramError is an error of Start: the program is missing or cannot be executed.
+// ProgramError is an error of StartProcess: the program is missing or cannot be executed.
 type ProgramError struct {
 	error
 	// ExitCode is what a shell would return.

@@ -57,7 +57,7 @@ func (n *Node) applyBatch(entry *raftpb.Entry) error {
 	n.applied.batches[batch.Member] = batch.Id
 	outcomes := make([]outcome, len(batch.Commands))
 	for index, command := range batch.Commands {
-		result, err := n.config.StateMachine.Apply(entry.GetIndex(), command)
+		result, err := n.config.StateMachine.ApplyCommand(entry.GetIndex(), command)
 		if err != nil {
 			return err
 		}
@@ -74,7 +74,7 @@ func (n *Node) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 	if err := content.UnmarshalVT(snapshot.Data); err != nil {
 		return fmt.Errorf("decode snapshot %d: %w", metadata.GetIndex(), err)
 	}
-	if err := n.config.StateMachine.Restore(content.State); err != nil {
+	if err := n.config.StateMachine.RestoreSnapshot(content.State); err != nil {
 		return fmt.Errorf("restore snapshot %d: %w", metadata.GetIndex(), err)
 	}
 	if content.AppliedBatches == nil {
@@ -93,7 +93,7 @@ func (n *Node) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 }
 
 func (n *Node) encodeSnapshot(configuration *pb.RaftConfiguration) ([]byte, error) {
-	state, err := n.config.StateMachine.Snapshot()
+	state, err := n.config.StateMachine.EncodeSnapshot()
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@
 // Raft assumes that a disk never loses a synced write. A member cannot detect whether its disk was restored from a
 // backup, so it distrusts it at every start: recovery.go states the protocol.
 //
-// One goroutine, Node.Run, owns the Raft state, the storage and the state machine's updates. It does not wait for
+// One goroutine, Node.RunMember, owns the Raft state, the storage and the state machine's updates. It does not wait for
 // the disk: see writes.go.
 package consensus
 
@@ -49,17 +49,17 @@ var (
 	ErrNotReady = errors.New("no contact with a quorum of controllers")
 	// ErrResultLost means that the command was applied, but arrived inside a snapshot without its result.
 	ErrResultLost = errors.New("the command was applied, but its result is unknown")
-	// ErrStopped means that Run has returned.
+	// ErrStopped means that RunMember has returned.
 	ErrStopped = errors.New("the controller is shutting down")
 )
 
 // StateMachine is the replicated state. Its methods are called from one goroutine, and an error from
 // any of them stops the member.
 type StateMachine interface {
-	// Apply must be deterministic. Several commands can have the same index.
-	Apply(index uint64, command []byte) (result any, err error)
-	Snapshot() ([]byte, error)
-	Restore(snapshot []byte) error
+	// ApplyCommand must be deterministic. Several commands can have the same index.
+	ApplyCommand(index uint64, command []byte) (result any, err error)
+	EncodeSnapshot() ([]byte, error)
+	RestoreSnapshot(snapshot []byte) error
 }
 
 // Config describes one member.
@@ -85,17 +85,17 @@ type Config struct {
 // Node is one member of the group.
 type Node struct {
 	config Config
-	// actions carries work from other goroutines to Run. Senders wait while it is full.
+	// actions carries work from other goroutines to RunMember. Senders wait while it is full.
 	actions chan func()
 	stopped chan struct{}
-	// goroutines holds those that Run has started.
+	// goroutines holds those that RunMember has started.
 	goroutines sync.WaitGroup
 
 	statusMu      sync.Mutex
 	status        *Status
 	statusChanged chan struct{}
 
-	// Run owns the following fields.
+	// RunMember owns the following fields.
 	storage *storage
 	raft    *raft.RawNode
 	applied appliedState
@@ -109,7 +109,7 @@ type Node struct {
 }
 
 // OpenNode loads the member's storage and restores the state machine from its snapshot. The caller must
-// call Run, which closes the storage.
+// call RunMember, which closes the storage.
 func OpenNode(config Config) (*Node, error) {
 	if config.SnapshotEntryCount == 0 {
 		config.SnapshotEntryCount = defaultSnapshotEntryCount
@@ -165,9 +165,9 @@ func (n *Node) startRaft() error {
 	return err
 }
 
-// Run takes part in the group until ctx ends, and then returns nil. It returns an error if the
+// RunMember takes part in the group until ctx ends, and then returns nil. It returns an error if the
 // storage or the state machine fails.
-func (n *Node) Run(ctx context.Context) error {
+func (n *Node) RunMember(ctx context.Context) error {
 	defer n.storage.close()
 	defer n.goroutines.Wait()
 	defer close(n.stopped)
@@ -278,7 +278,7 @@ func (n *Node) appendToLog(ready raft.Ready, responses []*raftpb.Message) error 
 	return n.enqueueWrite(update, promises)
 }
 
-// submitAction hands action to Run.
+// submitAction hands action to RunMember.
 func (n *Node) submitAction(ctx context.Context, action func()) error {
 	select {
 	case n.actions <- action:
@@ -290,13 +290,13 @@ func (n *Node) submitAction(ctx context.Context, action func()) error {
 	}
 }
 
-// outcome is the answer of Run to a proposal or a read.
+// outcome is the answer of RunMember to a proposal or a read.
 type outcome struct {
 	result any
 	err    error
 }
 
-// callAction runs action in Run, and waits for the one outcome that it sends now or later.
+// callAction runs action in RunMember, and waits for the one outcome that it sends now or later.
 func (n *Node) callAction(ctx context.Context, action func(done chan<- outcome)) (any, error) {
 	done := make(chan outcome, 1)
 	if err := n.submitAction(ctx, func() { action(done) }); err != nil {

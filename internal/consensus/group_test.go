@@ -39,18 +39,18 @@ type commandList struct {
 	commands []string
 }
 
-func (l *commandList) Apply(_ uint64, command []byte) (any, error) {
+func (l *commandList) ApplyCommand(_ uint64, command []byte) (any, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.commands = append(l.commands, string(command))
 	return len(l.commands) - 1, nil
 }
 
-func (l *commandList) Snapshot() ([]byte, error) {
+func (l *commandList) EncodeSnapshot() ([]byte, error) {
 	return json.Marshal(l.listCommands())
 }
 
-func (l *commandList) Restore(snapshot []byte) error {
+func (l *commandList) RestoreSnapshot(snapshot []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return json.Unmarshal(snapshot, &l.commands)
@@ -157,16 +157,16 @@ func (m *testMember) startNode(options ...func(*Config)) {
 	node, err := OpenNode(config)
 	require.NoError(t, err)
 	m.node = node
-	member.Start()
+	member.StartServer()
 	m.proxy.SetTarget(member.Server.GetAddress())
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
-	go func() { result <- node.Run(ctx) }()
+	go func() { result <- node.RunMember(ctx) }()
 	m.stop = sync.OnceFunc(func() {
 		m.proxy.SetTarget("")
 		cancel()
 		assert.NoError(t, <-result)
-		member.Stop()
+		member.StopServer()
 	})
 	t.Cleanup(m.stop)
 }

@@ -38,7 +38,7 @@ const (
 	maxRequestSize = 1 << 30
 )
 
-// network is the state of all streams. Run owns it.
+// network is the state of all streams. RunMember owns it.
 type network struct {
 	peers map[string]*peer
 	// newestConfiguration is the newest one in any peer's status.
@@ -50,7 +50,7 @@ type network struct {
 	sentTick   uint64
 }
 
-// peer is another member. Run owns status and unreadyTicks; the other fields are constant.
+// peer is another member. RunMember owns status and unreadyTicks; the other fields are constant.
 type peer struct {
 	name string
 	// addresses are tried in turn: either the stored or the configured one may be out of date.
@@ -224,7 +224,7 @@ func (n *Node) serveStream(ctx context.Context, stream net.Conn) {
 		return n.submitAction(ctx, func() { n.stepMessage(message) })
 	})
 	slog.Debug("Raft stream closed", "remote_address", stream.RemoteAddr(), "error", err)
-	_ = n.submitAction(ctx, func() { delete(n.network.subscribers, statuses) }) // Fails only if Run is returning.
+	_ = n.submitAction(ctx, func() { delete(n.network.subscribers, statuses) }) // Fails only if RunMember is returning.
 }
 
 // exchangeMessages writes outgoing to stream and passes what it reads to handle. It closes stream and

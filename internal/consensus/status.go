@@ -51,7 +51,7 @@ func (n *Node) GetStatus() (status *Status, changed <-chan struct{}) {
 	return n.status, n.statusChanged
 }
 
-// setStatus is called only by Run, which may therefore read n.status without the lock.
+// setStatus is called only by RunMember, which may therefore read n.status without the lock.
 func (n *Node) setStatus(status *Status) {
 	n.statusMu.Lock()
 	defer n.statusMu.Unlock()

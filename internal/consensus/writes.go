@@ -4,11 +4,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Run changes the state in memory at once, and the file follows in the background. Only votes and
+// RunMember changes the state in memory at once, and the file follows in the background. Only votes and
 // acknowledgements of entries wait for it. A stalled disk therefore delays neither heartbeats nor reads,
 // and delays commands only if the other members form no quorum.
 
-// maxQueuedWriteCount bounds the memory that a stalled disk costs. At the bound Run waits for the disk, so the
+// maxQueuedWriteCount bounds the memory that a stalled disk costs. At the bound RunMember waits for the disk, so the
 // member falls silent and the others replace it.
 const maxQueuedWriteCount = 1024
 

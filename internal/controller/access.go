@@ -31,7 +31,7 @@ func (c *controller) synchronizeFor(ctx context.Context, roles ...identity.Role)
 	if err != nil {
 		return caller, err
 	}
-	return caller, c.Synchronize(ctx)
+	return caller, c.SynchronizeState(ctx)
 }
 
 // synchronizeForUser is synchronizeFor a user or an administrator.

@@ -96,7 +96,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if self := credentials.GetIdentity(); self.Role != identity.RoleController {
 		return fmt.Errorf("%s holds the credentials of %s; expected those of a controller", config.CredentialsFile, self)
 	}
-	server, err := transport.Listen(config.ListenAddress, credentials)
+	server, err := transport.OpenServer(config.ListenAddress, credentials)
 	if err != nil {
 		return err
 	}
@@ -114,8 +114,8 @@ func serveRequests(ctx context.Context, config Config, credentials *identity.Cre
 		return err
 	}
 	slog.Info("controller is listening", "controller", c.name, "address", c.config.AdvertiseAddress)
-	group.Go(func() error { return c.raft.Run(ctx) })
-	group.Go(func() error { return server.Serve(ctx) })
+	group.Go(func() error { return c.raft.RunMember(ctx) })
+	group.Go(func() error { return server.ServeConnections(ctx) })
 	group.Go(func() error {
 		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})

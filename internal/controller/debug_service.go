@@ -50,7 +50,7 @@ func (s *debugService) routeInspection(ctx context.Context, build uint64) (debug
 	if err != nil || !access.server.GetState().Stopped {
 		return access, err
 	}
-	if err := s.controller.Synchronize(ctx); err != nil {
+	if err := s.controller.SynchronizeState(ctx); err != nil {
 		return access, err
 	}
 	return s.routeRequest(ctx, build)

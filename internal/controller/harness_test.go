@@ -130,7 +130,7 @@ func (c *testController) startController() {
 	c.stop = runInBackground(c.pool.t, func(ctx context.Context) {
 		assert.NoError(c.pool.t, serveRequests(ctx, config, member.Credentials, member.Server, member.Dialer))
 		c.proxy.SetTarget("")
-		member.Stop()
+		member.StopServer()
 	})
 }
 
@@ -199,7 +199,7 @@ func (p *testPool) newNode(name string) *testNode {
 		HandleFrame: func(session *membership.Session, frame *pb.ControllerFrame) {
 			node.terms.Store(frame.Build, frame.Term)
 			if frame.GetEnd() {
-				session.Send(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
+				session.SendFrame(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
 			}
 		},
 	})

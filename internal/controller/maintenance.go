@@ -152,7 +152,7 @@ func (c *controller) updateOwnAddress(ctx context.Context, status *consensus.Sta
 // if no disk kept it, as when the sole controller was restored from a backup.
 func (c *controller) reportLostState(ctx context.Context) {
 	nodeIndex := c.registry.GetHighestSubscribedIndex()
-	if nodeIndex > c.state.GetViewIndex() && c.Synchronize(ctx) == nil && nodeIndex > c.state.GetViewIndex() {
+	if nodeIndex > c.state.GetViewIndex() && c.SynchronizeState(ctx) == nil && nodeIndex > c.state.GetViewIndex() {
 		slog.Error("the controllers have lost state that a node has seen; restore it, or restart all nodes to accept the loss",
 			"node_view_index", nodeIndex, "view_index", c.state.GetViewIndex())
 	}

@@ -78,9 +78,9 @@ func (c *controller) convertError(err error) error {
 	return status.Errorf(codes.Unavailable, "%s: %v", c.name, err)
 }
 
-// Synchronize returns once the state, the nodes and the coordinators of this controller reflect all
+// SynchronizeState returns once the state, the nodes and the coordinators of this controller reflect all
 // that was committed before the call. It fails with UNAVAILABLE.
-func (c *controller) Synchronize(ctx context.Context) error {
+func (c *controller) SynchronizeState(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if err := c.raft.SynchronizeState(ctx); err != nil {

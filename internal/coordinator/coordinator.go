@@ -132,7 +132,7 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	if c.record.Term > 1 {
 		c.revokeShardsOfOtherNodes()
 	}
-	group.Go(func() { c.debug.Run(c.done) })
+	group.Go(func() { c.debug.RunStateSaver(c.done) })
 	running, stopRunning := context.WithCancel(c.done)
 	var workers sync.WaitGroup
 	workers.Go(func() { c.runPlacement(running) })

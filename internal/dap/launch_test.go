@@ -27,7 +27,7 @@ type stalledPool struct {
 	handleStart func()
 }
 
-func (p *stalledPool) Submit(context.Context, *client.PreparedBuild) (*pb.BuildStatus, error) {
+func (p *stalledPool) SubmitBuild(context.Context, *client.PreparedBuild) (*pb.BuildStatus, error) {
 	return &pb.BuildStatus{Build: 1}, nil
 }
 

@@ -14,7 +14,7 @@ import (
 // Pool is the part of *client.Client that a Session uses.
 type Pool interface {
 	Caller
-	Submit(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
+	SubmitBuild(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
 	GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
 	KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
 	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
@@ -58,7 +58,7 @@ func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, h
 	}
 	build.Options.DebugSession = session.id
 	session.program, session.workspace = build.Program, build.Workspace
-	if session.status, err = pool.Submit(ctx, build); err != nil {
+	if session.status, err = pool.SubmitBuild(ctx, build); err != nil {
 		return nil, err
 	}
 	if session.status.Queued {

@@ -53,7 +53,7 @@ func (p *fakePool) CallBuild(ctx context.Context, _ uint64, call client.Call) er
 	return call(ctx, p.connection)
 }
 
-func (p *fakePool) Submit(context.Context, *client.PreparedBuild) (*pb.BuildStatus, error) {
+func (p *fakePool) SubmitBuild(context.Context, *client.PreparedBuild) (*pb.BuildStatus, error) {
 	return nil, errors.ErrUnsupported
 }
 

@@ -89,7 +89,7 @@ func (h *harness) startNextTerm() {
 	h.config.Record, h.config.Host = h.record.CloneVT(), h
 	h.server = debugserver.New(h.config)
 	h.server.SetTopology(h.record.Shards, h.statuses)
-	go h.server.Run(ctx)
+	go h.server.RunStateSaver(ctx)
 	synctest.Wait()
 }
 

@@ -130,8 +130,8 @@ func New(config Config) *Server {
 	return s
 }
 
-// Run saves the debug state until ctx ends. Afterwards every call fails with UNAVAILABLE.
-func (s *Server) Run(ctx context.Context) {
+// RunStateSaver saves the debug state until ctx ends. Afterwards every call fails with UNAVAILABLE.
+func (s *Server) RunStateSaver(ctx context.Context) {
 	s.runSaver(ctx)
 	<-ctx.Done()
 	s.mutex.Lock()

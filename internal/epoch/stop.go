@@ -145,7 +145,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	}
 	c.nextEpoch++
 	c.phase, c.step = PhaseStopped, nil
-	shown := v.Summarize()
+	shown := v.NewSummary()
 	if shown == nil {
 		shown = v.ListThreads().Snapshot
 	}

@@ -63,7 +63,7 @@ func BenchmarkCommit(b *testing.B) {
 
 func BenchmarkCommitWithDeadBackup(b *testing.B) {
 	c := startCluster(b)
-	c.first.Stop()
+	c.first.StopServer()
 	measureCommits(b, c.openWriter(testID, nil))
 }
 

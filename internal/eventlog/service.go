@@ -95,7 +95,7 @@ func NewService(directory string, self *pb.Peer, mesh *transport.Mesh) (*Service
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.backups.store.runSpiller(s.ctx) })
 	s.workers.Go(s.runSealAnswers)
-	mesh.Handle(transport.ProtocolEventLog, func(from *pb.Peer, encoded []byte) {
+	mesh.HandleFrames(transport.ProtocolEventLog, func(from *pb.Peer, encoded []byte) {
 		frame := &pb.EventLogFrame{}
 		if err := frame.UnmarshalVT(encoded); err != nil {
 			slog.Warn("dropping event log frame", "peer", from.Name, "error", err)

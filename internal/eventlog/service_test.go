@@ -46,7 +46,7 @@ func (c *cluster) startNode(name, address string) *testNode {
 	service, err := NewService(c.t.TempDir(), member.Peer, mesh)
 	require.NoError(c.t, err)
 	c.t.Cleanup(service.Close)
-	member.Start()
+	member.StartServer()
 	return &testNode{Member: member, service: service}
 }
 
@@ -192,7 +192,7 @@ func TestDeadBackupDelaysRecoveryButNotCommits(t *testing.T) {
 	c := startCluster(t)
 	w := c.openWriter(testID, nil)
 	w.commitEntries([]byte("before"))
-	c.first.Stop()
+	c.first.StopServer()
 	w.commitEntries([]byte("after"), randomContent)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)

@@ -18,7 +18,7 @@ func TestRelayServesControllersOnly(t *testing.T) {
 	member := pool.NewMember(identity.RoleController, "relay")
 	forwarded := make(chan *pb.ControllerFrame, 3)
 	relay := NewRelay(member.Server, func(_ string, frame *pb.ControllerFrame) { forwarded <- frame })
-	member.Start()
+	member.StartServer()
 	batch := &pb.DirectiveBatch{Directives: map[string]*pb.RelayedDirective{"node-0": {Directive: &pb.Directive{Sequence: 2}, Origin: "other"}}}
 
 	for _, role := range []identity.Role{identity.RoleNode, identity.RoleAdministrator} {

@@ -33,7 +33,7 @@ func runRepeatedly(b *testing.B, f *fixture) {
 	for b.Loop() {
 		f.requests = f.requests[:0]
 		f.resetThread(f.program.GetMainEntry())
-		require.Empty(b, f.thread.Run().Error)
+		require.Empty(b, f.thread.RunEntry().Error)
 	}
 	reportIterationTime(b)
 }
@@ -67,7 +67,7 @@ func BenchmarkHostCall(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			f := newFixture(b, newWorkload(statement))
-			outcome := &pb.Outcome{Value: newFixture(b, `def main(): return "compiled", 7`).thread.Run().Value}
+			outcome := &pb.Outcome{Value: newFixture(b, `def main(): return "compiled", 7`).thread.RunEntry().Value}
 			f.onCall = func(*pb.Request) *pb.Outcome { return outcome }
 			runRepeatedly(b, f)
 		})
@@ -81,7 +81,7 @@ type blockingHost struct {
 	release chan struct{}
 }
 
-func (h *blockingHost) Call(*pb.Request) *pb.Outcome {
+func (h *blockingHost) CallBuiltin(*pb.Request) *pb.Outcome {
 	h.blocked.Done()
 	<-h.release
 	return nil
@@ -104,7 +104,7 @@ func BenchmarkBlockedThreads(b *testing.B) {
 	for index := range threads {
 		threads[index] = program.NewThread(&pb.ThreadRef{Id: 1}, program.GetMainEntry(), host)
 		host.blocked.Add(1)
-		running.Go(func() { threads[index].Run() })
+		running.Go(func() { threads[index].RunEntry() })
 	}
 	host.blocked.Wait()
 	threadMemory := float64(measureMemory()-initialMemory) / float64(len(threads))

@@ -91,7 +91,7 @@ func TestInvalidArgumentsMakeNoRequest(t *testing.T) {
 		`[lambda: 1]`:                                                 "cannot return the result of main: function lambda",
 	} {
 		f := newFixture(t, builtinsPrelude+expression)
-		require.Contains(t, f.thread.Run().Error, expected, expression)
+		require.Contains(t, f.thread.RunEntry().Error, expected, expression)
 		require.Empty(t, f.requests, expression)
 	}
 }
@@ -111,7 +111,7 @@ func TestFailedOutcomesFailTheThread(t *testing.T) {
 		outcome := new(pb.Outcome)
 		require.NoError(t, prototext.Unmarshal([]byte(test.outcome), outcome))
 		f.onCall = func(*pb.Request) *pb.Outcome { return outcome }
-		require.Contains(t, f.thread.Run().Error, test.expected)
+		require.Contains(t, f.thread.RunEntry().Error, test.expected)
 	}
 }
 
@@ -128,7 +128,7 @@ func TestUncheckedFailuresAreValues(t *testing.T) {
 
 func TestEntriesCarryCopiesOfArguments(t *testing.T) {
 	f := newFixture(t, builtinsPrelude+`[continue_as(work, {work: [me]}), fail("unreachable")]`)
-	require.Equal(t, Exit{Continued: true}, f.thread.Run())
+	require.Equal(t, Exit{Continued: true}, f.thread.RunEntry())
 	f.resetThread(f.requests[0].GetContinueAs())
 	require.Equal(t, `[{<function work>: [Thread(1)]}, 2]`, f.runToResult())
 }

@@ -27,7 +27,7 @@ type evaluator struct {
 func (e *evaluator) getProgram() *Program { return e.thread.program }
 func (*evaluator) ReachSite(int) error    { return nil }
 
-func (e *evaluator) Poll() error {
+func (e *evaluator) PollThread() error {
 	if e.meter.GetStepCount() > limits.EvaluationSteps {
 		return fmt.Errorf("the expression exceeds the limit of %d steps", limits.EvaluationSteps)
 	}
@@ -111,7 +111,7 @@ func (t *Thread) evaluateExpression(compiled *expression, frame guard.Frame) (st
 	}
 	defer clear(e.arguments)
 	e.meter.ProtectValues(e.arguments)
-	return e.meter.Run(func() (starlark.Value, error) {
+	return e.meter.RunMetered(func() (starlark.Value, error) {
 		return starlark.Call(&e.meter.Thread, compiled.function, e.arguments, nil)
 	})
 }

@@ -27,7 +27,7 @@ func (t *Thread) listFrames() iter.Seq[guard.Frame] {
 }
 
 // AppendFrames appends a function index and a line for each frame, innermost first, up to
-// limits.ReportedFrameCount frames. It appends nothing before Run.
+// limits.ReportedFrameCount frames. It appends nothing before RunEntry.
 func (t *Thread) AppendFrames(frames []uint32) []uint32 {
 	end := len(frames) + 2*limits.ReportedFrameCount
 	for frame := range t.listFrames() {

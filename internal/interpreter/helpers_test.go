@@ -74,7 +74,7 @@ func (f *fixture) resetThread(entry *pb.Entry) {
 	f.thread = f.program.NewThread(&pb.ThreadRef{Id: 1}, entry, f)
 }
 
-func (f *fixture) Call(request *pb.Request) *pb.Outcome {
+func (f *fixture) CallBuiltin(request *pb.Request) *pb.Outcome {
 	f.requests = append(f.requests, request)
 	if f.onCall != nil {
 		return f.onCall(request)
@@ -82,13 +82,13 @@ func (f *fixture) Call(request *pb.Request) *pb.Outcome {
 	return &pb.Outcome{Thread: &pb.ThreadRef{Id: 2, Shard: 3}}
 }
 
-func (f *fixture) Yield() {
+func (f *fixture) YieldSlot() {
 	if f.onYield != nil {
 		f.onYield()
 	}
 }
 
-func (f *fixture) Trap(trap Trap)                      { f.onTrap(trap) }
+func (f *fixture) HandleTrap(trap Trap)                { f.onTrap(trap) }
 func (f *fixture) IsReplaying() bool                   { return f.isReplaying }
 func (f *fixture) CountHit(uint32) bool                { return f.onCountHit() }
 func (f *fixture) WriteLogpoint(_ uint32, text string) { f.logpoints = append(f.logpoints, text) }
@@ -96,7 +96,7 @@ func (f *fixture) WriteLogpoint(_ uint32, text string) { f.logpoints = append(f.
 // runToResult runs the thread and returns the repr of its result.
 func (f *fixture) runToResult() string {
 	f.t.Helper()
-	exit := f.thread.Run()
+	exit := f.thread.RunEntry()
 	require.Empty(f.t, exit.Error)
 	require.NotNil(f.t, exit.Value)
 	text, err := FormatValue(exit.Value, f.compiled.Functions)
@@ -157,7 +157,7 @@ func (f *fixture) runWithInspection(inspect func(trap Trap)) Exit {
 		trapCount++
 		inspect(trap)
 	}
-	exit := f.thread.Run()
+	exit := f.thread.RunEntry()
 	require.Equal(f.t, 1, trapCount, exit.Error)
 	return exit
 }

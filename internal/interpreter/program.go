@@ -141,7 +141,7 @@ func (p *Program) findMain(mainModule *module) (uint32, error) {
 // GetMainEntry returns the entry of the first thread.
 func (p *Program) GetMainEntry() *pb.Entry { return &pb.Entry{Function: p.mainIndex} }
 
-// SetStopRequested selects whether every thread calls Host.Yield at its next statement, or within
+// SetStopRequested selects whether every thread calls Host.YieldSlot at its next statement, or within
 // about 0.2 ms inside a long statement. Any goroutine may call it.
 func (p *Program) SetStopRequested(requested bool) { p.isStopRequested.Store(requested) }
 
@@ -155,7 +155,7 @@ type loader struct {
 func (l *loader) getProgram() *Program { return l.program }
 func (*loader) ReachSite(int) error    { return nil }
 
-func (l *loader) Poll() error {
+func (l *loader) PollThread() error {
 	if l.meter.GetStepCount() > limits.TopLevelSteps {
 		return fmt.Errorf("top-level code exceeds the limit of %d steps; move the computation into main", limits.TopLevelSteps)
 	}
@@ -195,7 +195,7 @@ func (l *loader) loadModule(path string) (*module, error) {
 	predeclared := maps.Clone(getBuiltins())
 	predeclared[guard.MeterName] = l.meter
 	guard.RewriteFile(file)
-	_, err := l.meter.Run(func() (starlark.Value, error) {
+	_, err := l.meter.RunMetered(func() (starlark.Value, error) {
 		compiled, err := starlark.FileProgram(file, predeclared.Has)
 		if err != nil {
 			return nil, err

@@ -54,7 +54,7 @@ func TestLoadEndsWithItsContext(t *testing.T) {
 func TestModulesAreSharedAndFrozen(t *testing.T) {
 	f := newFixture(t, "\uFEFFload('lib/é a.star', 'a')\r\nload('./lib/b.star', other = 'b')\r\ndef main():\r\n    print(a == other, '''x\r\ny''')\r\n    a.append(1)\r\n",
 		"lib/é a.star", "a = [lambda: 1]", "lib/b.star", "load('lib/é a.star', 'a')\nb = a", "empty.star", "")
-	require.Equal(t, "append: cannot append to frozen list\n  at main (build.star:6:13)", f.thread.Run().Error)
+	require.Equal(t, "append: cannot append to frozen list\n  at main (build.star:6:13)", f.thread.RunEntry().Error)
 	require.Equal(t, "True x\ny", string(f.requests[0].GetPrint()))
 	require.Len(t, f.compiled.Modules, 3)
 }
@@ -70,7 +70,7 @@ def main(): return params + sources`)
 
 func TestResultIsConvertedForClients(t *testing.T) {
 	f := newFixture(t, `def main(): return {"out/./app": get_source("a"), 1: [None, True, 1 << 70, 0.5, float("inf"), b"x", b"\xff", "é"[:1], set([2])], "s": struct(f = main, t = get_current_thread()), "e": {}}`)
-	result := f.thread.Run().Value
+	result := f.thread.RunEntry().Value
 	converted, err := ConvertToJSON(result, f.compiled.Functions)
 	require.NoError(t, err)
 	require.JSONEq(t, `{"out/./app": {"digest": "ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb", "size": 1},
@@ -81,6 +81,6 @@ func TestResultIsConvertedForClients(t *testing.T) {
 	require.EqualValues(t, 1, outputs["out/app"].Size)
 	require.Equal(t, "True", QueryValue(result, nil, &pb.Query{Path: []uint32{1}, Start: 1, Count: 1}).Children[0].Value)
 
-	_, err = ListOutputs(newFixture(t, `def main(): return {"../app": get_source("a")}`).thread.Run().Value)
+	_, err = ListOutputs(newFixture(t, `def main(): return {"../app": get_source("a")}`).thread.RunEntry().Value)
 	require.ErrorContains(t, err, `path "../app" is invalid`)
 }

@@ -31,10 +31,10 @@ func TestThreadReachesSafePointsDuringARehash(t *testing.T) {
 			isObserved := false
 			f.onYield = func() {
 				if isObserved = isRehashing(); isObserved {
-					f.thread.Abort()
+					f.thread.AbortExecution()
 				}
 			}
-			f.thread.Run()
+			f.thread.RunEntry()
 			f.thread.meter.WaitForOperation()
 			require.True(t, isObserved)
 		})
@@ -45,10 +45,10 @@ func TestAbortEndsTheInsertionOfCollidingKeys(t *testing.T) {
 	f := newFixture(t, "def main(): set(range(0, 4000000 << 32, 1 << 32))")
 	f.onYield = func() {
 		if isRehashing() {
-			f.thread.Abort()
+			f.thread.AbortExecution()
 		}
 	}
-	require.True(t, f.thread.Run().Aborted)
+	require.True(t, f.thread.RunEntry().Aborted)
 	require.Eventually(t, func() bool {
 		f.thread.meter.WaitForOperation()
 		return true

@@ -81,7 +81,7 @@ func TestRunawayThreadFails(t *testing.T) {
 		"'a'.startswith(('a' * 1000000,) * 100000)":                tooLarge,
 		"int('9' * 1000000)":                                       "digits, which exceeds the limit",
 	} {
-		require.Contains(t, newFixture(t, runawayPrelude+statement).thread.Run().Error, expected, statement)
+		require.Contains(t, newFixture(t, runawayPrelude+statement).thread.RunEntry().Error, expected, statement)
 	}
 }
 
@@ -104,6 +104,6 @@ func TestThreadMemoryIsBounded(t *testing.T) {
 		block + "[[block + 'b' for _ in [0]] for _ in range(1 << 40)]":                          "the thread holds at least",
 	} {
 		debug.FreeOSMemory()
-		require.Contains(t, newFixture(t, runawayPrelude+statement).thread.Run().Error, expected, statement)
+		require.Contains(t, newFixture(t, runawayPrelude+statement).thread.RunEntry().Error, expected, statement)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // SetStep makes the thread trap once, with CompletesStep: at the next statement of any function
 // (in), at the next of this function (over), or in the caller as soon as this function returns (all
-// kinds). Before Run, it traps at the first statement.
+// kinds). Before RunEntry, it traps at the first statement.
 func (t *Thread) SetStep(kind pb.StepKind) {
 	t.stepDepth = t.meter.Thread.CallStackDepth()
 	for depth := 0; t.stepDepth > 0; depth++ {

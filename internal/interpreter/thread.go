@@ -19,15 +19,15 @@ const timeSlice = time.Millisecond
 // Host connects a thread to its node. Its methods are called on the thread's goroutine, and may
 // block for any time.
 type Host interface {
-	// Call performs an impure builtin. The host may keep the request. Neither side mutates the
+	// CallBuiltin performs an impure builtin. The host may keep the request. Neither side mutates the
 	// request or the outcome.
-	Call(request *pb.Request) *pb.Outcome
-	// Yield marks a safe point, when a stop is requested and after each time slice. At a statement
+	CallBuiltin(request *pb.Request) *pb.Outcome
+	// YieldSlot marks a safe point, when a stop is requested and after each time slice. At a statement
 	// it comes after the statement's Trap. It never comes inside a statement of less than about
 	// 16,000 instructions or 1 MiB of data.
-	Yield()
-	// Trap reports a hit, and returns when the thread may continue.
-	Trap(trap Trap)
+	YieldSlot()
+	// HandleTrap reports a hit, and returns when the thread may continue.
+	HandleTrap(trap Trap)
 	// IsReplaying reports whether breakpoints, steps, logpoints and breakpoint() are to be ignored.
 	IsReplaying() bool
 	// CountHit reports whether a breakpoint with a hit_condition applies, after its condition held.
@@ -60,7 +60,7 @@ var (
 	errContinued = errors.New("the thread continues as another function")
 )
 
-// Thread is one run of a thread. SetStep, AppendFrames and AnswerQuery are valid before Run and while the
+// Thread is one run of a thread. SetStep, AppendFrames and AnswerQuery are valid before RunEntry and while the
 // thread is inside a method of its Host, from any goroutine but one at a time.
 type Thread struct {
 	program *Program
@@ -92,13 +92,13 @@ func (p *Program) NewThread(self *pb.ThreadRef, entry *pb.Entry, host Host) *Thr
 	return t
 }
 
-// Run executes the thread. If the breakpoint set has stop_on_failure, a failure first traps with
+// RunEntry executes the thread. If the breakpoint set has stop_on_failure, a failure first traps with
 // the failing frames and their variables.
-func (t *Thread) Run() Exit {
+func (t *Thread) RunEntry() Exit {
 	defer t.meter.ReleaseMemory()
 	t.sliceStart = time.Now()
 	var result *pb.Value
-	_, err := t.meter.Run(func() (starlark.Value, error) {
+	_, err := t.meter.RunMetered(func() (starlark.Value, error) {
 		var err error
 		result, err = t.callEntry()
 		return nil, err
@@ -136,9 +136,9 @@ func (t *Thread) callEntry() (*pb.Value, error) {
 	return encoded, nil
 }
 
-// Abort makes Run return Aborted, without a trap, as soon as the pending method of Host returns.
+// AbortExecution makes RunEntry return Aborted, without a trap, as soon as the pending method of Host returns.
 // Any goroutine may call it.
-func (t *Thread) Abort() {
+func (t *Thread) AbortExecution() {
 	t.isAborted.Store(true)
 	t.meter.Thread.Cancel(errAborted.Error())
 }
@@ -156,7 +156,7 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 		return nil, err
 	}
 	t.meter.ReleaseFrames()
-	outcome := t.host.Call(request)
+	outcome := t.host.CallBuiltin(request)
 	if err := t.checkAborted(); err != nil {
 		return nil, err
 	}
@@ -169,7 +169,7 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 func (t *Thread) yieldToHost() error {
 	t.isYieldDue = false
 	if !t.isAborted.Load() {
-		t.host.Yield()
+		t.host.YieldSlot()
 	}
 	t.sliceStart = time.Now()
 	return t.checkAborted()
@@ -177,7 +177,7 @@ func (t *Thread) yieldToHost() error {
 
 func (t *Thread) trapToHost(trap Trap) error {
 	if !t.isAborted.Load() {
-		t.host.Trap(trap)
+		t.host.HandleTrap(trap)
 	}
 	return t.checkAborted()
 }
@@ -200,7 +200,7 @@ func (t threadObserver) ReachSite(site int) error {
 	return nil
 }
 
-func (t threadObserver) Poll() error {
+func (t threadObserver) PollThread() error {
 	t.isYieldDue = t.isYieldDue || t.program.isStopRequested.Load() || time.Since(t.sliceStart) >= timeSlice
 	if t.isYieldDue && t.meter.CanSuspend() {
 		return t.yieldToHost()

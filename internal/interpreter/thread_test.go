@@ -23,12 +23,12 @@ func TestAbortEndsTheThreadWithoutATrap(t *testing.T) {
 		f := newFixture(t, "def main():\n    "+body)
 		f.setBreakpoints()
 		f.onTrap = func(trap Trap) { t.Errorf("%s: unexpected trap %v", body, trap) }
-		f.onYield = f.thread.Abort
+		f.onYield = f.thread.AbortExecution
 		f.onCall = func(*pb.Request) *pb.Outcome {
-			f.thread.Abort()
+			f.thread.AbortExecution()
 			return nil
 		}
-		require.Equal(t, Exit{Aborted: true}, f.thread.Run(), body)
+		require.Equal(t, Exit{Aborted: true}, f.thread.RunEntry(), body)
 		require.LessOrEqual(t, len(f.requests), 1)
 	}
 }
@@ -96,7 +96,7 @@ def main():
     received = []
     for _ in range(100):
         received.append(receive_message())`)
-	message := newFixture(t, "def main(): return ['a' * 100 + str(index) for index in range(2000)]").thread.Run().Value
+	message := newFixture(t, "def main(): return ['a' * 100 + str(index) for index in range(2000)]").thread.RunEntry().Value
 	f.onCall = func(*pb.Request) *pb.Outcome { return &pb.Outcome{Value: message} }
 	f.onYield = func() {
 		if len(f.requests) > 0 {
@@ -110,7 +110,7 @@ def main():
 func TestPanicFailsOnlyTheThread(t *testing.T) {
 	f := newFixture(t, "def main(): print(1)")
 	f.onCall = func(*pb.Request) *pb.Outcome { panic("defect") }
-	require.Equal(t, "internal error in the interpreter: defect", f.thread.Run().Error)
+	require.Equal(t, "internal error in the interpreter: defect", f.thread.RunEntry().Error)
 }
 
 func TestFailureTrapsWithFramesAndLocals(t *testing.T) {

@@ -60,7 +60,7 @@ func runFakeDaemon(role string) error {
 	if err != nil {
 		return err
 	}
-	server, err := transport.Listen(*address, credentials)
+	server, err := transport.OpenServer(*address, credentials)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func runFakeDaemon(role string) error {
 		}
 	}
 	defer fmt.Println("ended cleanly")
-	return server.Serve(ctx)
+	return server.ServeConnections(ctx)
 }
 
 type fakeRegistry struct {

@@ -32,9 +32,9 @@ type Session struct {
 	sinceBulkHeartbeat time.Duration
 }
 
-// Send encodes frame and queues it on the link for its kind. It never blocks, and drops the frame if
+// SendFrame encodes frame and queues it on the link for its kind. It never blocks, and drops the frame if
 // the session has closed.
-func (s *Session) Send(frame *pb.NodeFrame) {
+func (s *Session) SendFrame(frame *pb.NodeFrame) {
 	link := s.bulk.Load()
 	switch frame.Kind.(type) {
 	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report, *pb.NodeFrame_AppliedSequence:

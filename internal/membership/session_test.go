@@ -68,7 +68,7 @@ func startController(t *testing.T, pool *transporttest.Pool, name string) *testC
 	c.SetPool(buildPool(1))
 	c.SetReady(true)
 	c.proxy.SetTarget(c.member.Server.GetAddress())
-	c.member.Start()
+	c.member.StartServer()
 	runInBackground(t, c.MonitorNodes)
 	return c
 }
@@ -104,9 +104,9 @@ func startAgent(t *testing.T, pool *transporttest.Pool, record *pb.NodeRecord, a
 		HandleViewChange: func() {},
 		HandleFrame: func(session *Session, frame *pb.ControllerFrame) {
 			if frame.GetDirective() != nil {
-				session.Send(&pb.NodeFrame{Build: frame.Build, Kind: &pb.NodeFrame_GateStatus{GateStatus: &pb.GateStatus{}}})
+				session.SendFrame(&pb.NodeFrame{Build: frame.Build, Kind: &pb.NodeFrame_GateStatus{GateStatus: &pb.GateStatus{}}})
 			} else {
-				session.Send(&pb.NodeFrame{Build: frame.Build, Kind: &pb.NodeFrame_Ended{Ended: true}})
+				session.SendFrame(&pb.NodeFrame{Build: frame.Build, Kind: &pb.NodeFrame_Ended{Ended: true}})
 			}
 		},
 	})

@@ -182,7 +182,7 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 		b.eventSession = nil
 	}
 	if !participant.AdmitTerm(frame.Term) {
-		session.Send(&pb.NodeFrame{Build: b.id, Term: participant.GetTerm()})
+		session.SendFrame(&pb.NodeFrame{Build: b.id, Term: participant.GetTerm()})
 		return
 	}
 	b.session = session
@@ -214,7 +214,7 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 func (b *build) sendFrame(frame *pb.NodeFrame) {
 	if b.session != nil {
 		frame.Build, frame.Term = b.id, b.gate.participant.GetTerm()
-		b.session.Send(frame)
+		b.session.SendFrame(frame)
 	}
 }
 

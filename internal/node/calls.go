@@ -13,7 +13,7 @@ import (
 // interruptedOutcome answers a call of a thread whose interpreter has been aborted. Nothing records it.
 var interruptedOutcome = &pb.Outcome{Error: "the thread was interrupted"}
 
-func (t *thread) Call(request *pb.Request) *pb.Outcome {
+func (t *thread) CallBuiltin(request *pb.Request) *pb.Outcome {
 	t.build.mu.Lock()
 	defer t.build.unlock()
 	t.pinned = t.pinned || isPinning(request)

@@ -84,7 +84,7 @@ func (b *build) executeCommand(ctx context.Context, run *commandRun) (*pb.Comman
 	if err := b.acquireCPUSlots(ctx, run, process); err != nil {
 		return nil, err
 	}
-	if err := process.Start(ctx, request.Argv, request.Env); err != nil {
+	if err := process.StartProcess(ctx, request.Argv, request.Env); err != nil {
 		if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {
 			return &pb.CommandResult{Node: b.node.record.Peer.Name, ExitCode: int32(failure.ExitCode), Stderr: fmt.Appendln(nil, err)}, nil
 		}
@@ -146,10 +146,10 @@ func (b *build) awaitCommand(ctx context.Context, run *commandRun, process *comm
 			run.span = b.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, run.span.Thread, trace.DescribeCommand(run.request.Argv))
 		}
 		if run.request.TimeoutNs >= 0 {
-			timeout = b.clock.setAlarm(run.request.TimeoutNs, process.Kill)
+			timeout = b.clock.setAlarm(run.request.TimeoutNs, process.KillProcesses)
 		}
 	})
-	defer context.AfterFunc(ctx, process.Kill)()
+	defer context.AfterFunc(ctx, process.KillProcesses)()
 	<-process.Done()
 	result.ExitCode = int32(process.GetExitCode())
 	result.Stdout, result.Stderr = process.ReadOutput()

@@ -111,7 +111,7 @@ func (b *build) freezeCommands() {
 	if g.thawed != nil {
 		return
 	}
-	thawed, confirmed := make(chan struct{}), b.commands.Freeze()
+	thawed, confirmed := make(chan struct{}), b.commands.FreezeCommands()
 	g.thawed = thawed
 	select {
 	case <-confirmed:
@@ -135,6 +135,6 @@ func (b *build) thawCommands() {
 	if g.thawed != nil {
 		close(g.thawed)
 		g.thawed = nil
-		b.commands.Thaw()
+		b.commands.ThawCommands()
 	}
 }

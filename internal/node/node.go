@@ -101,7 +101,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		builds:           map[uint64]*build{},
 	}
 	defer n.dialer.Close()
-	if n.server, err = transport.Listen(config.ListenAddress, credentials); err != nil {
+	if n.server, err = transport.OpenServer(config.ListenAddress, credentials); err != nil {
 		return err
 	}
 	defer n.server.Close()
@@ -120,7 +120,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	n.mesh = transport.NewMesh(n.server, n.dialer, peer, n.listRelays)
 	defer n.mesh.Close()
 	n.mesh.SetPacketBudget(cmp.Or(config.PacketBudget, transport.DefaultPacketBudget*runtime.NumCPU()))
-	n.mesh.Handle(transport.ProtocolEnvelopes, n.handleBatch)
+	n.mesh.HandleFrames(transport.ProtocolEnvelopes, n.handleBatch)
 	if n.logs, err = eventlog.NewService(filepath.Join(config.DataDirectory, "logs"), peer, n.mesh); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
 
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
-	group.Go(func() error { return n.server.Serve(ctx) })
+	group.Go(func() error { return n.server.ServeConnections(ctx) })
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
@@ -231,7 +231,7 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 			if b := n.findBuild(frame.Build); b != nil {
 				n.removeBuild(b)
 			}
-			session.Send(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
+			session.SendFrame(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
 		}()
 	case frame.GetRelayedDirective() != nil:
 		if b := n.findBuild(frame.Build); b != nil {

@@ -77,7 +77,7 @@ func (b *build) sendAnswer(frame *pb.NodeFrame) {
 		return
 	}
 	frame.Build, frame.Term, frame.RelayTarget = b.id, current.term, current.Origin
-	current.session.Send(frame)
+	current.session.SendFrame(frame)
 	if request := frame.GetStopRequest(); request != nil {
 		b.relay.request = request
 		b.relay.timer.Reset(fanout.StopRequestTimeout)

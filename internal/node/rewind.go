@@ -83,6 +83,6 @@ func (t *thread) rewindToLostOutput() bool {
 	}
 	o.rewindCounts[offset]++
 	t.host.shard.RewindThread(t.getID(), &pb.RewindRecord{Offset: offset})
-	t.interpreter.Abort()
+	t.interpreter.AbortExecution()
 	return true
 }

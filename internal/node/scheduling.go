@@ -141,7 +141,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 		case t.isInterrupted():
 			t.beginStep()
 			if t.interpreter != nil {
-				t.interpreter.Abort()
+				t.interpreter.AbortExecution()
 			}
 			return false
 		case !t.hasSlot:
@@ -240,7 +240,7 @@ func (t *thread) releaseSlot() {
 	}
 }
 
-func (t *thread) Yield() {
+func (t *thread) YieldSlot() {
 	t.build.mu.Lock()
 	defer t.build.unlock()
 	t.timeReadingNs = 0

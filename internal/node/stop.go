@@ -30,8 +30,8 @@ const (
 	reportTimeout = 170 * time.Millisecond
 )
 
-// Trap parks the thread at a hit until the epoch that publishes the hit has ended.
-func (t *thread) Trap(trap interpreter.Trap) {
+// HandleTrap parks the thread at a hit until the epoch that publishes the hit has ended.
+func (t *thread) HandleTrap(trap interpreter.Trap) {
 	b := t.build
 	b.mu.Lock()
 	defer b.unlock()

@@ -180,7 +180,7 @@ func (t *thread) runInterpreter() interpreter.Exit {
 	t.beginReplay()
 	t.beginEntryStep(isFirstRun)
 	b.unlock()
-	exit := t.interpreter.Run()
+	exit := t.interpreter.RunEntry()
 	b.mu.Lock()
 	t.frames = t.frames[:0]
 	if t.closed || exit.Aborted || exit.Continued || exit.Error != "" {

@@ -74,9 +74,9 @@ func (s *State) GetChanges() <-chan struct{} {
 	return s.changed
 }
 
-// Apply runs an encoded pb.PoolCommand and returns a Result. It fails only for a command that this
+// ApplyCommand runs an encoded pb.PoolCommand and returns a Result. It fails only for a command that this
 // version of the program does not know.
-func (s *State) Apply(index uint64, data []byte) (any, error) {
+func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	command := &pb.PoolCommand{}
 	if err := command.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("decode pool command: %w", err)
@@ -170,7 +170,7 @@ func (s *State) ListAuditRecords(build uint64) []*pb.AuditRecord {
 }
 
 // Snapshot encodes the whole state.
-func (s *State) Snapshot() ([]byte, error) {
+func (s *State) EncodeSnapshot() ([]byte, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return (&pb.PoolSnapshot{
@@ -186,8 +186,8 @@ func (s *State) Snapshot() ([]byte, error) {
 	}).MarshalVT()
 }
 
-// Restore replaces the state with the result of Snapshot.
-func (s *State) Restore(data []byte) error {
+// RestoreSnapshot replaces the state with the result of EncodeSnapshot.
+func (s *State) RestoreSnapshot(data []byte) error {
 	snapshot := &pb.PoolSnapshot{}
 	if err := snapshot.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode pool snapshot: %w", err)

@@ -27,13 +27,13 @@ func (s *testState) applyCommand(command *pb.PoolCommand) Result {
 	command.TimeUnixMs = int64(s.index)
 	data, err := command.MarshalVT()
 	require.NoError(s.t, err)
-	result, err := s.Apply(s.index, data)
+	result, err := s.ApplyCommand(s.index, data)
 	require.NoError(s.t, err)
 	return result.(Result)
 }
 
 func (s *testState) encodeSnapshot() []byte {
-	data, err := s.Snapshot()
+	data, err := s.EncodeSnapshot()
 	require.NoError(s.t, err)
 	return data
 }
@@ -217,11 +217,11 @@ func TestNodeKeepsDrainingFlagAndIsRemovedOnlyWhenUnused(t *testing.T) {
 }
 
 func TestUnknownFormatsAreRefused(t *testing.T) {
-	_, err := New().Apply(1, nil)
+	_, err := New().ApplyCommand(1, nil)
 	require.ErrorContains(t, err, "unknown pool command")
 	data, err := (&pb.PoolSnapshot{FormatVersion: 2}).MarshalVT()
 	require.NoError(t, err)
-	require.ErrorContains(t, New().Restore(data), "format version 2, but this program reads version 1")
+	require.ErrorContains(t, New().RestoreSnapshot(data), "format version 2, but this program reads version 1")
 }
 
 func drawCommand(t *rapid.T) *pb.PoolCommand {
@@ -259,7 +259,7 @@ func TestCommandsKeepInvariants(t *testing.T) {
 		state, restored := newTestState(t), newTestState(t)
 		t.Repeat(map[string]func(*rapid.T){"apply": func(t *rapid.T) {
 			command, before, view, records := drawCommand(t), state.decodeSnapshot(), state.GetView(), state.ListBuilds()
-			require.NoError(t, restored.Restore(state.encodeSnapshot()))
+			require.NoError(t, restored.RestoreSnapshot(state.encodeSnapshot()))
 			restored.index = state.index
 
 			result := state.applyCommand(command)

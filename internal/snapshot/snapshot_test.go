@@ -186,7 +186,7 @@ func TestSummaryRequiresCompleteConsistentStopWithHit(t *testing.T) {
 		report := &pb.ShardReport{Threads: []*pb.ThreadReport{{Info: &pb.ThreadInfo{Id: 1}, State: stateStopped}, {Info: &pb.ThreadInfo{Id: 2}, State: stateStopped}}}
 		other, hit := newStoppedShard(&pb.ShardReport{Shard: 1}), &pb.Hit{Thread: 2}
 		change(report, &other, hit)
-		return NewRevision([]Shard{newStoppedShard(report), other}, []*pb.Hit{hit}).Summarize()
+		return NewRevision([]Shard{newStoppedShard(report), other}, []*pb.Hit{hit}).NewSummary()
 	}
 	summary := summarize(func(*pb.ShardReport, *Shard, *pb.Hit) {})
 	require.True(t, summary.EqualVT(&pb.Snapshot{IsSummary: true, Complete: true, FocusThread: 2, Hits: []*pb.Hit{{Thread: 2}}}), "summary: %v", summary)

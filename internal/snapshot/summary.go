@@ -6,10 +6,10 @@ import (
 	"allstop/internal/pb"
 )
 
-// Summarize returns the snapshot without threads, nodes and stacks, in time independent of the number of
+// NewSummary returns the snapshot without threads, nodes and stacks, in time independent of the number of
 // threads. It returns nil unless the reports alone prove the remaining fields: every thread has stopped,
 // the cut is consistent, and a hit gives the focus. The reports must list the thread of every hit.
-func (r *Revision) Summarize() *pb.Snapshot {
+func (r *Revision) NewSummary() *pb.Snapshot {
 	full := r.Snapshot
 	if len(full.Hits) == 0 || len(r.Violations) > 0 || slices.ContainsFunc(full.Hits, hasEndedThread) ||
 		slices.ContainsFunc(r.Shards, func(shard Shard) bool { return !shard.isFrozen() || shard.Report.hasUnstoppedThread }) {

@@ -77,7 +77,7 @@ func startDirectWriteEcho(b *testing.B) dialEcho {
 	pool := transporttest.NewPool(b)
 	controller := pool.NewMember(identity.RoleController, "controller-1")
 	listener := controller.Server.ListenStreams(transport.LaneControl, nodeRoles)
-	controller.Start()
+	controller.StartServer()
 	dialer := pool.NewDialer(identity.RoleNode, "node-1")
 	return func(onEcho func()) func(*pb.LogLine) {
 		dialled, err := dialer.DialStream(b.Context(), controller.Target, transport.LaneControl)
@@ -205,7 +205,7 @@ func BenchmarkConnectFullMesh(b *testing.B) {
 		var nodes []*meshNode
 		for index := range nodeCount {
 			nodes = append(nodes, newMeshNode(pool.NewMember(identity.RoleNode, fmt.Sprintf("node-%d", index)), nil))
-			nodes[index].Start()
+			nodes[index].StartServer()
 		}
 		forEachPair := func(visit func(from, to *meshNode)) {
 			for index, from := range nodes {
@@ -225,7 +225,7 @@ func BenchmarkConnectFullMesh(b *testing.B) {
 		forEachPair(func(from, to *meshNode) { linkCount += from.getRoute(to).LinkCount })
 		b.ReportMetric(float64(linkCount)/(nodeCount*(nodeCount-1)), "links/pair")
 		for _, node := range nodes {
-			node.Stop()
+			node.StopServer()
 		}
 	}
 }

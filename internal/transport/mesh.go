@@ -72,9 +72,9 @@ func NewMesh(server *Server, dialer *Dialer, self *pb.Peer, listRelays func() []
 	return m
 }
 
-// Handle sets the handler of protocol, before the server serves. It runs in the reader goroutine of
+// HandleFrames sets the handler of protocol, before the server serves. It runs in the reader goroutine of
 // a link, concurrently with other calls. frame is valid during the call; from must not be changed.
-func (m *Mesh) Handle(protocol Protocol, handle func(from *pb.Peer, frame []byte)) {
+func (m *Mesh) HandleFrames(protocol Protocol, handle func(from *pb.Peer, frame []byte)) {
 	m.handlers[protocol] = handle
 }
 

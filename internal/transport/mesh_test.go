@@ -32,7 +32,7 @@ type meshNode struct {
 
 func newMeshNode(member *transporttest.Member, listRelays func() []*pb.Peer) *meshNode {
 	node := &meshNode{Member: member, mesh: member.NewMesh(listRelays)}
-	node.mesh.Handle(transport.ProtocolEnvelopes, func(from *pb.Peer, frame []byte) {
+	node.mesh.HandleFrames(transport.ProtocolEnvelopes, func(from *pb.Peer, frame []byte) {
 		node.pause.RLock()
 		defer node.pause.RUnlock()
 		node.mutex.Lock()
@@ -57,7 +57,7 @@ func startMesh(t *testing.T, nodeCount int, fault *pathFault) []*meshNode {
 		fault.attachToPath(nodes[1], nodes[0], &fault.dropsBackward, &fault.dropsForward)
 	}
 	for _, node := range nodes {
-		node.Start()
+		node.StartServer()
 	}
 	return nodes
 }
@@ -175,7 +175,7 @@ func TestMeshRelaysAroundFaultAndReturns(t *testing.T) {
 			b.deliverPayload(t, a, "response")
 			t.Logf("round trip after the fault: %v", time.Since(startTime))
 
-			nodes[2].Stop()
+			nodes[2].StopServer()
 			a.deliverPayload(t, b, "one relay left")
 			b.deliverPayload(t, a, "one relay left")
 
@@ -188,7 +188,7 @@ func TestMeshRelaysAroundFaultAndReturns(t *testing.T) {
 				return !a.getRoute(b).IsSuspect && !b.getRoute(a).IsSuspect
 			})
 			t.Logf("return to the direct path: %v", time.Since(startTime))
-			nodes[3].Stop()
+			nodes[3].StopServer()
 			a.deliverPayload(t, b, "after")
 			b.deliverPayload(t, a, "after")
 		})
@@ -224,7 +224,7 @@ func TestMeshDoesNotRelayToDeadNode(t *testing.T) {
 	nodes := startMesh(t, 3, nil)
 	a, dead, relay := nodes[0], nodes[1], nodes[2]
 	a.deliverPayload(t, dead, "before")
-	dead.Stop()
+	dead.StopServer()
 	before := a.getRoute(relay).SentSequence
 	startTime := time.Now()
 	for time.Since(startTime) < 2*time.Second {
@@ -255,12 +255,12 @@ func TestMeshReachesRestartedNode(t *testing.T) {
 	pool := transporttest.NewPool(t)
 	a := newMeshNode(pool.NewMember(identity.RoleNode, "a"), nil)
 	b := newMeshNode(pool.NewMember(identity.RoleNode, "b"), nil)
-	a.Start()
-	b.Start()
+	a.StartServer()
+	b.StartServer()
 	a.deliverPayload(t, b, "before")
-	b.Stop()
+	b.StopServer()
 	b = newMeshNode(pool.NewMemberAt(identity.RoleNode, "b", b.Peer.Address), nil)
-	b.Start()
+	b.StartServer()
 	a.deliverPayload(t, b, "after")
 	b.deliverPayload(t, a, "new incarnation")
 }

@@ -31,7 +31,7 @@ type Server struct {
 	grpcServer   *grpc.Server
 	grpcListener net.Listener
 
-	// These fields are constant once Serve has been called.
+	// These fields are constant once ServeConnections has been called.
 	services        map[string]service
 	streamListeners []net.Listener
 	meshDialer      *Dialer
@@ -42,8 +42,8 @@ type service struct {
 	accept func(*connection)
 }
 
-// Listen binds address. Connections wait until Serve is called.
-func Listen(address string, credentials *identity.Credentials) (*Server, error) {
+// OpenServer binds address. Connections wait until ServeConnections is called.
+func OpenServer(address string, credentials *identity.Credentials) (*Server, error) {
 	config := net.ListenConfig{KeepAliveConfig: tcpKeepAlive}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
@@ -70,19 +70,19 @@ func (s *Server) GetAddress() string {
 	return s.listener.Addr().String()
 }
 
-// GetRegistrar returns the registrar of gRPC services, for use before Serve.
+// GetRegistrar returns the registrar of gRPC services, for use before ServeConnections.
 func (s *Server) GetRegistrar() grpc.ServiceRegistrar {
 	return s.grpcServer
 }
 
-// HandleLinks admits links on lane from peers with one of roles. It must be called before Serve.
+// HandleLinks admits links on lane from peers with one of roles. It must be called before ServeConnections.
 // accept runs in a goroutine of its own and owns the link, also after it returns.
 func (s *Server) HandleLinks(lane Lane, roles []identity.Role, accept func(*Link)) {
 	s.services[lane.String()] = service{roles: roles, accept: func(c *connection) { accept(newLink(c)) }}
 }
 
 // ListenStreams admits unframed streams on lane from peers with one of roles. It must be called
-// before Serve.
+// before ServeConnections.
 func (s *Server) ListenStreams(lane Lane, roles []identity.Role) net.Listener {
 	return s.listenService(lane.String(), roles)
 }
@@ -94,9 +94,9 @@ func (s *Server) listenService(name string, roles []identity.Role) net.Listener 
 	return listener
 }
 
-// Serve accepts connections until ctx ends or Close is called. It then closes every accepted
+// ServeConnections accepts connections until ctx ends or Close is called. It then closes every accepted
 // connection and returns nil, without waiting for handlers.
-func (s *Server) Serve(ctx context.Context) error {
+func (s *Server) ServeConnections(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer s.Close()
@@ -173,7 +173,7 @@ func (s *Server) CloseRevoked() {
 	}
 }
 
-// Close releases the port and closes every accepted connection, whether or not Serve was called.
+// Close releases the port and closes every accepted connection, whether or not ServeConnections was called.
 func (s *Server) Close() {
 	s.listener.Close()
 	for _, listener := range s.streamListeners {

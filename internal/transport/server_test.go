@@ -65,7 +65,7 @@ func startController(pool *transporttest.Pool, accept func(*transport.Link)) *tr
 	controller := pool.NewMember(identity.RoleController, "controller-1")
 	controller.Server.GetRegistrar().RegisterService(&echoService, nil)
 	controller.Server.HandleLinks(transport.LaneControl, nodeRoles, accept)
-	controller.Start()
+	controller.StartServer()
 	return controller
 }
 
@@ -175,7 +175,7 @@ func TestStreamsCarryBytes(t *testing.T) {
 	pool := transporttest.NewPool(t)
 	controller := pool.NewMember(identity.RoleController, "controller-1")
 	listener := controller.Server.ListenStreams(transport.LaneRaft, []identity.Role{identity.RoleController})
-	controller.Start()
+	controller.StartServer()
 	dialled, err := pool.NewDialer(identity.RoleController, "controller-2").DialStream(t.Context(), controller.Target, transport.LaneRaft)
 	require.NoError(t, err)
 	_, err = dialled.Write([]byte("vote"))
@@ -187,7 +187,7 @@ func TestStreamsCarryBytes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "vote", string(content))
 
-	controller.Stop()
+	controller.StopServer()
 	_, err = listener.Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
 }

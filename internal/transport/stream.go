@@ -31,7 +31,7 @@ func newStream(c *connection) *Stream {
 	return &Stream{connection: c, decoder: frameDecoder{reader: c.Conn, maxSize: maxStreamMessageSize}}
 }
 
-// HandleStreams admits streams from peers with one of roles. It must be called before Serve.
+// HandleStreams admits streams from peers with one of roles. It must be called before ServeConnections.
 // serveCall receives and answers one request. It is repeated until it fails, which closes the stream.
 func (s *Server) HandleStreams(roles []identity.Role, serveCall func(*Stream) error) {
 	s.services[streamService] = service{roles: roles, accept: func(c *connection) {

@@ -33,7 +33,7 @@ func startContentServer(member *transporttest.Member, beforeResponse func()) *co
 		beforeResponse()
 		return stream.SendMessage(request, generatePattern(request.Size))
 	})
-	member.Start()
+	member.StartServer()
 	return server
 }
 
@@ -71,7 +71,7 @@ func TestSuccessiveCallsShareStreamAndSurviveRestart(t *testing.T) {
 			require.True(t, bytes.Equal(generatePattern(size), content), "content of %d bytes differs", size)
 		}
 		require.Equal(t, 1, server.countStreams())
-		server.Stop()
+		server.StopServer()
 		server = startContentServer(pool.NewMemberAt(identity.RoleNode, "server", server.Target.Address), func() {})
 	}
 }

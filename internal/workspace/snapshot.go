@@ -74,9 +74,9 @@ func (s *Snapshot) ReadFile(path string) ([]byte, error) {
 	return content, nil
 }
 
-// Upload syncs the files and the manifest for the build that uploadID reserves, and returns the
+// UploadFiles syncs the files and the manifest for the build that uploadID reserves, and returns the
 // manifest's artifact. It sends only what the pool lacks, and may be repeated.
-func (s *Snapshot) Upload(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (*pb.ArtifactRef, error) {
+func (s *Snapshot) UploadFiles(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (*pb.ArtifactRef, error) {
 	root, err := os.OpenRoot(s.directory)
 	if err != nil {
 		return nil, err

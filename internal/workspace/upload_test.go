@@ -22,7 +22,7 @@ type testPool struct{ nodes []*pb.NodeStatus }
 
 func (p *testPool) ListNodes() []*pb.NodeStatus               { return p.nodes }
 func (*testPool) IsPinExpired(uint64) bool                    { return false }
-func (*testPool) Synchronize(context.Context) error           { return nil }
+func (*testPool) SynchronizeState(context.Context) error      { return nil }
 func (*testPool) CanReadBuild(identity.Identity, uint64) bool { return true }
 func (*testPool) ReserveBuild(_ context.Context, _ identity.Identity, uploadID string) (uint64, error) {
 	return strconv.ParseUint(uploadID, 10, 64)
@@ -46,7 +46,7 @@ func startPool(t testing.TB) (*grpc.ClientConn, *artifact.Remote) {
 	remote := artifact.NewRemote(controller.Dialer, pool)
 	artifact.RegisterGateway(controller.Server, remote, pool)
 	for _, member := range append(members, controller) {
-		member.Start()
+		member.StartServer()
 	}
 	connection, err := authority.NewDialer(identity.RoleUser, "alice").GetConnection(controller.Target)
 	require.NoError(t, err)
@@ -67,7 +67,7 @@ func TestUploadedSnapshotIsIndependentOfLaterEdits(t *testing.T) {
 	contents["large"], contents["empty"] = strings.Repeat("x", 3<<20), ""
 	directory := writeFiles(t, t.TempDir(), contents)
 	snapshot, _ := scanPaths(t, directory)
-	manifest, err := snapshot.Upload(t.Context(), connection, "1")
+	manifest, err := snapshot.UploadFiles(t.Context(), connection, "1")
 	require.NoError(t, err)
 	require.NoError(t, remote.CheckWorkspace(t.Context(), 1, manifest))
 
@@ -89,7 +89,7 @@ func TestFileThatChangesBeforeUploadIsAnError(t *testing.T) {
 			directory := writeFiles(t, t.TempDir(), map[string]string{"a.c": strings.Repeat("a", size)})
 			snapshot, _ := scanPaths(t, directory)
 			writeFiles(t, directory, map[string]string{"a.c": strings.Repeat("b", changedSize)})
-			_, err := snapshot.Upload(t.Context(), connection, "1")
+			_, err := snapshot.UploadFiles(t.Context(), connection, "1")
 			require.ErrorContains(t, err, `workspace file "a.c" changed during the upload`)
 			_, err = snapshot.ReadFile("a.c")
 			require.ErrorContains(t, err, `workspace file "a.c" changed`)
@@ -116,7 +116,7 @@ func BenchmarkUpload(b *testing.B) {
 				measureStep("scan", func() (err error) { snapshot, err = ScanDirectory(directory); return err })
 				for offset, name := range []string{"new", "unchanged"} {
 					measureStep(name, func() (err error) {
-						manifest, err = snapshot.Upload(b.Context(), connection, strconv.Itoa(2*iteration+offset+1))
+						manifest, err = snapshot.UploadFiles(b.Context(), connection, strconv.Itoa(2*iteration+offset+1))
 						return err
 					})
 				}

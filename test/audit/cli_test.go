@@ -30,9 +30,9 @@ func TestInterface(t *testing.T) {
 }
 
 func checkMembers(t *testing.T, cluster *harness.Cluster) {
-	output := harness.Run(t, "cluster", "status", "--directory", cluster.Directory, "--json").RequireSuccess(t)
+	output := harness.RunAllstop(t, "cluster", "status", "--directory", cluster.Directory, "--json").RequireSuccess(t)
 	roleCounts := map[any]int{}
-	for _, member := range harness.Decode[map[string][]object](t, output)["members"] {
+	for _, member := range harness.DecodeJSON[map[string][]object](t, output)["members"] {
 		assertKeys(t, member, "name", "role", "pid", "running", "address", "data_directory", "labels")
 		assert.NotNil(t, member["labels"])
 		assert.Contains(t, member["data_directory"], cluster.Directory)
@@ -43,9 +43,9 @@ func checkMembers(t *testing.T, cluster *harness.Cluster) {
 		assert.Equal(t, label, cluster.GetMember(fmt.Sprint("node-", index)).Labels["os"])
 	}
 	members := cluster.ListMembers()
-	cluster.Start()
+	cluster.StartMembers()
 	assert.Equal(t, members, cluster.ListMembers())
-	assert.Contains(t, harness.Run(t, "--config", cluster.ConfigPath, "nodes", "--json").RequireSuccess(t), `"node-3"`)
+	assert.Contains(t, harness.RunAllstop(t, "--config", cluster.ConfigPath, "nodes", "--json").RequireSuccess(t), `"node-3"`)
 }
 
 func checkBuiltins(t *testing.T, cluster *harness.Cluster) {
@@ -57,7 +57,7 @@ func checkBuiltins(t *testing.T, cluster *harness.Cluster) {
 	for _, param := range []string{"text=a=b,c", "number=-7", "flag=true", "capital=False", "empty=", "directory=" + t.TempDir()} {
 		arguments = append(arguments, "--param", param)
 	}
-	requireResult(t, harness.Decode[dapclient.Build](t, cluster.Run(arguments...).Stdout), "[]")
+	requireResult(t, harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop(arguments...).Stdout), "[]")
 }
 
 func checkExitCodes(t *testing.T, cluster *harness.Cluster) {
@@ -81,36 +81,36 @@ func checkExitCodes(t *testing.T, cluster *harness.Cluster) {
 		{2, "print(1)\ndef main(): pass", "print"},
 		{2, "write_artifact('')\ndef main(): pass", "write_artifact"},
 	} {
-		result := cluster.Run("run", harness.WriteProgram(t, c.source+"\n"), "--json")
+		result := cluster.RunAllstop("run", harness.WriteProgram(t, c.source+"\n"), "--json")
 		assert.Equal(t, c.exitCode, result.ExitCode, "%s\n%s", c.source, result.Stderr)
 		assert.Contains(t, result.Stderr, c.text, c.source)
 		if c.exitCode < 2 {
-			build := harness.Decode[object](t, result.Stdout)
+			build := harness.DecodeJSON[object](t, result.Stdout)
 			assertKeys(t, build, "build", "state", "result", "error")
 			assert.Equal(t, []string{"succeeded", "failed"}[c.exitCode], build["state"])
-			waited := cluster.Run("wait", build["build"].(string), "--json")
+			waited := cluster.RunAllstop("wait", build["build"].(string), "--json")
 			assert.Equal(t, []any{result.ExitCode, result.Stdout}, []any{waited.ExitCode, waited.Stdout})
 		}
 	}
 	program := harness.WriteProgram(t, "def main(): pass\n")
 	for _, arguments := range [][]string{{"unknown"}, {"run"}, {"run", "absent.star"}, {"run", program, "--param", "x"}, {"wait", "b-999"}, {"cluster", "unknown"}, {"artifact", "get", "xyz", "--output", program}} {
-		result := cluster.Run(arguments...)
+		result := cluster.RunAllstop(arguments...)
 		assert.Equal(t, []any{2, ""}, []any{result.ExitCode, result.Stdout}, arguments)
 		assert.NotEmpty(t, result.Stderr)
 	}
-	assert.Equal(t, 2, harness.Run(t, "run", program, "--nodes", "2").ExitCode)
+	assert.Equal(t, 2, harness.RunAllstop(t, "run", program, "--nodes", "2").ExitCode)
 }
 
 func checkOutputs(t *testing.T, cluster *harness.Cluster) {
 	directory := filepath.Join(t.TempDir(), "new", "output")
-	result := cluster.Run("run", "--json", "--output-directory", directory, harness.WriteProgram(t, `
+	result := cluster.RunAllstop("run", "--json", "--output-directory", directory, harness.WriteProgram(t, `
 def main():
     print("first", 1)
     print('second "é" \\ \t<&>')
     tool = run_command(["sh", "-c", "printf abc > t; chmod +x t"], outputs = ["t"]).outputs["t"]
     return {"bin/tool": tool, "nested": [write_artifact("x")], "values": (1 << 62, None, struct(a = 1.5))}
 `))
-	build := harness.Decode[dapclient.Build](t, result.RequireSuccess(t))
+	build := harness.DecodeJSON[dapclient.Build](t, result.RequireSuccess(t))
 	requireResult(t, build, fmt.Sprintf(`{"bin/tool": {"digest": "%x", "size": 3}, "nested": [{"digest": "%x", "size": 1}], "values": [4611686018427387904, null, {"a": 1.5}]}`,
 		sha256.Sum256([]byte("abc")), sha256.Sum256([]byte("x"))))
 	assert.Equal(t, "abc", readFile(t, filepath.Join(directory, "bin/tool")))
@@ -119,14 +119,14 @@ def main():
 	assert.NotZero(t, info.Mode()&0o100)
 	assert.Equal(t, "x", downloadArtifact(t, cluster, fmt.Sprintf("%x", sha256.Sum256([]byte("x")))))
 	for _, arguments := range [][]string{{"logs", build.Build}, {"logs", build.Build, "--follow"}} {
-		assert.Regexp(t, `^.*first 1\n.*second "é" \\ \t<&>\n$`, cluster.Run(arguments...).RequireSuccess(t))
+		assert.Regexp(t, `^.*first 1\n.*second "é" \\ \t<&>\n$`, cluster.RunAllstop(arguments...).RequireSuccess(t))
 	}
-	assert.Contains(t, cluster.Run("ps", "--json").RequireSuccess(t), `"`+build.Build+`"`)
+	assert.Contains(t, cluster.RunAllstop("ps", "--json").RequireSuccess(t), `"`+build.Build+`"`)
 }
 
 func downloadArtifact(t *testing.T, cluster *harness.Cluster, digest string) string {
 	path := filepath.Join(t.TempDir(), "artifact")
-	cluster.Run("artifact", "get", digest, "--output", path).RequireSuccess(t)
+	cluster.RunAllstop("artifact", "get", digest, "--output", path).RequireSuccess(t)
 	return readFile(t, path)
 }
 
@@ -161,8 +161,8 @@ func checkSnapshot(t *testing.T, cluster *harness.Cluster) {
 		}
 		return strings.Join(activities, " ") == "join sleep send code command receive"
 	})
-	ticks, first := readFile(t, path), cluster.Run("inspect", build, "--json").RequireSuccess(t)
-	raw := harness.Decode[object](t, first)
+	ticks, first := readFile(t, path), cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t)
+	raw := harness.DecodeJSON[object](t, first)
 	assertKeys(t, raw, "build", "epoch", "revision", "complete", "threads", "messages")
 	assertKeys(t, raw["threads"].([]any)[0], "id", "name", "node", "state", "activity", "hit", "attempt", "pending_count", "frames")
 	assertKeys(t, raw["messages"].([]any)[0], "from", "to", "sequence", "location", "value")
@@ -181,23 +181,23 @@ func checkSnapshot(t *testing.T, cluster *harness.Cluster) {
 	assert.Equal(t, []any{1, 7}, []any{snapshot.Revision, len(snapshot.Threads)})
 
 	assert.Equal(t, "held", downloadArtifact(t, cluster, fmt.Sprintf("%x", sha256.Sum256([]byte("held")))))
-	assert.Contains(t, cluster.Run("inspect", build).RequireSuccess(t), "call_sleep")
-	cluster.Run("pause", build).RequireSuccess(t)
+	assert.Contains(t, cluster.RunAllstop("inspect", build).RequireSuccess(t), "call_sleep")
+	cluster.RunAllstop("pause", build).RequireSuccess(t)
 	time.Sleep(300 * time.Millisecond)
-	assert.Equal(t, first, cluster.Run("inspect", build, "--json").RequireSuccess(t))
+	assert.Equal(t, first, cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t))
 	assert.Equal(t, ticks, readFile(t, path), "a descendant of the command ran during the stop")
 
-	cluster.Run("restart", build, fmt.Sprint(sleeper.ID)).RequireSuccess(t)
-	assert.Equal(t, first, cluster.Run("inspect", build, "--json").RequireSuccess(t))
-	cluster.Run("resume", build).RequireSuccess(t)
-	assert.Equal(t, 2, cluster.Run("inspect", build, "--json").ExitCode)
+	cluster.RunAllstop("restart", build, fmt.Sprint(sleeper.ID)).RequireSuccess(t)
+	assert.Equal(t, first, cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t))
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
+	assert.Equal(t, 2, cluster.RunAllstop("inspect", build, "--json").ExitCode)
 	harness.WaitUntil(t, "the command runs again", func() bool { return readFile(t, path) != ticks })
 	later := pauseWhen(t, cluster, build, func(snapshot dapclient.Snapshot) bool { return findThread(snapshot, "sleeper").Attempt == 2 })
 	assert.Greater(t, later.Epoch, snapshot.Epoch)
 	assert.Equal(t, []int{sleeper.ID, 2}, []int{findThread(later, "sleeper").ID, findThread(later, "sleeper").PendingCount})
-	cluster.Run("kill", build).RequireSuccess(t)
-	result := cluster.Run("wait", build, "--json")
-	assert.Equal(t, []any{1, "cancelled"}, []any{result.ExitCode, harness.Decode[dapclient.Build](t, result.Stdout).State})
+	cluster.RunAllstop("kill", build).RequireSuccess(t)
+	result := cluster.RunAllstop("wait", build, "--json")
+	assert.Equal(t, []any{1, "cancelled"}, []any{result.ExitCode, harness.DecodeJSON[dapclient.Build](t, result.Stdout).State})
 }
 
 // checkCommandLifetime ends a command in each documented way. A lock shows whether any of its processes is left.
@@ -229,7 +229,7 @@ def get_name(): return get_node().name
 def main(): return sorted(set([join_thread(t) for t in [spawn_thread(get_name, labels = {"os": "macos"}) for _ in range(40)]]))
 `))
 	command.Env = append(command.Env, "TMPDIR="+directory)
-	requireResult(t, harness.Decode[dapclient.Build](t, harness.RunCommand(t, command).RequireSuccess(t)), `["node-3", "node-7"]`)
+	requireResult(t, harness.DecodeJSON[dapclient.Build](t, harness.RunCommand(t, command).RequireSuccess(t)), `["node-3", "node-7"]`)
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	assert.Empty(t, entries)
@@ -250,5 +250,5 @@ def main(): branch(5)
 		previousCount = len(snapshot.Threads)
 		return previousCount == 364
 	})
-	cluster.Run("kill", build).RequireSuccess(t)
+	cluster.RunAllstop("kill", build).RequireSuccess(t)
 }

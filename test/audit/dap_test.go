@@ -27,7 +27,7 @@ type debugger struct {
 func requestBuild(t *testing.T, request string, arguments object) (debugger, dapclient.Pending) {
 	d := debugger{harness.StartAdapter(t), t, harness.NewContext(t)}
 	d.sendRequest("initialize", object{"adapterID": "allstop"})
-	pending := d.Send(request, arguments)
+	pending := d.SendRequest(request, arguments)
 	d.readEvent("initialized")
 	return d, pending
 }
@@ -38,7 +38,7 @@ func startDebugger(t *testing.T, request string, arguments object, program strin
 		require.NoError(t, d.SetBreakpoints(d.ctx, program, breakpoints...))
 	}
 	d.sendRequest("configurationDone", object{})
-	require.NoError(t, pending.Wait(d.ctx, nil))
+	require.NoError(t, pending.WaitForResponse(d.ctx, nil))
 	return d
 }
 
@@ -49,7 +49,7 @@ func launchProgram(t *testing.T, cluster *harness.Cluster, source string, breakp
 
 func (d debugger) sendRequest(command string, arguments object) {
 	d.t.Helper()
-	require.NoError(d.t, d.Call(d.ctx, command, arguments, nil))
+	require.NoError(d.t, d.CallAdapter(d.ctx, command, arguments, nil))
 }
 
 func (d debugger) readEvent(name string) object {
@@ -59,7 +59,7 @@ func (d debugger) readEvent(name string) object {
 	if event.Body == nil {
 		return nil
 	}
-	return harness.Decode[object](d.t, event.Body)
+	return harness.DecodeJSON[object](d.t, event.Body)
 }
 
 // requireStop returns the next stop and the stack of its thread, whose innermost frame must be at line.
@@ -76,7 +76,7 @@ func (d debugger) requireStop(reason string, line int) (dapclient.Stopped, []dap
 
 func (d debugger) requireEnd(threadID, exitCode int) dapclient.Build {
 	d.t.Helper()
-	require.NoError(d.t, d.Continue(d.ctx, threadID))
+	require.NoError(d.t, d.ContinueBuild(d.ctx, threadID))
 	build, err := d.WaitForEnd(d.ctx)
 	require.NoError(d.t, err)
 	assert.EqualValues(d.t, exitCode, d.readEvent("exited")["exitCode"])
@@ -95,7 +95,7 @@ func (d debugger) readSnapshot() dapclient.Snapshot {
 // formatVariables returns "NAME=VALUE" lines for the variables under reference, down to depth levels.
 func (d debugger) formatVariables(reference, depth int) (text string) {
 	var body dap.VariablesResponseBody
-	require.NoError(d.t, d.Call(d.ctx, "variables", object{"variablesReference": reference}, &body))
+	require.NoError(d.t, d.CallAdapter(d.ctx, "variables", object{"variablesReference": reference}, &body))
 	for _, variable := range body.Variables {
 		text += variable.Name + "=" + variable.Value + "\n"
 		if variable.VariablesReference > 0 && depth > 1 {
@@ -107,7 +107,7 @@ func (d debugger) formatVariables(reference, depth int) (text string) {
 
 func (d debugger) formatScopes(frameID int) map[string]string {
 	var body dap.ScopesResponseBody
-	require.NoError(d.t, d.Call(d.ctx, "scopes", object{"frameId": frameID}, &body))
+	require.NoError(d.t, d.CallAdapter(d.ctx, "scopes", object{"frameId": frameID}, &body))
 	scopes := map[string]string{}
 	for _, scope := range body.Scopes {
 		scopes[scope.Name] = d.formatVariables(scope.VariablesReference, 3)
@@ -134,14 +134,14 @@ def main():
 	assertKeys(t, launched, "build", "state", "result", "error")
 	stopped, _ := d.requireStop("entry", 5)
 	var body dap.SetBreakpointsResponseBody
-	require.NoError(t, d.Call(d.ctx, "setBreakpoints", object{"source": object{"path": program}, "breakpoints": []object{{"line": 1}, {"line": 9, "condition": "index == LIMIT"}}}, &body))
+	require.NoError(t, d.CallAdapter(d.ctx, "setBreakpoints", object{"source": object{"path": program}, "breakpoints": []object{{"line": 1}, {"line": 9, "condition": "index == LIMIT"}}}, &body))
 	assert.Equal(t, []bool{false, true, true}, []bool{body.Breakpoints[0].Verified, body.Breakpoints[0].Message != "", body.Breakpoints[1].Verified})
-	require.NoError(t, d.Continue(d.ctx, stopped.ThreadId))
+	require.NoError(t, d.ContinueBuild(d.ctx, stopped.ThreadId))
 
 	stopped, frames := d.requireStop("breakpoint", 9)
 	snapshot := d.readSnapshot()
 	assert.Equal(t, []any{program, 1, 1, true, launched["build"]}, []any{frames[0].Source.Path, len(frames), stopped.HitCount, findThread(snapshot, "main").Hit, snapshot.Build})
-	assert.Equal(t, snapshot, cluster.Inspect(snapshot.Build))
+	assert.Equal(t, snapshot, cluster.InspectBuild(snapshot.Build))
 	scopes := d.formatScopes(frames[0].Id)
 	assertKeys(t, scopes, "Locals", "Globals", "Messages", "Command", "Artifacts", "Build")
 	assert.Regexp(t, `(?s)values=\[2, \{"key": "deep"\}\]\n.*="deep"\n`, scopes["Locals"])
@@ -156,15 +156,15 @@ def main():
 		assert.Contains(t, d.formatScopes(childFrames[0].Id)["Command"], text)
 	}
 	for _, expression := range []string{"values.append(1)", "mutate(values)", "values[1].clear()", "[values.pop() for _ in [1]]", "index = 1", "print(1)", "send_message(child, 1)", "get_time_ms()", "spawn_thread(compile)", "run_command(['true'])"} {
-		_, err := d.Evaluate(d.ctx, frames[0].Id, expression)
+		_, err := d.EvaluateExpression(d.ctx, frames[0].Id, expression)
 		assert.Error(t, err, expression)
 	}
-	value, err := d.Evaluate(d.ctx, frames[0].Id, "[str(x * index) for x in range(LIMIT)]")
+	value, err := d.EvaluateExpression(d.ctx, frames[0].Id, "[str(x * index) for x in range(LIMIT)]")
 	assert.Equal(t, []any{`["0", "3", "6"]`, nil}, []any{value, err})
 	assert.Equal(t, scopes, d.formatScopes(frames[0].Id))
 
 	require.NoError(t, d.SetBreakpoints(d.ctx, program, dap.SourceBreakpoint{Line: 11, Condition: "values.pop()"}))
-	require.NoError(t, d.Continue(d.ctx, stopped.ThreadId))
+	require.NoError(t, d.ContinueBuild(d.ctx, stopped.ThreadId))
 	d.requireStop("breakpoint", 11)
 	requireResult(t, d.requireEnd(stopped.ThreadId, 0), `[4, {"key": "deep"}]`)
 }
@@ -195,7 +195,7 @@ func checkStepping(t *testing.T, cluster *harness.Cluster) {
 		assert.Greater(t, next.Epoch, stopped.Epoch)
 		stopped = next
 	}
-	require.NoError(t, d.Continue(d.ctx, stopped.ThreadId))
+	require.NoError(t, d.ContinueBuild(d.ctx, stopped.ThreadId))
 	d.requireStop("breakpoint", 10)
 	requireResult(t, d.requireEnd(stopped.ThreadId, 0), "84")
 }
@@ -214,12 +214,12 @@ def main():
 	stopped, _ := d.requireStop("exception", 4)
 	snapshot := d.readSnapshot()
 	assert.Equal(t, "failed", findThread(snapshot, "work").Activity)
-	cluster.Run("restart", snapshot.Build, fmt.Sprint(stopped.ThreadId)).RequireSuccess(t)
-	cluster.Run("resume", snapshot.Build).RequireSuccess(t)
+	cluster.RunAllstop("restart", snapshot.Build, fmt.Sprint(stopped.ThreadId)).RequireSuccess(t)
+	cluster.RunAllstop("resume", snapshot.Build).RequireSuccess(t)
 	d.readEvent("continued")
 	last, _ := d.requireStop("exception", 8)
 	assert.Contains(t, encodeJSON(t, d.TakeEvents("output")), "7 once None")
-	assert.Equal(t, 2, cluster.Run("restart", snapshot.Build, fmt.Sprint(stopped.ThreadId)).ExitCode)
+	assert.Equal(t, 2, cluster.RunAllstop("restart", snapshot.Build, fmt.Sprint(stopped.ThreadId)).ExitCode)
 	assert.Contains(t, d.requireEnd(last.ThreadId, 1).Error, "the end")
 }
 
@@ -231,7 +231,7 @@ func checkAttach(t *testing.T, cluster *harness.Cluster) {
         sleep_ms(10)
         previous = get_time_ms()
 `)
-	build := harness.Decode[dapclient.Build](t, cluster.Run("run", program, "--detach").RequireSuccess(t))
+	build := harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("run", program, "--detach").RequireSuccess(t))
 	assert.Equal(t, "running", build.State)
 	cluster.WaitForLog(build.Build, "started")
 	arguments := object{"build": build.Build, "config": cluster.ConfigPath, "workspace": filepath.Dir(program)}
@@ -243,20 +243,20 @@ func checkAttach(t *testing.T, cluster *harness.Cluster) {
 
 	// The build clock cannot have advanced by more than the wall time outside this hold.
 	const holdDuration = time.Second
-	before, err := first.Evaluate(first.ctx, frames[0].Id, "previous")
+	before, err := first.EvaluateExpression(first.ctx, frames[0].Id, "previous")
 	require.NoError(t, err)
 	time.Sleep(holdDuration)
 	start := time.Now()
-	require.NoError(t, second.Continue(second.ctx, stopped.ThreadId))
+	require.NoError(t, second.ContinueBuild(second.ctx, stopped.ThreadId))
 	_, frames = first.requireStop("breakpoint", 5)
-	after, err := first.Evaluate(first.ctx, frames[0].Id, "previous")
+	after, err := first.EvaluateExpression(first.ctx, frames[0].Id, "previous")
 	require.NoError(t, err)
-	assert.Less(t, harness.Decode[int64](t, after)-harness.Decode[int64](t, before), (time.Since(start) + holdDuration/2).Milliseconds())
+	assert.Less(t, harness.DecodeJSON[int64](t, after)-harness.DecodeJSON[int64](t, before), (time.Since(start) + holdDuration/2).Milliseconds())
 
 	first.sendRequest("disconnect", object{})
 	second.sendRequest("disconnect", object{})
-	harness.WaitUntil(t, "the build runs", func() bool { return cluster.Run("inspect", build.Build).ExitCode == 2 })
-	cluster.Run("kill", build.Build).RequireSuccess(t)
+	harness.WaitUntil(t, "the build runs", func() bool { return cluster.RunAllstop("inspect", build.Build).ExitCode == 2 })
+	cluster.RunAllstop("kill", build.Build).RequireSuccess(t)
 }
 
 func TestLaunchWithoutConfiguration(t *testing.T) {
@@ -295,7 +295,7 @@ func checkRequestOrders(t *testing.T, cluster *harness.Cluster) {
 		stopped, _ := d.requireStop("breakpoint", 2)
 		build := d.readSnapshot().Build
 		require.NoError(t, d.SetBreakpoints(ctx, program))
-		require.NoError(t, d.Continue(ctx, stopped.ThreadId))
+		require.NoError(t, d.ContinueBuild(ctx, stopped.ThreadId))
 		d.sendRequest("pause", object{"threadId": stopped.ThreadId})
 		paused := d.readEvent("stopped")
 		assert.Equal(t, []any{"pause", 0.0, true}, []any{paused["reason"], paused["hitCount"], paused["allThreadsStopped"]})

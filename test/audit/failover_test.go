@@ -45,7 +45,7 @@ def main():
 		frames, err := d.GetStack(d.ctx, findThread(d.readSnapshot(), "count").ID)
 		require.NoError(t, err)
 		require.NotEmpty(t, frames)
-		value, err := d.Evaluate(d.ctx, frames[0].Id, "value")
+		value, err := d.EvaluateExpression(d.ctx, frames[0].Id, "value")
 		require.NoError(t, err)
 		return value
 	}
@@ -60,11 +60,11 @@ def main():
 		restarted, _ := d.requireStop("restart", 10)
 		d.requireLocal(restarted.ThreadId, 10, "stage", `"before"`)
 		assert.Equal(t, []any{stopped.ThreadId, frameIndex + 2, counter}, []any{restarted.ThreadId, findThread(d.readSnapshot(), "work").Attempt, readCounter()})
-		require.NoError(t, d.Continue(d.ctx, restarted.ThreadId))
+		require.NoError(t, d.ContinueBuild(d.ctx, restarted.ThreadId))
 		_, frames = d.requireStop("breakpoint", 5)
 	}
 	requireResult(t, d.requireEnd(stopped.ThreadId, 0), `["after", "before", "after", null]`)
-	assert.Equal(t, 1, strings.Count(pool.Client.Run("logs", build).RequireSuccess(t), "after\n"))
+	assert.Equal(t, 1, strings.Count(pool.Client.RunAllstop("logs", build).RequireSuccess(t), "after\n"))
 }
 
 // TestAutomaticResume holds two stops beyond --max-stop-duration, and kills the coordinator in the second.
@@ -78,7 +78,7 @@ func TestAutomaticResume(t *testing.T) {
 	// The lookup needs Raft and can outlast a stop, so it precedes the start.
 	coordinator := pool.GetCoordinator(build)
 	d.sendRequest("configurationDone", object{})
-	require.NoError(t, launch.Wait(d.ctx, nil))
+	require.NoError(t, launch.WaitForResponse(d.ctx, nil))
 	for line := 2; line <= 3; line++ {
 		stopped, _ := d.requireStop("breakpoint", line)
 		if line == 3 {
@@ -95,8 +95,8 @@ func TestAutomaticResume(t *testing.T) {
 	var output string
 	harness.WaitUntil(t, "both resumes are recorded", func() bool {
 		users = nil
-		output = pool.Client.Run("audit", build, "--json").RequireSuccess(t)
-		for _, record := range harness.Decode[struct {
+		output = pool.Client.RunAllstop("audit", build, "--json").RequireSuccess(t)
+		for _, record := range harness.DecodeJSON[struct {
 			Records []struct{ User, Action string }
 		}](t, output).Records {
 			if record.Action == "resume" {

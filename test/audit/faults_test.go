@@ -37,7 +37,7 @@ func TestFaultsUnderLoad(t *testing.T) {
 			cluster.KillMember(coordinator)
 			require.NoError(t, os.RemoveAll(cluster.GetMember(coordinator).DataDirectory))
 		case 3:
-			cluster.Start()
+			cluster.StartMembers()
 			paused = findThread(snapshot, "main").Node
 			cluster.SendSignal(paused, syscall.SIGSTOP)
 		case 4:
@@ -86,7 +86,7 @@ def main():
 	assertPartial := func() {
 		snapshot := d.readSnapshot()
 		var body dap.ThreadsResponseBody
-		require.NoError(t, d.Call(d.ctx, "threads", nil, &body))
+		require.NoError(t, d.CallAdapter(d.ctx, "threads", nil, &body))
 		require.Equal(t, []any{false, 21, 21}, []any{snapshot.Complete, len(snapshot.Threads), len(body.Threads)})
 		for index, thread := range snapshot.Threads {
 			assert.Equal(t, thread.ID, body.Threads[index].Id)
@@ -114,7 +114,7 @@ func TestLateConfirmation(t *testing.T) {
 	build := cluster.SubmitProgram("def work(): print('ready'); receive_message()\ndef main(): join_thread(spawn_thread(work, labels = {'os': 'macos'}))\n")
 	cluster.WaitForLog(build, "ready")
 	cluster.SendSignal("node-3", syscall.SIGSTOP)
-	cluster.Run("pause", build).RequireSuccess(t)
+	cluster.RunAllstop("pause", build).RequireSuccess(t)
 	partial := inspectBuild(t, cluster, build)
 	cluster.SendSignal("node-3", syscall.SIGCONT)
 	assert.False(t, partial.Complete)
@@ -122,7 +122,7 @@ func TestLateConfirmation(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	assert.NotEqual(t, "stopped", findThread(inspectBuild(t, cluster, build), "work").State)
 	harness.WaitUntil(t, "refresh completes the snapshot", func() bool {
-		cluster.Run("refresh", build).RequireSuccess(t)
+		cluster.RunAllstop("refresh", build).RequireSuccess(t)
 		return inspectBuild(t, cluster, build).Complete
 	})
 	complete := inspectBuild(t, cluster, build)
@@ -181,17 +181,17 @@ def main():
 			digest := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
 			assert.Equal(t, content, downloadArtifact(t, cluster, digest))
 			require.NoError(t, damage(cluster.GetMember("node-3").DataDirectory))
-			cluster.Start()
+			cluster.StartMembers()
 			require.NoError(t, os.WriteFile(gate, nil, 0o644))
 			ended := cluster.WaitForBuild(build)
 			assert.Regexp(t, `^\[true,true,true,(true|null)\]$`, string(ended.Result), ended.Error)
 
-			cluster.Stop()
-			assert.Equal(t, 3, cluster.Run("ps").ExitCode)
-			cluster.Start()
+			cluster.StopMembers()
+			assert.Equal(t, 3, cluster.RunAllstop("ps").ExitCode)
+			cluster.StartMembers()
 			assert.Equal(t, ended, cluster.WaitForBuild(build))
 			assert.Equal(t, content, downloadArtifact(t, cluster, digest))
-			assert.Regexp(t, `^.*ready\n$`, cluster.Run("logs", build).RequireSuccess(t))
+			assert.Regexp(t, `^.*ready\n$`, cluster.RunAllstop("logs", build).RequireSuccess(t))
 		})
 	}
 }
@@ -218,15 +218,15 @@ def main():
 	follower.Stdout = &followed
 	require.NoError(t, follower.Start())
 	cluster.WaitForLog(build, "7 50\n")
-	coordinator := harness.Decode[map[string][]object](t, cluster.Run("ps", "--json").RequireSuccess(t))["builds"][0]["coordinator"].(string)
+	coordinator := harness.DecodeJSON[map[string][]object](t, cluster.RunAllstop("ps", "--json").RequireSuccess(t))["builds"][0]["coordinator"].(string)
 	cluster.KillMember(coordinator)
 	cluster.WaitForLog(build, "7 300\n")
 	require.NoError(t, corruptFiles(cluster.GetMember(coordinator).DataDirectory, 1))
-	cluster.Start()
+	cluster.StartMembers()
 	require.NoError(t, os.WriteFile(gate, nil, 0o644))
-	lineCounts := harness.Decode[[]int](t, cluster.WaitForBuild(build).Result)
+	lineCounts := harness.DecodeJSON[[]int](t, cluster.WaitForBuild(build).Result)
 	require.NoError(t, follower.Wait())
-	for _, log := range []string{followed.String(), cluster.Run("logs", build).RequireSuccess(t)} {
+	for _, log := range []string{followed.String(), cluster.RunAllstop("logs", build).RequireSuccess(t)} {
 		counts := make([]int, len(lineCounts))
 		for line := range strings.Lines(log) {
 			var index, number int

@@ -18,7 +18,7 @@ import (
 
 type object = dapclient.Object
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.RunTests(m) }
 
 // writeWorkspace writes executable files by their relative paths, and returns the directory.
 func writeWorkspace(t *testing.T, files map[string]string) string {
@@ -54,7 +54,7 @@ func requireResult(t *testing.T, build dapclient.Build, expected string) {
 // inspectBuild returns a snapshot whose format has been checked.
 func inspectBuild(t *testing.T, cluster *harness.Cluster, build string) dapclient.Snapshot {
 	t.Helper()
-	snapshot := cluster.Inspect(build)
+	snapshot := cluster.InspectBuild(build)
 	assert.Empty(t, probe.FindSnapshotViolations(snapshot))
 	return snapshot
 }
@@ -63,11 +63,11 @@ func inspectBuild(t *testing.T, cluster *harness.Cluster, build string) dapclien
 func pauseWhen(t *testing.T, cluster *harness.Cluster, build string, condition func(dapclient.Snapshot) bool) (snapshot dapclient.Snapshot) {
 	t.Helper()
 	harness.WaitUntil(t, "a stop shows the expected state", func() bool {
-		cluster.Run("pause", build).RequireSuccess(t)
+		cluster.RunAllstop("pause", build).RequireSuccess(t)
 		if snapshot = inspectBuild(t, cluster, build); snapshot.Complete && condition(snapshot) {
 			return true
 		}
-		cluster.Run("resume", build).RequireSuccess(t)
+		cluster.RunAllstop("resume", build).RequireSuccess(t)
 		return false
 	})
 	return snapshot

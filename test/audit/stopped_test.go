@@ -63,7 +63,7 @@ func TestRequestsRightAfterStopped(t *testing.T) {
 		case 3:
 			require.Empty(t, d.sendPipelinedRequests(stopped, round, "allstop/snapshot"))
 		}
-		require.NoError(t, d.Continue(d.ctx, stopped.ThreadId))
+		require.NoError(t, d.ContinueBuild(d.ctx, stopped.ThreadId))
 	}
 }
 
@@ -83,9 +83,9 @@ func TestFailoverRightAfterStopped(t *testing.T) {
 		assert.Empty(t, refusals)
 		coordinator.StartProcess()
 		pool.WaitUntilHealthy()
-		harness.WaitUntil(t, "the build is stopped", func() bool { return pool.Client.Run("inspect", build).ExitCode == 0 })
+		harness.WaitUntil(t, "the build is stopped", func() bool { return pool.Client.RunAllstop("inspect", build).ExitCode == 0 })
 		coordinator = pool.GetCoordinator(build)
-		epoch, line := pool.Client.Inspect(build).Epoch, breakpointLine
+		epoch, line := pool.Client.InspectBuild(build).Epoch, breakpointLine
 		t.Logf("epoch %d became %d, with the refusals %v", stopped.Epoch, epoch, refusals)
 		for stopped.Epoch != epoch {
 			stopped, err = d.WaitForStop(d.ctx)
@@ -97,7 +97,7 @@ func TestFailoverRightAfterStopped(t *testing.T) {
 			line++
 		}
 		d.requireLocal(stopped.ThreadId, line, "round", fmt.Sprint(round))
-		require.NoError(t, d.Continue(d.ctx, stopped.ThreadId))
+		require.NoError(t, d.ContinueBuild(d.ctx, stopped.ThreadId))
 		round++
 	}
 }
@@ -107,7 +107,7 @@ func TestFailoverRightAfterStopped(t *testing.T) {
 func (d debugger) sendPipelinedRequests(stopped dapclient.Stopped, round int, commands ...string) map[string]error {
 	var requests []dapclient.Pending
 	for _, command := range commands {
-		requests = append(requests, d.Send(command, object{"threadId": stopped.ThreadId}))
+		requests = append(requests, d.SendRequest(command, object{"threadId": stopped.ThreadId}))
 	}
 	refusals, threadCount := map[string]error{}, 1+idleThreadCount+round+1
 	for index, command := range commands {
@@ -115,7 +115,7 @@ func (d debugger) sendPipelinedRequests(stopped dapclient.Stopped, round int, co
 		var stack dap.StackTraceResponseBody
 		var snapshot dapclient.Snapshot
 		bodies := map[string]any{"threads": &threads, "stackTrace": &stack, "allstop/snapshot": &snapshot}
-		switch err := requests[index].Wait(d.ctx, bodies[command]); {
+		switch err := requests[index].WaitForResponse(d.ctx, bodies[command]); {
 		case err != nil:
 			refusals[command] = err
 		case command == "threads":

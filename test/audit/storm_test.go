@@ -82,7 +82,7 @@ def main():
 		assert.Equal(t, stopped.HitCount, hitCount)
 		hitCounts = append(hitCounts, hitCount)
 		if total += hitCount; total < threadCount*roundCount {
-			require.NoError(t, d.Continue(d.ctx, stopped.ThreadId))
+			require.NoError(t, d.ContinueBuild(d.ctx, stopped.ThreadId))
 		} else {
 			requireResult(t, d.requireEnd(stopped.ThreadId, 0), "null")
 		}

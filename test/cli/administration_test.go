@@ -27,11 +27,11 @@ type manualPool struct {
 func (p manualPool) getPath(name string) string { return filepath.Join(p.directory, name) }
 
 func (p manualPool) issueCredentials(role, name string, arguments ...string) harness.Result {
-	return harness.Run(p.t, append([]string{"credentials", "issue", role, name, "--authority", p.getPath("authority"), "--output", p.getPath(name)}, arguments...)...)
+	return harness.RunAllstop(p.t, append([]string{"credentials", "issue", role, name, "--authority", p.getPath("authority"), "--output", p.getPath(name)}, arguments...)...)
 }
 
 func (p manualPool) runAs(user string, arguments ...string) harness.Result {
-	return harness.Run(p.t, append(arguments, "--config", p.getPath(user))...)
+	return harness.RunAllstop(p.t, append(arguments, "--config", p.getPath(user))...)
 }
 
 func (p manualPool) startDaemon(role, name string, arguments ...string) *exec.Cmd {
@@ -42,7 +42,7 @@ func (p manualPool) startDaemon(role, name string, arguments ...string) *exec.Cm
 	p.t.Cleanup(func() {
 		stopDaemon(p.t, command)
 		for line := range strings.Lines(log.String()) {
-			require.Contains(p.t, harness.Decode[map[string]any](p.t, line), "msg")
+			require.Contains(p.t, harness.DecodeJSON[map[string]any](p.t, line), "msg")
 		}
 	})
 	return command
@@ -64,8 +64,8 @@ func reserveAddress(t *testing.T) string {
 
 func TestOperatorSetsUpAndAdministersAPool(t *testing.T) {
 	pool := manualPool{t, harness.CreateSearchableDirectory(t)}
-	harness.Run(t, "credentials", "create-authority", "--authority", pool.getPath("authority")).RequireSuccess(t)
-	requireFailure(t, harness.Run(t, "credentials", "create-authority", "--authority", pool.getPath("authority")), 2, "already holds")
+	harness.RunAllstop(t, "credentials", "create-authority", "--authority", pool.getPath("authority")).RequireSuccess(t)
+	requireFailure(t, harness.RunAllstop(t, "credentials", "create-authority", "--authority", pool.getPath("authority")), 2, "already holds")
 	address := reserveAddress(t)
 	pool.startDaemon("controller", "c0", "--listen", address, "--controllers", "c0="+address, "--bootstrap")
 	var nodes []*exec.Cmd
@@ -81,7 +81,7 @@ func TestOperatorSetsUpAndAdministersAPool(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o600), info.Mode())
 	harness.WaitUntil(t, "all nodes are alive", func() bool { return strings.Count(pool.runAs("alice", "nodes").Stdout, "alive") == len(nodes) })
-	build := harness.Decode[dapclient.Build](t, pool.runAs("alice", "run", harness.WriteProgram(t, idleProgram), "--detach").RequireSuccess(t)).Build
+	build := harness.DecodeJSON[dapclient.Build](t, pool.runAs("alice", "run", harness.WriteProgram(t, idleProgram), "--detach").RequireSuccess(t)).Build
 	harness.WaitUntil(t, "the build is ready", func() bool { return strings.Contains(pool.runAs("alice", "logs", build).Stdout, "ready") })
 
 	t.Run("share", func(t *testing.T) {
@@ -102,7 +102,7 @@ func TestOperatorSetsUpAndAdministersAPool(t *testing.T) {
 		require.Equal(t, "n0: drained\n", pool.runAs("operator", "drain", "n0").RequireSuccess(t))
 		stopDaemon(t, nodes[0])
 		harness.WaitUntil(t, "the node is removed", func() bool { return pool.runAs("operator", "nodes", "remove", "n0").ExitCode == 0 })
-		require.Len(t, harness.Decode[struct{ Nodes []any }](t, pool.runAs("alice", "nodes", "--json").RequireSuccess(t)).Nodes, 3)
+		require.Len(t, harness.DecodeJSON[struct{ Nodes []any }](t, pool.runAs("alice", "nodes", "--json").RequireSuccess(t)).Nodes, 3)
 		require.Contains(t, pool.runAs("alice", "ps").RequireSuccess(t), "running")
 	})
 
@@ -116,11 +116,11 @@ func TestOperatorSetsUpAndAdministersAPool(t *testing.T) {
 
 	t.Run("renew and revoke", func(t *testing.T) {
 		getSerial := func(arguments ...string) string {
-			return harness.Decode[struct{ Serial string }](t, harness.Run(t, append(arguments, "--json")...).RequireSuccess(t)).Serial
+			return harness.DecodeJSON[struct{ Serial string }](t, harness.RunAllstop(t, append(arguments, "--json")...).RequireSuccess(t)).Serial
 		}
 		require.NoError(t, os.WriteFile(pool.getPath("old-bob"), []byte(readFile(t, pool.getPath("bob"))), 0o600))
-		harness.Run(t, "credentials", "create-authority", "--authority", pool.getPath("other")).RequireSuccess(t)
-		requireFailure(t, harness.Run(t, "credentials", "renew", pool.getPath("bob"), "--authority", pool.getPath("other")), 2, "not from the authority")
+		harness.RunAllstop(t, "credentials", "create-authority", "--authority", pool.getPath("other")).RequireSuccess(t)
+		requireFailure(t, harness.RunAllstop(t, "credentials", "renew", pool.getPath("bob"), "--authority", pool.getPath("other")), 2, "not from the authority")
 		oldSerial := getSerial("credentials", "show", pool.getPath("bob"))
 		require.NotEqual(t, oldSerial, getSerial("credentials", "renew", pool.getPath("bob"), "--authority", pool.getPath("authority")))
 		requireFailure(t, pool.runAs("bob", "credentials", "revoke", "user", "alice"), 3, "administrator")

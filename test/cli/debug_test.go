@@ -120,12 +120,12 @@ def main():
 		cluster.WaitForLog(build, "ready")
 		output := runScript(t, cluster.NewCommand("debug", "--attach", build), "stacks", "thread 2", "messages", "refresh").RequireSuccess(t)
 		requireInOrder(t, output, "Paused by", `server\x1b[2J`, `Thread 2 (server\x1b[2J)`, "0 pending messages", "No thread has confirmed", "Detached")
-		requireFailure(t, cluster.Run("inspect", build), 2, "not stopped")
+		requireFailure(t, cluster.RunAllstop("inspect", build), 2, "not stopped")
 		runScript(t, cluster.NewCommand("debug", "--attach", build), "detach stopped").RequireSuccess(t)
-		cluster.Inspect(build)
+		cluster.InspectBuild(build)
 		require.Equal(t, 1, runScript(t, cluster.NewCommand("debug", "--attach", build), "kill").ExitCode)
-		requireFailure(t, cluster.Run("inspect", build), 2, "`allstop wait "+build+"` prints its outcome")
-		requireFailure(t, cluster.Run("debug", "--attach", build), 2, "has already ended")
+		requireFailure(t, cluster.RunAllstop("inspect", build), 2, "`allstop wait "+build+"` prints its outcome")
+		requireFailure(t, cluster.RunAllstop("debug", "--attach", build), 2, "has already ended")
 	})
 }
 

@@ -30,7 +30,7 @@ def main():
     tool = run_command(["sh", "-c", "printf '#!/bin/sh\necho ran' > t; chmod +x t"], outputs = ["t"]).outputs["t"]
     return {"bin/tool": tool, "count": 2}
 `)
-	result := cluster.Run("run", program, "--json", "--param", "text=a,b=c", "--output-directory", directory)
+	result := cluster.RunAllstop("run", program, "--json", "--param", "text=a,b=c", "--output-directory", directory)
 	const content = "#!/bin/sh\necho ran"
 	digest := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
 	expected := fmt.Sprintf(`{"build": "b-1", "state": "succeeded", "error": null, "result": {"bin/tool": {"digest": %q, "size": 18}, "count": 2}}`, digest)
@@ -41,20 +41,20 @@ def main():
 	require.NoError(t, err)
 	require.Equal(t, "ran\n", string(output))
 
-	require.Equal(t, result.Stdout, cluster.Run("wait", "b-1", "--json").RequireSuccess(t))
-	require.Regexp(t, `^\[main #1 node-\d\] two\\nlines \\x1b\[31m\n\[main #1 node-\d\] a,b=c\n$`, cluster.Run("logs", "b-1").RequireSuccess(t))
+	require.Equal(t, result.Stdout, cluster.RunAllstop("wait", "b-1", "--json").RequireSuccess(t))
+	require.Regexp(t, `^\[main #1 node-\d\] two\\nlines \\x1b\[31m\n\[main #1 node-\d\] a,b=c\n$`, cluster.RunAllstop("logs", "b-1").RequireSuccess(t))
 	path := filepath.Join(directory, "copy")
-	cluster.Run("artifact", "get", digest, "--output", path).RequireSuccess(t)
+	cluster.RunAllstop("artifact", "get", digest, "--output", path).RequireSuccess(t)
 	require.Equal(t, content, readFile(t, path))
-	requireFailure(t, cluster.Run("artifact", "get", strings.Repeat("0", 64), "--output", path), 3, "not found")
-	requireFailure(t, cluster.Run("wait", "b-99"), 2, "b-99")
+	requireFailure(t, cluster.RunAllstop("artifact", "get", strings.Repeat("0", 64), "--output", path), 3, "not found")
+	requireFailure(t, cluster.RunAllstop("wait", "b-99"), 2, "b-99")
 
 	escaping := harness.WriteProgram(t, "def main():\n    return {'../escaped': write_artifact('x')}\n")
-	requireFailure(t, cluster.Run("run", escaping, "--output-directory", directory), 2, `"../escaped"`)
+	requireFailure(t, cluster.RunAllstop("run", escaping, "--output-directory", directory), 2, `"../escaped"`)
 	require.NoFileExists(t, filepath.Join(directory, "..", "escaped"))
 
-	cluster.Stop()
-	requireFailure(t, cluster.Run("ps"), 3, "cannot connect to the cluster")
+	cluster.StopMembers()
+	requireFailure(t, cluster.RunAllstop("ps"), 3, "cannot connect to the cluster")
 }
 
 func readFile(t *testing.T, path string) string {
@@ -76,12 +76,12 @@ def main():
     join_thread(spawn_thread(divide, "second-" + "label", get_param("divisor", 0)))
 `)
 	path := filepath.Join(t.TempDir(), "report.html")
-	cluster.Run("run", program, "--report-on-failure", path, "--param", "divisor=1").RequireSuccess(t)
+	cluster.RunAllstop("run", program, "--report-on-failure", path, "--param", "divisor=1").RequireSuccess(t)
 	require.NoFileExists(t, path)
 
-	result := cluster.Run("run", program, "--report-on-failure", path, "--json")
+	result := cluster.RunAllstop("run", program, "--report-on-failure", path, "--json")
 	requireFailure(t, result, 1, "build.star:3")
-	require.Equal(t, "failed", harness.Decode[dapclient.Build](t, result.Stdout).State)
+	require.Equal(t, "failed", harness.DecodeJSON[dapclient.Build](t, result.Stdout).State)
 	requireInOrder(t, readFile(t, path), "Paused on failure", "division by zero", "second-label", "Earlier failures", "fail: collected")
 	requireInOrder(t, result.Stderr, "division by zero", "1 other thread failed:", "fail: collected")
 
@@ -98,13 +98,13 @@ def main():
 `)
 	for name, param := range map[string]string{"a collected failure has the same message": "distinct=false", "its message is a prefix": "distinct=true"} {
 		t.Run(name, func(t *testing.T) {
-			requireFailure(t, cluster.Run("run", program, "--report-on-failure", path, "--param", "collected=1", "--param", param), 1, "build.star:4")
+			requireFailure(t, cluster.RunAllstop("run", program, "--report-on-failure", path, "--param", "collected=1", "--param", param), 1, "build.star:4")
 			require.True(t, strings.Contains(readFile(t, path), "label-10"), "the page lacks the locals of the thread that ended the build")
 		})
 	}
 	t.Run("the failure is beyond the recorded stops", func(t *testing.T) {
 		const notice = "first 50 stops at failures"
-		requireFailure(t, cluster.Run("run", program, "--report-on-failure", path, "--param", "collected=51"), 1, notice)
+		requireFailure(t, cluster.RunAllstop("run", program, "--report-on-failure", path, "--param", "collected=51"), 1, notice)
 		require.True(t, strings.Contains(readFile(t, path), notice), "the page lacks the notice")
 	})
 }
@@ -124,7 +124,7 @@ def main():
 	require.NoError(t, syscall.Kill(-command.Process.Pid, syscall.SIGINT))
 
 	require.Equal(t, 1, waitForExitCode(command), stderr)
-	require.Equal(t, "cancelled", harness.Decode[dapclient.Build](t, stdout.String()).State)
+	require.Equal(t, "cancelled", harness.DecodeJSON[dapclient.Build](t, stdout.String()).State)
 	commandPID, parentPID, _ := strings.Cut(strings.TrimSpace(readFile(t, pidPath)), " ")
 	require.NoDirExists(t, "/proc/"+commandPID)
 	require.NotEmpty(t, parentPID)
@@ -146,7 +146,7 @@ type buildListing struct {
 }
 
 func getBuildListing(t *testing.T, cluster *harness.Cluster) buildListing {
-	builds := harness.Decode[struct{ Builds []buildListing }](t, cluster.Run("ps", "--json").RequireSuccess(t)).Builds
+	builds := harness.DecodeJSON[struct{ Builds []buildListing }](t, cluster.RunAllstop("ps", "--json").RequireSuccess(t)).Builds
 	require.Len(t, builds, 1)
 	return builds[0]
 }
@@ -165,7 +165,7 @@ func TestLogsFollowAFailover(t *testing.T) {
 			if signal == syscall.SIGSTOP {
 				cluster.KillMember(coordinator)
 			}
-			cluster.Run("kill", build).RequireSuccess(t)
+			cluster.RunAllstop("kill", build).RequireSuccess(t)
 			require.Zero(t, waitForExitCode(command), stderr)
 			for index, line := range strings.Split(strings.TrimSpace(stdout.String()), "\n") {
 				require.True(t, strings.HasSuffix(line, "] "+strconv.Itoa(index)), "line %d is %q", index, line)
@@ -178,38 +178,38 @@ func TestPauseInspectResumeAndKill(t *testing.T) {
 	cluster := harness.StartCluster(t, 3)
 	build := cluster.SubmitProgram(idleProgram)
 	cluster.WaitForLog(build, "ready")
-	requireFailure(t, cluster.Run("inspect", build), 2, "allstop pause "+build)
+	requireFailure(t, cluster.RunAllstop("inspect", build), 2, "allstop pause "+build)
 
-	snapshot := cluster.Run("pause", build, "--json").RequireSuccess(t)
-	require.Len(t, harness.Decode[dapclient.Snapshot](t, snapshot).Threads, 4)
+	snapshot := cluster.RunAllstop("pause", build, "--json").RequireSuccess(t)
+	require.Len(t, harness.DecodeJSON[dapclient.Snapshot](t, snapshot).Threads, 4)
 	for _, command := range []string{"inspect", "pause", "refresh"} {
-		require.Equal(t, snapshot, cluster.Run(command, build, "--json").RequireSuccess(t))
+		require.Equal(t, snapshot, cluster.RunAllstop(command, build, "--json").RequireSuccess(t))
 	}
 	listing := getBuildListing(t, cluster)
 	require.Equal(t, buildListing{build, "build.star", listing.Owner, "stopped", listing.Coordinator, listing.Owner}, listing)
-	require.Contains(t, cluster.Run("ps").RequireSuccess(t), "stopped by "+listing.Owner+" for ")
+	require.Contains(t, cluster.RunAllstop("ps").RequireSuccess(t), "stopped by "+listing.Owner+" for ")
 
-	threads := cluster.Run("inspect", build, "threads", "server").RequireSuccess(t)
+	threads := cluster.RunAllstop("inspect", build, "threads", "server").RequireSuccess(t)
 	require.Equal(t, 3, strings.Count(threads, `server\x1b[2J`))
 	require.NotContains(t, threads, "main")
-	require.Contains(t, cluster.Run("inspect", build).RequireSuccess(t), "main at build.star:8")
-	requireFailure(t, cluster.Run("inspect", build, "threads", "colour=red"), 2, "unknown key")
+	require.Contains(t, cluster.RunAllstop("inspect", build).RequireSuccess(t), "main at build.star:8")
+	requireFailure(t, cluster.RunAllstop("inspect", build, "threads", "colour=red"), 2, "unknown key")
 	path := filepath.Join(t.TempDir(), "stop.html")
-	cluster.Run("inspect", build, "--html", path).RequireSuccess(t)
+	cluster.RunAllstop("inspect", build, "--html", path).RequireSuccess(t)
 	require.Contains(t, readFile(t, path), "4 threads on")
-	require.Contains(t, cluster.Run("__complete", "inspect", "").RequireSuccess(t), build+"\tbuild.star, stopped")
+	require.Contains(t, cluster.RunAllstop("__complete", "inspect", "").RequireSuccess(t), build+"\tbuild.star, stopped")
 
-	cluster.Run("restart", build, "2").RequireSuccess(t)
-	require.Equal(t, "running", harness.Decode[dapclient.Build](t, cluster.Run("resume", build, "--json").RequireSuccess(t)).State)
-	require.Equal(t, build+": cancelled\n", cluster.Run("kill", build).RequireSuccess(t))
-	requireFailure(t, cluster.Run("wait", build), 1, "cancelled")
-	requireFailure(t, cluster.Run("pause", build), 2, "has ended")
+	cluster.RunAllstop("restart", build, "2").RequireSuccess(t)
+	require.Equal(t, "running", harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("resume", build, "--json").RequireSuccess(t)).State)
+	require.Equal(t, build+": cancelled\n", cluster.RunAllstop("kill", build).RequireSuccess(t))
+	requireFailure(t, cluster.RunAllstop("wait", build), 1, "cancelled")
+	requireFailure(t, cluster.RunAllstop("pause", build), 2, "has ended")
 }
 
 func TestClusterUpRefusesConflictingCounts(t *testing.T) {
 	directory := t.TempDir()
-	t.Cleanup(func() { harness.Run(t, "cluster", "down", "--directory", directory).RequireSuccess(t) })
-	harness.Run(t, "cluster", "up", "--directory", directory, "--nodes", "4", "--controllers", "1").RequireSuccess(t)
-	requireFailure(t, harness.Run(t, "cluster", "up", "--directory", directory, "--nodes", "3"), 2, "cannot shrink")
-	requireFailure(t, harness.Run(t, "cluster", "up", "--directory", directory, "--controllers", "3"), 2, "cannot change")
+	t.Cleanup(func() { harness.RunAllstop(t, "cluster", "down", "--directory", directory).RequireSuccess(t) })
+	harness.RunAllstop(t, "cluster", "up", "--directory", directory, "--nodes", "4", "--controllers", "1").RequireSuccess(t)
+	requireFailure(t, harness.RunAllstop(t, "cluster", "up", "--directory", directory, "--nodes", "3"), 2, "cannot shrink")
+	requireFailure(t, harness.RunAllstop(t, "cluster", "up", "--directory", directory, "--controllers", "3"), 2, "cannot change")
 }

@@ -19,7 +19,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.RunTests(m) }
 
 type object = dapclient.Object
 
@@ -35,7 +35,7 @@ func writeProgram(t *testing.T, source string) program {
 func (p program) findLine(marker string) int { return dapclient.FindLine(p.source, "# "+marker) }
 
 func (p program) submitTo(t *testing.T, cluster *harness.Cluster) string {
-	return harness.Decode[dapclient.Build](t, cluster.Run("run", p.path, "--detach", "--json").RequireSuccess(t)).Build
+	return harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("run", p.path, "--detach", "--json").RequireSuccess(t)).Build
 }
 
 // startCluster makes the test parallel, and starts a cluster with one controller.
@@ -58,7 +58,7 @@ func startEditor(t *testing.T, clientID string) *editor {
 	ctx, transcriptPath := harness.NewContext(t), filepath.Join(t.TempDir(), "transcript")
 	command := exec.CommandContext(ctx, "bash", "-c", `exec "$0" dap > >(exec tee "$1")`, harness.GetBinary(), transcriptPath)
 	command.Env = append(os.Environ(), "ALLSTOP_CONFIG=")
-	client, err := dapclient.Start(command)
+	client, err := dapclient.StartClient(command)
 	require.NoError(t, err)
 	e := &editor{Client: client, t: t, ctx: ctx, finish: sync.OnceValue(func() []message {
 		client.Close()
@@ -87,18 +87,18 @@ func attachEditor(t *testing.T, cluster *harness.Cluster, clientID, build string
 
 func callAdapter[Body any](e *editor, command string, arguments object) (body Body) {
 	e.t.Helper()
-	require.NoError(e.t, e.Call(e.ctx, command, arguments, &body))
+	require.NoError(e.t, e.CallAdapter(e.ctx, command, arguments, &body))
 	return body
 }
 
 func (e *editor) sendRequest(command string, arguments object) {
 	e.t.Helper()
-	require.NoError(e.t, e.Call(e.ctx, command, arguments, nil))
+	require.NoError(e.t, e.CallAdapter(e.ctx, command, arguments, nil))
 }
 
 func (e *editor) expectRefusal(command string, arguments object, expectedMessage string) {
 	e.t.Helper()
-	require.ErrorContains(e.t, e.Call(e.ctx, command, arguments, nil), expectedMessage)
+	require.ErrorContains(e.t, e.CallAdapter(e.ctx, command, arguments, nil), expectedMessage)
 }
 
 func (e *editor) setBreakpoints(program program, markers ...string) {
@@ -157,7 +157,7 @@ func (e *editor) expectResult(expectedJSON string) {
 }
 
 func (e *editor) getBuildID() string {
-	return harness.Decode[dapclient.Build](e.t, e.waitForEvent("allstop/build").Body).Build
+	return harness.DecodeJSON[dapclient.Build](e.t, e.waitForEvent("allstop/build").Body).Build
 }
 
 func (e *editor) getSnapshot() dapclient.Snapshot {

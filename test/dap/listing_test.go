@@ -28,7 +28,7 @@ def main():
 func BenchmarkListing(b *testing.B) {
 	cluster, client := harness.StartCluster(b, 4, "--controllers", "1"), harness.StartAdapter(b)
 	ctx := harness.NewContext(b)
-	require.NoError(b, client.Begin(ctx, "launch", object{"program": harness.WriteProgram(b, listingProgram), "config": cluster.ConfigPath}, nil))
+	require.NoError(b, client.BeginSession(ctx, "launch", object{"program": harness.WriteProgram(b, listingProgram), "config": cluster.ConfigPath}, nil))
 	for _, mode := range []string{"sequential", "pipelined"} {
 		b.Run(mode, func(b *testing.B) {
 			for b.Loop() {
@@ -37,21 +37,21 @@ func BenchmarkListing(b *testing.B) {
 				require.NoError(b, err)
 				b.StartTimer()
 				var list struct{ Threads []struct{ ID int } }
-				require.NoError(b, client.Call(ctx, "threads", nil, &list))
+				require.NoError(b, client.CallAdapter(ctx, "threads", nil, &list))
 				require.Len(b, list.Threads, 4001)
 				var pending []dapclient.Pending
 				for _, thread := range list.Threads {
-					if request := client.Send("stackTrace", object{"threadId": thread.ID}); mode == "sequential" {
-						require.NoError(b, request.Wait(ctx, nil))
+					if request := client.SendRequest("stackTrace", object{"threadId": thread.ID}); mode == "sequential" {
+						require.NoError(b, request.WaitForResponse(ctx, nil))
 					} else {
 						pending = append(pending, request)
 					}
 				}
 				for _, request := range pending {
-					require.NoError(b, request.Wait(ctx, nil))
+					require.NoError(b, request.WaitForResponse(ctx, nil))
 				}
 				b.StopTimer()
-				require.NoError(b, client.Continue(ctx, 1))
+				require.NoError(b, client.ContinueBuild(ctx, 1))
 				b.StartTimer()
 			}
 		})

@@ -23,15 +23,15 @@ def main():
 func (e *editor) inspectAndResume(program program, marker string, round int, resumeCommand string) {
 	e.t.Helper()
 	thread := object{"threadId": 1}
-	stackRequest, snapshotRequest := e.Send("stackTrace", thread), e.Send("allstop/snapshot", nil)
-	valueRequest, resumeRequest := e.Send("evaluate", object{"expression": "round"}), e.Send(resumeCommand, thread)
+	stackRequest, snapshotRequest := e.SendRequest("stackTrace", thread), e.SendRequest("allstop/snapshot", nil)
+	valueRequest, resumeRequest := e.SendRequest("evaluate", object{"expression": "round"}), e.SendRequest(resumeCommand, thread)
 	var stack dap.StackTraceResponseBody
 	var snapshot dapclient.Snapshot
 	var value dap.EvaluateResponseBody
-	require.NoError(e.t, stackRequest.Wait(e.ctx, &stack))
-	require.NoError(e.t, snapshotRequest.Wait(e.ctx, &snapshot))
-	require.NoError(e.t, valueRequest.Wait(e.ctx, &value))
-	require.NoError(e.t, resumeRequest.Wait(e.ctx, nil))
+	require.NoError(e.t, stackRequest.WaitForResponse(e.ctx, &stack))
+	require.NoError(e.t, snapshotRequest.WaitForResponse(e.ctx, &snapshot))
+	require.NoError(e.t, valueRequest.WaitForResponse(e.ctx, &value))
+	require.NoError(e.t, resumeRequest.WaitForResponse(e.ctx, nil))
 	require.Equal(e.t, program.findLine(marker), stack.StackFrames[0].Line)
 	require.Equal(e.t, program.findLine(marker), snapshot.Threads[0].Frames[0].Line)
 	require.Equal(e.t, strconv.Itoa(round), value.Result)

@@ -39,7 +39,7 @@ def main():
 func pauseWithFullMailboxes(t *testing.T, cluster *harness.Cluster) (build string, threads map[string]dapclient.Thread) {
 	build = cluster.SubmitProgram(mailboxProgram)
 	harness.WaitUntil(t, "both messages are in their mailboxes", func() bool {
-		snapshot := harness.Decode[dapclient.Snapshot](t, cluster.Run("pause", build, "--json").RequireSuccess(t))
+		snapshot := harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("pause", build, "--json").RequireSuccess(t))
 		threads = map[string]dapclient.Thread{}
 		isReady := snapshot.Complete && len(snapshot.Messages) == 2
 		for _, thread := range snapshot.Threads {
@@ -50,15 +50,15 @@ func pauseWithFullMailboxes(t *testing.T, cluster *harness.Cluster) (build strin
 			isReady = isReady && message.Location == "mailbox"
 		}
 		// The coordinator has cached the messages of this stop, so the test needs the next.
-		cluster.Run("resume", build).RequireSuccess(t)
+		cluster.RunAllstop("resume", build).RequireSuccess(t)
 		return isReady
 	})
 	harness.WaitUntil(t, "the stop is complete", func() bool {
-		cluster.Run("pause", build).RequireSuccess(t)
-		if strings.Contains(cluster.Run("inspect", build, "threads", "state=unconfirmed").RequireSuccess(t), "No thread matches") {
+		cluster.RunAllstop("pause", build).RequireSuccess(t)
+		if strings.Contains(cluster.RunAllstop("inspect", build, "threads", "state=unconfirmed").RequireSuccess(t), "No thread matches") {
 			return true
 		}
-		cluster.Run("resume", build).RequireSuccess(t)
+		cluster.RunAllstop("resume", build).RequireSuccess(t)
 		return false
 	})
 	return build, threads
@@ -105,37 +105,37 @@ func TestRequestsFollowReplacedRevision(t *testing.T) {
 	}
 
 	pauseMember(t, cluster, remote.Node)
-	snapshotRequest := e.Send("allstop/snapshot", nil)
-	scopeRequest := e.Send("variables", object{"variablesReference": messageScope})
-	reportRequest := e.Send("evaluate", object{"expression": ":messages", "context": "repl"})
+	snapshotRequest := e.SendRequest("allstop/snapshot", nil)
+	scopeRequest := e.SendRequest("variables", object{"variablesReference": messageScope})
+	reportRequest := e.SendRequest("evaluate", object{"expression": ":messages", "context": "repl"})
 	refusedRequests := []dapclient.Pending{
-		e.Send("variables", object{"variablesReference": remoteLocals}),
-		e.Send("evaluate", object{"expression": "value", "frameId": remoteFrame}),
+		e.SendRequest("variables", object{"variablesReference": remoteLocals}),
+		e.SendRequest("evaluate", object{"expression": "value", "frameId": remoteFrame}),
 	}
 	fmt.Fprintln(input, "messages")
 	require.NoError(t, input.Close())
 	pagePath := filepath.Join(t.TempDir(), "stop.html")
 	pageCommand := cluster.NewCommand("inspect", build, "--html", pagePath)
 	require.NoError(t, pageCommand.Start())
-	assert.Len(t, cluster.Inspect(build).Messages, 1)
+	assert.Len(t, cluster.InspectBuild(build).Messages, 1)
 
 	var snapshot dapclient.Snapshot
-	if assert.NoError(t, snapshotRequest.Wait(e.ctx, &snapshot)) {
+	if assert.NoError(t, snapshotRequest.WaitForResponse(e.ctx, &snapshot)) {
 		assert.Greater(t, snapshot.Revision, 1)
 		assert.NotEmpty(t, e.TakeEvents("allstop/revision"), "the event precedes the response")
 		assert.Equal(t, []dapclient.PendingMessage{{From: threads["sender"].ID, To: local.ID, Sequence: 1, Location: "mailbox", Value: "[1]"}}, snapshot.Messages)
-		if later := cluster.Inspect(build); later.Revision == snapshot.Revision {
+		if later := cluster.InspectBuild(build); later.Revision == snapshot.Revision {
 			assert.Equal(t, later, snapshot)
 		}
 	}
 	var scope dap.VariablesResponseBody
-	assert.NoError(t, scopeRequest.Wait(e.ctx, &scope))
+	assert.NoError(t, scopeRequest.WaitForResponse(e.ctx, &scope))
 	assert.Len(t, scope.Variables, 1)
 	var report dap.EvaluateResponseBody
-	assert.NoError(t, reportRequest.Wait(e.ctx, &report))
+	assert.NoError(t, reportRequest.WaitForResponse(e.ctx, &report))
 	assert.Contains(t, report.Result, "1 pending message\n")
-	for _, request := range append(refusedRequests, e.Send("variables", object{"variablesReference": remoteCommand})) {
-		assert.Regexp(t, fmt.Sprintf("thread %d .* is (unreachable|lost)", remote.ID), request.Wait(e.ctx, nil))
+	for _, request := range append(refusedRequests, e.SendRequest("variables", object{"variablesReference": remoteCommand})) {
+		assert.Regexp(t, fmt.Sprintf("thread %d .* is (unreachable|lost)", remote.ID), request.WaitForResponse(e.ctx, nil))
 	}
 
 	transcript, err := io.ReadAll(lines)

@@ -98,7 +98,7 @@ func TestDetachReleasesBuildInEveryState(t *testing.T) {
 			t.Run(state+" "+ending, func(t *testing.T) {
 				cluster, program := startCluster(t), writeProgram(t, loopProgram)
 				build := program.submitTo(t, cluster)
-				cluster.Run("pause", build).RequireSuccess(t)
+				cluster.RunAllstop("pause", build).RequireSuccess(t)
 				e := attachEditor(t, cluster, "", build)
 				stopped := e.waitForStop()
 				switch state {
@@ -109,7 +109,7 @@ func TestDetachReleasesBuildInEveryState(t *testing.T) {
 				case "stopping":
 					e.setBreakpoints(program, "loop")
 					e.sendRequest("continue", nil)
-					e.Send("pause", nil)
+					e.SendRequest("pause", nil)
 				case "stopped":
 					e.setBreakpoints(program, "loop")
 					e.runToStop("continue", stopped)
@@ -201,6 +201,6 @@ func TestSymlinkedCheckoutUsesEditorPaths(t *testing.T) {
 }
 
 func killBuild(t *testing.T, cluster *harness.Cluster, build string) dapclient.Build {
-	cluster.Run("kill", build).RequireSuccess(t)
+	cluster.RunAllstop("kill", build).RequireSuccess(t)
 	return cluster.WaitForBuild(build)
 }

@@ -70,7 +70,7 @@ func TestEndOfSessionKillsOrReleasesBuild(t *testing.T) {
 		e.sendRequest(testCase.command, testCase.arguments)
 		e.finish()
 		if testCase.expectedState == "stopped" {
-			require.True(t, cluster.Inspect(build).Threads[0].Hit)
+			require.True(t, cluster.InspectBuild(build).Threads[0].Hit)
 		} else {
 			require.Equal(t, testCase.expectedState, cluster.WaitForBuild(build).State, "%+v", testCase)
 		}
@@ -87,7 +87,7 @@ func TestSessionsShareEpochsAndOwnBreakpoints(t *testing.T) {
 
 	require.Empty(t, first.runToStop("continue", stopped).HitBreakpointIds)
 	require.Equal(t, []int{1}, second.waitForStop().HitBreakpointIds)
-	require.Equal(t, cluster.Inspect(build), second.getSnapshot())
+	require.Equal(t, cluster.InspectBuild(build), second.getSnapshot())
 	second.expectResult("2")
 	require.Equal(t, "succeeded", first.waitForEnd().State)
 }
@@ -101,12 +101,12 @@ func TestSessionSurvivesCoordinatorFailover(t *testing.T) {
 	// This returns once Raft has the debug state, which includes the stop. A successor renumbers a stop that was not saved.
 	e.setBreakpoints(program, "first", "second")
 
-	listing := harness.Decode[struct {
+	listing := harness.DecodeJSON[struct {
 		Builds []struct{ Coordinator string }
-	}](t, cluster.Run("ps", "--json").RequireSuccess(t))
+	}](t, cluster.RunAllstop("ps", "--json").RequireSuccess(t))
 	cluster.KillMember(listing.Builds[0].Coordinator)
 	e.waitForOutput("Reconnected")
-	require.Equal(t, before, cluster.Inspect(before.Build))
+	require.Equal(t, before, cluster.InspectBuild(before.Build))
 	require.Equal(t, "3", e.evaluateInThread(1, "1 + 2"))
 
 	e.expectLine(e.runToStop("continue", stopped), program, "second")

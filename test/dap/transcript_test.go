@@ -47,7 +47,7 @@ func readTranscript(t *testing.T, path string) []message {
 		}
 		content, err := dap.ReadBaseMessage(reader)
 		require.NoError(t, err)
-		decoded := harness.Decode[message](t, content)
+		decoded := harness.DecodeJSON[message](t, content)
 		decoded.content = content
 		messages = append(messages, decoded)
 	}

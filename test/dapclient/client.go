@@ -55,8 +55,8 @@ type Client struct {
 	changed chan struct{}
 }
 
-// Start runs the adapter process, which must not have been started.
-func Start(process *exec.Cmd) (*Client, error) {
+// StartClient runs the adapter process, which must not have been started.
+func StartClient(process *exec.Cmd) (*Client, error) {
 	input, err := process.StdinPipe()
 	if err != nil {
 		return nil, err
@@ -133,10 +133,10 @@ type Pending struct {
 	response chan *Message
 }
 
-// Send writes a request without waiting for its response.
-func (c *Client) Send(command string, arguments any) Pending {
+// SendRequest writes a request without waiting for its response.
+func (c *Client) SendRequest(command string, arguments any) Pending {
 	pending := Pending{client: c, response: make(chan *Message, 1)}
-	c.send(command, arguments, func(response *Message) { pending.response <- response })
+	c.writeRequest(command, arguments, func(response *Message) { pending.response <- response })
 	return pending
 }
 
@@ -150,7 +150,7 @@ func (c *Client) SendSequentially(command string, argumentsList []Object) []Pend
 	var sendFrom func(index int)
 	sendFrom = func(index int) {
 		if index < len(requests) {
-			c.send(command, argumentsList[index], func(response *Message) {
+			c.writeRequest(command, argumentsList[index], func(response *Message) {
 				requests[index].response <- response
 				sendFrom(index + 1)
 			})
@@ -160,7 +160,7 @@ func (c *Client) SendSequentially(command string, argumentsList []Object) []Pend
 	return requests
 }
 
-func (c *Client) send(command string, arguments any, handle func(*Message)) {
+func (c *Client) writeRequest(command string, arguments any, handle func(*Message)) {
 	c.writeMutex.Lock()
 	c.mu.Lock()
 	c.lastSequence++
@@ -177,8 +177,8 @@ func (c *Client) send(command string, arguments any, handle func(*Message)) {
 	}
 }
 
-// Wait decodes the body of the response into body, unless that is nil. A refusal is an error.
-func (p Pending) Wait(ctx context.Context, body any) error {
+// WaitForResponse decodes the body of the response into body, unless that is nil. A refusal is an error.
+func (p Pending) WaitForResponse(ctx context.Context, body any) error {
 	var message *Message
 	select {
 	case message = <-p.response:
@@ -199,9 +199,9 @@ func (p Pending) Wait(ctx context.Context, body any) error {
 	return json.Unmarshal(message.Body, body)
 }
 
-// Call sends a request and waits for its response.
-func (c *Client) Call(ctx context.Context, command string, arguments, body any) error {
-	return c.Send(command, arguments).Wait(ctx, body)
+// CallAdapter sends a request and waits for its response.
+func (c *Client) CallAdapter(ctx context.Context, command string, arguments, body any) error {
+	return c.SendRequest(command, arguments).WaitForResponse(ctx, body)
 }
 
 // WaitForEvent removes and returns the oldest event with one of names. Other events stay queued.

@@ -77,19 +77,19 @@ type Build struct {
 	Error  string          `json:"error"`
 }
 
-// Begin initializes the adapter, sends the launch or attach request, calls configure unless it is
+// BeginSession initializes the adapter, sends the launch or attach request, calls configure unless it is
 // nil, and ends the configuration.
-func (c *Client) Begin(ctx context.Context, command string, arguments Object, configure func() error) error {
+func (c *Client) BeginSession(ctx context.Context, command string, arguments Object, configure func() error) error {
 	initialization := Object{"clientID": "dapclient", "adapterID": "allstop", "linesStartAt1": true, "columnsStartAt1": true, "pathFormat": "path"}
-	if err := c.Call(ctx, "initialize", initialization, nil); err != nil {
+	if err := c.CallAdapter(ctx, "initialize", initialization, nil); err != nil {
 		return err
 	}
 	started, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	response := make(chan error, 1)
-	pending := c.Send(command, arguments)
+	pending := c.SendRequest(command, arguments)
 	go func() {
-		err := pending.Wait(ctx, nil)
+		err := pending.WaitForResponse(ctx, nil)
 		if err != nil {
 			cancel(err)
 		}
@@ -103,7 +103,7 @@ func (c *Client) Begin(ctx context.Context, command string, arguments Object, co
 			return err
 		}
 	}
-	if err := c.Call(ctx, "configurationDone", nil, nil); err != nil {
+	if err := c.CallAdapter(ctx, "configurationDone", nil, nil); err != nil {
 		return err
 	}
 	return <-response
@@ -112,7 +112,7 @@ func (c *Client) Begin(ctx context.Context, command string, arguments Object, co
 // SetBreakpoints replaces the breakpoints of the file at path, and fails if one is not verified.
 func (c *Client) SetBreakpoints(ctx context.Context, path string, breakpoints ...dap.SourceBreakpoint) error {
 	var body dap.SetBreakpointsResponseBody
-	if err := c.Call(ctx, "setBreakpoints", Object{"source": Object{"path": path}, "breakpoints": append([]dap.SourceBreakpoint{}, breakpoints...)}, &body); err != nil {
+	if err := c.CallAdapter(ctx, "setBreakpoints", Object{"source": Object{"path": path}, "breakpoints": append([]dap.SourceBreakpoint{}, breakpoints...)}, &body); err != nil {
 		return err
 	}
 	for _, breakpoint := range body.Breakpoints {
@@ -158,45 +158,45 @@ func (c *Client) WaitForEnd(ctx context.Context) (Build, error) {
 	}
 }
 
-// Continue resumes the build.
-func (c *Client) Continue(ctx context.Context, threadID int) error {
-	return c.Call(ctx, "continue", Object{"threadId": threadID}, nil)
+// ContinueBuild resumes the build.
+func (c *Client) ContinueBuild(ctx context.Context, threadID int) error {
+	return c.CallAdapter(ctx, "continue", Object{"threadId": threadID}, nil)
 }
 
 // GetSnapshot returns the snapshot of the present stop.
 func (c *Client) GetSnapshot(ctx context.Context) (Snapshot, error) {
 	var snapshot Snapshot
-	err := c.Call(ctx, "allstop/snapshot", nil, &snapshot)
+	err := c.CallAdapter(ctx, "allstop/snapshot", nil, &snapshot)
 	return snapshot, err
 }
 
 // GetStack returns the whole stack of a thread.
 func (c *Client) GetStack(ctx context.Context, threadID int) ([]dap.StackFrame, error) {
 	var body dap.StackTraceResponseBody
-	err := c.Call(ctx, "stackTrace", Object{"threadId": threadID}, &body)
+	err := c.CallAdapter(ctx, "stackTrace", Object{"threadId": threadID}, &body)
 	return body.StackFrames, err
 }
 
 // GetScope returns the variables of the scope called name in a frame.
 func (c *Client) GetScope(ctx context.Context, frameID int, name string) ([]dap.Variable, error) {
 	var scopes dap.ScopesResponseBody
-	if err := c.Call(ctx, "scopes", Object{"frameId": frameID}, &scopes); err != nil {
+	if err := c.CallAdapter(ctx, "scopes", Object{"frameId": frameID}, &scopes); err != nil {
 		return nil, err
 	}
 	for _, scope := range scopes.Scopes {
 		if scope.Name == name {
 			var body dap.VariablesResponseBody
-			err := c.Call(ctx, "variables", Object{"variablesReference": scope.VariablesReference}, &body)
+			err := c.CallAdapter(ctx, "variables", Object{"variablesReference": scope.VariablesReference}, &body)
 			return body.Variables, err
 		}
 	}
 	return nil, fmt.Errorf("frame %d has no scope %q", frameID, name)
 }
 
-// Evaluate returns the value of expression in a frame.
-func (c *Client) Evaluate(ctx context.Context, frameID int, expression string) (string, error) {
+// EvaluateExpression returns the value of expression in a frame.
+func (c *Client) EvaluateExpression(ctx context.Context, frameID int, expression string) (string, error) {
 	var body dap.EvaluateResponseBody
-	err := c.Call(ctx, "evaluate", Object{"frameId": frameID, "expression": expression, "context": "watch"}, &body)
+	err := c.CallAdapter(ctx, "evaluate", Object{"frameId": frameID, "expression": expression, "context": "watch"}, &body)
 	return body.Result, err
 }
 

@@ -44,7 +44,7 @@ func LaunchProgram(t *testing.T, cluster *harness.Cluster, source string, params
 	t.Helper()
 	s := Session{Client: harness.StartAdapter(t), t: t, Context: harness.NewContext(t)}
 	path := harness.WriteProgram(t, source)
-	require.NoError(t, s.Begin(s.Context, "launch", dapclient.Object{"program": path, "config": cluster.ConfigPath, "params": params}, func() error {
+	require.NoError(t, s.BeginSession(s.Context, "launch", dapclient.Object{"program": path, "config": cluster.ConfigPath, "params": params}, func() error {
 		if line := dapclient.FindLine(source, "# break"); line > 0 {
 			return s.SetBreakpoints(s.Context, path, dap.SourceBreakpoint{Line: line})
 		}
@@ -75,7 +75,7 @@ func (s Session) RequireCompleteSnapshot(cluster *harness.Cluster) dapclient.Sna
 	snapshot := s.RequireSnapshot()
 	harness.WaitUntil(s.t, "the snapshot is complete", func() bool {
 		if !snapshot.Complete {
-			cluster.Run("refresh", snapshot.Build).RequireSuccess(s.t)
+			cluster.RunAllstop("refresh", snapshot.Build).RequireSuccess(s.t)
 			snapshot = s.RequireSnapshot()
 			s.TakeEvents("stopped")
 		}
@@ -95,7 +95,7 @@ func (s Session) RequireEnd() dapclient.Build {
 // ResumeBuild sends a continue request.
 func (s Session) ResumeBuild(threadID int) {
 	s.t.Helper()
-	require.NoError(s.t, s.Continue(s.Context, threadID))
+	require.NoError(s.t, s.ContinueBuild(s.Context, threadID))
 }
 
 // FindThread fails the test unless snapshot has a thread called name.

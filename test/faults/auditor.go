@@ -71,7 +71,7 @@ func (a *auditor) recordDownload(ctx context.Context, digest string) {
 		download.Error = err.Error()
 	}
 	if ctx.Err() == nil {
-		a.recorder.Append(record.Entry{Start: start, Download: &download})
+		a.recorder.AppendEntry(record.Entry{Start: start, Download: &download})
 	}
 }
 
@@ -91,7 +91,7 @@ func (a *auditor) sampleCluster(ctx context.Context, random *rand.Rand) {
 	for sleepFor(ctx, time.Second) {
 		start := time.Now()
 		if states, err := a.client.getNodeStates(ctx); err == nil {
-			a.recorder.Append(record.Entry{Start: start, NodeStates: states})
+			a.recorder.AppendEntry(record.Entry{Start: start, NodeStates: states})
 		}
 		if digests := a.listDigests(); len(digests) > 0 {
 			a.recordDownload(ctx, drawElement(random, digests))

@@ -47,7 +47,7 @@ func (i *injector) injectFault(ctx context.Context, plan plan) error {
 	time.Sleep(plan.delay)
 	start, faultedMember := time.Now(), armed.getMember()
 	fault := record.Fault{Kind: plan.kind, Target: plan.target, Phase: plan.phase, Member: faultedMember.Name, IsNode: plan.isOnNode()}
-	defer func() { i.recorder.Append(record.Entry{Start: start, Fault: &fault}) }()
+	defer func() { i.recorder.AppendEntry(record.Entry{Start: start, Fault: &fault}) }()
 	if plan.kind == kindCorrupt || plan.kind == kindTruncate {
 		err = i.damageArtifacts(ctx, armed)
 	} else {

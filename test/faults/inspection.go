@@ -24,11 +24,11 @@ func (s *session) readSnapshot(ctx context.Context) error {
 	var snapshot dapclient.Snapshot
 	if err := s.client.queryJSON(ctx, &snapshot, "inspect", s.build); err != nil {
 		request := record.Request{Action: record.ActionInspect, Epoch: s.snapshot.Epoch, Error: err.Error()}
-		s.recorder.Append(record.Entry{Start: start, Build: s.build, Request: &request})
+		s.recorder.AppendEntry(record.Entry{Start: start, Build: s.build, Request: &request})
 		return err
 	}
 	s.snapshot = snapshot
-	s.recorder.Append(record.Entry{Start: start, Build: s.build, Snapshot: &snapshot})
+	s.recorder.AppendEntry(record.Entry{Start: start, Build: s.build, Snapshot: &snapshot})
 	return nil
 }
 
@@ -48,7 +48,7 @@ func (s *session) inspectBuild(ctx context.Context) bool {
 		s.auditor.addLog(lines)
 		inspection.Log = map[int]record.LogSummary{}
 		for _, line := range lines {
-			inspection.Log[line.Thread] = inspection.Log[line.Thread].Extend(line.Text)
+			inspection.Log[line.Thread] = inspection.Log[line.Thread].AppendText(line.Text)
 		}
 	}
 	end := time.Now()
@@ -56,7 +56,7 @@ func (s *session) inspectBuild(ctx context.Context) bool {
 		return false
 	}
 	if s.snapshot.Epoch == inspection.Epoch && s.snapshot.Revision == inspection.Revision {
-		s.recorder.Append(record.Entry{Start: start, End: end, Build: s.build, Inspection: &inspection})
+		s.recorder.AppendEntry(record.Entry{Start: start, End: end, Build: s.build, Inspection: &inspection})
 	}
 	return true
 }
@@ -70,10 +70,10 @@ func (s *session) queryAdapter(ctx context.Context, inspection *record.Inspectio
 	if err != nil || snapshot.Epoch != inspection.Epoch || snapshot.Revision != inspection.Revision {
 		return
 	}
-	s.recorder.Append(record.Entry{Start: start, Build: s.build, Snapshot: &snapshot, IsCached: true})
+	s.recorder.AppendEntry(record.Entry{Start: start, Build: s.build, Snapshot: &snapshot, IsCached: true})
 	inspection.States, inspection.Commands, inspection.Names = map[int]string{}, map[int]string{}, map[int]string{}
 	var threads dap.ThreadsResponseBody
-	if s.adapter.Call(ctx, "threads", nil, &threads) == nil {
+	if s.adapter.CallAdapter(ctx, "threads", nil, &threads) == nil {
 		for _, thread := range threads.Threads {
 			inspection.Names[thread.Id] = thread.Name
 		}
@@ -106,7 +106,7 @@ func (s *session) queryThread(ctx context.Context, thread dapclient.Thread) (sta
 		return "", ""
 	}
 	frame := frames[len(frames)-1].Id
-	if text, err := s.adapter.Evaluate(ctx, frame, "json.encode(state)"); err == nil {
+	if text, err := s.adapter.EvaluateExpression(ctx, frame, "json.encode(state)"); err == nil {
 		state, _ = strconv.Unquote(text)
 	}
 	if thread.Activity == "command" {

@@ -94,7 +94,7 @@ func (l *lane) runBuild(ctx context.Context) error {
 		return l.recordTimeout(ctx, "", fmt.Sprintf("a build is accepted (%v)", err))
 	}
 	build := submitted.Build
-	l.recorder.Append(record.Entry{Start: start, Build: build, Submission: &params})
+	l.recorder.AppendEntry(record.Entry{Start: start, Build: build, Submission: &params})
 	l.mu.Lock()
 	l.build, l.confirmedTime = build, start
 	l.mu.Unlock()
@@ -124,7 +124,7 @@ func (l *lane) runBuild(ctx context.Context) error {
 	if l.cluster != nil {
 		outcome.Ticks = readTicks(params.TickFile, l.cluster)
 	}
-	l.recorder.Append(record.Entry{Start: start, Build: build, Outcome: &outcome})
+	l.recorder.AppendEntry(record.Entry{Start: start, Build: build, Outcome: &outcome})
 	return nil
 }
 

@@ -96,7 +96,7 @@ func runSuite(ctx context.Context, options *options, output io.Writer) (*checker
 		defer mu.Unlock()
 		fmt.Fprintf(output, "%s: %d violations\n", directory, len(report.Violations))
 		report.PrintViolations(output)
-		total.Merge(report)
+		total.MergeReport(report)
 		return len(report.Violations) == 0, nil
 	}
 	var err error

@@ -104,7 +104,7 @@ func (p *prober) probeLog(ctx context.Context, build string) error {
 			return err
 		}
 		probe.LineCountAfter = len(lines)
-		p.recorder.Append(record.Entry{Start: start, Build: build, LogProbe: &probe})
+		p.recorder.AppendEntry(record.Entry{Start: start, Build: build, LogProbe: &probe})
 		if _, err := p.client.runCommand(ctx, requestTimeout, "resume", build); err != nil {
 			return err
 		}
@@ -131,7 +131,7 @@ func (p *prober) probeSilence(ctx context.Context, build string) error {
 		if len(snapshot.Threads) > 0 {
 			thread = snapshot.Threads[0]
 		}
-		p.recorder.Append(record.Entry{Start: start, Build: build, SilenceProbe: &thread})
+		p.recorder.AppendEntry(record.Entry{Start: start, Build: build, SilenceProbe: &thread})
 		return nil
 	})
 }
@@ -163,6 +163,6 @@ func (p *prober) probeSync(ctx context.Context, build string) error {
 	if !waitUntil(ctx, hangTimeout, observeReturn) {
 		return p.recordTimeout(ctx, build, "the sync probe's sync returns")
 	}
-	p.recorder.Append(record.Entry{Start: start, Build: build, SyncProbe: &probe})
+	p.recorder.AppendEntry(record.Entry{Start: start, Build: build, SyncProbe: &probe})
 	return nil
 }

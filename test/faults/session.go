@@ -51,10 +51,10 @@ func (s *session) driveBuild(ctx context.Context) {
 }
 
 func (s *session) attachAdapter(ctx context.Context) {
-	adapter, err := dapclient.Start(s.client.newCommand(context.WithoutCancel(ctx), "dap"))
+	adapter, err := dapclient.StartClient(s.client.newCommand(context.WithoutCancel(ctx), "dap"))
 	if err == nil {
 		arguments := dapclient.Object{"build": s.build, "config": s.client.configPath, "workspace": filepath.Dir(s.programPath)}
-		err = adapter.Begin(ctx, "attach", arguments, func() error { return setExceptionFilters(ctx, adapter) })
+		err = adapter.BeginSession(ctx, "attach", arguments, func() error { return setExceptionFilters(ctx, adapter) })
 		if err == nil {
 			s.adapter = adapter
 			return
@@ -65,7 +65,7 @@ func (s *session) attachAdapter(ctx context.Context) {
 }
 
 func setExceptionFilters(ctx context.Context, adapter *dapclient.Client, filters ...string) error {
-	return adapter.Call(ctx, "setExceptionBreakpoints", dapclient.Object{"filters": append([]string{}, filters...)}, nil)
+	return adapter.CallAdapter(ctx, "setExceptionBreakpoints", dapclient.Object{"filters": append([]string{}, filters...)}, nil)
 }
 
 // runCycle lets the build run, stops it, inspects it, perhaps steps and restarts threads, and resumes it.
@@ -123,7 +123,7 @@ func (s *session) recordRequest(ctx context.Context, request record.Request, cal
 	if err != nil {
 		request.Error = err.Error()
 	}
-	s.recorder.Append(record.Entry{Start: start, Build: s.build, Request: &request})
+	s.recorder.AppendEntry(record.Entry{Start: start, Build: s.build, Request: &request})
 	return err == nil
 }
 
@@ -141,7 +141,7 @@ func (s *session) runAction(ctx context.Context, action string, thread int) bool
 
 func (s *session) callAdapter(ctx context.Context, action, command string, thread int) bool {
 	return s.recordRequest(ctx, record.Request{Action: action, IsDAP: true, Thread: thread}, func(ctx context.Context) error {
-		return s.adapter.Call(ctx, command, dapclient.Object{"threadId": thread}, nil)
+		return s.adapter.CallAdapter(ctx, command, dapclient.Object{"threadId": thread}, nil)
 	})
 }
 
@@ -155,7 +155,7 @@ func (s *session) waitForStopEvent(ctx context.Context, timeout time.Duration) b
 		if err != nil || json.Unmarshal(event.Body, &stopped) != nil {
 			return false
 		}
-		s.recorder.Append(record.Entry{End: event.Time, Build: s.build, Stopped: &stopped})
+		s.recorder.AppendEntry(record.Entry{End: event.Time, Build: s.build, Stopped: &stopped})
 		if stopped.Epoch > s.snapshot.Epoch {
 			return true
 		}

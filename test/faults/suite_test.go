@@ -13,7 +13,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.RunTests(m) }
 
 // requireCleanRun keeps the output directory of a failed run.
 func requireCleanRun(t *testing.T, arguments ...string) *checker.Report {

@@ -42,7 +42,7 @@ func recordTrial(ctx context.Context, options *options, directory string, index 
 		return err
 	}
 	header := record.Header{Seed: options.seed, IsExternal: options.configPath != "", MaxClockSkew: options.maxClockSkew}
-	if t.recorder, err = record.Create(filepath.Join(directory, recordName), header); err != nil {
+	if t.recorder, err = record.CreateWriter(filepath.Join(directory, recordName), header); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, t.recorder.Close()) }()
@@ -116,6 +116,6 @@ func (t *trial) recordTimeout(ctx context.Context, build, condition string) erro
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	t.recorder.Append(record.Entry{Build: build, Timeout: condition})
+	t.recorder.AppendEntry(record.Entry{Build: build, Timeout: condition})
 	return fmt.Errorf("%w waiting until %s", errTimedOut, condition)
 }

@@ -45,22 +45,22 @@ func StartCluster(t testing.TB, nodeCount int, arguments ...string) *Cluster {
 		if t.Failed() {
 			c.logProblems()
 		}
-		c.Stop()
+		c.StopMembers()
 	})
-	c.Start()
+	c.StartMembers()
 	return c
 }
 
-// Start starts the members that are down.
-func (c *Cluster) Start() {
+// StartMembers starts the members that are down.
+func (c *Cluster) StartMembers() {
 	c.t.Helper()
-	Run(c.t, c.arguments...).RequireSuccess(c.t)
+	RunAllstop(c.t, c.arguments...).RequireSuccess(c.t)
 }
 
-// Stop ends all members and keeps their data.
-func (c *Cluster) Stop() {
+// StopMembers ends all members and keeps their data.
+func (c *Cluster) StopMembers() {
 	c.t.Helper()
-	Run(c.t, "cluster", "down", "--directory", c.Directory).RequireSuccess(c.t)
+	RunAllstop(c.t, "cluster", "down", "--directory", c.Directory).RequireSuccess(c.t)
 }
 
 func (c *Cluster) logProblems() {
@@ -83,8 +83,8 @@ func (c *Cluster) logProblems() {
 // ListMembers returns the controllers and nodes.
 func (c *Cluster) ListMembers() []Member {
 	c.t.Helper()
-	output := Run(c.t, "cluster", "status", "--directory", c.Directory, "--json").RequireSuccess(c.t)
-	return Decode[struct{ Members []Member }](c.t, output).Members
+	output := RunAllstop(c.t, "cluster", "status", "--directory", c.Directory, "--json").RequireSuccess(c.t)
+	return DecodeJSON[struct{ Members []Member }](c.t, output).Members
 }
 
 // GetMember returns the member called name.
@@ -121,8 +121,8 @@ func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	return command
 }
 
-// Run runs the binary against this cluster.
-func (c *Cluster) Run(arguments ...string) Result {
+// RunAllstop runs the binary against this cluster.
+func (c *Cluster) RunAllstop(arguments ...string) Result {
 	c.t.Helper()
 	return RunCommand(c.t, c.NewCommand(arguments...))
 }
@@ -140,37 +140,37 @@ func (c *Cluster) SubmitProgram(source string, params ...string) string {
 	for _, param := range params {
 		arguments = append(arguments, "--param", param)
 	}
-	return Decode[dapclient.Build](c.t, c.Run(arguments...).RequireSuccess(c.t)).Build
+	return DecodeJSON[dapclient.Build](c.t, c.RunAllstop(arguments...).RequireSuccess(c.t)).Build
 }
 
 // WaitForBuild returns the build once it has ended, in whatever state.
 func (c *Cluster) WaitForBuild(build string) dapclient.Build {
 	c.t.Helper()
-	result := c.Run("wait", build, "--json")
+	result := c.RunAllstop("wait", build, "--json")
 	require.Contains(c.t, []int{0, 1}, result.ExitCode, result.Stderr)
-	return Decode[dapclient.Build](c.t, result.Stdout)
+	return DecodeJSON[dapclient.Build](c.t, result.Stdout)
 }
 
 // WaitForLog returns the log of build once it contains text.
 func (c *Cluster) WaitForLog(build, text string) (log string) {
 	c.t.Helper()
 	WaitUntil(c.t, "the log contains "+text, func() bool {
-		log = c.Run("logs", build).RequireSuccess(c.t)
+		log = c.RunAllstop("logs", build).RequireSuccess(c.t)
 		return strings.Contains(log, text)
 	})
 	return log
 }
 
-// Inspect returns the snapshot of a stopped build.
-func (c *Cluster) Inspect(build string) dapclient.Snapshot {
+// InspectBuild returns the snapshot of a stopped build.
+func (c *Cluster) InspectBuild(build string) dapclient.Snapshot {
 	c.t.Helper()
-	return Decode[dapclient.Snapshot](c.t, c.Run("inspect", build, "--json").RequireSuccess(c.t))
+	return DecodeJSON[dapclient.Snapshot](c.t, c.RunAllstop("inspect", build, "--json").RequireSuccess(c.t))
 }
 
 // StartAdapter starts a debug adapter that ends with the test. Launch and attach need "config".
 func StartAdapter(t testing.TB) *dapclient.Client {
 	t.Helper()
-	client, err := dapclient.Start(NewCommand(NewContext(t), "dap"))
+	client, err := dapclient.StartClient(NewCommand(NewContext(t), "dap"))
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client

@@ -1,7 +1,7 @@
 // Package harness runs the allstop binary for tests: clusters of real processes, the command line
 // and the debug adapter. It uses the public interface only.
 //
-// A package that uses it declares: func TestMain(m *testing.M) { harness.Main(m) }
+// A package that uses it declares: func TestMain(m *testing.M) { harness.RunTests(m) }
 package harness
 
 import (
@@ -30,8 +30,8 @@ const binaryVariable = "ALLSTOP_TEST_BINARY"
 
 var binary string
 
-// Main builds the binary and runs the tests.
-func Main(m *testing.M) {
+// RunTests builds the binary and runs the tests.
+func RunTests(m *testing.M) {
 	directory, err := os.MkdirTemp("", "allstop-test-")
 	if err == nil {
 		err = os.Chmod(directory, 0o755)
@@ -94,8 +94,8 @@ func RunCommand(t testing.TB, command *exec.Cmd) Result {
 	return Result{Stdout: stdout.String(), Stderr: stderr.String(), ExitCode: command.ProcessState.ExitCode()}
 }
 
-// Run runs the binary without a client configuration.
-func Run(t testing.TB, arguments ...string) Result {
+// RunAllstop runs the binary without a client configuration.
+func RunAllstop(t testing.TB, arguments ...string) Result {
 	t.Helper()
 	return RunCommand(t, NewCommand(NewContext(t), arguments...))
 }
@@ -107,8 +107,8 @@ func (r Result) RequireSuccess(t testing.TB) string {
 	return r.Stdout
 }
 
-// Decode parses text as JSON.
-func Decode[T any, Text ~string | ~[]byte](t testing.TB, text Text) T {
+// DecodeJSON parses text as JSON.
+func DecodeJSON[T any, Text ~string | ~[]byte](t testing.TB, text Text) T {
 	t.Helper()
 	var value T
 	require.NoError(t, json.Unmarshal([]byte(text), &value), "JSON: %s", text)

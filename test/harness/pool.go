@@ -61,7 +61,7 @@ func StartPool(t testing.TB, controllerFlags []string, nodeFlags [][]string) *Po
 		}
 	})
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "logs"), 0o700))
-	Run(t, "credentials", "create-authority", "--authority", filepath.Join(directory, "authority")).RequireSuccess(t)
+	RunAllstop(t, "credentials", "create-authority", "--authority", filepath.Join(directory, "authority")).RequireSuccess(t)
 	var assignments []string
 	for index := range poolControllerCount {
 		controller := p.newDaemon("controller", fmt.Sprint("controller-", index), controllerFlags)
@@ -102,7 +102,7 @@ func (p *Pool) GetCoordinator(build string) *Daemon {
 	type listing struct{ Build, Coordinator string }
 	index := -1
 	WaitUntil(p.t, build+" has a coordinator", func() bool {
-		builds := Decode[struct{ Builds []listing }](p.t, p.Client.Run("ps", "--json").RequireSuccess(p.t)).Builds
+		builds := DecodeJSON[struct{ Builds []listing }](p.t, p.Client.RunAllstop("ps", "--json").RequireSuccess(p.t)).Builds
 		index = slices.IndexFunc(p.Controllers, func(controller *Daemon) bool {
 			return slices.Contains(builds, listing{build, controller.Name})
 		})
@@ -143,7 +143,7 @@ func (p *Pool) listControllerAddresses() string {
 func (p *Pool) issueCredentials(role, name string, flags ...string) (path string) {
 	path = filepath.Join(p.Client.Directory, name+".credentials")
 	arguments := []string{"credentials", "issue", role, name, "--authority", filepath.Join(p.Client.Directory, "authority"), "--output", path}
-	Run(p.t, append(arguments, flags...)...).RequireSuccess(p.t)
+	RunAllstop(p.t, append(arguments, flags...)...).RequireSuccess(p.t)
 	return path
 }
 

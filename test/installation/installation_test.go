@@ -18,7 +18,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.RunTests(m) }
 
 // runScript runs a Bash script in directory, with arguments as $0, $1 and so on, and returns its output.
 func runScript(t *testing.T, directory, script string, arguments ...string) string {
@@ -35,7 +35,7 @@ func requireWorkingInstallation(t *testing.T, directory string) {
 	defer binary.Close()
 	require.Nil(t, binary.Section(".interp"), "the binary needs a dynamic linker")
 	output := runScript(t, directory, "./allstop run examples/c/build.star --nodes 3 --output-directory output --json")
-	require.Equal(t, "succeeded", harness.Decode[dapclient.Build](t, output).State)
+	require.Equal(t, "succeeded", harness.DecodeJSON[dapclient.Build](t, output).State)
 	require.NotEmpty(t, runScript(t, directory, "output/app"))
 }
 

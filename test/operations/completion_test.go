@@ -13,6 +13,6 @@ import (
 func TestCompletionOffersCommandsAndBuilds(t *testing.T) {
 	p := startPool(t, poolOptions{nodeCount: 2})
 	build := p.submitProgram("def main(): pass")
-	require.Contains(t, harness.Run(t, "__complete", "tr").RequireSuccess(t), "trace\t")
-	require.Contains(t, harness.Run(t, "__complete", "trace", "--config", p.getPath("operator.credentials"), "").RequireSuccess(t), build)
+	require.Contains(t, harness.RunAllstop(t, "__complete", "tr").RequireSuccess(t), "trace\t")
+	require.Contains(t, harness.RunAllstop(t, "__complete", "trace", "--config", p.getPath("operator.credentials"), "").RequireSuccess(t), build)
 }

@@ -89,7 +89,7 @@ func TestControllerThatCannotReachNodesListsOnlyDeadOnesAsDead(t *testing.T) {
 	isolated.waitForMetric(`allstop_nodes{health="dead"}`, 3)
 
 	p.issueCredentials("user", "observer", "--controllers", isolated.address)
-	listing := harness.Decode[struct {
+	listing := harness.DecodeJSON[struct {
 		Nodes []struct{ Name, State string }
 	}](t, p.runAs("observer", "nodes", "--json").RequireSuccess(t))
 	require.Equal(t, []struct{ Name, State string }{{"n0", "alive"}, {"n1", "alive"}, {"n2", "dead"}}, listing.Nodes)

@@ -121,14 +121,14 @@ func TestControllerDiskFillsUnderLoad(t *testing.T) {
 			p.waitUntilHealthy()
 			require.NotContains(t, full.readLog(), "damaged")
 			require.NoError(t, submission.Wait())
-			require.JSONEq(t, `"during"`, string(harness.Decode[dapclient.Build](t, output.String()).Result))
+			require.JSONEq(t, `"during"`, string(harness.DecodeJSON[dapclient.Build](t, output.String()).Result))
 			if controllerCount > 1 {
 				// The quorum now needs the controller whose disk was full.
 				p.controllers[(slices.Index(p.controllers, full)+1)%controllerCount].killProcess()
 			}
 			load.finishLoad()
 			p.requireResult(ended, `"before"`)
-			require.Len(t, harness.Decode[struct{ Builds []buildListing }](t, p.runClient("ps", "--all", "--json")).Builds, 3)
+			require.Len(t, harness.DecodeJSON[struct{ Builds []buildListing }](t, p.runClient("ps", "--all", "--json")).Builds, 3)
 		})
 	}
 }

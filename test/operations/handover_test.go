@@ -98,7 +98,7 @@ def main():
 	}
 	for runCount := 1; runCount <= 6; runCount++ {
 		waitForRunCount(runCount)
-		node := harness.Decode[dapclient.Snapshot](t, p.runClient("pause", build, "--json")).Threads[0].Node
+		node := harness.DecodeJSON[dapclient.Snapshot](t, p.runClient("pause", build, "--json")).Threads[0].Node
 		p.runClient("resume", build)
 		p.runClient("drain", node)
 		p.runClient("drain", node, "--undo")

@@ -70,7 +70,7 @@ func (l load) finishLoad() {
 	l.pool.requireResult(l.build, "true")
 	round := 0
 	for line := range strings.Lines(l.pool.runClient("logs", l.build, "--json")) {
-		require.Equal(l.pool.t, fmt.Sprint("round ", round), harness.Decode[struct{ Text string }](l.pool.t, line).Text)
+		require.Equal(l.pool.t, fmt.Sprint("round ", round), harness.DecodeJSON[struct{ Text string }](l.pool.t, line).Text)
 		round++
 	}
 }

@@ -90,7 +90,7 @@ func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
 	}
 	type listing struct{ Name string }
 	require.ElementsMatch(t, []listing{{"new-c0"}, {"new-c1"}, {"new-c2"}},
-		harness.Decode[struct{ Controllers []listing }](t, p.runClient("controllers", "--json")).Controllers)
+		harness.DecodeJSON[struct{ Controllers []listing }](t, p.runClient("controllers", "--json")).Controllers)
 	// The nodes were started with the addresses of the old controllers only.
 	load.finishLoad()
 }

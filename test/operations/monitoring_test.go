@@ -81,7 +81,7 @@ def main():
 	t.Run("each log line is a JSON object", func(t *testing.T) {
 		for _, d := range slices.Concat(p.controllers, p.nodes) {
 			for line := range strings.Lines(d.readLog()) {
-				record := harness.Decode[struct {
+				record := harness.DecodeJSON[struct {
 					Time       time.Time
 					Level, Msg string
 				}](t, line)

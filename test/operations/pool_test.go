@@ -23,7 +23,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.RunTests(m) }
 
 // pool is a set of daemons that ends with its test.
 type pool struct {
@@ -61,7 +61,7 @@ func startPool(t *testing.T, options poolOptions) *pool {
 		t: t, directory: harness.CreateSearchableDirectory(t), options: options,
 		subnet: fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(256)),
 	}
-	harness.Run(t, "credentials", "create-authority", "--authority", p.getPath("authority")).RequireSuccess(t)
+	harness.RunAllstop(t, "credentials", "create-authority", "--authority", p.getPath("authority")).RequireSuccess(t)
 	for index := range max(options.controllerCount, 1) {
 		p.addController(fmt.Sprint("c", index))
 	}
@@ -82,7 +82,7 @@ func (p *pool) getPath(elements ...string) string {
 
 func (p *pool) issueCredentials(role, name string, flags ...string) {
 	arguments := []string{"credentials", "issue", role, name, "--authority", p.getPath("authority"), "--output", p.getPath(name + ".credentials")}
-	harness.Run(p.t, append(arguments, flags...)...).RequireSuccess(p.t)
+	harness.RunAllstop(p.t, append(arguments, flags...)...).RequireSuccess(p.t)
 }
 
 func (p *pool) newDaemon(role, name string, flags []string) *daemon {
@@ -152,7 +152,7 @@ func (p *pool) waitUntilHealthy() {
 }
 
 func (p *pool) runAs(user string, arguments ...string) harness.Result {
-	return harness.Run(p.t, append(arguments, "--config", p.getPath(user+".credentials"))...)
+	return harness.RunAllstop(p.t, append(arguments, "--config", p.getPath(user+".credentials"))...)
 }
 
 // runClient runs a command that must succeed as the administrator, and returns its output.
@@ -178,13 +178,13 @@ func (p *pool) releaseThreads() {
 // submitProgram starts source, whose parameter "directory" is the pool's, and returns the id of the build.
 func (p *pool) submitProgram(source string) string {
 	output := p.runClient("run", harness.WriteProgram(p.t, source+releaseFunctions), "--detach", "--param", "directory="+p.directory)
-	return harness.Decode[dapclient.Build](p.t, output).Build
+	return harness.DecodeJSON[dapclient.Build](p.t, output).Build
 }
 
 func (p *pool) waitForBuild(build string) dapclient.Build {
 	result := p.runAs("operator", "wait", build, "--json")
 	require.Contains(p.t, []int{0, 1}, result.ExitCode, result.Stderr)
-	return harness.Decode[dapclient.Build](p.t, result.Stdout)
+	return harness.DecodeJSON[dapclient.Build](p.t, result.Stdout)
 }
 
 func (p *pool) requireResult(build, expected string) {
@@ -213,7 +213,7 @@ type buildListing struct {
 }
 
 func (p *pool) getBuild(build string) buildListing {
-	for _, listing := range harness.Decode[struct{ Builds []buildListing }](p.t, p.runClient("ps", "--all", "--json")).Builds {
+	for _, listing := range harness.DecodeJSON[struct{ Builds []buildListing }](p.t, p.runClient("ps", "--all", "--json")).Builds {
 		if listing.Build == build {
 			return listing
 		}

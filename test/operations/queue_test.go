@@ -39,11 +39,11 @@ func TestDebuggersSayThatTheirBuildIsQueued(t *testing.T) {
 	admitted := startDebugger("b-3")
 	adapter, launched := harness.StartAdapter(t), make(chan error, 1)
 	go func() {
-		launched <- adapter.Begin(ctx, "launch", dapclient.Object{"program": program, "config": config}, func() error { return nil })
+		launched <- adapter.BeginSession(ctx, "launch", dapclient.Object{"program": program, "config": config}, func() error { return nil })
 	}()
 	event, err := adapter.WaitForEvent(ctx, "output")
 	require.NoError(t, err)
-	require.Contains(t, harness.Decode[dap.OutputEventBody](t, event.Body).Output, "Build b-4 is queued")
+	require.Contains(t, harness.DecodeJSON[dap.OutputEventBody](t, event.Body).Output, "Build b-4 is queued")
 
 	p.releaseThreads()
 	require.NoError(t, admitted.Wait())

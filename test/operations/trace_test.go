@@ -28,7 +28,7 @@ type traceEvent struct {
 }
 
 func (p *pool) readTrace(build string) timeline {
-	return harness.Decode[timeline](p.t, p.runClient("trace", build))
+	return harness.DecodeJSON[timeline](p.t, p.runClient("trace", build))
 }
 
 func (l timeline) selectSpans(category string) []traceEvent {
@@ -79,7 +79,7 @@ func TestTraceSurvivesAFailoverAndTheEnd(t *testing.T) {
 	require.Empty(t, p.runClient("trace", build, "--output", p.getPath("trace.json")))
 	content, err := os.ReadFile(p.getPath("trace.json"))
 	require.NoError(t, err)
-	trace := harness.Decode[timeline](t, content)
+	trace := harness.DecodeJSON[timeline](t, content)
 	require.Equal(t, []string{"main: succeeded", `first "é": succeeded`, "second: failed"}, trace.describeSpans("thread"))
 	require.Equal(t, []string{
 		"sh -c sleep 0.1; exit 0: exit code 0", "sh -c sleep 0.1; exit 3: exit code 3",

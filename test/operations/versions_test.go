@@ -146,7 +146,7 @@ func TestAnotherFormatOfBuildStateIsRefused(t *testing.T) {
 		p.controllers[0].restartWith(harness.GetBinary())
 		p.waitUntilHealthy()
 		p.requireResult(large, `"`+strings.Repeat("x", 10000)+`"`)
-		require.Len(t, harness.Decode[dapclient.Snapshot](t, p.runClient("inspect", stopped, "--json")).Threads, 1)
+		require.Len(t, harness.DecodeJSON[dapclient.Snapshot](t, p.runClient("inspect", stopped, "--json")).Threads, 1)
 		p.runClient("resume", stopped)
 		p.requireResult(stopped, "1")
 	})

@@ -24,10 +24,10 @@ func listBuildOperations(build string) [][]string {
 
 func attachDebugger(t *testing.T, configPath, build string) error {
 	adapter, ctx := harness.StartAdapter(t), harness.NewContext(t)
-	if err := adapter.Begin(ctx, "attach", dapclient.Object{"build": build, "config": configPath}, nil); err != nil {
+	if err := adapter.BeginSession(ctx, "attach", dapclient.Object{"build": build, "config": configPath}, nil); err != nil {
 		return err
 	}
-	return adapter.Call(ctx, "disconnect", dapclient.Object{}, nil)
+	return adapter.CallAdapter(ctx, "disconnect", dapclient.Object{}, nil)
 }
 
 func (p *pool) downloadArtifact(configPath, digest string) (result harness.Result, path string) {
@@ -79,10 +79,10 @@ func TestAuthorization(t *testing.T) {
 		p.requireNoAccess(otherUser, build, digest)
 		p.runAs(owner, "pause", build).RequireSuccess(t)
 		p.requireNoAccess(otherUser, build, digest)
-		require.Equal(t, 1, int(p.Inspect(build).Epoch))
+		require.Equal(t, 1, int(p.InspectBuild(build).Epoch))
 		p.runAs(owner, "kill", build).RequireSuccess(t)
 		p.requireNoAccess(otherUser, build, digest)
-		require.NotContains(t, p.Run("audit").RequireSuccess(t), "stranger")
+		require.NotContains(t, p.RunAllstop("audit").RequireSuccess(t), "stranger")
 	})
 
 	p.runSubtest("sharing can be withdrawn", func(t *testing.T, p *pool) {

@@ -51,15 +51,15 @@ func TestCommandsOfRootAgent(t *testing.T) {
 		p.startNode("privileged", p.issueCredentials("node", "privileged"), "--command-user", "root")
 		require.Equal(t, "root\n", evaluateOnNode[string](p, "privileged", getUser))
 		program := harness.WriteProgram(t, "def main():\n"+getUser)
-		require.Equal(t, "root\n", getResult[string](t, harness.Run(t, "run", program, "--nodes", "3", "--json")))
+		require.Equal(t, "root\n", getResult[string](t, harness.RunAllstop(t, "run", program, "--nodes", "3", "--json")))
 	})
 
 	p.runSubtest("never fall back to root", func(t *testing.T, p *pool) {
 		arguments := p.listNodeArguments("refused", p.issueCredentials("node", "refused"))
-		requireRefusal(t, harness.Run(t, append(arguments, "--command-user", "no-such-user")...), exitPermission, "no-such-user")
+		requireRefusal(t, harness.RunAllstop(t, append(arguments, "--command-user", "no-such-user")...), exitPermission, "no-such-user")
 		parent := t.TempDir()
 		require.NoError(t, os.Chmod(parent, 0o700))
-		requireRefusal(t, harness.Run(t, append(arguments, "--data-directory", filepath.Join(parent, "data"))...), exitPermission, `chmod o\+x`)
+		requireRefusal(t, harness.RunAllstop(t, append(arguments, "--data-directory", filepath.Join(parent, "data"))...), exitPermission, `chmod o\+x`)
 	})
 }
 
@@ -87,7 +87,7 @@ func TestPathsCannotEscape(t *testing.T) {
 		t.Helper()
 		path := filepath.Join(workspace, "build.star")
 		require.NoError(t, os.WriteFile(path, []byte(source), 0o600))
-		result := p.Run(append([]string{"run", path}, arguments...)...)
+		result := p.RunAllstop(append([]string{"run", path}, arguments...)...)
 		requireRefusal(t, result, exitCode, pattern)
 		require.NotContains(t, result.Stdout+result.Stderr, "confidential")
 	}

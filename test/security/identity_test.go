@@ -24,15 +24,15 @@ func writeConfig(t *testing.T, address, bundle string) string {
 }
 
 func readBundle(t *testing.T, configPath string) string {
-	return harness.Decode[struct{ Credentials string }](t, readFile(t, configPath)).Credentials
+	return harness.DecodeJSON[struct{ Credentials string }](t, readFile(t, configPath)).Credentials
 }
 
 func getSerial(t *testing.T, path string) string {
-	return harness.Decode[struct{ Serial string }](t, harness.Run(t, "credentials", "show", path, "--json").RequireSuccess(t)).Serial
+	return harness.DecodeJSON[struct{ Serial string }](t, harness.RunAllstop(t, "credentials", "show", path, "--json").RequireSuccess(t)).Serial
 }
 
 func (p *pool) renewCredentials(path string) {
-	harness.Run(p.t, "credentials", "renew", path, "--authority", p.getAuthorityPath()).RequireSuccess(p.t)
+	harness.RunAllstop(p.t, "credentials", "renew", path, "--authority", p.getAuthorityPath()).RequireSuccess(p.t)
 }
 
 // followLog starts logs --follow, and returns once it is connected. wait returns its exit code.
@@ -76,13 +76,13 @@ func TestIdentity(t *testing.T) {
 	p.runSubtest("a daemon refuses a key that all users can read", func(t *testing.T, p *pool) {
 		path := p.issueCredentials("node", "exposed")
 		require.NoError(t, os.Chmod(path, 0o644))
-		requireRefusal(t, harness.Run(t, p.listNodeArguments("exposed", path)...), exitPermission, "mode 0644.*chmod 600")
+		requireRefusal(t, harness.RunAllstop(t, p.listNodeArguments("exposed", path)...), exitPermission, "mode 0644.*chmod 600")
 	})
 
 	p.runSubtest("credentials of another pool are refused", func(t *testing.T, p *pool) {
 		authority, path := t.TempDir(), filepath.Join(t.TempDir(), "alice.json")
-		harness.Run(t, "credentials", "create-authority", "--authority", authority).RequireSuccess(t)
-		harness.Run(t, "credentials", "issue", "administrator", "alice", "--authority", authority, "--output", path, "--controllers", p.controllerAddress).RequireSuccess(t)
+		harness.RunAllstop(t, "credentials", "create-authority", "--authority", authority).RequireSuccess(t)
+		harness.RunAllstop(t, "credentials", "issue", "administrator", "alice", "--authority", authority, "--output", path, "--controllers", p.controllerAddress).RequireSuccess(t)
 		requireRefusal(t, p.runAs(path, "ps"), exitPermission, "another pool")
 	})
 
@@ -93,10 +93,10 @@ func TestIdentity(t *testing.T) {
 		}
 		userBundle := filepath.Join(writeFiles(t, map[string]string{"alice.pem": readBundle(t, alice)}), "alice.pem")
 		for _, path := range []string{userBundle, p.getMemberCredentialsPath("controller-0")} {
-			requireRefusal(t, harness.Run(t, p.listNodeArguments("other", path)...), exitPermission, "expected node")
+			requireRefusal(t, harness.RunAllstop(t, p.listNodeArguments("other", path)...), exitPermission, "expected node")
 		}
 		for _, path := range []string{userBundle, p.getMemberCredentialsPath("node-0")} {
-			requireRefusal(t, harness.Run(t, "controller", "--listen", "127.0.0.1:0", "--controllers", "controller-0="+p.controllerAddress,
+			requireRefusal(t, harness.RunAllstop(t, "controller", "--listen", "127.0.0.1:0", "--controllers", "controller-0="+p.controllerAddress,
 				"--credentials", path, "--data-directory", t.TempDir()), exitPermission, "expected those of a controller")
 		}
 		misdirected := writeConfig(t, p.GetMember("node-0").Address, readBundle(t, alice))
@@ -105,16 +105,16 @@ func TestIdentity(t *testing.T) {
 
 	p.runSubtest("revocation ends open and new connections of a user", func(t *testing.T, p *pool) {
 		bob := p.issueCredentials("user", "bob")
-		p.Run("share", build, "bob").RequireSuccess(t)
+		p.RunAllstop("share", build, "bob").RequireSuccess(t)
 		waitForFollower := p.followLog(bob, build)
-		p.Run("credentials", "revoke", "user", "bob").RequireSuccess(t)
+		p.RunAllstop("credentials", "revoke", "user", "bob").RequireSuccess(t)
 		require.Equal(t, exitPermission, waitForFollower())
 		p.renewCredentials(bob)
 		requireRefusal(t, p.runAs(bob, "ps"), exitPermission, "revoked")
 	})
 
 	p.runSubtest("expiry ends open and new connections of a user", func(t *testing.T, p *pool) {
-		p.Run("share", build, "carol").RequireSuccess(t)
+		p.RunAllstop("share", build, "carol").RequireSuccess(t)
 		carol := p.issueCredentials("user", "carol", "--validity", "5s")
 		require.Equal(t, exitPermission, p.followLog(carol, build)())
 		requireRefusal(t, p.runAs(carol, "ps"), exitUsage, `user "carol" expired at`)
@@ -124,10 +124,10 @@ func TestIdentity(t *testing.T) {
 		expiring := p.issueCredentials("node", "expiring", "--validity", "5s")
 		p.startNode("expiring", expiring)
 		p.startNode("revoked", p.issueCredentials("node", "revoked"))
-		p.Run("credentials", "revoke", "node", "revoked").RequireSuccess(t)
+		p.RunAllstop("credentials", "revoke", "node", "revoked").RequireSuccess(t)
 		p.waitForHealth("revoked", "dead")
 		p.waitForHealth("expiring", "dead")
-		requireRefusal(t, harness.Run(t, p.listNodeArguments("expiring", expiring)...), exitPermission, "expired at")
+		requireRefusal(t, harness.RunAllstop(t, p.listNodeArguments("expiring", expiring)...), exitPermission, "expired at")
 	})
 }
 
@@ -153,10 +153,10 @@ def main():
 		oldSerial := getSerial(t, path)
 		p.renewCredentials(path)
 		harness.WaitUntil(t, member.Name+" presents its new certificate", func() bool { return p.getPresentedSerial(member) == getSerial(t, path) })
-		p.Run("credentials", "revoke", member.Role, member.Name, "--serial", oldSerial).RequireSuccess(t)
+		p.RunAllstop("credentials", "revoke", member.Role, member.Name, "--serial", oldSerial).RequireSuccess(t)
 	}
 	require.NoError(t, os.WriteFile(signalPath, nil, 0o600))
-	require.Equal(t, "0\n1\n2\n", getResult[string](t, p.Run("wait", build, "--json")))
+	require.Equal(t, "0\n1\n2\n", getResult[string](t, p.RunAllstop("wait", build, "--json")))
 	require.Equal(t, 3, countStarts(), "no command ran again")
 	require.Equal(t, members, p.ListMembers(), "no member restarted")
 }

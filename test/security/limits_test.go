@@ -45,7 +45,7 @@ def main():
 `
 
 func (p *pool) runStatement(statement string) harness.Result {
-	return p.Run("run", harness.WriteProgram(p.t, limitPrelude+"    "+statement+"\n"), "--json")
+	return p.RunAllstop("run", harness.WriteProgram(p.t, limitPrelude+"    "+statement+"\n"), "--json")
 }
 
 func TestLimits(t *testing.T) {
@@ -88,18 +88,18 @@ func TestLimits(t *testing.T) {
 
 	p.runSubtest("program and workspace size", func(t *testing.T, p *pool) {
 		const main = "def main(): pass\n"
-		requireRefusal(t, p.Run("run", harness.WriteProgram(t, main+strings.Repeat("#", 5_000_000-len(main)))), exitUsage, "5000000 bytes.*limit of 4194304")
+		requireRefusal(t, p.RunAllstop("run", harness.WriteProgram(t, main+strings.Repeat("#", 5_000_000-len(main)))), exitUsage, "5000000 bytes.*limit of 4194304")
 
 		files := map[string]string{"build.star": main}
 		for index := range 5 {
 			files[fmt.Sprint(index, ".star")] = "x = 0\n" + strings.Repeat("#", 4_000_000)
 			files["build.star"] += fmt.Sprintf("load('%d.star', x%[1]d = 'x')\n", index)
 		}
-		requireRefusal(t, p.Run("run", filepath.Join(writeFiles(t, files), "build.star")), exitUsage, `2000\d{4} bytes.*limit is 16777216`)
+		requireRefusal(t, p.RunAllstop("run", filepath.Join(writeFiles(t, files), "build.star")), exitUsage, `2000\d{4} bytes.*limit is 16777216`)
 
 		workspace := writeFiles(t, map[string]string{"build.star": main, "sparse": ""})
 		require.NoError(t, os.Truncate(filepath.Join(workspace, "sparse"), 20_000_000_000))
-		requireRefusal(t, p.Run("run", filepath.Join(workspace, "build.star")), exitUsage, `"sparse".*200000000\d\d bytes, the limit is 17179869184`)
+		requireRefusal(t, p.RunAllstop("run", filepath.Join(workspace, "build.star")), exitUsage, `"sparse".*200000000\d\d bytes, the limit is 17179869184`)
 	})
 }
 
@@ -120,7 +120,7 @@ func TestControllersDoNotHoldLargeResults(t *testing.T) {
 	failed := p.SubmitProgram("def main(): fail('x' * 50000 + 'end')")
 	p.WaitForBuild(succeeded)
 	p.WaitForBuild(failed)
-	p.Stop()
+	p.StopMembers()
 	paths, err := filepath.Glob(filepath.Join(p.GetMember("controller-0").DataDirectory, "*"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
@@ -128,12 +128,12 @@ func TestControllersDoNotHoldLargeResults(t *testing.T) {
 		require.False(t, strings.Contains(readFile(t, path), strings.Repeat("x", 10000)), "%s holds an outcome", path)
 	}
 
-	p.Start()
+	p.StartMembers()
 	p.KillMember("node-0")
 	outputDirectory := t.TempDir()
-	result := p.Run("wait", succeeded, "--json", "--output-directory", outputDirectory)
+	result := p.RunAllstop("wait", succeeded, "--json", "--output-directory", outputDirectory)
 	require.True(t, getResult[struct{ Text string }](t, result).Text == strings.Repeat("x", resultSize))
 	require.Equal(t, "content", readFile(t, filepath.Join(outputDirectory, "file")))
-	require.Len(t, getResult[struct{ Text string }](t, p.Run("kill", succeeded, "--json")).Text, resultSize)
-	requireRefusal(t, p.Run("wait", failed), exitBuildFailed, "xend")
+	require.Len(t, getResult[struct{ Text string }](t, p.RunAllstop("kill", succeeded, "--json")).Text, resultSize)
+	requireRefusal(t, p.RunAllstop("wait", failed), exitBuildFailed, "xend")
 }

@@ -81,9 +81,9 @@ func TestOnlyHealthAndMetricsNeedNoCertificate(t *testing.T) {
 	p := startPool(t)
 	p.submitIdleBuild(p.ConfigPath)
 	authority := t.TempDir()
-	harness.Run(t, "credentials", "create-authority", "--authority", authority).RequireSuccess(t)
+	harness.RunAllstop(t, "credentials", "create-authority", "--authority", authority).RequireSuccess(t)
 	foreignPath := filepath.Join(authority, "node.pem")
-	harness.Run(t, "credentials", "issue", "node", "node-0", "--authority", authority, "--output", foreignPath).RequireSuccess(t)
+	harness.RunAllstop(t, "credentials", "issue", "node", "node-0", "--authority", authority, "--output", foreignPath).RequireSuccess(t)
 	foreign, err := tls.LoadX509KeyPair(foreignPath, foreignPath)
 	require.NoError(t, err)
 	for _, member := range p.ListMembers() {
@@ -181,7 +181,7 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 }
 
 func TestDebugAdapterListensOnlyForItsOwnUser(t *testing.T) {
-	requireRefusal(t, harness.Run(t, "dap", "--listen", "0.0.0.0:0"), exitUsage, "not on loopback")
+	requireRefusal(t, harness.RunAllstop(t, "dap", "--listen", "0.0.0.0:0"), exitUsage, "not on loopback")
 	adapter := harness.NewCommand(harness.NewContext(t), "dap", "--listen", "127.0.0.1:0")
 	stdout, err := adapter.StdoutPipe()
 	require.NoError(t, err)

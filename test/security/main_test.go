@@ -18,7 +18,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.RunTests(m) }
 
 const (
 	exitBuildFailed = 1
@@ -70,20 +70,20 @@ func (p *pool) issueCredentials(role, name string, arguments ...string) string {
 		arguments = append(arguments, "--controllers", p.controllerAddress)
 	}
 	arguments = append([]string{"credentials", "issue", role, name, "--authority", p.getAuthorityPath(), "--output", path}, arguments...)
-	harness.Run(p.t, arguments...).RequireSuccess(p.t)
+	harness.RunAllstop(p.t, arguments...).RequireSuccess(p.t)
 	return path
 }
 
 func (p *pool) runAs(configPath string, arguments ...string) harness.Result {
 	p.t.Helper()
-	return harness.Run(p.t, append([]string{"--config", configPath}, arguments...)...)
+	return harness.RunAllstop(p.t, append([]string{"--config", configPath}, arguments...)...)
 }
 
 // submitIdleBuild runs idleProgram, and returns the build and the digest of its artifact.
 func (p *pool) submitIdleBuild(configPath string) (build, digest string) {
 	p.t.Helper()
 	output := p.runAs(configPath, "run", harness.WriteProgram(p.t, idleProgram), "--detach", "--json").RequireSuccess(p.t)
-	build = harness.Decode[dapclient.Build](p.t, output).Build
+	build = harness.DecodeJSON[dapclient.Build](p.t, output).Build
 	words := strings.Fields(p.WaitForLog(build, "digest"))
 	return build, words[len(words)-1]
 }
@@ -113,7 +113,7 @@ func (p *pool) startNode(name, credentialsPath string, arguments ...string) int 
 func (p *pool) waitForHealth(node, health string) {
 	p.t.Helper()
 	harness.WaitUntil(p.t, node+" is "+health, func() bool {
-		for line := range strings.Lines(p.Run("nodes").Stdout) {
+		for line := range strings.Lines(p.RunAllstop("nodes").Stdout) {
 			if strings.HasPrefix(line, node+" ") && strings.Contains(line, health) {
 				return true
 			}
@@ -126,13 +126,13 @@ func (p *pool) waitForHealth(node, health string) {
 func evaluateOnNode[Result any](p *pool, node, body string) Result {
 	p.t.Helper()
 	source := fmt.Sprintf("def work():\n%s\ndef main():\n    return join_thread(spawn_thread(work, labels = {'name': %q}))\n", body, node)
-	return getResult[Result](p.t, p.Run("run", harness.WriteProgram(p.t, source), "--json"))
+	return getResult[Result](p.t, p.RunAllstop("run", harness.WriteProgram(p.t, source), "--json"))
 }
 
 // getResult decodes the build's result in the output of a successful run or wait with --json.
 func getResult[Result any](t *testing.T, result harness.Result) Result {
 	t.Helper()
-	return harness.Decode[struct{ Result Result }](t, result.RequireSuccess(t)).Result
+	return harness.DecodeJSON[struct{ Result Result }](t, result.RequireSuccess(t)).Result
 }
 
 // requireRefusal checks the exit code, and that the error matches the regular expression pattern.

@@ -61,7 +61,7 @@ func TestWorkspace(t *testing.T) {
 		})
 		require.NoError(t, os.Symlink(".git/config", filepath.Join(workspace, "link")))
 		require.Equal(t, []string{".gitignore", "build.star", "src/.allstopignore", "src/kept.o", "src/main.c"},
-			getResult[[]string](t, p.Run("run", filepath.Join(workspace, "build.star"), "--json")))
+			getResult[[]string](t, p.RunAllstop("run", filepath.Join(workspace, "build.star"), "--json")))
 	})
 
 	p.runSubtest("uploads only what the user has not uploaded", func(t *testing.T, p *pool) {
@@ -86,7 +86,7 @@ func TestWorkspace(t *testing.T) {
 
 	p.runSubtest("refuses a program that is not UTF-8 text", func(t *testing.T, p *pool) {
 		for _, line := range []string{"    print('caf\xe9')", "\x00    print('rest')"} {
-			requireRefusal(t, p.Run("run", harness.WriteProgram(t, "def main():\n    pass\n"+line)), exitUsage, "build.star:3: .*save the file as UTF-8")
+			requireRefusal(t, p.RunAllstop("run", harness.WriteProgram(t, "def main():\n    pass\n"+line)), exitUsage, "build.star:3: .*save the file as UTF-8")
 		}
 	})
 
@@ -108,7 +108,7 @@ def main():
 		}), "mon projet é")
 		for _, name := range []string{"utf-8.json", "utf-16.json"} {
 			config, outputDirectory := filepath.Join(directory, name), filepath.Join(t.TempDir(), "sortie à part")
-			harness.Run(t, "credentials", "show", config).RequireSuccess(t)
+			harness.RunAllstop(t, "credentials", "show", config).RequireSuccess(t)
 			p.runAs(config, "run", filepath.Join(directory, "première étape.star"), "--output-directory", outputDirectory).RequireSuccess(t)
 			require.Equal(t, "thé\n", readFile(t, filepath.Join(outputDirectory, "résultat final", "café.txt")))
 		}

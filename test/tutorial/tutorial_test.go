@@ -20,7 +20,7 @@ import (
 	"allstop/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.RunTests(m) }
 
 const (
 	documentedClusterDirectory = "/tmp/allstop-tutorial"
@@ -95,7 +95,7 @@ func TestTutorial(t *testing.T) {
 	require.NoError(t, os.CopyFS(filepath.Join(checkout, "examples"), os.DirFS(harness.GetRepositoryPath("examples"))))
 	require.NoError(t, os.Symlink(harness.GetBinary(), filepath.Join(binaryDirectory, "allstop")))
 	t.Setenv("PATH", binaryDirectory+string(os.PathListSeparator)+os.Getenv("PATH"))
-	t.Cleanup(func() { harness.Run(t, "cluster", "down", "--directory", clusterDirectory) })
+	t.Cleanup(func() { harness.RunAllstop(t, "cluster", "down", "--directory", clusterDirectory) })
 
 	steps := parseSteps(strings.ReplaceAll(string(document), documentedClusterDirectory, clusterDirectory))
 	require.NotEmpty(t, steps)

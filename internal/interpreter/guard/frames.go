@@ -75,7 +75,7 @@ func (m *Meter) GetFrame(depth int) (frame Frame, isFunction bool) {
 	return Frame{Function: function, Position: locals.Position(), locals: locals}, true
 }
 
-// ListFailedFrames returns the frames that err, the result of Run, has unwound, innermost first.
+// ListFailedFrames returns the frames that err, the result of RunMetered, has unwound, innermost first.
 // isEntry reports whether a position is that of a def or lambda keyword.
 func (m *Meter) ListFailedFrames(err error, isEntry func(syntax.Position) bool) []Frame {
 	var failure *starlark.EvalError

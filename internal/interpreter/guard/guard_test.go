@@ -15,7 +15,7 @@ import (
 type idleObserver struct{}
 
 func (idleObserver) ReachSite(int) error { return nil }
-func (idleObserver) Poll() error         { return nil }
+func (idleObserver) PollThread() error   { return nil }
 
 // executeSource runs a module and returns the repr of what its function main returns.
 func executeSource(text string, m *Meter) (string, error) {

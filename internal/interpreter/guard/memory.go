@@ -148,7 +148,7 @@ func (m *Meter) measureReachable() (int, error) {
 			return fmt.Errorf("the thread holds at least %d bytes of memory, which exceeds the limit of %d", totalSize, limits.ThreadMemory)
 		}
 		if visitCount++; visitCount%pollSteps == 0 {
-			return m.observer.Poll()
+			return m.observer.PollThread()
 		}
 		return nil
 	})

@@ -43,8 +43,8 @@ func init() {
 type Observer interface {
 	// ReachSite is called before the statement to which the argument of NewSiteHook belongs.
 	ReachSite(site int) error
-	// Poll is called every few microseconds, at a point where the stack can be inspected.
-	Poll() error
+	// PollThread is called every few microseconds, at a point where the stack can be inspected.
+	PollThread() error
 }
 
 // Meter executes Starlark code on one thread and accounts for its work and memory.
@@ -97,8 +97,8 @@ func GetMeter(thread *starlark.Thread) *Meter { return thread.Local(meterKey).(*
 // GetObserver returns the argument of NewMeter.
 func (m *Meter) GetObserver() Observer { return m.observer }
 
-// Run calls execute, which runs Starlark code on m.Thread, and turns a panic into an error.
-func (m *Meter) Run(execute func() (starlark.Value, error)) (starlark.Value, error) {
+// RunMetered calls execute, which runs Starlark code on m.Thread, and turns a panic into an error.
+func (m *Meter) RunMetered(execute func() (starlark.Value, error)) (starlark.Value, error) {
 	result, err := callWithRecovery(execute)
 	if m.err == nil {
 		return result, err
@@ -171,7 +171,7 @@ func (m *Meter) pollObserver() error {
 	estimatedSize := int(m.Thread.Steps-m.polledSteps) * stepSize
 	m.chargedSize, m.polledSteps = 0, m.Thread.Steps
 	m.schedulePoll()
-	if err := m.observer.Poll(); err != nil {
+	if err := m.observer.PollThread(); err != nil {
 		return err
 	}
 	return m.trackAllocation(estimatedSize)

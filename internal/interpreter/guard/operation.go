@@ -112,7 +112,7 @@ func (m *Meter) runLongOperation(operation func() (starlark.Value, error)) (star
 		case <-done:
 			return result, operationErr
 		case <-ticker.C:
-			if err := m.observer.Poll(); err != nil {
+			if err := m.observer.PollThread(); err != nil {
 				m.isOperationAbandoned.Store(true)
 				return nil, err
 			}

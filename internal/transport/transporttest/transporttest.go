@@ -78,7 +78,7 @@ type Member struct {
 	serving sync.WaitGroup
 }
 
-// NewMember listens on a free port. The caller registers handlers, then calls Start.
+// NewMember listens on a free port. The caller registers handlers, then calls StartServer.
 func (p *Pool) NewMember(role identity.Role, name string) *Member {
 	p.t.Helper()
 	return p.NewMemberAt(role, name, "127.0.0.1:0")
@@ -88,7 +88,7 @@ func (p *Pool) NewMember(role identity.Role, name string) *Member {
 func (p *Pool) NewMemberAt(role identity.Role, name, address string) *Member {
 	p.t.Helper()
 	credentials := p.IssueCredentials(role, name)
-	server, err := transport.Listen(address, credentials)
+	server, err := transport.OpenServer(address, credentials)
 	require.NoError(p.t, err)
 	member := &Member{
 		Credentials: credentials,
@@ -98,11 +98,11 @@ func (p *Pool) NewMemberAt(role identity.Role, name, address string) *Member {
 		Target:      transport.Target{Address: server.GetAddress(), Role: role, Name: name},
 		t:           p.t,
 	}
-	p.t.Cleanup(member.Stop)
+	p.t.Cleanup(member.StopServer)
 	return member
 }
 
-// NewMesh creates the member's mesh, before Start. A nil listRelays lists none.
+// NewMesh creates the member's mesh, before StartServer. A nil listRelays lists none.
 func (m *Member) NewMesh(listRelays func() []*pb.Peer) *transport.Mesh {
 	if listRelays == nil {
 		listRelays = func() []*pb.Peer { return nil }
@@ -111,13 +111,13 @@ func (m *Member) NewMesh(listRelays func() []*pb.Peer) *transport.Mesh {
 	return m.mesh
 }
 
-// Start serves in the background.
-func (m *Member) Start() {
-	m.serving.Go(func() { assert.NoError(m.t, m.Server.Serve(context.Background())) })
+// StartServer serves in the background.
+func (m *Member) StartServer() {
+	m.serving.Go(func() { assert.NoError(m.t, m.Server.ServeConnections(context.Background())) })
 }
 
-// Stop closes the port and every connection, as the end of a process does.
-func (m *Member) Stop() {
+// StopServer closes the port and every connection, as the end of a process does.
+func (m *Member) StopServer() {
 	if m.mesh != nil {
 		m.mesh.Close()
 	}

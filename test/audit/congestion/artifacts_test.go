@@ -104,7 +104,7 @@ func (s *store) runBuild(faults []string) {
 	ended := cluster.WaitForBuild(build)
 	require.Equal(t, "succeeded", ended.State, ended.Error)
 	collectDigests()
-	counts := harness.Decode[map[string]int](t, ended.Result)
+	counts := harness.DecodeJSON[map[string]int](t, ended.Result)
 	require.Equal(t, []int{lineCount, lineCount}, []int{counts["synced"], counts["readable synced"]})
 	require.Positive(t, counts["readable flushed"])
 	for name, count := range counts {
@@ -123,9 +123,9 @@ func (s *store) injectFault(fault string) {
 		s.addNodes(3)
 	case "drain, then wipe node":
 		for _, drained := range nodes[1:max(2, len(nodes)-initialNodeCount+2)] {
-			s.pool.Client.Run("drain", drained.Name).RequireSuccess(t)
+			s.pool.Client.RunAllstop("drain", drained.Name).RequireSuccess(t)
 			drained.KillProcess()
-			s.pool.Client.Run("nodes", "remove", drained.Name).RequireSuccess(t)
+			s.pool.Client.RunAllstop("nodes", "remove", drained.Name).RequireSuccess(t)
 			s.totals["drained nodes"]++
 		}
 	}
@@ -196,7 +196,7 @@ func (s *store) checkDownloads() {
 	directory := s.t.TempDir()
 	for _, digest := range digests {
 		path := filepath.Join(directory, digest)
-		result := s.pool.Client.Run("artifact", "get", digest, "--output", path)
+		result := s.pool.Client.RunAllstop("artifact", "get", digest, "--output", path)
 		require.True(s.t, result.ExitCode == 0 && hasDigest(path, digest), "%s, held by %v: %s", digest, s.listHolders(digest), result.Stderr)
 		s.totals["downloads"]++
 	}

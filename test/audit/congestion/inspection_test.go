@@ -40,7 +40,7 @@ func (r *traffic) inspectStop() inspection {
 	}
 	result := inspection{snapshot: snapshot, counters: r.readCounters(workers), log: readLog(r.t, r.pool.Client, r.build)}
 	r.log.checkNext(r.t, result.log, true)
-	later := r.pool.Client.Inspect(r.build)
+	later := r.pool.Client.InspectBuild(r.build)
 	require.Empty(r.t, probe.FindSuccessorViolations(snapshot, later))
 	if later.Epoch != snapshot.Epoch {
 		r.totals["epochs opened by a failover"]++
@@ -57,7 +57,7 @@ func (r *traffic) readCounters(workers map[int]dapclient.Thread) map[int]counter
 	for index, thread := range workers {
 		group.Go(func() {
 			if frames, err := r.client.GetStack(r.ctx, thread.ID); err == nil && len(frames) > 0 {
-				texts[index], _ = r.client.Evaluate(r.ctx, frames[len(frames)-1].Id, "get_counters(state)")
+				texts[index], _ = r.client.EvaluateExpression(r.ctx, frames[len(frames)-1].Id, "get_counters(state)")
 			}
 		})
 	}
@@ -65,7 +65,7 @@ func (r *traffic) readCounters(workers map[int]dapclient.Thread) map[int]counter
 	values := map[int]counters{}
 	for index, text := range texts {
 		if text != "" {
-			values[index] = harness.Decode[counters](r.t, text)
+			values[index] = harness.DecodeJSON[counters](r.t, text)
 		}
 	}
 	return values

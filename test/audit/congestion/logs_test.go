@@ -20,14 +20,14 @@ type logLine struct {
 
 func parseLog(t *testing.T, output string) (lines []logLine) {
 	for line := range strings.Lines(output) {
-		lines = append(lines, harness.Decode[logLine](t, line))
+		lines = append(lines, harness.DecodeJSON[logLine](t, line))
 	}
 	return lines
 }
 
 func readLog(t *testing.T, cluster *harness.Cluster, build string) []logLine {
 	t.Helper()
-	result := cluster.Run("logs", build, "--json")
+	result := cluster.RunAllstop("logs", build, "--json")
 	require.Zero(t, result.ExitCode, result.Stderr)
 	return parseLog(t, result.Stdout)
 }
@@ -89,7 +89,7 @@ def main():
 		node, coordinator := chooseElement(random, pool.Nodes), pool.GetCoordinator(build)
 		isStopped := fault == "node lost in a stop"
 		if isStopped {
-			cluster.Run("pause", build).RequireSuccess(t)
+			cluster.RunAllstop("pause", build).RequireSuccess(t)
 			node.KillProcess()
 			time.Sleep(verdictDuration + logRepairDuration)
 		}
@@ -99,7 +99,7 @@ def main():
 		}
 		coordinator.KillProcess()
 		start := time.Now()
-		result := cluster.Run("logs", build, "--json")
+		result := cluster.RunAllstop("logs", build, "--json")
 		t.Logf("%s: logs exited with %d after %v", fault, result.ExitCode, time.Since(start))
 		if fault != "silent node" || result.ExitCode != 3 {
 			require.Zero(t, result.ExitCode, result.Stderr)
@@ -107,7 +107,7 @@ def main():
 		}
 		coordinator.StartProcess()
 		if isStopped {
-			cluster.Run("resume", build).RequireSuccess(t)
+			cluster.RunAllstop("resume", build).RequireSuccess(t)
 			node.StartProcess()
 		}
 		node.SendSignal(syscall.SIGCONT)
@@ -118,6 +118,6 @@ def main():
 	// The build ends while its new coordinator still collects lines.
 	history.checkNext(t, readLog(t, cluster, build), false)
 	pool.GetCoordinator(build).KillProcess()
-	cluster.Run("kill", build).RequireSuccess(t)
+	cluster.RunAllstop("kill", build).RequireSuccess(t)
 	history.checkNext(t, readLog(t, cluster, build), false)
 }

@@ -41,7 +41,7 @@ func TestStormsWhileForwardersFail(t *testing.T) {
 	faults := shuffleFaults(random, []string{"kill", "pause", "add"})
 	source := fmt.Sprintf(stormProgram, threadCount, len(faults)*stormsPerFault)
 	program := harness.WriteProgram(t, source)
-	require.NoError(t, client.Begin(ctx, "launch", dapclient.Object{"program": program, "config": pool.Client.ConfigPath}, func() error {
+	require.NoError(t, client.BeginSession(ctx, "launch", dapclient.Object{"program": program, "config": pool.Client.ConfigPath}, func() error {
 		return client.SetBreakpoints(ctx, program, dap.SourceBreakpoint{Line: dapclient.FindLine(source, "# breakpoint")})
 	}))
 	var hitCounts []int
@@ -50,7 +50,7 @@ func TestStormsWhileForwardersFail(t *testing.T) {
 			stopped, err := client.WaitForStop(ctx)
 			require.NoError(t, err)
 			hitCounts, total = append(hitCounts, stopped.HitCount), total+stopped.HitCount
-			require.NoError(t, client.Continue(ctx, stopped.ThreadId))
+			require.NoError(t, client.ContinueBuild(ctx, stopped.ThreadId))
 		}
 	}
 	for _, fault := range faults {

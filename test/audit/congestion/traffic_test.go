@@ -71,10 +71,10 @@ func (r *traffic) runBuild(faults []string) {
 	t, source, gate := r.t, readProgram(r.t, "traffic.star"), filepath.Join(r.t.TempDir(), "gate")
 	r.program, r.breakpoint = harness.WriteProgram(t, source), dap.SourceBreakpoint{Line: dapclient.FindLine(source, "# breakpoint")}
 	params := dapclient.Object{"workers": fmt.Sprint(workerCount), "seed": fmt.Sprint(r.random.IntN(1000)), "gate": gate}
-	require.NoError(t, r.client.Begin(r.ctx, "launch", dapclient.Object{"program": r.program, "config": r.pool.Client.ConfigPath, "params": params}, nil))
+	require.NoError(t, r.client.BeginSession(r.ctx, "launch", dapclient.Object{"program": r.program, "config": r.pool.Client.ConfigPath, "params": params}, nil))
 	event, err := r.client.WaitForEvent(r.ctx, "allstop/build")
 	require.NoError(t, err)
-	r.build = harness.Decode[dapclient.Build](t, event.Body).Build
+	r.build = harness.DecodeJSON[dapclient.Build](t, event.Body).Build
 	var followed strings.Builder
 	follower := r.pool.Client.NewCommand("logs", r.build, "--follow", "--json")
 	follower.Stdout = &followed
@@ -117,12 +117,12 @@ func (r *traffic) runFault(fault, phase string) {
 		r.log.checkNext(r.t, readLog(r.t, r.pool.Client, r.build), false)
 		time.Sleep(time.Duration(r.random.IntN(600)) * time.Millisecond)
 	}
-	request := r.client.Send("setBreakpoints", r.formatBreakpoints(r.breakpoint))
+	request := r.client.SendRequest("setBreakpoints", r.formatBreakpoints(r.breakpoint))
 	if phase == "stopping" {
 		time.Sleep(time.Duration(r.random.IntN(15000)) * time.Microsecond)
 		injectFault()
 	}
-	require.NoError(r.t, request.Wait(r.ctx, nil))
+	require.NoError(r.t, request.WaitForResponse(r.ctx, nil))
 	stopped := r.waitForStop()
 	first := r.inspectStop()
 	if phase == "stopped" {
@@ -130,7 +130,7 @@ func (r *traffic) runFault(fault, phase string) {
 	}
 	if isSilent && r.random.IntN(2) == 0 {
 		time.Sleep(time.Until(faultTime.Add(listingTimeout)))
-		for _, thread := range r.pool.Client.Inspect(r.build).Threads {
+		for _, thread := range r.pool.Client.InspectBuild(r.build).Threads {
 			if thread.Node == node.Name {
 				require.Contains(r.t, []string{"unreachable", "lost"}, thread.State, "%+v after %v", thread, listingTimeout)
 				r.totals["silent threads"]++
@@ -182,7 +182,7 @@ func (r *traffic) injectFault(fault string, node, coordinator *harness.Daemon, r
 
 func (r *traffic) getNodeState(node *harness.Daemon) string {
 	type listing struct{ Name, State string }
-	nodes := harness.Decode[struct{ Nodes []listing }](r.t, r.pool.Client.Run("nodes", "--json").RequireSuccess(r.t)).Nodes
+	nodes := harness.DecodeJSON[struct{ Nodes []listing }](r.t, r.pool.Client.RunAllstop("nodes", "--json").RequireSuccess(r.t)).Nodes
 	return nodes[slices.IndexFunc(nodes, func(listed listing) bool { return listed.Name == node.Name })].State
 }
 
@@ -208,7 +208,7 @@ func (r *traffic) waitForStop() dapclient.Stopped {
 func (r *traffic) resumeBuild(threadID int) {
 	require.NoError(r.t, r.client.SetBreakpoints(r.ctx, r.program))
 	r.resumedEpoch = r.readSnapshot().Epoch
-	require.NoError(r.t, r.client.Continue(r.ctx, threadID))
+	require.NoError(r.t, r.client.ContinueBuild(r.ctx, threadID))
 }
 
 // waitForCompleteStop checks stops until all threads have recovered.
@@ -229,7 +229,7 @@ func (r *traffic) checkResult() map[string]int {
 	ended, err := r.client.WaitForEnd(r.ctx)
 	require.NoError(r.t, err)
 	require.Equal(r.t, "succeeded", ended.State, ended.Error)
-	results := harness.Decode[[workerCount]struct {
+	results := harness.DecodeJSON[[workerCount]struct {
 		Counters  counters
 		LineCount int `json:"line_count"`
 	}](r.t, ended.Result)

@@ -82,13 +82,13 @@ func (p *Probe) RunBuild(ctx context.Context) error {
 	if err := os.WriteFile(program, []byte(workload), 0o644); err != nil {
 		return err
 	}
-	client, err := dapclient.Start(exec.CommandContext(ctx, p.Binary, "dap"))
+	client, err := dapclient.StartClient(exec.CommandContext(ctx, p.Binary, "dap"))
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	params := map[string]string{"workers": strconv.Itoa(p.WorkerCount), "rounds": strconv.Itoa(p.RoundCount)}
-	err = client.Begin(ctx, "launch", dapclient.Object{"program": program, "config": p.ConfigPath, "params": params}, func() error {
+	err = client.BeginSession(ctx, "launch", dapclient.Object{"program": program, "config": p.ConfigPath, "params": params}, func() error {
 		return client.SetBreakpoints(ctx, program, dap.SourceBreakpoint{Line: dapclient.FindLine(workload, "# breakpoint")})
 	})
 	if err != nil {
@@ -162,7 +162,7 @@ func (s *session) handleStop(ctx context.Context, event *dapclient.Message) erro
 		s.lastHold = time.Now()
 	}
 	s.resumedEpoch = snapshot.Epoch
-	if err := s.client.Continue(ctx, stopped.ThreadId); err == nil {
+	if err := s.client.ContinueBuild(ctx, stopped.ThreadId); err == nil {
 		return nil
 	}
 	// A failover may have replaced the epoch, and the stopped event of the new one must then be skipped.
@@ -177,7 +177,7 @@ func (s *session) handleStop(ctx context.Context, event *dapclient.Message) erro
 // callWithRetries repeats a request that the adapter refuses while it follows a failover.
 func (s *session) callWithRetries(ctx context.Context, command string, arguments, body any) error {
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(200 * time.Millisecond) {
-		err := s.client.Call(ctx, command, arguments, body)
+		err := s.client.CallAdapter(ctx, command, arguments, body)
 		if err == nil || ctx.Err() != nil || errors.Is(err, dapclient.ErrClosed) || time.Now().After(deadline) {
 			return err
 		}

@@ -104,7 +104,7 @@ func (s *session) readCounters(ctx context.Context, snapshot dapclient.Snapshot)
 		group.Go(func() {
 			var values *linkCounters
 			if frames, err := s.client.GetStack(ctx, workers[index].ID); err == nil && len(frames) > 0 {
-				if text, err := s.client.Evaluate(ctx, frames[len(frames)-1].Id, "format_counters(state)"); err == nil {
+				if text, err := s.client.EvaluateExpression(ctx, frames[len(frames)-1].Id, "format_counters(state)"); err == nil {
 					_ = json.Unmarshal([]byte(text), &values)
 				}
 			}
@@ -123,7 +123,7 @@ func (s *session) readCounters(ctx context.Context, snapshot dapclient.Snapshot)
 // show as sent, and the receiver's as not received.
 func (s *session) checkCut(ctx context.Context, snapshot dapclient.Snapshot, counters map[int]*linkCounters) {
 	var later dapclient.Snapshot
-	if s.client.Call(ctx, "allstop/snapshot", nil, &later) != nil || later.Epoch != snapshot.Epoch {
+	if s.client.CallAdapter(ctx, "allstop/snapshot", nil, &later) != nil || later.Epoch != snapshot.Epoch {
 		return // After a failover, the counters may belong to another epoch.
 	}
 	pending := map[[2]int][]int{}

@@ -24,11 +24,11 @@ def main():
     sleep_ms(3600000)
 `)
 	cluster.WaitForLog(build, "filled")
-	cluster.Run("pause", build).RequireSuccess(t)
+	cluster.RunAllstop("pause", build).RequireSuccess(t)
 	harness.WaitUntil(t, "main is stopped", func() bool {
-		return strings.Contains(cluster.Run("refresh", build).RequireSuccess(t), "1 sleep")
+		return strings.Contains(cluster.RunAllstop("refresh", build).RequireSuccess(t), "1 sleep")
 	})
-	messages := cluster.Inspect(build).Messages
+	messages := cluster.InspectBuild(build).Messages
 	require.Len(t, messages, 210)
 	for index, message := range messages {
 		require.EqualValues(t, index%3+1, message.Sequence)

@@ -204,7 +204,7 @@ def main():
     return [join_thread(thread) for thread in threads]
 `, "directory="+directory)
 	e2e.RequireResult(t, "[100,101,102,103,104,105,106,107,108,109,110,111]", build)
-	log := cluster.Run("logs", build.Build).RequireSuccess(t)
+	log := cluster.RunAllstop("logs", build.Build).RequireSuccess(t)
 	for index := 4; index < 12; index++ {
 		before, after := fmt.Sprintf("before %d\n", index), fmt.Sprintf("after %d\n", index)
 		require.Equal(t, 1, strings.Count(log, before), log)
@@ -230,8 +230,8 @@ def main():
 		if ending == "failed" {
 			e2e.CreateFile(t, filepath.Join(directory, "fail"))
 		} else {
-			cluster.Run("pause", build).RequireSuccess(t)
-			cluster.Run("kill", build).RequireSuccess(t)
+			cluster.RunAllstop("pause", build).RequireSuccess(t)
+			cluster.RunAllstop("kill", build).RequireSuccess(t)
 		}
 		require.Equal(t, ending, cluster.WaitForBuild(build).State)
 		require.False(t, e2e.IsProcessAlive(pid))
@@ -240,14 +240,14 @@ def main():
 
 func TestExamples(t *testing.T) {
 	directory := t.TempDir()
-	harness.Run(t, "run", harness.GetRepositoryPath("examples", "synthetic", "build.star"), "--param", "cpu_ms=5", "--output-directory", directory).RequireSuccess(t)
+	harness.RunAllstop(t, "run", harness.GetRepositoryPath("examples", "synthetic", "build.star"), "--param", "cpu_ms=5", "--output-directory", directory).RequireSuccess(t)
 	for _, platform := range []string{"linux", "windows", "macos"} {
 		require.Equal(t, 8, strings.Count(e2e.ReadFile(filepath.Join(directory, "app-"+platform)), platform+" unit_"))
 	}
 	if _, err := exec.LookPath("cc"); err != nil {
 		t.Skip("the C example needs cc")
 	}
-	harness.Run(t, "run", harness.GetRepositoryPath("examples", "c", "build.star"), "--output-directory", directory).RequireSuccess(t)
+	harness.RunAllstop(t, "run", harness.GetRepositoryPath("examples", "c", "build.star"), "--output-directory", directory).RequireSuccess(t)
 	output, err := exec.Command(filepath.Join(directory, "app")).Output()
 	require.NoError(t, err)
 	require.Equal(t, "168 primes below 1000\n", string(output))

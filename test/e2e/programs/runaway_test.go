@@ -51,11 +51,11 @@ func requireCompleteStops(t *testing.T, cluster *harness.Cluster, build string) 
 	const stopCount = 9
 	completeCount := 0
 	for range stopCount {
-		cluster.Run("pause", build).RequireSuccess(t)
-		if cluster.Inspect(build).Complete {
+		cluster.RunAllstop("pause", build).RequireSuccess(t)
+		if cluster.InspectBuild(build).Complete {
 			completeCount++
 		}
-		cluster.Run("resume", build).RequireSuccess(t)
+		cluster.RunAllstop("resume", build).RequireSuccess(t)
 	}
 	require.Greater(t, completeCount, stopCount/2, "complete stops of %s", build)
 }
@@ -75,8 +75,8 @@ func TestRunawayThreadDelaysNoStop(t *testing.T) {
 			e2e.RequireResult(t, "500", cluster.RunProgram(neighborProgram))
 			requireCompleteStops(t, cluster, bystander)
 			requireCompleteStops(t, cluster, runaway)
-			killed := cluster.Run("kill", runaway, "--json").RequireSuccess(t)
-			require.Equal(t, "cancelled", harness.Decode[dapclient.Build](t, killed).State)
+			killed := cluster.RunAllstop("kill", runaway, "--json").RequireSuccess(t)
+			require.Equal(t, "cancelled", harness.DecodeJSON[dapclient.Build](t, killed).State)
 		})
 	}
 }

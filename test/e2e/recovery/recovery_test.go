@@ -41,7 +41,7 @@ def main():
 func requireTicketsOnce(t *testing.T, cluster *harness.Cluster, build string) {
 	t.Helper()
 	e2e.RequireResult(t, "true", cluster.WaitForBuild(build))
-	lines := strings.Split(strings.TrimSpace(cluster.Run("logs", build).RequireSuccess(t)), "\n")
+	lines := strings.Split(strings.TrimSpace(cluster.RunAllstop("logs", build).RequireSuccess(t)), "\n")
 	require.Len(t, lines, 150*12)
 	for ticket, line := range lines {
 		require.True(t, strings.HasSuffix(line, "ticket "+strconv.Itoa(ticket)), "line %d is %q", ticket, line)
@@ -51,14 +51,14 @@ func requireTicketsOnce(t *testing.T, cluster *harness.Cluster, build string) {
 func pauseAndFindMain(t *testing.T, cluster *harness.Cluster, build string) (node string) {
 	t.Helper()
 	cluster.WaitForLog(build, "ticket 20\n")
-	cluster.Run("pause", build).RequireSuccess(t)
-	return e2e.FindThread(t, cluster.Inspect(build), "main").Node
+	cluster.RunAllstop("pause", build).RequireSuccess(t)
+	return e2e.FindThread(t, cluster.InspectBuild(build), "main").Node
 }
 
 func waitForState(t *testing.T, cluster *harness.Cluster, build, name string, states ...string) (snapshot dapclient.Snapshot) {
 	t.Helper()
 	harness.WaitUntil(t, name+" is "+strings.Join(states, " or "), func() bool {
-		snapshot = cluster.Inspect(build)
+		snapshot = cluster.InspectBuild(build)
 		return slices.Contains(states, e2e.FindThread(t, snapshot, name).State)
 	})
 	return snapshot
@@ -69,7 +69,7 @@ func TestMainRecoversAfterACrashWhileRunning(t *testing.T) {
 	cluster := harness.StartCluster(t, 5)
 	build := cluster.SubmitProgram(orderProgram)
 	member := cluster.GetMember(pauseAndFindMain(t, cluster, build))
-	cluster.Run("resume", build).RequireSuccess(t)
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.NoError(t, syscall.Kill(member.PID, syscall.SIGKILL))
 	requireTicketsOnce(t, cluster, build)
 }
@@ -79,7 +79,7 @@ func TestNodeDiesDuringAPause(t *testing.T) {
 	cluster := harness.StartCluster(t, 3)
 	build := cluster.SubmitProgram(orderProgram)
 	node := pauseAndFindMain(t, cluster, build)
-	before := cluster.Inspect(build)
+	before := cluster.InspectBuild(build)
 	cluster.KillMember(node)
 	after := waitForState(t, cluster, build, "main", "lost")
 	require.Equal(t, before.Epoch, after.Epoch)
@@ -92,7 +92,7 @@ func TestNodeDiesDuringAPause(t *testing.T) {
 			require.Equal(t, thread.Frames, after.Threads[index].Frames)
 		}
 	}
-	cluster.Run("resume", build).RequireSuccess(t)
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	requireTicketsOnce(t, cluster, build)
 }
 
@@ -101,16 +101,16 @@ func TestSilentNodeIsNeverShownAsStoppedAndIsFenced(t *testing.T) {
 	cluster := harness.StartCluster(t, 5)
 	build := cluster.SubmitProgram(orderProgram)
 	member := cluster.GetMember(pauseAndFindMain(t, cluster, build))
-	cluster.Run("resume", build).RequireSuccess(t)
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.NoError(t, syscall.Kill(member.PID, syscall.SIGSTOP))
-	cluster.Run("pause", build).RequireSuccess(t)
-	snapshot := cluster.Inspect(build)
+	cluster.RunAllstop("pause", build).RequireSuccess(t)
+	snapshot := cluster.InspectBuild(build)
 	require.Len(t, snapshot.Threads, 13)
 	for _, thread := range snapshot.Threads {
 		require.False(t, thread.Node == member.Name && thread.State == "stopped", "%+v", thread)
 	}
 	waitForState(t, cluster, build, "main", "lost")
-	cluster.Run("resume", build).RequireSuccess(t)
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.NoError(t, syscall.Kill(member.PID, syscall.SIGCONT))
 	requireTicketsOnce(t, cluster, build)
 }
@@ -120,16 +120,16 @@ func TestStopSurvivesTheCoordinator(t *testing.T) {
 	cluster := harness.StartCluster(t, 4, "--controllers", "3")
 	build := cluster.SubmitProgram(orderProgram)
 	pauseAndFindMain(t, cluster, build)
-	before, log := cluster.Inspect(build), cluster.Run("logs", build).RequireSuccess(t)
-	listing := harness.Decode[struct {
+	before, log := cluster.InspectBuild(build), cluster.RunAllstop("logs", build).RequireSuccess(t)
+	listing := harness.DecodeJSON[struct {
 		Builds []struct{ Coordinator string }
-	}](t, cluster.Run("ps", "--json").RequireSuccess(t))
+	}](t, cluster.RunAllstop("ps", "--json").RequireSuccess(t))
 	cluster.KillMember(listing.Builds[0].Coordinator)
-	after := cluster.Inspect(build)
+	after := cluster.InspectBuild(build)
 	require.Equal(t, before.Threads, after.Threads)
 	require.Equal(t, before.Messages, after.Messages)
-	require.Equal(t, log, cluster.Run("logs", build).RequireSuccess(t))
-	cluster.Run("resume", build).RequireSuccess(t)
+	require.Equal(t, log, cluster.RunAllstop("logs", build).RequireSuccess(t))
+	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	requireTicketsOnce(t, cluster, build)
 }
 
@@ -139,12 +139,12 @@ func TestWholeClusterRestart(t *testing.T) {
 	finished := cluster.RunProgram("def main():\n    print(\"kept\")\n    return write_artifact(\"content\")\n")
 	interrupted := cluster.SubmitProgram("def main():\n    print(\"started\")\n    sleep_ms(1000000)\n")
 	cluster.WaitForLog(interrupted, "started")
-	cluster.Stop()
-	cluster.Start()
+	cluster.StopMembers()
+	cluster.StartMembers()
 	require.Equal(t, finished, cluster.WaitForBuild(finished.Build))
-	require.Contains(t, cluster.Run("logs", finished.Build).RequireSuccess(t), "kept\n")
+	require.Contains(t, cluster.RunAllstop("logs", finished.Build).RequireSuccess(t), "kept\n")
 	path := filepath.Join(t.TempDir(), "artifact")
-	cluster.Run("artifact", "get", harness.Decode[struct{ Digest string }](t, finished.Result).Digest, "--output", path).RequireSuccess(t)
+	cluster.RunAllstop("artifact", "get", harness.DecodeJSON[struct{ Digest string }](t, finished.Result).Digest, "--output", path).RequireSuccess(t)
 	require.Equal(t, "content", e2e.ReadFile(path))
 	e2e.RequireFailure(t, cluster.WaitForBuild(interrupted), "cannot be proved complete")
 }
@@ -185,7 +185,7 @@ def main():
 	e2e.RequireResult(t, `["sourcesourcesourcesource", null, 20, 20]`, cluster.WaitForBuild(build))
 	require.Equal(t, "ran\n", e2e.ReadFile(filepath.Join(directory, "recorded")))
 	require.Equal(t, "ran\nran\n", e2e.ReadFile(filepath.Join(directory, "repeated")))
-	require.Equal(t, 1, strings.Count(cluster.Run("logs", build).RequireSuccess(t), "produced on"))
+	require.Equal(t, 1, strings.Count(cluster.RunAllstop("logs", build).RequireSuccess(t), "produced on"))
 }
 
 func TestBuildWaitsForANodeWithItsLabels(t *testing.T) {
@@ -199,9 +199,9 @@ def main():
     return join_thread(spawn_thread(get_name, labels = {"os": "macos"}))
 `)
 	harness.WaitUntil(t, "ps says why the build waits", func() bool {
-		return strings.Contains(cluster.Run("ps").RequireSuccess(t), `waiting for a live node with the labels {"os": "macos"}`)
+		return strings.Contains(cluster.RunAllstop("ps").RequireSuccess(t), `waiting for a live node with the labels {"os": "macos"}`)
 	})
-	cluster.Start()
+	cluster.StartMembers()
 	e2e.RequireResult(t, `"node-3"`, cluster.WaitForBuild(build))
 }
 
@@ -216,11 +216,11 @@ def main():
 `, "directory="+directory)
 	for count := 1; count <= 5; count++ {
 		harness.WaitUntil(t, "the command runs again", func() bool { return len(e2e.ReadFile(filepath.Join(directory, "runs"))) == count })
-		cluster.Run("pause", build).RequireSuccess(t)
-		node := e2e.FindThread(t, cluster.Inspect(build), "crash").Node
-		cluster.Run("resume", build).RequireSuccess(t)
+		cluster.RunAllstop("pause", build).RequireSuccess(t)
+		node := e2e.FindThread(t, cluster.InspectBuild(build), "crash").Node
+		cluster.RunAllstop("resume", build).RequireSuccess(t)
 		cluster.KillMember(node)
-		cluster.Start()
+		cluster.StartMembers()
 		// The next crash must not be the second half of a double failure.
 		time.Sleep(500 * time.Millisecond)
 	}

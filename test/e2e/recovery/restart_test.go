@@ -49,7 +49,7 @@ func requireOneRestart(t *testing.T, cluster *harness.Cluster, build, directory 
 	e2e.RequireResult(t, cleanResult, cluster.WaitForBuild(build))
 	require.Equal(t, "ran\n", e2e.ReadFile(filepath.Join(directory, "before")))
 	require.Equal(t, "ran\nran\n", e2e.ReadFile(filepath.Join(directory, "after")))
-	log := cluster.Run("logs", build).RequireSuccess(t)
+	log := cluster.RunAllstop("logs", build).RequireSuccess(t)
 	require.Equal(t, []string{"checkpoint", "sent", "finished"}, regexp.MustCompile(`(?m)\w+$`).FindAllString(log, -1))
 }
 
@@ -71,7 +71,7 @@ func TestRestartFromCheckpoint(t *testing.T) {
 		require.Equal(t, "exception", stopped.Reason)
 		snapshot := s.RequireSnapshot()
 		require.Equal(t, "failed", e2e.FindThread(t, snapshot, "task").Activity)
-		cluster.Run("restart", snapshot.Build, strconv.Itoa(stopped.ThreadId)).RequireSuccess(t)
+		cluster.RunAllstop("restart", snapshot.Build, strconv.Itoa(stopped.ThreadId)).RequireSuccess(t)
 		s.ResumeBuild(stopped.ThreadId)
 		requireOneRestart(t, cluster, snapshot.Build, directory)
 	})
@@ -93,13 +93,13 @@ def main():
 	cluster := harness.StartCluster(t, 3)
 	build := cluster.SubmitProgram(source)
 	cluster.WaitForLog(build, "saved")
-	cluster.Run("restart", build, "1").RequireSuccess(t)
+	cluster.RunAllstop("restart", build, "1").RequireSuccess(t)
 	// The replay takes several times as long.
 	time.Sleep(100 * time.Millisecond)
-	cluster.Run("pause", build).RequireSuccess(t)
+	cluster.RunAllstop("pause", build).RequireSuccess(t)
 	var snapshot dapclient.Snapshot
 	harness.WaitUntil(t, "the stop is complete", func() bool {
-		snapshot = harness.Decode[dapclient.Snapshot](t, cluster.Run("refresh", build, "--json").RequireSuccess(t))
+		snapshot = harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("refresh", build, "--json").RequireSuccess(t))
 		return snapshot.Complete
 	})
 	require.Equal(t, 2, snapshot.Threads[0].Attempt)

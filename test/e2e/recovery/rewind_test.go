@@ -64,9 +64,9 @@ func TestThreadGoesBackToACommandWhoseOutputIsLost(t *testing.T) {
 	cluster.KillMember("node-3")
 	require.NoError(t, os.RemoveAll(dataDirectory))
 	e2e.CreateFile(t, filepath.Join(directory, "go"))
-	cluster.Start()
+	cluster.StartMembers()
 	e2e.RequireResult(t, `[{"sync": 20, "derived": 20, "copied": 20, "read": 20, "input": 20, "checkpoint": 20, "send": 20, "spawn": 20,
 		"return": 20, "shared": true}, 20, null]`,
 		cluster.WaitForBuild(build))
-	require.Equal(t, 10, strings.Count(cluster.Run("logs", build).RequireSuccess(t), "reported"))
+	require.Equal(t, 10, strings.Count(cluster.RunAllstop("logs", build).RequireSuccess(t), "reported"))
 }

@@ -103,10 +103,10 @@ func TestEveryStopIsAConsistentCut(t *testing.T) {
 		for index, thread := range threads {
 			frames, err := s.GetStack(s.Context, thread.ID)
 			require.NoError(t, err)
-			counters, err := s.Evaluate(s.Context, frames[0].Id,
+			counters, err := s.EvaluateExpression(s.Context, frames[0].Id,
 				"[[len(s) for s in sent], [len([1 for m in received if m and m[0] == i]) for i in range(COUNT)]]")
 			require.NoError(t, err)
-			pair := harness.Decode[[2][]int](t, counters)
+			pair := harness.DecodeJSON[[2][]int](t, counters)
 			sent[index], received[index] = pair[0], pair[1]
 		}
 		for from, sender := range threads {
@@ -151,14 +151,14 @@ def main():
 `)
 	cluster.WaitForLog(build, "sent 50\n")
 	for range 3 {
-		cluster.Run("pause", build).RequireSuccess(t)
-		first, firstLog := cluster.Run("inspect", build, "--json").RequireSuccess(t), cluster.Run("logs", build).RequireSuccess(t)
-		require.NotEmpty(t, harness.Decode[dapclient.Snapshot](t, first).Messages)
+		cluster.RunAllstop("pause", build).RequireSuccess(t)
+		first, firstLog := cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t), cluster.RunAllstop("logs", build).RequireSuccess(t)
+		require.NotEmpty(t, harness.DecodeJSON[dapclient.Snapshot](t, first).Messages)
 		time.Sleep(300 * time.Millisecond)
-		cluster.Run("pause", build).RequireSuccess(t)
-		require.Equal(t, first, cluster.Run("inspect", build, "--json").RequireSuccess(t))
-		require.Equal(t, firstLog, cluster.Run("logs", build).RequireSuccess(t))
-		cluster.Run("resume", build).RequireSuccess(t)
+		cluster.RunAllstop("pause", build).RequireSuccess(t)
+		require.Equal(t, first, cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t))
+		require.Equal(t, firstLog, cluster.RunAllstop("logs", build).RequireSuccess(t))
+		cluster.RunAllstop("resume", build).RequireSuccess(t)
 	}
 }
 
@@ -183,15 +183,15 @@ def main():
 			var counts [2]int
 			for range 3 {
 				harness.WaitUntil(t, "both processes advance", func() bool { now := countLines(); return now[0] > counts[0] && now[1] > counts[1] })
-				cluster.Run("pause", build).RequireSuccess(t)
+				cluster.RunAllstop("pause", build).RequireSuccess(t)
 				harness.WaitUntil(t, "the stop is complete", func() bool {
-					return harness.Decode[dapclient.Snapshot](t, cluster.Run("refresh", build, "--json").RequireSuccess(t)).Complete
+					return harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("refresh", build, "--json").RequireSuccess(t)).Complete
 				})
 				counts = countLines()
-				require.Equal(t, "command", cluster.Inspect(build).Threads[0].Activity)
+				require.Equal(t, "command", cluster.InspectBuild(build).Threads[0].Activity)
 				time.Sleep(time.Second)
 				require.Equal(t, counts, countLines())
-				cluster.Run("resume", build).RequireSuccess(t)
+				cluster.RunAllstop("resume", build).RequireSuccess(t)
 			}
 			e2e.RequireResult(t, "0", cluster.WaitForBuild(build))
 			require.Equal(t, [2]int{400, 400}, countLines())
@@ -235,6 +235,6 @@ def main():
 	for index := range 3 {
 		e2e.WaitForFile(t, filepath.Join(directory, strconv.Itoa(index)))
 	}
-	cluster.Run("pause", holder).RequireSuccess(t)
+	cluster.RunAllstop("pause", holder).RequireSuccess(t)
 	e2e.RequireResult(t, `"ran\n"`, cluster.RunProgram("def main():\n    return run_command([\"echo\", \"ran\"]).stdout\n"))
 }

@@ -69,9 +69,9 @@ func startTreeBuild(t *testing.T, controllerCount, nodeCount int) *treeBuild {
 	b := &treeBuild{t: t, cluster: cluster, nodeCount: nodeCount, remainingCount: roundCount - 1}
 	b.Session = e2e.LaunchProgram(t, cluster, rotatingHitProgram, map[string]string{"rounds": strconv.Itoa(roundCount)})
 	b.stopped = b.RequireStop()
-	b.coordinator = harness.Decode[struct {
+	b.coordinator = harness.DecodeJSON[struct {
 		Builds []struct{ Coordinator string }
-	}](t, cluster.Run("ps", "--json").RequireSuccess(t)).Builds[0].Coordinator
+	}](t, cluster.RunAllstop("ps", "--json").RequireSuccess(t)).Builds[0].Coordinator
 	for _, member := range cluster.ListMembers() {
 		if member.Role == "controller" && member.Name != b.coordinator {
 			b.relays = append(b.relays, member.Name)
@@ -133,7 +133,7 @@ func TestTreeFanOutSurvivesARelayThatFailsBeforeAResume(t *testing.T) {
 				// The relay now forwards the stale directives in its socket buffer.
 				b.cluster.SendSignal(b.relays[0], syscall.SIGCONT)
 			} else {
-				b.cluster.Start()
+				b.cluster.StartMembers()
 			}
 			b.requireSuccess()
 		})
@@ -169,6 +169,6 @@ func TestTreeFanOutSurvivesTheCoordinator(t *testing.T) {
 	b := startTreeBuild(t, 3, 9)
 	build := b.RequireSnapshot().Build
 	b.cluster.KillMember(b.coordinator)
-	require.True(t, b.cluster.Inspect(build).Complete)
+	require.True(t, b.cluster.InspectBuild(build).Complete)
 	b.requireSuccess()
 }

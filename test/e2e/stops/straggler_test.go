@@ -113,8 +113,8 @@ func startStalledProgram(t *testing.T, stalled string) (cluster *harness.Cluster
 // waitForStop pauses and resumes the build until a stop matches.
 func waitForStop(t *testing.T, cluster *harness.Cluster, build string, matches func(dapclient.Snapshot) bool) {
 	harness.WaitUntil(t, "a stop shows the stalled command", func() bool {
-		cluster.Run("pause", build).RequireSuccess(t)
-		defer func() { cluster.Run("resume", build).RequireSuccess(t) }()
-		return matches(cluster.Inspect(build))
+		cluster.RunAllstop("pause", build).RequireSuccess(t)
+		defer func() { cluster.RunAllstop("resume", build).RequireSuccess(t) }()
+		return matches(cluster.InspectBuild(build))
 	})
 }

@@ -120,7 +120,7 @@ func TestEachRuleDetectsItsDefect(t *testing.T) {
 		RuleStaysStopped:       func(s *scenario) { s.extra = []record.Entry{notStopped} },
 		RuleThreadFrozen:       func(s *scenario) { s.inspections[1].States[2] = `{"round":1,"received":{"1":1}}` },
 		RuleCommandFrozen:      func(s *scenario) { s.outcome.Log[0].Text += fmt.Sprint(" ", getTime(5).UnixMicro()) },
-		RuleLogFrozen:          func(s *scenario) { s.inspections[1].Log[1] = record.LogSummary{}.Extend("round 0 0 0") },
+		RuleLogFrozen:          func(s *scenario) { s.inspections[1].Log[1] = record.LogSummary{}.AppendText("round 0 0 0") },
 		RuleNothingPublished:   func(s *scenario) { s.inspections[0].Published = map[int]bool{4: true} },
 		RuleOneStoppedEvent:    func(s *scenario) { s.extra = []record.Entry{stopped, stopped} },
 		RuleConsistentCut:      func(s *scenario) { s.inspections[0].States[2] = `{"received":{"1":3}}` },

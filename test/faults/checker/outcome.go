@@ -149,7 +149,7 @@ func (c *checker) checkLogPrefixes(b *build) {
 		if count := len(summaries[line.Thread]); count > 0 {
 			last = summaries[line.Thread][count-1]
 		}
-		summaries[line.Thread] = append(summaries[line.Thread], last.Extend(line.Text))
+		summaries[line.Thread] = append(summaries[line.Thread], last.AppendText(line.Text))
 	}
 	for _, entry := range b.inspections {
 		for id, summary := range entry.Inspection.Log {

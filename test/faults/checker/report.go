@@ -68,8 +68,8 @@ func NewReport() *Report {
 	return &Report{CheckCounts: map[Rule]int{}, Counts: map[string]int{}, Durations: map[string][]time.Duration{}}
 }
 
-// Merge adds other to r.
-func (r *Report) Merge(other *Report) {
+// MergeReport adds other to r.
+func (r *Report) MergeReport(other *Report) {
 	r.Violations = append(r.Violations, other.Violations...)
 	for rule, count := range other.CheckCounts {
 		r.CheckCounts[rule] += count

@@ -21,7 +21,7 @@ type mutant struct {
 var mutants = []mutant{
 	{
 		promise: "P1", name: "commands-not-frozen", path: "internal/node/gate.go",
-		original:    "thawed, confirmed := make(chan struct{}), b.commands.Freeze()",
+		original:    "thawed, confirmed := make(chan struct{}), b.commands.FreezeCommands()",
 		replacement: "thawed, confirmed := make(chan struct{}), make(chan struct{}); close(confirmed)",
 	},
 	{

@@ -104,8 +104,8 @@ type LogSummary struct {
 	Digest    string
 }
 
-// Extend returns the summary after one more line.
-func (s LogSummary) Extend(text string) LogSummary {
+// AppendText returns the summary after one more line.
+func (s LogSummary) AppendText(text string) LogSummary {
 	return LogSummary{LineCount: s.LineCount + 1, Digest: workload.ComputeDigest(s.Digest + text)[:8]}
 }
 
@@ -158,20 +158,20 @@ type Writer struct {
 	err  error
 }
 
-// Create starts the record at path.
-func Create(path string, header Header) (*Writer, error) {
+// CreateWriter starts the record at path.
+func CreateWriter(path string, header Header) (*Writer, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
 	header.Version = FormatVersion
 	writer := &Writer{file: file}
-	writer.Append(Entry{Header: &header})
+	writer.AppendEntry(Entry{Header: &header})
 	return writer, nil
 }
 
-// Append writes entry. End defaults to the present time, and Start to End. Close returns any error.
-func (w *Writer) Append(entry Entry) {
+// AppendEntry writes entry. End defaults to the present time, and Start to End. Close returns any error.
+func (w *Writer) AppendEntry(entry Entry) {
 	if entry.End.IsZero() {
 		entry.End = time.Now()
 	}
