@@ -106,7 +106,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	return serveRequests(ctx, config, credentials, server, dialer)
 }
 
-// serveRequests is Run on a server that is already bound.
+// serveRequests is RunDaemon on a server that is already bound.
 func serveRequests(ctx context.Context, config Config, credentials *identity.Credentials, server *transport.Server, dialer *transport.Dialer) error {
 	group, ctx := errgroup.WithContext(ctx)
 	c, err := newController(ctx, config, credentials, server, dialer)

@@ -47,7 +47,7 @@ type Session struct {
 	breakpoints     atomic.Pointer[installedBreakpoints]
 }
 
-// LaunchBuild submits a build whose main starts only at Start. The session's goroutines call handle
+// LaunchBuild submits a build whose main starts only at StartBuild. The session's goroutines call handle
 // with one event at a time, possibly before LaunchBuild returns; no method of Session calls it or waits for it.
 // ctx bounds the call, not the session. LaunchBuild blocks while the build is queued, and first passes announceWait a line that reports this.
 func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, handle func(Event), announceWait func(text string)) (*Session, error) {

@@ -150,7 +150,7 @@ func (c *Coordinator) GetDeadline() time.Time {
 	switch {
 	case c.phase == PhaseProbing:
 		return c.takeover.deadline
-	case c.phase == PhaseStopping && !c.stop.overdue:
+	case c.phase == PhaseStopping && !c.stop.overdue && len(c.shards) > 0:
 		return c.stop.deadline
 	case c.phase == PhaseStopped && c.config.MaxStopDuration > 0:
 		return c.GetStopTime().Add(c.config.MaxStopDuration)

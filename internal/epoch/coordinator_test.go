@@ -304,8 +304,11 @@ func TestReportFromBeforeLostContactOrOwnershipIsNotShown(t *testing.T) {
 func TestPauseOfNewBuildWaitsForMain(t *testing.T) {
 	f := newFixture(t, 0)
 	f.pauseBuild()
+	f.advanceTime(10 * epoch.StopTimeout)
+	require.Empty(t, f.events)
 	f.addNode()
 	f.applyTopology()
+	f.advanceTime(epoch.StopTimeout / 2)
 	f.confirmNodes(0)
 	f.requireStop(1, 1, "s")
 }

@@ -77,6 +77,10 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 	if c.phase == PhaseEnded {
 		return
 	}
+	if c.phase == PhaseStopping && len(c.shards) == 0 {
+		// A stop has no deadline until main is placed, since no revision can add a shard.
+		c.stop.deadline = now.Add(StopTimeout)
+	}
 	c.updateOwnership(shards)
 	for _, m := range c.updateMembers(nodes) {
 		c.sendDirective(m, now)

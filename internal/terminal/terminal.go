@@ -18,7 +18,7 @@ import (
 	"allstop/internal/safetext"
 )
 
-// Options configure Run.
+// Options configure RunDebugger.
 type Options struct {
 	Pool debugger.Caller
 	// Open launches or attaches to the build. For a launched build, `run` calls it again after the end.
