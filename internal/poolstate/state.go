@@ -169,7 +169,7 @@ func (s *State) ListAuditRecords(build uint64) []*pb.AuditRecord {
 	return records
 }
 
-// Snapshot encodes the whole state.
+// EncodeSnapshot encodes the whole state.
 func (s *State) EncodeSnapshot() ([]byte, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
