@@ -180,7 +180,8 @@ func (m *testMember) refusePeers(peers ...*testMember) {
 	m.transport.Dialer.CloseRevoked()
 }
 
-// backUpDisk returns a function that restores the present content. Both need the member to be stopped.
+// backUpDisk returns a function that restores the present content. Both need the member to be stopped,
+// except that a stalled disk suffices for the backup.
 func (m *testMember) backUpDisk() (restore func()) {
 	path := filepath.Join(m.directory, storageFileName)
 	content, err := os.ReadFile(path)
