@@ -113,6 +113,32 @@ The rows that `test/audit/README.md` lists as not checked were run by script aga
 | A debugger script with a byte order mark lost its first command; a prompt followed Ctrl-D | Fixed |
 | A function in a result is `<function #1>`; a controller's gauges lag by up to 1 s | Documented |
 | `docs/cli.md` had backticks for apostrophes and lacked two defaults; the artifact metrics were listed twice | Fixed |
-| `{1: 2, "1": 3}` in a result gives a JSON object with a duplicate key | None |
-| The filter `state=stoped` and `messages` of an unknown thread report nothing instead of an error; `inspect timing EXTRA` succeeds | None |
+| `{1: 2, "1": 3}` in a result gives a JSON object with a duplicate key | Fixed by `e059f5c` |
+| The filter `state=stoped` and `messages` of an unknown thread report nothing instead of an error; `inspect timing EXTRA` succeeds | Fixed by `e373616` |
 | One undefined name in a logpoint replaces the whole line by an error without a location | None |
+
+## Review of the changes after `1304b6e`
+
+A model that wrote none of these changes reviewed them. No test became weaker, and `test/faults` changed only by renames.
+
+| Change to a test | Verdict |
+|---|---|
+| `462e692`, `TestRestartFrame`; `00461ba`, `TestAutomaticResume` | Same limits and assertions. Each removes an assumption about speed that no document makes. |
+| `0377e42`, `TestSessionSurvivesCoordinatorFailover` | Justified: an unsaved stop is renumbered. The test now forces the save, but `TestStopSurvivesFailover` fails without the automatic one. |
+| `d729567`, the snapshot requests of the traffic test; `c8f4d85`, `TestPauseOfNewBuildWaitsForMain` | Stricter |
+| `03aab26`, `TestFailurePageIsThatOfTheRootCause` | Keeps its cases, and adds a collected failure whose thread id is a suffix of the root cause's. |
+| `cbf7a91`, `TestDamagedFileYieldsNoWrongEntry` | Writes the same file through the new functions. |
+
+The product's changes were read for a lost entry, two leaders, a stale read, a hang and a false `stopped`. None was found, apart from the wait in `c8f4d85`.
+
+| Change | Verdict |
+|---|---|
+| `cbf7a91`, Raft writes in the background | The library uses `MsgStorageAppendResp` only to release entries and snapshots for applying; commits count acknowledgements, which wait. A leader can be elected before its own term is synced, but the fence voids that term after a crash. `TestCrashesWithStalledDisksLoseNoAcknowledgedCommand` passed 20 runs of 3 seeds under `-race`. With the responses sent at once, 9 of 9 seeds lost a command, each when all members crashed. A follower with a stalled disk stopped at command 128. |
+| `5b9239d`, freeze of each command | The unconfirmed set only shrinks during a stop, and a command without a thread withholds the report. |
+| `56c27d4`, longer drain | No report precedes the closed gate. The longest window and drain together reach the report's 170 ms, so such a stop can be incomplete. It added no test. |
+| `c8f4d85`, no stop before `main` | `pause` and `resume` of a build that cannot be placed wait as long as the build does. |
+| `17af00b`, sleep from the last reading | A yield forgets the reading: `sleep_ms(3000)` after a sort of 740 ms ended 3,617 to 3,901 ms after it. Its test guards against early wakes, not against the late one that it fixes. |
+| `70b658f`, first stop | The response still precedes `stopped`. |
+| `c58b986`, record before the automatic resume | The save waits through elections and fails only at shutdown, so no stop stays for ever. |
+| `5124588`, requests across revisions | A repetition is confined to its stop. |
+| `f578602`, memory of listings | Every path releases its reservation, and a page has at least one message. |
