@@ -26,6 +26,12 @@ func (h debugHost) ListThreads(shard uint32) []*pb.ThreadInfo {
 	return h.c.threads.listShard(shard)
 }
 
+func (h debugHost) HasThreadList(shard uint32) bool {
+	h.c.mu.Lock()
+	defer h.c.mu.Unlock()
+	return h.c.threads.getShard(shard).hasWholeState
+}
+
 func (h debugHost) FindThread(id uint32) (shard uint32, found bool) {
 	h.c.mu.Lock()
 	defer h.c.mu.Unlock()

@@ -33,6 +33,8 @@ type shardEntry struct {
 	threads             map[uint32]*pb.ThreadInfo
 	passive             *pb.PassiveState
 	droppedMessageCount uint64
+	// hasWholeState is set once the shard has sent that in this term.
+	hasWholeState bool
 }
 
 func newThreadTable() threadTable {
@@ -59,7 +61,7 @@ func (t *threadTable) updateShard(record *pb.Shard) {
 
 func (t *threadTable) applyEvents(events *pb.ShardEvents) {
 	entry := t.getShard(events.Shard)
-	entry.droppedMessageCount = events.DroppedMessageCount
+	entry.droppedMessageCount, entry.hasWholeState = events.DroppedMessageCount, entry.hasWholeState || events.Full
 	for _, info := range events.Spawned {
 		t.placeThread(info, info.Shard)
 	}

@@ -185,6 +185,8 @@ func (h *harness) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.
 	return h.record.CloneVT(), nil
 }
 
+func (h *harness) HasThreadList(uint32) bool { return true }
+
 func (h *harness) ListThreads(shard uint32) []*pb.ThreadInfo {
 	return []*pb.ThreadInfo{{Id: shard + 1, Shard: shard}}
 }

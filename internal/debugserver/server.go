@@ -32,6 +32,8 @@ type Host interface {
 	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)
 	// ListThreads returns the threads last known to be alive in the shard.
 	ListThreads(shard uint32) []*pb.ThreadInfo
+	// HasThreadList reports whether the shard has sent its whole state in this term.
+	HasThreadList(shard uint32) bool
 	FindThread(id uint32) (shard uint32, found bool)
 	// PublishLogs makes lines visible to clients that watch the build.
 	PublishLogs(lines []*pb.LogLine)
@@ -122,7 +124,8 @@ func New(config Config) *Server {
 	s.output = newOutputGate(state, record.Term)
 	s.machine = epoch.NewCoordinator(epoch.Config{
 		Build: record.Id, Term: record.Term, EpochLimit: record.EpochLimit, State: state.Epoch,
-		Breakpoints: s.mergeBreakpointsLocked(), MaxStopDuration: config.MaxStopDuration, ListThreads: config.Host.ListThreads,
+		Breakpoints: s.mergeBreakpointsLocked(), MaxStopDuration: config.MaxStopDuration,
+		ListThreads: config.Host.ListThreads, HasThreadList: config.Host.HasThreadList,
 	}, time.Now())
 	s.phase = s.machine.GetPhase()
 	s.timer = time.AfterFunc(time.Hour, s.handleTimeout)

@@ -26,6 +26,9 @@ const (
 	// TakeoverTimeout bounds a successor's wait for answers to its probe, and then for reports,
 	// which follow each node's whole state.
 	TakeoverTimeout = time.Second
+	// ListingTimeout bounds a stop that waits for a live node whose threads a successor could not even name.
+	ListingTimeout      = 3 * time.Second
+	listingPollInterval = 50 * time.Millisecond
 	// ReservationSize is the number of epochs that one Raft write reserves.
 	ReservationSize = 1000
 )
@@ -62,6 +65,8 @@ type Config struct {
 	MaxStopDuration time.Duration
 	// ListThreads returns the threads last known to be alive in a shard.
 	ListThreads func(shard uint32) []*pb.ThreadInfo
+	// HasThreadList reports whether a shard has sent its whole state in this term.
+	HasThreadList func(shard uint32) bool
 }
 
 // NodeDirective is a directive to send.
@@ -167,6 +172,10 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 	case PhaseProbing:
 		c.finishProbing(now)
 	case PhaseStopping:
+		if now.Sub(c.stop.openTime) < ListingTimeout && c.isThreadListAwaited() {
+			c.stop.deadline = now.Add(listingPollInterval)
+			return
+		}
 		c.stop.overdue = true
 		c.publishIfReady(now)
 	default:

@@ -32,8 +32,9 @@ func newFixture(t testing.TB, nodeCount int) *fixture {
 	f := &fixture{t: t, now: time.Unix(1000, 0), directives: map[string]*pb.Directive{}}
 	f.config = epoch.Config{
 		Term: 1, State: &pb.EpochState{Started: true}, MaxStopDuration: time.Hour,
-		Breakpoints: &pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: 1}}},
-		ListThreads: func(shard uint32) []*pb.ThreadInfo { return []*pb.ThreadInfo{{Id: shard + 1}} },
+		Breakpoints:   &pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: 1}}},
+		HasThreadList: func(uint32) bool { return true },
+		ListThreads:   func(shard uint32) []*pb.ThreadInfo { return []*pb.ThreadInfo{{Id: shard + 1}} },
 	}
 	for range nodeCount {
 		f.addNode()
@@ -466,8 +467,36 @@ func TestSuccessorNeverResumesNodeThatItHasNotProbed(t *testing.T) {
 func TestSuccessorDoesNotClaimCompleteStopBesideUnknownShard(t *testing.T) {
 	f := newFixture(t, 2)
 	f.config.ListThreads = func(uint32) []*pb.ThreadInfo { return nil }
+	f.config.HasThreadList = func(uint32) bool { return false }
 	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 	f.failOver(f.ExportState()(), newStoppedStatus())
 	f.confirmNodes(0)
 	require.False(t, f.requireStop(epoch.ReservationSize+1, 1, "s").Complete)
+}
+
+// Both nodes answer the probe, but the state and the report of the second are late.
+func TestSuccessorWaitsForThreadsOfLiveNode(t *testing.T) {
+	for _, stateArrives := range []bool{true, false} {
+		f := newFixture(t, 2)
+		hasState, listThreads := false, f.config.ListThreads
+		f.config.HasThreadList = func(shard uint32) bool { return shard == 0 || hasState }
+		f.config.ListThreads = func(shard uint32) []*pb.ThreadInfo {
+			if !f.config.HasThreadList(shard) {
+				return nil
+			}
+			return listThreads(shard)
+		}
+		f.failOver(f.ExportState()(), newStoppedStatus(), newStoppedStatus())
+		f.confirmNodes(0)
+		f.advanceTime(2 * epoch.TakeoverTimeout)
+		require.Empty(t, f.events)
+
+		hasState = stateArrives
+		delay, states := epoch.StopTimeout, "s?"
+		if !stateArrives {
+			delay, states = epoch.ListingTimeout, "s"
+		}
+		f.advanceTime(delay)
+		require.False(t, f.requireStop(epoch.ReservationSize+1, 1, states).Complete)
+	}
 }

@@ -68,8 +68,8 @@ type shardOwnership struct {
 type shardEntry struct {
 	shardOwnership
 	generation uint32
-	// unlisted is set while the thread table may lack the shard's threads, because a successor has not received their events.
-	unlisted bool
+	// inherited is set if the shard may have had threads in an earlier term.
+	inherited bool
 }
 
 // SetTopology makes the owners of shards the members, with the health and incarnation in nodes.
@@ -145,7 +145,7 @@ func (c *Coordinator) updateOwnership(shards []*pb.Shard) {
 			if shard.Active != nil && getNodeRun(shard.Active.Owner) == ownership.owner {
 				ownership.firstGeneration = shard.Active.Generation
 			}
-			c.shards = append(c.shards, shardEntry{shardOwnership: ownership, unlisted: inherited && shard.Active != nil})
+			c.shards = append(c.shards, shardEntry{shardOwnership: ownership, inherited: inherited && shard.Active != nil})
 		case c.shards[index].owner != ownership.owner:
 			c.shards[index].shardOwnership = ownership
 		}

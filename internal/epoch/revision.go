@@ -21,6 +21,8 @@ type view struct {
 	// nodes is parallel to Snapshot.Nodes, and ownerships to Shards.
 	nodes      []viewNode
 	ownerships []shardOwnership
+	// unlistedShards holds the shards whose KnownThreads may be incomplete.
+	unlistedShards []int
 	// hitCursors covers every hit in the nodes' reports, stale ones included.
 	hitCursors []*pb.HitCursor
 }
@@ -152,6 +154,10 @@ func (c *Coordinator) buildView() *view {
 		}
 		shards[id] = c.describeShard(uint32(id), index, v.nodes[index])
 		if shards[id].Report == nil {
+			// The test precedes the listing, because the state can arrive between the two.
+			if c.isUnlisted(id) {
+				v.unlistedShards = append(v.unlistedShards, id)
+			}
 			shards[id].KnownThreads = c.config.ListThreads(uint32(id))
 		}
 	}
@@ -162,7 +168,7 @@ func (c *Coordinator) buildView() *view {
 // reviseView merges the published view again, with nodes in place of its own. Shards that have moved are lost.
 func (c *Coordinator) reviseView(nodes []viewNode) *view {
 	previous := c.stop.view
-	v := &view{ownerships: previous.ownerships, nodes: nodes}
+	v := &view{ownerships: previous.ownerships, unlistedShards: previous.unlistedShards, nodes: nodes}
 	shards := slices.Clone(previous.Shards)
 	for id, old := range previous.Shards {
 		switch node := nodes[old.Node]; {
@@ -218,10 +224,8 @@ func (c *Coordinator) mergeView(v *view, shards []snapshot.Shard, publishedHits 
 	}
 	v.Revision = snapshot.NewRevision(shards, hits)
 	v.Snapshot.Build, v.Snapshot.Nodes, v.Snapshot.RunDigest = c.config.Build, nodes, v.computeRunDigest()
-	for id, shard := range shards {
-		if shard.Report != nil {
-			c.shards[id].unlisted = false
-		} else if c.shards[id].unlisted && shard.State != stateStopped {
+	for _, id := range v.unlistedShards {
+		if shards[id].Report == nil && shards[id].State != stateStopped {
 			v.Snapshot.Complete = false
 		}
 	}

@@ -44,11 +44,6 @@ func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now t
 		return
 	}
 	m.unprobed = false
-	for index, shard := range c.shards {
-		if shard.owner == m.nodeRun && status.RunCount > 0 {
-			c.shards[index].unlisted = false
-		}
-	}
 	switch {
 	case c.phase == PhaseProbing:
 		c.takeover.addStatus(status, now)
@@ -58,6 +53,22 @@ func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now t
 	default:
 		c.sendDirective(m, now)
 	}
+}
+
+// isUnlisted reports whether the thread table may lack threads of the shard. A node's answer to the probe
+// proves nothing, since it can overtake the shard's state.
+func (c *Coordinator) isUnlisted(shard int) bool {
+	return c.shards[shard].inherited && !c.config.HasThreadList(uint32(shard))
+}
+
+// isThreadListAwaited reports whether a live node has sent neither a report nor the state of one of its shards.
+func (c *Coordinator) isThreadListAwaited() bool {
+	for shard := range c.shards {
+		if m := c.findOwner(uint32(shard)); m != nil && m.awaited && m.report == nil && c.isUnlisted(shard) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsTakingOver reports whether the coordinator has yet to establish the state that its predecessor left.
