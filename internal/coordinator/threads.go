@@ -68,6 +68,9 @@ func (t *threadTable) applyEvents(events *pb.ShardEvents) {
 	for _, info := range events.Started {
 		t.placeThread(info, events.Shard)
 	}
+	for _, moved := range events.Moved {
+		t.placeThread(moved.Info, moved.ToShard)
+	}
 	for _, id := range events.Ended {
 		t.ended[id] = true
 		t.removeThread(id)

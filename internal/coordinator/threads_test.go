@@ -119,3 +119,11 @@ func TestThreadTableIgnoresOrderAndRepetition(t *testing.T) {
 		require.NotNil(t, table.mainResult)
 	}
 }
+
+func TestMovedThreadIsListedBeforeItsNewShardReportsIt(t *testing.T) {
+	table, info := newThreadTable(), &pb.ThreadInfo{Id: 2, Shard: 1}
+	table.applyEvents(&pb.ShardEvents{Shard: 1, Started: []*pb.ThreadInfo{info}, Moved: []*pb.MovedThread{{Info: info, ToShard: 2}}})
+	table.applyEvents(&pb.ShardEvents{Shard: 0, Spawned: []*pb.ThreadInfo{info}})
+	require.Empty(t, table.listShard(1))
+	require.Equal(t, []*pb.ThreadInfo{info}, table.listShard(2))
+}

@@ -119,6 +119,9 @@ func (s *Stop) DescribeUnstoppedThreads() string {
 		nodeList := joinSample(slices.Compact(nodeNames), sampleSize, safetext.EscapeLine)
 		parts = append(parts, fmt.Sprintf("%s %s (%s)", FormatCount(group.threadCount, "thread"), FormatState(group.state), nodeList))
 	}
+	if len(parts) == 0 && !s.snapshot.Complete {
+		return "some nodes have not listed their threads since a coordinator failover"
+	}
 	return strings.Join(parts, ", ")
 }
 

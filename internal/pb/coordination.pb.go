@@ -1065,6 +1065,8 @@ type ShardEvents struct {
 	Woken bool `protobuf:"varint,13,opt,name=woken,proto3" json:"woken,omitempty"`
 	// Why the owner of this generation could not read the active log.
 	RecoveryError string `protobuf:"bytes,14,opt,name=recovery_error,json=recoveryError,proto3" json:"recovery_error,omitempty"`
+	// Threads that this shard handed to another. A stop must list them even if that shard is silent.
+	Moved         []*MovedThread `protobuf:"bytes,15,rep,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,6 +1199,66 @@ func (x *ShardEvents) GetRecoveryError() string {
 	return ""
 }
 
+func (x *ShardEvents) GetMoved() []*MovedThread {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
+// MovedThread is a thread that has left the shard of its address.
+type MovedThread struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Info          *ThreadInfo            `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedThread) Reset() {
+	*x = MovedThread{}
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedThread) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedThread) ProtoMessage() {}
+
+func (x *MovedThread) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedThread.ProtoReflect.Descriptor instead.
+func (*MovedThread) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MovedThread) GetInfo() *ThreadInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *MovedThread) GetToShard() uint32 {
+	if x != nil {
+		return x.ToShard
+	}
+	return 0
+}
+
 // PassiveState describes a moment at which only an envelope could wake a thread of the shard.
 type PassiveState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1211,7 +1273,7 @@ type PassiveState struct {
 
 func (x *PassiveState) Reset() {
 	*x = PassiveState{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1285,7 @@ func (x *PassiveState) String() string {
 func (*PassiveState) ProtoMessage() {}
 
 func (x *PassiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1298,7 @@ func (x *PassiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassiveState.ProtoReflect.Descriptor instead.
 func (*PassiveState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PassiveState) GetThreadCount() uint32 {
@@ -1273,7 +1335,7 @@ type ThreadResult struct {
 
 func (x *ThreadResult) Reset() {
 	*x = ThreadResult{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1347,7 @@ func (x *ThreadResult) String() string {
 func (*ThreadResult) ProtoMessage() {}
 
 func (x *ThreadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1360,7 @@ func (x *ThreadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadResult.ProtoReflect.Descriptor instead.
 func (*ThreadResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ThreadResult) GetThread() uint32 {
@@ -1415,7 +1477,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
-	"fatalError\"\x89\x04\n" +
+	"fatalError\"\xb8\x04\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -1433,7 +1495,11 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\apassive\x18\v \x01(\v2\x18.allstop.v1.PassiveStateR\apassive\x122\n" +
 	"\x15dropped_message_count\x18\f \x01(\x04R\x13droppedMessageCount\x12\x14\n" +
 	"\x05woken\x18\r \x01(\bR\x05woken\x12%\n" +
-	"\x0erecovery_error\x18\x0e \x01(\tR\rrecoveryError\"a\n" +
+	"\x0erecovery_error\x18\x0e \x01(\tR\rrecoveryError\x12-\n" +
+	"\x05moved\x18\x0f \x03(\v2\x17.allstop.v1.MovedThreadR\x05moved\"T\n" +
+	"\vMovedThread\x12*\n" +
+	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x19\n" +
+	"\bto_shard\x18\x02 \x01(\rR\atoShard\"a\n" +
 	"\fPassiveState\x12!\n" +
 	"\fthread_count\x18\x01 \x01(\rR\vthreadCount\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\x04R\x04sent\x12\x1a\n" +
@@ -1456,7 +1522,7 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_coordination_proto_rawDescData
 }
 
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*NodeFrame)(nil),          // 0: allstop.v1.NodeFrame
 	(*ControllerFrame)(nil),    // 1: allstop.v1.ControllerFrame
@@ -1469,64 +1535,67 @@ var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*LogAcknowledgement)(nil), // 8: allstop.v1.LogAcknowledgement
 	(*BuildEvents)(nil),        // 9: allstop.v1.BuildEvents
 	(*ShardEvents)(nil),        // 10: allstop.v1.ShardEvents
-	(*PassiveState)(nil),       // 11: allstop.v1.PassiveState
-	(*ThreadResult)(nil),       // 12: allstop.v1.ThreadResult
-	nil,                        // 13: allstop.v1.LeaseRequest.SelectorEntry
-	nil,                        // 14: allstop.v1.SlotStatus.MovableCountsEntry
-	(*GateStatus)(nil),         // 15: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 16: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 17: allstop.v1.StepBlocked
-	(*Report)(nil),             // 18: allstop.v1.Report
-	(*NodeResponse)(nil),       // 19: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 20: allstop.v1.HitCountRequest
-	(*LogpointOutput)(nil),     // 21: allstop.v1.LogpointOutput
-	(*SpanBatch)(nil),          // 22: allstop.v1.SpanBatch
-	(*Directive)(nil),          // 23: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 24: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 25: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 26: allstop.v1.Program
-	(*Shard)(nil),              // 27: allstop.v1.Shard
-	(*ThreadInfo)(nil),         // 28: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 29: allstop.v1.LogLine
-	(*Value)(nil),              // 30: allstop.v1.Value
+	(*MovedThread)(nil),        // 11: allstop.v1.MovedThread
+	(*PassiveState)(nil),       // 12: allstop.v1.PassiveState
+	(*ThreadResult)(nil),       // 13: allstop.v1.ThreadResult
+	nil,                        // 14: allstop.v1.LeaseRequest.SelectorEntry
+	nil,                        // 15: allstop.v1.SlotStatus.MovableCountsEntry
+	(*GateStatus)(nil),         // 16: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 17: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 18: allstop.v1.StepBlocked
+	(*Report)(nil),             // 19: allstop.v1.Report
+	(*NodeResponse)(nil),       // 20: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 21: allstop.v1.HitCountRequest
+	(*LogpointOutput)(nil),     // 22: allstop.v1.LogpointOutput
+	(*SpanBatch)(nil),          // 23: allstop.v1.SpanBatch
+	(*Directive)(nil),          // 24: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 25: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 26: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 27: allstop.v1.Program
+	(*Shard)(nil),              // 28: allstop.v1.Shard
+	(*ThreadInfo)(nil),         // 29: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 30: allstop.v1.LogLine
+	(*Value)(nil),              // 31: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	15, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	16, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	17, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	18, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	16, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	17, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	18, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	19, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
 	9,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
 	4,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	19, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	20, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	21, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	20, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	21, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	22, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
 	6,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	22, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
-	23, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	23, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
+	24, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
 	2,  // 12: allstop.v1.ControllerFrame.relayed_directive:type_name -> allstop.v1.RelayedDirective
 	3,  // 13: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
 	5,  // 14: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	24, // 15: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	25, // 16: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	25, // 15: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	26, // 16: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
 	8,  // 17: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
 	7,  // 18: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	23, // 19: allstop.v1.RelayedDirective.directive:type_name -> allstop.v1.Directive
-	26, // 20: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	27, // 21: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	13, // 22: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	14, // 23: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	24, // 19: allstop.v1.RelayedDirective.directive:type_name -> allstop.v1.Directive
+	27, // 20: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	28, // 21: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	14, // 22: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	15, // 23: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
 	10, // 24: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	28, // 25: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	28, // 26: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	12, // 27: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	29, // 28: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	11, // 29: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	30, // 30: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	29, // 25: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	29, // 26: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	13, // 27: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	30, // 28: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	12, // 29: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	11, // 30: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	29, // 31: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	31, // 32: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -1571,7 +1640,7 @@ func file_allstop_v1_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,10 +34,14 @@ func (s *Shard) ResendState() {
 			events.Results = append(events.Results, result)
 		}
 	}
-	for _, link := range s.state.links {
+	for toShard, link := range s.state.links {
 		for _, envelope := range link.Outbox {
-			if spawn := envelope.GetSpawn(); spawn != nil {
+			switch spawn := envelope.GetSpawn(); {
+			case spawn == nil:
+			case spawn.Info.Shard == uint32(toShard):
 				events.Spawned = append(events.Spawned, spawn.Info)
+			default:
+				events.Moved = append(events.Moved, &pb.MovedThread{Info: spawn.Info, ToShard: uint32(toShard)})
 			}
 		}
 	}
@@ -85,6 +89,7 @@ func (s *Shard) releaseEvents() {
 		}
 		merged.Spawned = append(merged.Spawned, events.Spawned...)
 		merged.Started = append(merged.Started, events.Started...)
+		merged.Moved = append(merged.Moved, events.Moved...)
 		merged.Ended = append(merged.Ended, events.Ended...)
 		merged.Results = append(merged.Results, events.Results...)
 		merged.Collected = append(merged.Collected, events.Collected...)

@@ -109,3 +109,17 @@ func TestReorderedBatchesNeedNoRetransmission(t *testing.T) {
 	require.Empty(t, shard.peers[1].overtaking)
 	require.Zero(t, shard.peers[1].overtakingSize)
 }
+
+func TestSourceAnnouncesMove(t *testing.T) {
+	owner := newSimulation(1, map[string]int{}).owners[0]
+	info := &pb.ThreadInfo{Id: 2}
+	owner.shard.appendRecord(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: info}}})
+	for _, announce := range []func(){func() { owner.shard.MoveThread(info.Id, 1) }, owner.shard.ResendState} {
+		owner.events = nil
+		announce()
+		owner.commitRecords(len(owner.log.records))
+		require.Len(t, owner.events, 1)
+		require.Len(t, owner.events[0].Moved, 1)
+		require.True(t, owner.events[0].Moved[0].EqualVT(&pb.MovedThread{Info: info, ToShard: 1}))
+	}
+}

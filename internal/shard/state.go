@@ -141,6 +141,7 @@ func (s *state) moveThread(thread *pb.ThreadImage, toShard uint32) {
 	}
 	s.watched[id] = true
 	s.enqueueEnvelope(toShard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: thread}})
+	s.getEvents().Moved = []*pb.MovedThread{{Info: thread.Info, ToShard: toShard}}
 }
 
 func (s *state) addResult(result *pb.ThreadResult) {
