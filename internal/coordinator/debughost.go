@@ -23,7 +23,13 @@ func (h debugHost) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb
 func (h debugHost) ListThreads(shard uint32) []*pb.ThreadInfo {
 	h.c.mu.Lock()
 	defer h.c.mu.Unlock()
-	return h.c.threads.listShard(shard)
+	return h.c.threads.appendSentThreads(h.c.threads.listShard(shard), shard)
+}
+
+func (h debugHost) GetEmptyState(shard uint32) *pb.PassiveState {
+	h.c.mu.Lock()
+	defer h.c.mu.Unlock()
+	return h.c.threads.getShard(shard).emptyState
 }
 
 func (h debugHost) HasThreadList(shard uint32) bool {

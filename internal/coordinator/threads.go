@@ -13,8 +13,10 @@ import (
 type threadTable struct {
 	// locations maps each live thread to its shard.
 	locations map[uint32]uint32
-	shards    []*shardEntry
-	ended     map[uint32]bool
+	// senders maps each thread whose start in its location is yet to be reported to the shard that sent it there.
+	senders map[uint32]uint32
+	shards  []*shardEntry
+	ended   map[uint32]bool
 	// failures lists the failed threads in order of arrival.
 	failures   []*pb.ThreadResult
 	failed     map[uint32]bool
@@ -33,12 +35,17 @@ type shardEntry struct {
 	threads             map[uint32]*pb.ThreadInfo
 	passive             *pb.PassiveState
 	droppedMessageCount uint64
+	// emptyState is the last passive state without threads. Unlike passive, it outlives a generation.
+	emptyState *pb.PassiveState
 	// hasWholeState is set once the shard has sent that in this term.
 	hasWholeState bool
 }
 
 func newThreadTable() threadTable {
-	return threadTable{locations: map[uint32]uint32{}, ended: map[uint32]bool{}, failed: map[uint32]bool{}, collected: map[uint32]bool{}}
+	return threadTable{
+		locations: map[uint32]uint32{}, senders: map[uint32]uint32{},
+		ended: map[uint32]bool{}, failed: map[uint32]bool{}, collected: map[uint32]bool{},
+	}
 }
 
 func (t *threadTable) getShard(id uint32) *shardEntry {
@@ -63,13 +70,16 @@ func (t *threadTable) applyEvents(events *pb.ShardEvents) {
 	entry := t.getShard(events.Shard)
 	entry.droppedMessageCount, entry.hasWholeState = events.DroppedMessageCount, entry.hasWholeState || events.Full
 	for _, info := range events.Spawned {
-		t.placeThread(info, info.Shard)
+		t.placeSentThread(info, events.Shard, info.Shard)
 	}
 	for _, info := range events.Started {
 		t.placeThread(info, events.Shard)
+		if t.locations[info.Id] == events.Shard {
+			delete(t.senders, info.Id)
+		}
 	}
 	for _, moved := range events.Moved {
-		t.placeThread(moved.Info, moved.ToShard)
+		t.placeSentThread(moved.Info, events.Shard, moved.ToShard)
 	}
 	for _, id := range events.Ended {
 		t.ended[id] = true
@@ -89,6 +99,20 @@ func (t *threadTable) applyEvents(events *pb.ShardEvents) {
 	if events.Passive != nil || events.Full || events.Woken {
 		t.setPassive(events.Shard, events.Passive)
 	}
+	if events.Passive != nil && events.Passive.ThreadCount == 0 {
+		entry.emptyState = events.Passive
+	}
+}
+
+// placeSentThread records that a thread is in transit, unless the table knows it in toShard or beyond.
+func (t *threadTable) placeSentThread(info *pb.ThreadInfo, fromShard, toShard uint32) {
+	if location, known := t.locations[info.Id]; t.ended[info.Id] || known && (location == toShard || toShard == info.Shard) {
+		return
+	}
+	t.placeThread(info, toShard)
+	if fromShard != toShard {
+		t.senders[info.Id] = fromShard
+	}
 }
 
 // placeThread records where a thread is. A thread moves at most once, away from the shard of its address.
@@ -105,6 +129,7 @@ func (t *threadTable) removeThread(id uint32) {
 	if shardID, known := t.locations[id]; known {
 		delete(t.shards[shardID].threads, id)
 		delete(t.locations, id)
+		delete(t.senders, id)
 	}
 }
 
@@ -113,6 +138,16 @@ func (t *threadTable) listShard(id uint32) []*pb.ThreadInfo {
 		return nil
 	}
 	return slices.Collect(maps.Values(t.shards[id].threads))
+}
+
+// appendSentThreads appends the threads that may still be in an outbox of the shard.
+func (t *threadTable) appendSentThreads(infos []*pb.ThreadInfo, shardID uint32) []*pb.ThreadInfo {
+	for id, sender := range t.senders {
+		if sender == shardID {
+			infos = append(infos, t.shards[t.locations[id]].threads[id])
+		}
+	}
+	return infos
 }
 
 // setPassive replaces the passive state of a shard; nil if it has none.

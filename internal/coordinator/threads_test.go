@@ -127,3 +127,34 @@ func TestMovedThreadIsListedBeforeItsNewShardReportsIt(t *testing.T) {
 	require.Empty(t, table.listShard(1))
 	require.Equal(t, []*pb.ThreadInfo{info}, table.listShard(2))
 }
+
+// A stop reads the table only for shards without a report, and a stopped receiver accepts no thread.
+func TestThreadInTransitIsListedWithItsSender(t *testing.T) {
+	spawned, moved := &pb.ThreadInfo{Id: 2, Shard: 2}, &pb.ThreadInfo{Id: 2, Shard: 1}
+	for info, departure := range map[*pb.ThreadInfo]*pb.ShardEvents{
+		spawned: {Shard: 1, Spawned: []*pb.ThreadInfo{spawned}},
+		moved:   {Shard: 1, Started: []*pb.ThreadInfo{moved}, Moved: []*pb.MovedThread{{Info: moved, ToShard: 2}}},
+	} {
+		for _, arrival := range []*pb.ShardEvents{{Shard: 2, Started: []*pb.ThreadInfo{info}}, {Shard: 2, Ended: []uint32{info.Id}}} {
+			host := debugHost{&Coordinator{threads: newThreadTable()}}
+			for range 2 {
+				host.c.threads.applyEvents(departure)
+				require.Equal(t, []*pb.ThreadInfo{info}, host.ListThreads(1))
+				require.Equal(t, []*pb.ThreadInfo{info}, host.ListThreads(2))
+			}
+			host.c.threads.applyEvents(arrival)
+			require.Empty(t, host.ListThreads(1))
+			host.c.threads.applyEvents(departure)
+			require.Empty(t, host.ListThreads(1), "a repeated or late event does not restore the transit")
+		}
+	}
+}
+
+func TestEmptyStateOutlivesLaterStatesAndGenerations(t *testing.T) {
+	host, emptyState := debugHost{&Coordinator{threads: newThreadTable()}}, &pb.PassiveState{Accepted: 1}
+	require.Nil(t, host.GetEmptyState(1))
+	host.c.threads.applyEvents(&pb.ShardEvents{Shard: 1, Passive: emptyState})
+	host.c.threads.applyEvents(&pb.ShardEvents{Shard: 1, Passive: &pb.PassiveState{ThreadCount: 1, Accepted: 2}})
+	host.c.threads.updateShard(&pb.Shard{Id: 1, Active: &pb.LogConfiguration{Generation: 2}})
+	require.Same(t, emptyState, host.GetEmptyState(1))
+}

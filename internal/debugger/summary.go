@@ -120,7 +120,7 @@ func (s *Stop) DescribeUnstoppedThreads() string {
 		parts = append(parts, fmt.Sprintf("%s %s (%s)", FormatCount(group.threadCount, "thread"), FormatState(group.state), nodeList))
 	}
 	if len(parts) == 0 && !s.snapshot.Complete {
-		return "some nodes have not listed their threads since a coordinator failover"
+		return "a node that has not stopped may have threads that are not listed"
 	}
 	return strings.Join(parts, ", ")
 }

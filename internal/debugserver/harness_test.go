@@ -185,6 +185,8 @@ func (h *harness) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.
 	return h.record.CloneVT(), nil
 }
 
+func (h *harness) GetEmptyState(uint32) *pb.PassiveState { return nil }
+
 func (h *harness) HasThreadList(uint32) bool { return true }
 
 func (h *harness) ListThreads(shard uint32) []*pb.ThreadInfo {

@@ -30,10 +30,12 @@ type Host interface {
 	SendDirectives(directives []epoch.NodeDirective)
 	// UpdateBuild sets the build and term, and retries until the update is applied or refused.
 	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)
-	// ListThreads returns the threads last known to be alive in the shard.
+	// ListThreads returns the threads last known to be alive in the shard, or in transit from it.
 	ListThreads(shard uint32) []*pb.ThreadInfo
 	// HasThreadList reports whether the shard has sent its whole state in this term.
 	HasThreadList(shard uint32) bool
+	// GetEmptyState returns the last passive state without threads that the shard has sent in this term, or nil.
+	GetEmptyState(shard uint32) *pb.PassiveState
 	FindThread(id uint32) (shard uint32, found bool)
 	// PublishLogs makes lines visible to clients that watch the build.
 	PublishLogs(lines []*pb.LogLine)
@@ -125,7 +127,7 @@ func New(config Config) *Server {
 	s.machine = epoch.NewCoordinator(epoch.Config{
 		Build: record.Id, Term: record.Term, EpochLimit: record.EpochLimit, State: state.Epoch,
 		Breakpoints: s.mergeBreakpointsLocked(), MaxStopDuration: config.MaxStopDuration,
-		ListThreads: config.Host.ListThreads, HasThreadList: config.Host.HasThreadList,
+		ListThreads: config.Host.ListThreads, HasThreadList: config.Host.HasThreadList, GetEmptyState: config.Host.GetEmptyState,
 	}, time.Now())
 	s.phase = s.machine.GetPhase()
 	s.timer = time.AfterFunc(time.Hour, s.handleTimeout)

@@ -63,10 +63,12 @@ type Config struct {
 	Breakpoints *pb.BreakpointSet
 	// MaxStopDuration is the time after which a stop ends by itself; 0 for no limit.
 	MaxStopDuration time.Duration
-	// ListThreads returns the threads last known to be alive in a shard.
+	// ListThreads returns the threads last known to be alive in a shard, or in transit from it.
 	ListThreads func(shard uint32) []*pb.ThreadInfo
 	// HasThreadList reports whether a shard has sent its whole state in this term.
 	HasThreadList func(shard uint32) bool
+	// GetEmptyState returns the last passive state without threads that a shard has sent in this term, or nil.
+	GetEmptyState func(shard uint32) *pb.PassiveState
 }
 
 // NodeDirective is a directive to send.

@@ -34,6 +34,7 @@ func newFixture(t testing.TB, nodeCount int) *fixture {
 		Term: 1, State: &pb.EpochState{Started: true}, MaxStopDuration: time.Hour,
 		Breakpoints:   &pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: 1}}},
 		HasThreadList: func(uint32) bool { return true },
+		GetEmptyState: func(uint32) *pb.PassiveState { return nil },
 		ListThreads:   func(shard uint32) []*pb.ThreadInfo { return []*pb.ThreadInfo{{Id: shard + 1}} },
 	}
 	for range nodeCount {

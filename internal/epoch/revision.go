@@ -62,7 +62,7 @@ func (c *Coordinator) RefreshStop() {
 	previous := c.stop.view
 	nodes := slices.Clone(previous.nodes)
 	for index, node := range previous.nodes {
-		if m := c.membersByName[node.name]; m != nil && node.isImprovedBy(m) {
+		if m := c.membersByName[node.name]; m != nil && previous.isImprovedBy(&node, m) {
 			nodes[index].state, nodes[index].report = stateStopped, m.report
 		}
 	}
@@ -88,9 +88,18 @@ func rejectViolators(v, previous *view, nodes []viewNode) (rejected bool) {
 	return rejected
 }
 
-func (n *viewNode) isImprovedBy(m *member) bool {
-	return m.nodeRun == n.nodeRun && m.report != nil &&
-		(n.state != stateStopped || m.report.UnconfirmedCount < n.report.UnconfirmedCount)
+// isImprovedBy reports whether a refresh should show the member's report for node.
+func (v *view) isImprovedBy(node *viewNode, m *member) bool {
+	return m.nodeRun == node.nodeRun && m.report != nil &&
+		(node.state != stateStopped || m.report.UnconfirmedCount < node.report.UnconfirmedCount) && !v.hasSentToAddedShard(m.report)
+}
+
+// hasSentToAddedShard reports whether a late node may have spawned on a shard that was added after the first
+// revision. No revision can add a shard, so one with that report would omit the thread.
+func (v *view) hasSentToAddedShard(report *snapshot.Report) bool {
+	return slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
+		return slices.ContainsFunc(shard.Sent[min(len(v.Shards), len(shard.Sent)):], func(count uint64) bool { return count > 0 })
+	})
 }
 
 func (c *Coordinator) announceLateReport(m *member) {
@@ -99,7 +108,7 @@ func (c *Coordinator) announceLateReport(m *member) {
 	}
 	v := c.stop.view
 	for shard, ownership := range v.ownerships {
-		if ownership == c.shards[shard].shardOwnership && v.nodes[v.Shards[shard].Node].isImprovedBy(m) {
+		if ownership == c.shards[shard].shardOwnership && v.isImprovedBy(&v.nodes[v.Shards[shard].Node], m) {
 			c.stop.lateNoticeSent = true
 			c.emitNotice("Node %s has confirmed the stop late. Use refresh to see its threads.", m.name)
 			return
@@ -170,6 +179,7 @@ func (c *Coordinator) reviseView(nodes []viewNode) *view {
 	previous := c.stop.view
 	v := &view{ownerships: previous.ownerships, unlistedShards: previous.unlistedShards, nodes: nodes}
 	shards := slices.Clone(previous.Shards)
+	hasNewReport := !slices.EqualFunc(nodes, previous.nodes, func(a, b viewNode) bool { return a.report == b.report })
 	for id, old := range previous.Shards {
 		switch node := nodes[old.Node]; {
 		case v.ownerships[id] != c.shards[id].shardOwnership:
@@ -178,7 +188,10 @@ func (c *Coordinator) reviseView(nodes []viewNode) *view {
 			shards[id].State = max(old.State, node.state)
 		default:
 			shards[id] = c.describeShard(uint32(id), old.Node, node)
-			shards[id].KnownThreads = old.KnownThreads
+		}
+		if hasNewReport && shards[id].Report == nil {
+			// A late node may have spawned on the shard since the last listing.
+			shards[id].KnownThreads = c.config.ListThreads(uint32(id))
 		}
 	}
 	last := previous.ListThreads().Snapshot
@@ -229,6 +242,41 @@ func (c *Coordinator) mergeView(v *view, shards []snapshot.Shard, publishedHits 
 			v.Snapshot.Complete = false
 		}
 	}
+	v.Snapshot.Complete = v.Snapshot.Complete && c.areUnreportedShardsEmpty(shards)
+}
+
+// areUnreportedShardsEmpty reports whether the link counters prove that no shard that has neither stopped nor
+// reported has a thread. The thread table cannot: the event of a spawn is lost if its sender changes generation,
+// session or coordinator, and the sender's state omits a spawn once it is acknowledged. An empty shard gains a
+// thread only from an envelope, so the first to gain one has been sent more than its empty state has accepted.
+func (c *Coordinator) areUnreportedShardsEmpty(shards []snapshot.Shard) bool {
+	var unreportedIDs []int
+	for id, shard := range shards {
+		if shard.Report == nil && shard.State != stateStopped {
+			if len(shard.KnownThreads) > 0 {
+				return false
+			}
+			unreportedIDs = append(unreportedIDs, id)
+		}
+	}
+	if len(unreportedIDs) == 0 {
+		return true
+	}
+	balances := make([]uint64, len(shards))
+	for id, shard := range shards {
+		var sentCounts []uint64
+		if shard.Report != nil {
+			sentCounts = shard.Report.Sent
+		} else {
+			state := c.config.GetEmptyState(uint32(id))
+			sentCounts = state.GetSent()
+			balances[id] -= state.GetAccepted()
+		}
+		for toShard, count := range sentCounts[:min(len(sentCounts), len(shards))] {
+			balances[toShard] += count
+		}
+	}
+	return !slices.ContainsFunc(unreportedIDs, func(id int) bool { return balances[id] != 0 })
 }
 
 // dropCancelledStep keeps a hit that is current for another reason from appearing to complete a step.

@@ -302,6 +302,7 @@ func (s *simulation) startCoordinator() {
 	c.Coordinator = epoch.NewCoordinator(epoch.Config{
 		Term: c.term, EpochLimit: s.savedEpochLimit, State: s.savedState, Breakpoints: c.breakpoints,
 		HasThreadList: func(uint32) bool { return true },
+		GetEmptyState: func(uint32) *pb.PassiveState { return nil },
 		ListThreads: func(shard uint32) (infos []*pb.ThreadInfo) {
 			for _, thread := range s.shards[shard].threads {
 				infos = append(infos, thread.info)

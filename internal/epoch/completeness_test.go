@@ -1,0 +1,94 @@
+package epoch_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/epoch"
+	"allstop/internal/pb"
+)
+
+// newPausedFixture pauses two nodes. The thread table has for shard 1 only what tableThreads points to.
+func newPausedFixture(t *testing.T, tableThreads *[]*pb.ThreadInfo, emptyState *pb.PassiveState) *fixture {
+	f := newFixture(t, 2)
+	listThreads := f.config.ListThreads
+	f.config.ListThreads = func(shard uint32) []*pb.ThreadInfo {
+		if shard == 1 {
+			return *tableThreads
+		}
+		return listThreads(shard)
+	}
+	f.config.GetEmptyState = func(uint32) *pb.PassiveState { return emptyState }
+	f.config.EpochLimit = 0
+	f.startCoordinator()
+	f.pauseBuild()
+	return f
+}
+
+// confirmSender reports shard 0 with sentCounts, all acknowledged.
+func (f *fixture) confirmSender(sentCounts ...uint64) {
+	report := f.newReport(0)
+	report.Shards[0].Sent = sentCounts
+	f.sendReport(0, report)
+}
+
+// The event of an acknowledged spawn is lost with its sender's generation, session or coordinator, and the receiver is slow.
+func TestStopIsCompleteOnlyIfUnreportedShardIsProvablyEmpty(t *testing.T) {
+	for name, test := range map[string]struct {
+		emptyState *pb.PassiveState
+		sentCount  uint64
+		isComplete bool
+	}{
+		"never used":                     {nil, 0, true},
+		"first envelope":                 {nil, 1, false},
+		"empty after the last envelope":  {&pb.PassiveState{Accepted: 3, Sent: []uint64{4, 1}}, 2, true},
+		"empty before the last envelope": {&pb.PassiveState{Accepted: 3, Sent: []uint64{4, 1}}, 3, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newPausedFixture(t, new([]*pb.ThreadInfo), test.emptyState)
+			f.confirmSender(0, test.sentCount)
+			f.advanceTime(epoch.StopTimeout)
+			require.Equal(t, test.isComplete, f.requireStop(1, 1, "s").Complete)
+
+			f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+			f.applyTopology()
+			require.Equal(t, test.isComplete, f.requireStop(1, 1, "s").Complete)
+		})
+	}
+}
+
+// Both nodes miss the deadline. The first then spawns on the second, and confirms.
+func TestRefreshListsThreadThatLateNodeSpawnedOnUnconfirmedNode(t *testing.T) {
+	var tableThreads []*pb.ThreadInfo
+	f := newPausedFixture(t, &tableThreads, nil)
+	f.advanceTime(epoch.StopTimeout)
+	f.requireStop(1, 1, "?")
+
+	tableThreads = []*pb.ThreadInfo{{Id: 2, Shard: 1}}
+	f.RefreshStop()
+	f.requireStop(1, 1, "?")
+	f.confirmSender(0, 1)
+	f.RefreshStop()
+	require.False(t, f.requireStop(1, 2, "s?").Complete)
+}
+
+func TestRefreshRejectsNodeThatSpawnedOnShardAddedDuringStop(t *testing.T) {
+	for _, hasSpawned := range []bool{false, true} {
+		f := newFixture(t, 1)
+		f.pauseBuild()
+		f.advanceTime(epoch.StopTimeout)
+		f.addNode()
+		f.applyTopology()
+		report, expectedRevision, expectedStates := f.newReport(0), uint32(2), "s"
+		report.Shards[0].Sent = []uint64{0, 0}
+		if hasSpawned {
+			report.Shards[0].Sent[1], expectedRevision, expectedStates = 1, 1, "?"
+			report.Shards[0].Unacknowledged = []*pb.EnvelopeHeader{{ToShard: 1, LinkSequence: 1, Spawn: &pb.ThreadInfo{Id: 2, Shard: 1}}}
+		}
+		f.sendReport(0, report)
+		require.Equal(t, hasSpawned, len(f.events) == 0, "a notice announces only a report that a refresh admits")
+		f.RefreshStop()
+		require.Equal(t, !hasSpawned, f.requireStop(1, expectedRevision, expectedStates).Complete)
+	}
+}
