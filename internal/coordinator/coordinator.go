@@ -108,10 +108,8 @@ func New(config Config) *Coordinator {
 		trace:            trace.NewCollector(config.Record.TraceSegments),
 		changed:          make(chan struct{}),
 	}
-	if c.record.Term == 1 {
-		// A stop may come before any node has received main.
-		c.threads.placeThread(shard.NewMainInfo(), 0)
-	}
+	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
+	c.threads.placeThread(shard.NewMainInfo(), 0)
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.router = fanout.NewRouter(c.done, config.Tree, c.record.Id, c.record.Term, c.sendFrame)
 	c.debug = debugserver.New(debugserver.Config{

@@ -158,3 +158,14 @@ func TestEmptyStateOutlivesLaterStatesAndGenerations(t *testing.T) {
 	host.c.threads.updateShard(&pb.Shard{Id: 1, Active: &pb.LogConfiguration{Generation: 2}})
 	require.Same(t, emptyState, host.GetEmptyState(1))
 }
+
+// A directive can overtake the assignment, and the node then confirms a stop without shard 0.
+func TestMainIsListedBeforeItsShardOpensInEveryTerm(t *testing.T) {
+	for _, term := range []uint64{1, 2} {
+		host := debugHost{New(Config{Record: &pb.BuildRecord{Term: term}})}
+		t.Cleanup(host.c.stop)
+		require.Equal(t, []*pb.ThreadInfo{shard.NewMainInfo()}, host.ListThreads(0), "term %d", term)
+		host.c.threads.applyEvents(&pb.ShardEvents{Full: true, Ended: []uint32{shard.MainThreadID}})
+		require.Empty(t, host.ListThreads(0))
+	}
+}
