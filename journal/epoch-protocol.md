@@ -90,3 +90,30 @@ It passed at its first run, so twelve defects were seeded to see whether it can 
 | Resume a node that has not answered the probe | None of 3,000; a scenario test fails |
 | Keep the report of a node that fell silent before publication | None; a scenario test was added |
 | Accept a shard report from an earlier ownership | None; a scenario test was added |
+
+## Review: stops that are complete or omit a thread
+
+After four defects of this kind that the fault suite had missed, a model that had not written the code searched for more, by reading.
+The test edits of the two latest fixes only supply the new `HasThreadList`; no assertion changed. The simulation cannot find these defects:
+it has no spawns, and its thread table is omniscient. Each defect below has a unit test that failed first; none was reproduced on a running pool.
+
+The common cause: `complete` was computed from the listed threads, so it was only as right as the thread table, which is soft state.
+
+| Schedule | Verdict |
+|---|---|
+| A spawn is acknowledged, its event is lost with the sender's generation, session or coordinator, and the receiver has not stopped | Fixed. Link counters must prove a shard without a report empty. The thread can still be omitted, from an incomplete stop |
+| An unconfirmed node spawns on, or moves a thread to, a stopped one | Fixed. The table listed the thread only with the receiver, whose report replaces the table. It is now also listed with its sender until it starts |
+| A late node spawns on an unconfirmed one, and a refresh admits it | Fixed. The refresh kept the first revision's listing |
+| A late node spawns on a shard added during the stop, and a refresh admits it | Fixed. No revision can add a shard, so the node stays unconfirmed in that epoch |
+| After a failover, a directive overtakes the assignment of a shard 0 that has never opened | Fixed. Only the first term listed `main` |
+| Any other shard that is confirmed before it opens | Safe. It has acknowledged nothing, so its threads are in their senders' outboxes |
+| Events that wait for a commit | Safe. A spawn or move waits for the same commit, so it is still in the outbox |
+| A step reuses the other nodes' reports | Safe. Their gates stay closed, a stepping gate releases nothing, and a shard that has arrived since is `lost` |
+| A revision is restored after a failover | Safe. It is merged from this term's reports; the digest only chooses its number |
+| A drained node reports without its shard before the state machine has the new table | The threads show as `queued` until the next revision makes them `lost`. They cannot run: activation needs a later placement round |
+| A regeneration runs on a node that has no threads and has not confirmed | Limit. The stop is complete |
+| A fenced node that is cut off still runs its copy of a recovered thread | Limit. The stop covers the recovered thread only |
+
+Rejected: making every stop incomplete beside a shard that has not stopped. It is simpler, and covers the regeneration, but leases open shards
+ahead of their threads, so a silent node that never had one would make stops partial. The proof by counters errs only towards incomplete, as when
+a result is in flight to an empty silent shard. It runs only if a shard has neither stopped nor reported, and no such shard has a known thread.
