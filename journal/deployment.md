@@ -9,11 +9,21 @@ account, so they cannot show that.
 
 A script took the shell blocks from the page and ran them on a workstation, four controllers and three nodes, each with its own
 network, mount and process namespace, joined by a bridge. It then replaced a controller, and restarted every member
-under a running build. systemd did not run: a stand-in for `systemctl` applied each unit's command line, account, state
-directory, capability bounding set and `NoNewPrivileges`. The other directives, `Delegate` among them, were checked only by
-`systemd-analyze verify`.
+under a running build. A stand-in replaced `systemctl` in that run.
 
-## What it and the operations tests found
+The units then ran under systemd 252 on seven emulated Debian 12 machines (Linux 6.1, cgroup v2, 1 GiB, no swap), set up
+from the release archive with the same blocks. Neither the page nor the units needed a change.
+
+| Check | Result |
+|---|---|
+| Sandboxing | The controller ran without capabilities on a read-only root. A command ran as `allstop-command` in a child cgroup of the service, and could not read the node's key. |
+| `pause`, `daemon-reload`, `resume` | The commands' cgroups stayed frozen until the resume. |
+| `restart` and `kill -s KILL` of a node and of the coordinator under a build; `stop` and `kill -s KILL` of a node under a stopped build | Right results, and no process left. `stop` took under 2 s. |
+| Reboot of all members | The services returned, an earlier output was readable, and a new build succeeded. |
+| Reboot of one node under a build | Inconclusive: the build succeeded only two minutes later, after the reboot of all members had begun. |
+| A command that allocates without bound | Its machine stopped responding, as did the next one that the thread moved to, and neither console showed an OOM kill. The unit sets no memory limit. `OOMPolicy` is therefore untested. |
+
+## What the first run and the operations tests found
 
 | Finding | Change |
 |---|---|
