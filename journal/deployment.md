@@ -21,7 +21,7 @@ from the release archive with the same blocks. Neither the page nor the units ne
 | `restart` and `kill -s KILL` of a node and of the coordinator under a build; `stop` and `kill -s KILL` of a node under a stopped build | Right results, and no process left. `stop` took under 2 s. |
 | Reboot of all members | The services returned, an earlier output was readable, and a new build succeeded. |
 | Reboot of one node under a build | The build succeeded. The emulated network carried nothing between any members for the two minutes until that node was back; the build ended a second later. |
-| A command that allocates without bound | Its machine stopped responding, as did the next one that the thread moved to, and neither console showed an OOM kill. The unit sets no memory limit. `OOMPolicy` is therefore untested. |
+| A command that allocates without bound | Its machine stopped responding, as did the next one that the thread moved to, and neither console showed an OOM kill. The unit sets no memory limit. `OOMPolicy` is therefore untested. On a real machine with 8 GiB and no swap, without systemd, the kernel killed the command after 29 s and 6 s, and the build got exit code 137. Commands now have the highest `oom_score_adj`, which those two runs included. |
 
 ## What the first run and the operations tests found
 

@@ -50,6 +50,11 @@ func TestEnvironmentIsFixed(t *testing.T) {
 	}
 }
 
+func TestCommandsAreKilledFirstWhenMemoryRunsOut(t *testing.T) {
+	group := newTestRunner(t, Config{Slots: 1}).NewGroup("build")
+	waitForSuccess(t, startScript(t, group, `test "$(cat /proc/self/oom_score_adj)" = 1000`))
+}
+
 func TestNoDescriptorIsInherited(t *testing.T) {
 	// Unlike those of package os, this descriptor survives exec.
 	descriptor, err := syscall.Open(os.DevNull, syscall.O_RDONLY, 0)

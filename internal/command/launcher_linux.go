@@ -27,6 +27,11 @@ type launcher struct {
 }
 
 func newLauncher(commandCgroup cgroup) (*launcher, error) {
+	// Commands inherit the highest score. The kernel would otherwise kill the largest process, which is
+	// the agent if many small commands exhaust the memory.
+	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil {
+		return nil, err
+	}
 	l := &launcher{operations: make(chan func())}
 	if commandCgroup != "" {
 		var err error
