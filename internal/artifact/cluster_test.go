@@ -94,6 +94,10 @@ func startCluster(t testing.TB, nodeCount int) *testCluster {
 }
 
 func (c *testCluster) startNode(index int, directory string) *testNode {
+	// A handler can outlive its server, and create a file while t.TempDir makes its one attempt at removal.
+	c.t.Cleanup(func() {
+		require.Eventually(c.t, func() bool { return os.RemoveAll(directory) == nil }, testTimeout, time.Millisecond)
+	})
 	member := c.pool.NewMember(identity.RoleNode, fmt.Sprintf("node-%03d", index))
 	service, err := NewService(ServiceConfig{
 		Directory: directory, Self: member.Peer, Server: member.Server, Dialer: member.Dialer, Pool: testView{c, member.Peer.GetName()},

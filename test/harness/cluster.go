@@ -105,6 +105,7 @@ func (c *Cluster) SendSignal(name string, signal os.Signal) {
 	process, err := os.FindProcess(c.GetMember(name).PID)
 	require.NoError(c.t, err)
 	require.NoError(c.t, process.Signal(signal))
+	waitForSignal(c.t, process.Pid, signal)
 }
 
 // KillMember kills the member called name, and returns once it is down.

@@ -174,6 +174,7 @@ func (d *Daemon) StartProcess(extraFlags ...string) {
 // SendSignal sends signal to the running daemon.
 func (d *Daemon) SendSignal(signal os.Signal) {
 	require.NoError(d.t, d.command.Process.Signal(signal))
+	waitForSignal(d.t, d.command.Process.Pid, signal)
 }
 
 // KillProcess kills the daemon if it runs, and returns once it is down.
