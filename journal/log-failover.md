@@ -22,5 +22,6 @@ A build that is ending waits 2 s at most, as it recovers no more shards.
 ## What remains
 
 - If a stop is published before a node has resent its lines to the successor, those that the saved debug state does not count as
-  published are held until the resume.
+  published are held until the resume. One slow machine was enough for that, because a report can overtake a state that waits for its commit. A stop now waits
+  up to 3 s for the state of live nodes, which leaves the case of a node that fails together with the coordinator.
 - The loss of the whole pool still loses the unsaved lines.

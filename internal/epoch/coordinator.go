@@ -26,9 +26,9 @@ const (
 	// TakeoverTimeout bounds a successor's wait for answers to its probe, and then for reports,
 	// which follow each node's whole state.
 	TakeoverTimeout = time.Second
-	// ListingTimeout bounds a stop that waits for a live node whose threads a successor could not even name.
+	// ListingTimeout bounds a stop that waits for a live node to send its state to a successor.
 	ListingTimeout      = 3 * time.Second
-	listingPollInterval = 50 * time.Millisecond
+	listingPollInterval = 10 * time.Millisecond
 	// ReservationSize is the number of epochs that one Raft write reserves.
 	ReservationSize = 1000
 )
@@ -174,10 +174,6 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 	case PhaseProbing:
 		c.finishProbing(now)
 	case PhaseStopping:
-		if now.Sub(c.stop.openTime) < ListingTimeout && c.isThreadListAwaited() {
-			c.stop.deadline = now.Add(listingPollInterval)
-			return
-		}
 		c.stop.overdue = true
 		c.publishIfReady(now)
 	default:

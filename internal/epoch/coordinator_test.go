@@ -468,7 +468,7 @@ func TestSuccessorNeverResumesNodeThatItHasNotProbed(t *testing.T) {
 func TestSuccessorDoesNotClaimCompleteStopBesideUnknownShard(t *testing.T) {
 	f := newFixture(t, 2)
 	f.config.ListThreads = func(uint32) []*pb.ThreadInfo { return nil }
-	f.config.HasThreadList = func(uint32) bool { return false }
+	f.config.HasThreadList = func(shard uint32) bool { return shard == 0 }
 	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
 	f.failOver(f.ExportState()(), newStoppedStatus())
 	f.confirmNodes(0)
@@ -500,4 +500,15 @@ func TestSuccessorWaitsForThreadsOfLiveNode(t *testing.T) {
 		f.advanceTime(delay)
 		require.False(t, f.requireStop(epoch.ReservationSize+1, 1, states).Complete)
 	}
+}
+
+func TestSuccessorWaitsForStateThatReportHasOvertaken(t *testing.T) {
+	f, hasState := newFixture(t, 1), false
+	f.config.HasThreadList = func(uint32) bool { return hasState }
+	f.failOver(f.ExportState()(), newStoppedStatus())
+	f.confirmNodes(0)
+	require.Empty(t, f.events)
+	hasState = true
+	f.advanceTime(epoch.StopTimeout)
+	require.True(t, f.requireStop(epoch.ReservationSize+1, 1, "s").Complete)
 }

@@ -68,7 +68,7 @@ type shardOwnership struct {
 type shardEntry struct {
 	shardOwnership
 	generation uint32
-	// inherited is set if the shard may have had threads in an earlier term.
+	// inherited is set if the shard may have had threads in an earlier term, until its state is seen to have arrived.
 	inherited bool
 }
 

@@ -127,6 +127,10 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	if c.phase != PhaseStopping || !s.overdue && (len(c.shards) == 0 || c.isAnyMemberAwaited()) {
 		return
 	}
+	if now.Sub(s.openTime) < ListingTimeout && c.isShardStateAwaited() {
+		s.deadline, s.overdue = now.Add(listingPollInterval), false
+		return
+	}
 	v := c.buildView()
 	if len(v.Snapshot.Hits) == 0 && !c.isStopRequired() {
 		// The hit of a slow requester is not stale, and resuming would repeat this stop without end.

@@ -55,16 +55,23 @@ func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now t
 	}
 }
 
-// isUnlisted reports whether the thread table may lack threads of the shard. A node's answer to the probe
-// proves nothing, since it can overtake the shard's state.
+// isUnlisted reports whether the thread table may lack threads of the shard. Neither a node's answer to the probe
+// nor its report proves the opposite, since both can overtake the shard's state.
 func (c *Coordinator) isUnlisted(shard int) bool {
-	return c.shards[shard].inherited && !c.config.HasThreadList(uint32(shard))
+	entry := &c.shards[shard]
+	entry.inherited = entry.inherited && !c.config.HasThreadList(uint32(shard))
+	return entry.inherited
 }
 
-// isThreadListAwaited reports whether a live node has sent neither a report nor the state of one of its shards.
-func (c *Coordinator) isThreadListAwaited() bool {
+// isShardStateAwaited reports whether a live node is about to send the state of a shard. That names its threads, and
+// repeats log lines that clients may have read, which a published stop would hold back.
+func (c *Coordinator) isShardStateAwaited() bool {
 	for shard := range c.shards {
-		if m := c.findOwner(uint32(shard)); m != nil && m.awaited && m.report == nil && c.isUnlisted(shard) {
+		if !c.isUnlisted(shard) {
+			continue
+		}
+		// A node that has reported without the shard is still recovering it.
+		if m := c.findOwner(uint32(shard)); m != nil && (m.report == nil && m.awaited || m.report != nil && m.report.FindShard(uint32(shard)) != nil) {
 			return true
 		}
 	}
