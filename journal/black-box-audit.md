@@ -142,3 +142,18 @@ The product's changes were read for a lost entry, two leaders, a stale read, a h
 | `c58b986`, record before the automatic resume | The save waits through elections and fails only at shutdown, so no stop stays for ever. |
 | `5124588`, requests across revisions | A repetition is confined to its stop. |
 | `f578602`, memory of listings | Every path releases its reservation, and a page has at least one message. |
+
+## 300 machines again (daebde2)
+
+Target 1 is in [Performance](../docs/performance.md). The fleet of 7b73577 gave 30 / 69 ms, and 56 / 160 ms with every snapshot fetched. This one gave 28 / 55 and 41 / 81,
+beside a barrier that was no faster. The machines differed and the commits did not alternate, so I claim no gain.
+
+On an otherwise idle 32-core host, alternating, the p99 was 39, 33 and 30 ms at 1304b6e and 32, 30 and 28 ms at daebde2, so the audit's fixes cost nothing measurable.
+On another host, which was 2.5 times slower than usual that hour, it was 90 and 91 ms at 1304b6e, and 145 ms in one run of 357b8b3 between them.
+
+`test/audit/fleet --duration 100s --hold 14s` passed on the same 300 machines: 2 builds, 50 storms in 50 stops, 9,945 hits (55 late workers skipped their storm), 222 inspections,
+21,948 links and 8,131 pending messages checked, 164 downloads. A machine was destroyed during a held stop, and the coordinator was killed during another. A power
+loss of the coordinator, meant for a held stop, came a few seconds after it. Hit to `stopped` was 36 ms at p50 and 205 at most.
+
+On the same commit, `test/faults --seed 3 --faults 500` had 3,068 stops and no violation. It had also had none on the commits with the false complete stops that
+[test-reliability.md](test-reliability.md) and [epoch-protocol.md](epoch-protocol.md) describe. Those need a slow member together with a failover or an idle node, and slow machines and reading found them.

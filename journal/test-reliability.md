@@ -58,7 +58,7 @@ In a fresh clone of b553578, on 16 cores, with its tools already installed, ever
 ## Ten suites at once (4c7e194)
 
 To fit ten runs of `go test ./...` into a quarter of an hour, I ran them together on one machine and one disk: nine on three cores each, and one on two cores as
-another user in a new clone. The load average passed 200. **Four passed and six failed.** No test was changed, and the causes are not fixed.
+another user in a new clone. The load average passed 200. **Four passed and six failed.** The next section has the causes.
 
 | Test | Runs | Failure |
 |---|---|---|
@@ -68,5 +68,39 @@ another user in a new clone. The load average passed 200. **Four passed and six 
 | `TestCongestedStorms` | 1, and a later one beside the last of these | 5 storms took 8 epochs. On two cores of the idle machine it then passed 8 of 8. |
 | `TestRestartFrame` | 1 | The test indexed an empty list. |
 
-I suspect stalls of the shared disk, which delay Raft's `fsync`, but did not confirm that. Failovers without a fault were also seen in two overloaded starts of 300 nodes, so that is the
-first thing to examine. Alone on 32 cores, the whole of `.ci/run` passed on 7b73577.
+I suspected stalls of the shared disk, and confirmed that by injecting them ([controller-replication.md](controller-replication.md#a-stalled-disk)).
+
+## Rounds of ten suites on ten machines
+
+Each run is the README's two commands in a new clone, as `nobody`, with empty caches, on its own two-core virtual machine. Those machines stall a core
+at a time, which eight busy loops beside a test on my own host did not imitate: 100 runs of the first failing test passed there.
+
+| Commit | Passed | Failed |
+|---|---|---|
+| 1304b6e | 8 of 10 | `TestTrafficUnderFaults`, `TestStalledNodeJoinsTheStorm` |
+| 56c27d4 | 6 of 7 | `TestCongestedStorms` |
+| 56c27d4, disks capped at 400 operations a second | 1 of 3 | `TestSessionSurvivesCoordinatorFailover` and `TestShortRunKeepsPromises`, on both |
+| 140b61b | 9 of 10 | `TestTrafficUnderFaults` |
+| 4099a85 | 8 of 10 | `TestRepeatedSyncSendsNothing`, `TestRequestsFollowReplacedRevision` |
+| 357b8b3 | 9 of 10 | `TestTrafficUnderFaults` |
+
+**Most of these failures were defects of the product**, and two were false complete stops. I had first put them down to load.
+
+| Failure | Cause | Change and evidence |
+|---|---|---|
+| `allstop/snapshot` refused | A node's death replaced the revision during the request | The adapter repeats the request in the new revision. |
+| 549 of 600 threads hit | The drain's 50 ms ended with up to 77 woken threads still waiting for their turn | Each hit restarts the count, up to 120 ms. Alternating, with four tests at a time: 6 of 1,440 failed before, 0 of 1,440 after. |
+| Storms of 199 and 1 after a relative sleep | A thread was descheduled between `get_time_ms` and `sleep_ms` | The sleep counts from that reading, unless the thread has yielded or made another call. Alternating: 1,008 storms took 1,036 epochs before, and 1,008 after. |
+| A pause never listed `main` | Raft took over 230 ms to place it, so the stop was published complete and empty | A stop has no deadline until `main` is placed. |
+| 47 of 55 threads after a failover | The successor took a node's answer to its probe as proof that it had the node's threads, which travel on another link | It waits for the state itself; see [epoch-protocol.md](epoch-protocol.md). The test then passed 95 of 95 runs beside other packages. |
+| `logs` lacked lines during a stop after a failover | A report overtook the state that repeats them, so the stop held them back (from reading) | The stop waits for that state too; see [log-failover.md](log-failover.md). |
+| A DAP pause took 5.9 s | It followed a `continue`, whose save took 7 s on the capped disk that all controllers shared | None. A resume needs a majority's disks. |
+| An audit record was missing | An automatic resume did not wait for its record | It does. |
+| The first stop was never announced | The adapter waited for Raft's answer to the start | It does not. The test also ran `ps` inside a stop of 2 s. |
+| A stop was renumbered | The test killed the coordinator before the stop was saved | Test: it forces the save. |
+| `TestRestartFrame` panicked | The test assumed that a thread starts within 100 ms | Test: it waits for a message. |
+| A paused node answered | `SIGSTOP` takes effect only once the thread that receives it is scheduled (from reading) | Harness: it waits until no thread is runnable. |
+| A temporary directory was not empty | A gRPC handler outlived its server (from reading) | Test: the removal is repeated. `grpc.WaitForHandlers` would let a stalled disk block a node's shutdown. |
+| `TestTutorial` | Commands on a stalled disk cannot confirm a freeze, so the stop was rightly partial | Only their own threads are now unconfirmed. The test still fails if that happens. |
+
+With disks capped at 800 operations a second, 240 faults of the fault suite (seeds 20 to 29, on 140b61b) had no violation.
