@@ -155,5 +155,5 @@ On another host, which was 2.5 times slower than usual that hour, it was 90 and 
 21,948 links and 8,131 pending messages checked, 164 downloads. A machine was destroyed during a held stop, and the coordinator was killed during another. A power
 loss of the coordinator, meant for a held stop, came a few seconds after it. Hit to `stopped` was 36 ms at p50 and 205 at most.
 
-On the same commit, `test/faults --seed 3 --faults 500` had 3,068 stops and no violation. It had also had none on the commits with the false complete stops that
+On the same commit the campaigns of `test/audit/README.md`, except `TestFleetProgram`, passed, with 600 storms in 600 epochs. `test/faults --seed 3 --faults 500` had 3,068 stops and no violation. It had also had none on the commits with the false complete stops that
 [test-reliability.md](test-reliability.md) and [epoch-protocol.md](epoch-protocol.md) describe. Those need a slow member together with a failover or an idle node, and slow machines and reading found them.

@@ -83,8 +83,10 @@ at a time, which eight busy loops beside a test on my own host did not imitate: 
 | 140b61b | 9 of 10 | `TestTrafficUnderFaults` |
 | 4099a85 | 8 of 10 | `TestRepeatedSyncSendsNothing`, `TestRequestsFollowReplacedRevision` |
 | 357b8b3 | 9 of 10 | `TestTrafficUnderFaults` |
+| daebde2 | 10 of 10, in 10 to 14 minutes | |
 
 **Most of these failures were defects of the product**, and two were false complete stops. I had first put them down to load.
+Each earlier round found something new, so one clean round does not show that none is left.
 
 | Failure | Cause | Change and evidence |
 |---|---|---|
