@@ -42,7 +42,7 @@ type Session struct {
 // LaunchProgram sets a breakpoint on the line of source that ends in "# break", if there is one.
 func LaunchProgram(t *testing.T, cluster *harness.Cluster, source string, params map[string]string) Session {
 	t.Helper()
-	s := Session{Client: harness.StartAdapter(t), t: t, Context: harness.NewContext(t)}
+	s := Session{Client: cluster.WithTest(t).StartAdapter(), t: t, Context: harness.NewContext(t)}
 	path := harness.WriteProgram(t, source)
 	require.NoError(t, s.BeginSession(s.Context, "launch", dapclient.Object{"program": path, "config": cluster.ConfigPath, "params": params}, func() error {
 		if line := dapclient.FindLine(source, "# break"); line > 0 {

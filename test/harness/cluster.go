@@ -19,6 +19,8 @@ type Cluster struct {
 	Directory  string
 	ConfigPath string
 	arguments  []string
+	// wrapCommand, if it is set, moves a command to the client's host.
+	wrapCommand func(*exec.Cmd) *exec.Cmd
 }
 
 // Member is an element of the output of cluster status.
@@ -119,6 +121,9 @@ func (c *Cluster) KillMember(name string) {
 func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	command := NewCommand(NewContext(c.t), arguments...)
 	command.Env = append(command.Env, "ALLSTOP_CONFIG="+c.ConfigPath)
+	if c.wrapCommand != nil {
+		return c.wrapCommand(command)
+	}
 	return command
 }
 
@@ -171,7 +176,18 @@ func (c *Cluster) InspectBuild(build string) dapclient.Snapshot {
 // StartAdapter starts a debug adapter that ends with the test. Launch and attach need "config".
 func StartAdapter(t testing.TB) *dapclient.Client {
 	t.Helper()
-	client, err := dapclient.StartClient(NewCommand(NewContext(t), "dap"))
+	return startAdapter(t, NewCommand(NewContext(t), "dap"))
+}
+
+// StartAdapter starts a debug adapter on the client's host. It ends with the test.
+func (c *Cluster) StartAdapter() *dapclient.Client {
+	c.t.Helper()
+	return startAdapter(c.t, c.NewCommand("dap"))
+}
+
+func startAdapter(t testing.TB, command *exec.Cmd) *dapclient.Client {
+	t.Helper()
+	client, err := dapclient.StartClient(command)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client

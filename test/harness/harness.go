@@ -2,6 +2,19 @@
 // and the debug adapter. It uses the public interface only.
 //
 // A package that uses it declares: func TestMain(m *testing.M) { harness.RunTests(m) }
+//
+// StartCluster runs cluster up, and StartPool starts each daemon with flags of its own. StartNetworkPool
+// also puts each daemon and the client on a host of its own, in a network whose packets the test controls:
+//
+//	pool := harness.StartNetworkPool(t, nil, make([][]string, 4)) // node-0 to node-3, controller-0 to controller-2
+//	build := pool.Client.SubmitProgram(source)
+//	pool.Network.CutTraffic("node-1", "node-*")
+//	pool.Network.CutOneWay(pool.GetCoordinator(build).Name, "* !client")
+//	pool.Network.BlockDials("*", "node-2")
+//	pool.Network.SetConditions("client", "*", testnet.Conditions{BitsPerSecond: 2_000_000, RoundTrip: 50 * time.Millisecond})
+//	pool.Network.HealFaults()
+//
+// Package testnet describes these faults. Only commands and adapters that come from pool.Client reach such a pool.
 package harness
 
 import (

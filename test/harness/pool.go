@@ -3,9 +3,11 @@
 package harness
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,6 +19,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness/testnet"
 )
 
 const (
@@ -31,6 +35,8 @@ type Pool struct {
 	// Client runs the command line as an administrator. Its methods for members do not apply.
 	Client             *Cluster
 	Controllers, Nodes []*Daemon
+	// Network is nil unless the pool comes from StartNetworkPool.
+	Network *testnet.Network
 
 	t testing.TB
 	// subnet is a random /24 of loopback addresses, so that each daemon keeps its ports across restarts.
@@ -46,14 +52,30 @@ type Daemon struct {
 	host, logPath string
 	arguments     []string
 	command       *exec.Cmd
+	// networkHost is nil if the daemon listens on loopback.
+	networkHost *testnet.Host
 }
 
 // StartPool returns a healthy pool with one node for each element of nodeFlags.
 func StartPool(t testing.TB, controllerFlags []string, nodeFlags [][]string) *Pool {
+	return startPool(t, nil, controllerFlags, nodeFlags)
+}
+
+// StartNetworkPool is StartPool on the hosts of a new Network. They have the names of the daemons, and "client".
+func StartNetworkPool(t testing.TB, controllerFlags []string, nodeFlags [][]string) *Pool {
+	network := testnet.New()
+	t.Cleanup(network.Close)
+	return startPool(t, network, controllerFlags, nodeFlags)
+}
+
+func startPool(t testing.TB, network *testnet.Network, controllerFlags []string, nodeFlags [][]string) *Pool {
 	directory := CreateSearchableDirectory(t)
 	p := &Pool{
 		Client: &Cluster{t: t, Directory: directory, ConfigPath: filepath.Join(directory, "operator.credentials")},
-		t:      t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256)),
+		t:      t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256)), Network: network,
+	}
+	if network != nil {
+		p.Client.wrapCommand = p.addHost("client").WrapCommand
 	}
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -90,6 +112,14 @@ func (p *Pool) AddNode(flags ...string) *Daemon {
 	p.Nodes = append(p.Nodes, node)
 	node.StartProcess()
 	return node
+}
+
+// GetDaemon returns the controller or node called name.
+func (p *Pool) GetDaemon(name string) *Daemon {
+	daemons := slices.Concat(p.Controllers, p.Nodes)
+	index := slices.IndexFunc(daemons, func(daemon *Daemon) bool { return daemon.Name == name })
+	require.NotEqual(p.t, -1, index, "no daemon is called %q", name)
+	return daemons[index]
 }
 
 // ListRunningNodes returns the nodes that have a process.
@@ -147,11 +177,21 @@ func (p *Pool) issueCredentials(role, name string, flags ...string) (path string
 	return path
 }
 
+func (p *Pool) addHost(name string) *testnet.Host {
+	host, err := p.Network.AddHost(name)
+	require.NoError(p.t, err)
+	return host
+}
+
 func (p *Pool) newDaemon(role, name string, flags []string) *Daemon {
 	p.daemonCount++
 	d := &Daemon{
 		Name: name, DataDirectory: filepath.Join(p.Client.Directory, name),
 		t: p.t, host: p.subnet + strconv.Itoa(p.daemonCount), logPath: filepath.Join(p.Client.Directory, "logs", name),
+	}
+	if p.Network != nil {
+		d.networkHost = p.addHost(name)
+		d.host = d.networkHost.Address
 	}
 	d.arguments = append([]string{
 		role, "--listen", d.host + daemonPort, "--metrics", d.host + metricsPort,
@@ -166,7 +206,7 @@ func (d *Daemon) StartProcess(extraFlags ...string) {
 	log, err := os.OpenFile(d.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(d.t, err)
 	defer log.Close()
-	d.command = exec.Command(binary, slices.Concat(d.arguments, extraFlags)...)
+	d.command = d.networkHost.WrapCommand(exec.Command(binary, slices.Concat(d.arguments, extraFlags)...))
 	d.command.Stdout, d.command.Stderr, d.command.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(d.t, d.command.Start())
 }
@@ -196,7 +236,11 @@ func (d *Daemon) ReadMetric(series string) float64 {
 
 // fetchPage returns "" unless the status code is 200.
 func (d *Daemon) fetchPage(path string) string {
-	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: Timeout}
+	transport := &http.Transport{DisableKeepAlives: true}
+	if d.networkHost != nil { // The request comes from the daemon's own host, so no fault affects it.
+		transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) { return d.networkHost.Dial(address) }
+	}
+	client := http.Client{Transport: transport, Timeout: Timeout}
 	response, err := client.Get("http://" + d.host + metricsPort + path)
 	if err != nil {
 		return ""
