@@ -1,0 +1,88 @@
+//go:build linux
+
+package upgrade_test
+
+import (
+	"archive/zip"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/e2e"
+	"allstop/test/harness"
+)
+
+func TestReleasedPoolOpensWhole(t *testing.T) {
+	archive, err := zip.OpenReader(archivePath)
+	require.NoError(t, err)
+	defer archive.Close()
+	encoded, err := fs.ReadFile(archive, answersName)
+	require.NoError(t, err)
+	answers := harness.DecodeJSON[[]answer](t, encoded)
+	require.NotEmpty(t, answers)
+
+	p := startPool(t)
+	p.restoreDataDirectories(archive)
+	p.startDaemons()
+	p.checkAnswers(answers)
+
+	// No build survives the restart of all its nodes, with or without an upgrade, but its synced artifacts do.
+	for _, build := range []string{runningBuild, stoppedBuild} {
+		e2e.RequireFailure(t, p.Client.WaitForBuild(build), "cannot recover the threads")
+		p.runAs("alice", "logs", build).RequireSuccess(t) // The release had not saved these lines.
+		digest := computeSyncedDigest(build)
+		require.Equal(t, map[string]string{"OUTPUT executable=false": "synced by " + build},
+			p.fetchAnswer("alice", "artifact", "get", digest, "--output", outputPlaceholder).Files)
+	}
+	require.Equal(t, "b-8", p.submitBuild("alice", "succeed", "b-8"))
+	p.checkSuccess("b-8")
+
+	// The second start reads what the first one has migrated. The lists of the whole pool have grown.
+	for _, daemon := range p.listDaemons() {
+		daemon.KillProcess()
+	}
+	p.startDaemons()
+	p.checkAnswers(slices.DeleteFunc(answers, func(recorded answer) bool { return recorded.Arguments[1] == "--json" && recorded.ExitCode == 0 }))
+	p.checkSuccess("b-8")
+}
+
+// restoreDataDirectories stops the daemons and replaces their data with that of archive.
+func (p *pool) restoreDataDirectories(archive fs.FS) {
+	for _, daemon := range p.listDaemons() {
+		daemon.KillProcess()
+		data, err := fs.Sub(archive, daemon.Name)
+		require.NoError(p.t, err)
+		require.NoError(p.t, os.RemoveAll(daemon.DataDirectory))
+		require.NoError(p.t, os.CopyFS(daemon.DataDirectory, data))
+	}
+}
+
+func (p *pool) startDaemons() {
+	for _, daemon := range p.listDaemons() {
+		daemon.StartProcess()
+	}
+	p.WaitUntilHealthy()
+}
+
+func (p *pool) checkAnswers(answers []answer) {
+	for _, expected := range answers {
+		actual := p.fetchAnswer(expected.User, expected.Arguments...)
+		actual.Documents = removeNewFields(expected.Documents, actual.Documents).([]any)
+		assert.Equal(p.t, expected, actual, "%s: allstop %s", expected.User, strings.Join(expected.Arguments, " "))
+	}
+}
+
+// checkSuccess checks the outputs and the log of a build of alice whose parameter name is its id.
+func (p *pool) checkSuccess(build string) {
+	actual := p.fetchAnswer("alice", "wait", build, "--json", "--output-directory", outputPlaceholder)
+	require.Zero(p.t, actual.ExitCode, "%s: %v", build, actual.Documents)
+	require.Equal(p.t, map[string]string{
+		"OUTPUT/upper executable=true": "A SOURCE FILE\n", "OUTPUT/directory/name executable=false": build,
+	}, actual.Files)
+	require.Contains(p.t, p.runAs("alice", "logs", build).RequireSuccess(p.t), "converted thé vert.txt")
+}
