@@ -103,3 +103,7 @@ Flat stays the default, since it has one failure mode fewer. The tree is for poo
 At 1,000 nodes there is a comparison on one 32-core host only (2260a8d, 40,000 threads, 100 storms, alternating). Hit to stopped, p50 / p99 ms:
 flat 103 / 828 and 123 / 2,187, and one run that timed out on a contended host; tree 131 / 7,089, 117 / 4,395 and 100 / 496. The host was saturated, with messages
 2 to 6 s late, so this shows no difference. The runs on real machines gave no figure ([grid](grid.md)).
+
+## Removed
+
+The tree never beat the flat broadcast, and it was one of five ways to reach a member through another. Commit 575ed13 is the last that has it.

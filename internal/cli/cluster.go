@@ -44,7 +44,6 @@ Node k is named node-k. Its label os is linux if k % 4 < 2, windows if k % 4 == 
 	flags.IntVar(&options.ControllerCount, "controllers", 0, "number `N` of controllers: 1, 3 or 5 (default 3)")
 	flags.IntVar(&options.Slots, "slots", 0, "number `N` of CPU slots of each node (default its share of the CPUs, at least 2)")
 	addFreezerFlag(command, &options.Freezer, "")
-	addFanOutFlags(command, &options.FanOut, &options.TreeMinNodeCount)
 	command.RunE = app.wrapRun(func(ctx context.Context, _ []string) (err error) {
 		if _, statusErr := localcluster.GetStatus(*directory); statusErr != nil && !flags.Changed("nodes") {
 			options.NodeCount = defaultNodeCount
@@ -78,9 +77,6 @@ func validateClusterOptions(options localcluster.Options, isSet func(flagName st
 	}
 	if isSet("slots") && options.Slots < 1 {
 		return newUsageError("--slots is %d, expected at least 1", options.Slots)
-	}
-	if err := validateTreeMinNodeCount(options.TreeMinNodeCount); err != nil {
-		return err
 	}
 	if isSet("nodes") {
 		return validateNodeCount(options.NodeCount)

@@ -72,9 +72,6 @@ controller that starts with an empty data directory and without --bootstrap catc
 			if config.Controllers, err = parseAssignments("controllers", flags.controllers); err != nil {
 				return err
 			}
-			if err := validateTreeMinNodeCount(config.TreeMinNodeCount); err != nil {
-				return err
-			}
 			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
 			config.DataDirectory, config.CredentialsFile = flags.dataDirectory, flags.credentialsFile
 			return app.runDaemon(ctx, &flags, slices.Collect(maps.Values(config.Controllers)), func() error { return controller.RunDaemon(ctx, config) })
@@ -86,8 +83,6 @@ controller that starts with an empty data directory and without --bootstrap catc
 	command.Flags().IntVar(&config.MaxRunningBuilds, "max-running-builds", limits.DefaultRunningBuildCount, "queue new builds while `N` are running")
 	command.Flags().DurationVar(&config.Retention, "retention", controller.DefaultRetention, "how long an ended build keeps its log and artifacts")
 	command.Flags().DurationVar(&config.MaxStopDuration, "max-stop-duration", 0, "resume a build that has been stopped for this long (default no limit)")
-	config.FanOut = controller.FanOutFlat
-	addFanOutFlags(command, &config.FanOut, &config.TreeMinNodeCount)
 	return command
 }
 

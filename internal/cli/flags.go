@@ -7,9 +7,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-
-	"allstop/internal/controller"
-	"allstop/internal/fanout"
 )
 
 func markRequired(command *cobra.Command, flagNames ...string) {
@@ -59,18 +56,6 @@ func addChoiceFlag(command *cobra.Command, name string, value *string, usage str
 func addFreezerFlag(command *cobra.Command, freezer *string, defaultValue string) {
 	*freezer = defaultValue
 	addChoiceFlag(command, "freezer", freezer, "how a stop freezes commands; auto prefers cgroup v2", "auto", "cgroup", "signal")
-}
-
-func addFanOutFlags(command *cobra.Command, fanOut *string, treeMinNodeCount *int) {
-	addChoiceFlag(command, "fan-out", fanOut, "how a stop reaches the nodes; tree relays through the other controllers", controller.FanOutFlat, controller.FanOutTree)
-	command.Flags().IntVar(treeMinNodeCount, "tree-min-nodes", 0, fmt.Sprintf("use the tree only for builds on at least `N` nodes (default %d)", fanout.DefaultMinNodeCount))
-}
-
-func validateTreeMinNodeCount(count int) error {
-	if count < 0 {
-		return newUsageError("--tree-min-nodes is %d, expected at least 1", count)
-	}
-	return nil
 }
 
 func validateAddresses(addresses []string) error {

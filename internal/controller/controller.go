@@ -20,7 +20,6 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/consensus"
-	"allstop/internal/fanout"
 	"allstop/internal/identity"
 	"allstop/internal/limits"
 	"allstop/internal/membership"
@@ -54,11 +53,6 @@ type Config struct {
 	// MaxRunningBuilds is the number of running builds past which new ones queue; 0 for the default.
 	// The value of the controller that received the latest submission applies.
 	MaxRunningBuilds int
-	// FanOut applies to the builds that this controller coordinates; empty for FanOutFlat. A controller
-	// relays for the others whatever its own value.
-	FanOut string
-	// TreeMinNodeCount is the number of nodes from which a build uses FanOutTree; 0 for the default.
-	TreeMinNodeCount int
 }
 
 type controller struct {
@@ -69,8 +63,6 @@ type controller struct {
 	state     *poolstate.State
 	raft      *consensus.Node
 	registry  *membership.Registry
-	tree      *fanout.Tree
-	relay     *fanout.Relay
 	artifacts *artifact.Remote
 	audit     *auditLog
 	// coordinators is updated only under reconcileMu.
@@ -119,7 +111,7 @@ func serveRequests(ctx context.Context, config Config, credentials *identity.Cre
 	group.Go(func() error {
 		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})
-	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runTree, c.audit.runSaver, c.runGauges} {
+	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.audit.runSaver, c.runGauges} {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -169,13 +161,12 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	c.coordinators = newCoordinatorSet(ctx, name, c.newCoordinator, c.requestMaintenance)
 	c.registry = membership.NewRegistry(server, membership.RegistryConfig{
 		HandleSessionStart: c.coordinators.handleSessionStart,
-		HandleFrame:        c.handleNodeFrame,
+		HandleFrame:        c.coordinators.handleFrame,
 		HandleNodeChange: func() {
 			c.coordinators.handleNodeChange()
 			c.requestMaintenance()
 		},
 	})
-	c.tree, c.relay = c.newTree(), fanout.NewRelay(server, c.registry.SendFrame)
 	c.artifacts = artifact.NewRemote(dialer, c)
 	c.audit = newAuditLog(c.applyCommand)
 

@@ -52,7 +52,7 @@ func newCoordinatorSet(ctx context.Context, controllerName string, create func(*
 
 func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordinator {
 	return coordinator.New(coordinator.Config{
-		Record: record, Pool: c, Artifacts: c.artifacts, Tree: c.tree, MaxStopDuration: c.config.MaxStopDuration,
+		Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration,
 		RecordStopExpiry: func() error {
 			detail := fmt.Sprintf("automatic, at the maximum stop duration of %v", c.config.MaxStopDuration)
 			c.audit.addRecord(identity.Identity{Role: identity.RoleController, Name: c.name}, "resume", record.Id, detail)
@@ -140,12 +140,6 @@ func (s *coordinatorSet) isTermOver(record *pb.BuildRecord) bool {
 func (s *coordinatorSet) handleFrame(node string, frame *pb.NodeFrame) {
 	if term := (*s.terms.Load())[frame.GetBuild()]; term != nil && !term.isOver.Load() {
 		term.coordinator.HandleFrame(node, frame)
-	}
-}
-
-func (s *coordinatorSet) handleRelayedFrame(node string, frame *pb.NodeFrame) {
-	if term := (*s.terms.Load())[frame.GetBuild()]; term != nil && !term.isOver.Load() {
-		term.coordinator.HandleRelayedFrame(node, frame)
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/debugserver"
-	"allstop/internal/fanout"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/trace"
@@ -42,8 +41,6 @@ type Config struct {
 	MaxStopDuration time.Duration
 	// RecordStopExpiry is described in debugserver.Config.
 	RecordStopExpiry func() error
-	// Tree may be nil, and then all directives are sent directly.
-	Tree *fanout.Tree
 }
 
 // Coordinator coordinates one build for one term.
@@ -53,7 +50,6 @@ type Coordinator struct {
 	pool      Pool
 	artifacts *artifact.Remote
 	debug     *debugserver.Server
-	router    *fanout.Router
 
 	// done ends when RunBuild returns or a node reveals a higher term.
 	done context.Context
@@ -111,7 +107,6 @@ func New(config Config) *Coordinator {
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	c.threads.placeThread(shard.NewMainInfo(), 0)
 	c.done, c.stop = context.WithCancel(context.Background())
-	c.router = fanout.NewRouter(c.done, config.Tree, c.record.Id, c.record.Term, c.sendFrame)
 	c.debug = debugserver.New(debugserver.Config{
 		Record: config.Record, Host: debugHost{c}, ObserveEvent: c.addEpochSpans,
 		MaxStopDuration: config.MaxStopDuration, RecordStopExpiry: config.RecordStopExpiry,

@@ -13,7 +13,9 @@ type debugHost struct{ c *Coordinator }
 func (h debugHost) SendFrame(node string, frame *pb.ControllerFrame) { h.c.sendFrame(node, frame) }
 
 func (h debugHost) SendDirectives(directives []epoch.NodeDirective) {
-	h.c.router.SendDirectives(directives)
+	for _, outgoing := range directives {
+		h.c.sendFrame(outgoing.Node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: outgoing.Directive}})
+	}
 }
 
 func (h debugHost) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {

@@ -39,13 +39,6 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 	}
 }
 
-// HandleRelayedFrame takes a frame that node has sent through another controller.
-func (c *Coordinator) HandleRelayedFrame(node string, frame *pb.NodeFrame) {
-	if c.router.AdmitAnswer(node, frame) {
-		c.HandleFrame(node, frame)
-	}
-}
-
 // admitLeaseRequestLocked queues request for the next placement round, or refuses it at the limit of live threads.
 func (c *Coordinator) admitLeaseRequestLocked(node string, request *pb.LeaseRequest) {
 	if liveCount := len(c.threads.locations); liveCount >= limits.LiveThreadCount {

@@ -18,7 +18,6 @@ type member struct {
 
 // HandleSessionStart brings node up to date. It is called before any frame of a new node session.
 func (c *Coordinator) HandleSessionStart(node string) {
-	c.router.HandleSessionStart(node)
 	c.mu.Lock()
 	m := c.members[node]
 	switch {

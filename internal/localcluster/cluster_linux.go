@@ -36,9 +36,6 @@ type cluster struct {
 	// Slots is 0 for the default, which depends on the machine.
 	Slots   int    `json:"slots,omitempty"`
 	Freezer string `json:"freezer,omitempty"`
-	// FanOut and TreeMinNodeCount are zero for the defaults of a controller.
-	FanOut           string `json:"fan_out,omitempty"`
-	TreeMinNodeCount int    `json:"tree_min_nodes,omitempty"`
 	// Bootstrapped is set once the controllers have formed a quorum. From then on, an erased controller
 	// must rejoin that pool and never found another.
 	Bootstrapped bool `json:"bootstrapped"`
@@ -103,7 +100,6 @@ func configureCluster(options Options, ports *portReservation) (*cluster, error)
 		return nil, fmt.Errorf("slot count is %d, expected at least 1", options.Slots)
 	}
 	c.Slots, c.Freezer = cmp.Or(options.Slots, c.Slots), cmp.Or(options.Freezer, c.Freezer)
-	c.FanOut, c.TreeMinNodeCount = cmp.Or(options.FanOut, c.FanOut), cmp.Or(options.TreeMinNodeCount, c.TreeMinNodeCount)
 
 	newControllerCount := controllerCount - len(c.ControllerPorts)
 	newPorts, err := ports.reservePorts(newControllerCount+nodeCount-len(c.NodePorts), slices.Concat(c.ControllerPorts, c.NodePorts))

@@ -33,9 +33,6 @@ type Options struct {
 	// Slots and Freezer apply to the nodes that start from now on.
 	Slots   int
 	Freezer string
-	// FanOut and TreeMinNodeCount apply to the controllers that start from now on.
-	FanOut           string
-	TreeMinNodeCount int
 	// Temporary makes the members die with this process, even after SIGKILL.
 	Temporary bool
 }

@@ -91,12 +91,6 @@ func (m *member) buildArguments() []string {
 			controllers = append(controllers, controller.name+"="+controller.address)
 		}
 		arguments = append(arguments, "--controllers", strings.Join(controllers, ","))
-		if c.FanOut != "" {
-			arguments = append(arguments, "--fan-out", c.FanOut)
-		}
-		if c.TreeMinNodeCount != 0 {
-			arguments = append(arguments, "--tree-min-nodes", strconv.Itoa(c.TreeMinNodeCount))
-		}
 		if !c.Bootstrapped {
 			arguments = append(arguments, "--bootstrap")
 		}

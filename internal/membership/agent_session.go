@@ -37,7 +37,7 @@ type Session struct {
 func (s *Session) SendFrame(frame *pb.NodeFrame) {
 	link := s.bulk.Load()
 	switch frame.Kind.(type) {
-	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report, *pb.NodeFrame_AppliedSequence:
+	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report:
 		link = s.control
 	}
 	link.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}})

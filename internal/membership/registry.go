@@ -195,14 +195,6 @@ func (r *Registry) HasSession(node string) bool {
 	return r.nodes[node] != nil && r.nodes[node].session != nil
 }
 
-// IsSessionStarted reports whether HandleSessionStart has returned for the node's current session.
-func (r *Registry) IsSessionStarted(node string) bool {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	entry := r.nodes[node]
-	return entry != nil && entry.session != nil && wakeup.IsClosed(entry.session.started)
-}
-
 // SendFrame encodes frame and queues it on the link for its kind. It never blocks or calls a handler,
 // and drops the frame if the node has no session.
 func (r *Registry) SendFrame(node string, frame *pb.ControllerFrame) {
@@ -210,7 +202,7 @@ func (r *Registry) SendFrame(node string, frame *pb.ControllerFrame) {
 	r.mu.RLock()
 	if entry := r.nodes[node]; entry != nil && entry.session != nil && entry.session.bulk != nil {
 		link = entry.session.bulk
-		if frame.GetDirective() != nil || frame.GetRelayedDirective() != nil {
+		if frame.GetDirective() != nil {
 			link = entry.session.control
 		}
 	}

@@ -65,7 +65,6 @@ type build struct {
 
 	threads  map[uint32]*thread
 	gate     gate
-	relay    relayRoute
 	clock    clock
 	balancer balancer
 	staging  stagingQueue
@@ -101,7 +100,6 @@ func newBuild(n *node, id uint64) *build {
 	b.tickTimer = b.newTimer(b.handleTick)
 	b.balancer.timer = b.newTimer(b.sendSlotStatus)
 	b.gate.timer = b.newTimer(func() {})
-	b.relay.timer = b.newTimer(b.repeatStopRequest)
 	b.clock.timer = b.newTimer(b.clock.fireAlarms)
 	return b
 }
@@ -188,7 +186,7 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 	b.session = session
 	switch kind := frame.Kind.(type) {
 	case *pb.ControllerFrame_Directive:
-		b.handleDirectDirective(frame.Term, kind.Directive, receiveTime)
+		b.applyDirective(frame.Term, kind.Directive, receiveTime)
 	case *pb.ControllerFrame_Assignment:
 		b.applyAssignment(kind.Assignment)
 	case *pb.ControllerFrame_Lease:

@@ -233,10 +233,6 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 			}
 			session.SendFrame(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
 		}()
-	case frame.GetRelayedDirective() != nil:
-		if b := n.findBuild(frame.Build); b != nil {
-			b.handleRelayedDirective(session, frame)
-		}
 	case frame.GetAssignment().GetRevokeShards() && n.findBuild(frame.Build) == nil:
 	default:
 		if b := n.openBuild(frame.Build); b != nil {

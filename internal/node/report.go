@@ -49,11 +49,7 @@ func (b *build) sendReport(pending *pendingReport) {
 		return int64(eventTime.Sub(pending.receiveTime))
 	}
 	report.ParkNs, report.FreezeNs, report.TotalNs = measure(pending.parkTime), measure(pending.freezeTime), measure(now)
-	if pending.partial {
-		// A relayed report ends the coordinator's repetitions, so a relay could permanently lose the second report.
-		b.relay.current = nil
-	}
-	b.sendAnswer(&pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report}})
+	b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report}})
 	stopDuration.Observe(now.Sub(pending.receiveTime).Seconds())
 }
 

@@ -79,7 +79,7 @@ func (b *build) addHit(hit *pb.Hit) {
 
 func (b *build) sendStopRequest(request *pb.StopRequest) {
 	if request != nil {
-		b.sendAnswer(&pb.NodeFrame{Kind: &pb.NodeFrame_StopRequest{StopRequest: request}})
+		b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_StopRequest{StopRequest: request}})
 	}
 }
 

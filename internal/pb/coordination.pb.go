@@ -35,7 +35,6 @@ type NodeFrame struct {
 	//	*NodeFrame_StopRequest
 	//	*NodeFrame_StepBlocked
 	//	*NodeFrame_Report
-	//	*NodeFrame_AppliedSequence
 	//	*NodeFrame_Events
 	//	*NodeFrame_LeaseRequest
 	//	*NodeFrame_Response
@@ -44,9 +43,7 @@ type NodeFrame struct {
 	//	*NodeFrame_Ended
 	//	*NodeFrame_SlotStatus
 	//	*NodeFrame_Spans
-	Kind isNodeFrame_Kind `protobuf_oneof:"kind"`
-	// If set, the receiver is a relay, and forwards the frame to the controller with this name.
-	RelayTarget   string `protobuf:"bytes,30,opt,name=relay_target,json=relayTarget,proto3" json:"relay_target,omitempty"`
+	Kind          isNodeFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,15 +135,6 @@ func (x *NodeFrame) GetReport() *Report {
 	return nil
 }
 
-func (x *NodeFrame) GetAppliedSequence() uint64 {
-	if x != nil {
-		if x, ok := x.Kind.(*NodeFrame_AppliedSequence); ok {
-			return x.AppliedSequence
-		}
-	}
-	return 0
-}
-
 func (x *NodeFrame) GetEvents() *BuildEvents {
 	if x != nil {
 		if x, ok := x.Kind.(*NodeFrame_Events); ok {
@@ -219,13 +207,6 @@ func (x *NodeFrame) GetSpans() *SpanBatch {
 	return nil
 }
 
-func (x *NodeFrame) GetRelayTarget() string {
-	if x != nil {
-		return x.RelayTarget
-	}
-	return ""
-}
-
 type isNodeFrame_Kind interface {
 	isNodeFrame_Kind()
 }
@@ -244,11 +225,6 @@ type NodeFrame_StepBlocked struct {
 
 type NodeFrame_Report struct {
 	Report *Report `protobuf:"bytes,6,opt,name=report,proto3,oneof"`
-}
-
-type NodeFrame_AppliedSequence struct {
-	// The sequence of a relayed MODE_RUN directive that the node has applied.
-	AppliedSequence uint64 `protobuf:"varint,7,opt,name=applied_sequence,json=appliedSequence,proto3,oneof"`
 }
 
 type NodeFrame_Events struct {
@@ -292,8 +268,6 @@ func (*NodeFrame_StepBlocked) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Report) isNodeFrame_Kind() {}
 
-func (*NodeFrame_AppliedSequence) isNodeFrame_Kind() {}
-
 func (*NodeFrame_Events) isNodeFrame_Kind() {}
 
 func (*NodeFrame_LeaseRequest) isNodeFrame_Kind() {}
@@ -310,7 +284,7 @@ func (*NodeFrame_SlotStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Spans) isNodeFrame_Kind() {}
 
-// ControllerFrame goes from a build's coordinator to a node. Fields 3 and 4 use the control link, the others the bulk link.
+// ControllerFrame goes from a build's coordinator to a node. Directives use the control link, the others the bulk link.
 type ControllerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -318,7 +292,6 @@ type ControllerFrame struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ControllerFrame_Directive
-	//	*ControllerFrame_RelayedDirective
 	//	*ControllerFrame_Assignment
 	//	*ControllerFrame_Lease
 	//	*ControllerFrame_Request
@@ -387,15 +360,6 @@ func (x *ControllerFrame) GetDirective() *Directive {
 	if x != nil {
 		if x, ok := x.Kind.(*ControllerFrame_Directive); ok {
 			return x.Directive
-		}
-	}
-	return nil
-}
-
-func (x *ControllerFrame) GetRelayedDirective() *RelayedDirective {
-	if x != nil {
-		if x, ok := x.Kind.(*ControllerFrame_RelayedDirective); ok {
-			return x.RelayedDirective
 		}
 	}
 	return nil
@@ -481,10 +445,6 @@ type ControllerFrame_Directive struct {
 	Directive *Directive `protobuf:"bytes,3,opt,name=directive,proto3,oneof"`
 }
 
-type ControllerFrame_RelayedDirective struct {
-	RelayedDirective *RelayedDirective `protobuf:"bytes,4,opt,name=relayed_directive,json=relayedDirective,proto3,oneof"`
-}
-
 type ControllerFrame_Assignment struct {
 	Assignment *Assignment `protobuf:"bytes,10,opt,name=assignment,proto3,oneof"`
 }
@@ -521,8 +481,6 @@ type ControllerFrame_SavedSpanLimit struct {
 
 func (*ControllerFrame_Directive) isControllerFrame_Kind() {}
 
-func (*ControllerFrame_RelayedDirective) isControllerFrame_Kind() {}
-
 func (*ControllerFrame_Assignment) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Lease) isControllerFrame_Kind() {}
@@ -538,69 +496,6 @@ func (*ControllerFrame_End) isControllerFrame_Kind() {}
 func (*ControllerFrame_Move) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_SavedSpanLimit) isControllerFrame_Kind() {}
-
-// RelayedDirective reaches a node through another controller than the coordinator's.
-type RelayedDirective struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Directive *Directive             `protobuf:"bytes,1,opt,name=directive,proto3" json:"directive,omitempty"`
-	// The sequence of the last directive that was sent directly, which the node applies first. Never 0.
-	DirectSequence uint64 `protobuf:"varint,2,opt,name=direct_sequence,json=directSequence,proto3" json:"direct_sequence,omitempty"`
-	// The name of the coordinator's controller.
-	Origin        string `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayedDirective) Reset() {
-	*x = RelayedDirective{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayedDirective) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayedDirective) ProtoMessage() {}
-
-func (x *RelayedDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayedDirective.ProtoReflect.Descriptor instead.
-func (*RelayedDirective) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RelayedDirective) GetDirective() *Directive {
-	if x != nil {
-		return x.Directive
-	}
-	return nil
-}
-
-func (x *RelayedDirective) GetDirectSequence() uint64 {
-	if x != nil {
-		return x.DirectSequence
-	}
-	return 0
-}
-
-func (x *RelayedDirective) GetOrigin() string {
-	if x != nil {
-		return x.Origin
-	}
-	return ""
-}
 
 // Assignment gives a node the shard table.
 type Assignment struct {
@@ -618,7 +513,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +525,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +538,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Assignment) GetProgram() *Program {
@@ -679,7 +574,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +586,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +599,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LeaseRequest) GetId() uint64 {
@@ -744,7 +639,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +651,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +664,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -821,7 +716,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +728,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +741,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SlotStatus) GetFreeSlots() uint32 {
@@ -881,7 +776,7 @@ type MoveOrder struct {
 
 func (x *MoveOrder) Reset() {
 	*x = MoveOrder{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +788,7 @@ func (x *MoveOrder) String() string {
 func (*MoveOrder) ProtoMessage() {}
 
 func (x *MoveOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +801,7 @@ func (x *MoveOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
 func (*MoveOrder) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoveOrder) GetFromShard() uint32 {
@@ -934,7 +829,7 @@ type LogAcknowledgement struct {
 
 func (x *LogAcknowledgement) Reset() {
 	*x = LogAcknowledgement{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +841,7 @@ func (x *LogAcknowledgement) String() string {
 func (*LogAcknowledgement) ProtoMessage() {}
 
 func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +854,7 @@ func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LogAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogAcknowledgement) GetShard() uint32 {
@@ -990,7 +885,7 @@ type BuildEvents struct {
 
 func (x *BuildEvents) Reset() {
 	*x = BuildEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +897,7 @@ func (x *BuildEvents) String() string {
 func (*BuildEvents) ProtoMessage() {}
 
 func (x *BuildEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +910,7 @@ func (x *BuildEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEvents.ProtoReflect.Descriptor instead.
 func (*BuildEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildEvents) GetSequence() uint64 {
@@ -1073,7 +968,7 @@ type ShardEvents struct {
 
 func (x *ShardEvents) Reset() {
 	*x = ShardEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +980,7 @@ func (x *ShardEvents) String() string {
 func (*ShardEvents) ProtoMessage() {}
 
 func (x *ShardEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +993,7 @@ func (x *ShardEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEvents.ProtoReflect.Descriptor instead.
 func (*ShardEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardEvents) GetShard() uint32 {
@@ -1217,7 +1112,7 @@ type MovedThread struct {
 
 func (x *MovedThread) Reset() {
 	*x = MovedThread{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1124,7 @@ func (x *MovedThread) String() string {
 func (*MovedThread) ProtoMessage() {}
 
 func (x *MovedThread) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1137,7 @@ func (x *MovedThread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedThread.ProtoReflect.Descriptor instead.
 func (*MovedThread) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MovedThread) GetInfo() *ThreadInfo {
@@ -1273,7 +1168,7 @@ type PassiveState struct {
 
 func (x *PassiveState) Reset() {
 	*x = PassiveState{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1180,7 @@ func (x *PassiveState) String() string {
 func (*PassiveState) ProtoMessage() {}
 
 func (x *PassiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1193,7 @@ func (x *PassiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassiveState.ProtoReflect.Descriptor instead.
 func (*PassiveState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PassiveState) GetThreadCount() uint32 {
@@ -1335,7 +1230,7 @@ type ThreadResult struct {
 
 func (x *ThreadResult) Reset() {
 	*x = ThreadResult{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1242,7 @@ func (x *ThreadResult) String() string {
 func (*ThreadResult) ProtoMessage() {}
 
 func (x *ThreadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1255,7 @@ func (x *ThreadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadResult.ProtoReflect.Descriptor instead.
 func (*ThreadResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ThreadResult) GetThread() uint32 {
@@ -1396,7 +1291,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xb2\x06\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xe2\x05\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x129\n" +
@@ -1404,8 +1299,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"gateStatus\x12<\n" +
 	"\fstop_request\x18\x04 \x01(\v2\x17.allstop.v1.StopRequestH\x00R\vstopRequest\x12<\n" +
 	"\fstep_blocked\x18\x05 \x01(\v2\x17.allstop.v1.StepBlockedH\x00R\vstepBlocked\x12,\n" +
-	"\x06report\x18\x06 \x01(\v2\x12.allstop.v1.ReportH\x00R\x06report\x12+\n" +
-	"\x10applied_sequence\x18\a \x01(\x04H\x00R\x0fappliedSequence\x121\n" +
+	"\x06report\x18\x06 \x01(\v2\x12.allstop.v1.ReportH\x00R\x06report\x121\n" +
 	"\x06events\x18\n" +
 	" \x01(\v2\x17.allstop.v1.BuildEventsH\x00R\x06events\x12?\n" +
 	"\rlease_request\x18\v \x01(\v2\x18.allstop.v1.LeaseRequestH\x00R\fleaseRequest\x126\n" +
@@ -1415,14 +1309,12 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
 	"slotStatus\x12-\n" +
-	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchH\x00R\x05spans\x12!\n" +
-	"\frelay_target\x18\x1e \x01(\tR\vrelayTargetB\x06\n" +
-	"\x04kind\"\xef\x04\n" +
+	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchH\x00R\x05spansB\x06\n" +
+	"\x04kind\"\xa2\x04\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
-	"\tdirective\x18\x03 \x01(\v2\x15.allstop.v1.DirectiveH\x00R\tdirective\x12K\n" +
-	"\x11relayed_directive\x18\x04 \x01(\v2\x1c.allstop.v1.RelayedDirectiveH\x00R\x10relayedDirective\x128\n" +
+	"\tdirective\x18\x03 \x01(\v2\x15.allstop.v1.DirectiveH\x00R\tdirective\x128\n" +
 	"\n" +
 	"assignment\x18\n" +
 	" \x01(\v2\x16.allstop.v1.AssignmentH\x00R\n" +
@@ -1434,11 +1326,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
 	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12*\n" +
 	"\x10saved_span_limit\x18\x11 \x01(\x04H\x00R\x0esavedSpanLimitB\x06\n" +
-	"\x04kind\"\x88\x01\n" +
-	"\x10RelayedDirective\x123\n" +
-	"\tdirective\x18\x01 \x01(\v2\x15.allstop.v1.DirectiveR\tdirective\x12'\n" +
-	"\x0fdirect_sequence\x18\x02 \x01(\x04R\x0edirectSequence\x12\x16\n" +
-	"\x06origin\x18\x03 \x01(\tR\x06origin\"\x8b\x01\n" +
+	"\x04kind\"\x8b\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
@@ -1522,80 +1410,77 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_coordination_proto_rawDescData
 }
 
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*NodeFrame)(nil),          // 0: allstop.v1.NodeFrame
 	(*ControllerFrame)(nil),    // 1: allstop.v1.ControllerFrame
-	(*RelayedDirective)(nil),   // 2: allstop.v1.RelayedDirective
-	(*Assignment)(nil),         // 3: allstop.v1.Assignment
-	(*LeaseRequest)(nil),       // 4: allstop.v1.LeaseRequest
-	(*Lease)(nil),              // 5: allstop.v1.Lease
-	(*SlotStatus)(nil),         // 6: allstop.v1.SlotStatus
-	(*MoveOrder)(nil),          // 7: allstop.v1.MoveOrder
-	(*LogAcknowledgement)(nil), // 8: allstop.v1.LogAcknowledgement
-	(*BuildEvents)(nil),        // 9: allstop.v1.BuildEvents
-	(*ShardEvents)(nil),        // 10: allstop.v1.ShardEvents
-	(*MovedThread)(nil),        // 11: allstop.v1.MovedThread
-	(*PassiveState)(nil),       // 12: allstop.v1.PassiveState
-	(*ThreadResult)(nil),       // 13: allstop.v1.ThreadResult
-	nil,                        // 14: allstop.v1.LeaseRequest.SelectorEntry
-	nil,                        // 15: allstop.v1.SlotStatus.MovableCountsEntry
-	(*GateStatus)(nil),         // 16: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 17: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 18: allstop.v1.StepBlocked
-	(*Report)(nil),             // 19: allstop.v1.Report
-	(*NodeResponse)(nil),       // 20: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 21: allstop.v1.HitCountRequest
-	(*LogpointOutput)(nil),     // 22: allstop.v1.LogpointOutput
-	(*SpanBatch)(nil),          // 23: allstop.v1.SpanBatch
-	(*Directive)(nil),          // 24: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 25: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 26: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 27: allstop.v1.Program
-	(*Shard)(nil),              // 28: allstop.v1.Shard
-	(*ThreadInfo)(nil),         // 29: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 30: allstop.v1.LogLine
-	(*Value)(nil),              // 31: allstop.v1.Value
+	(*Assignment)(nil),         // 2: allstop.v1.Assignment
+	(*LeaseRequest)(nil),       // 3: allstop.v1.LeaseRequest
+	(*Lease)(nil),              // 4: allstop.v1.Lease
+	(*SlotStatus)(nil),         // 5: allstop.v1.SlotStatus
+	(*MoveOrder)(nil),          // 6: allstop.v1.MoveOrder
+	(*LogAcknowledgement)(nil), // 7: allstop.v1.LogAcknowledgement
+	(*BuildEvents)(nil),        // 8: allstop.v1.BuildEvents
+	(*ShardEvents)(nil),        // 9: allstop.v1.ShardEvents
+	(*MovedThread)(nil),        // 10: allstop.v1.MovedThread
+	(*PassiveState)(nil),       // 11: allstop.v1.PassiveState
+	(*ThreadResult)(nil),       // 12: allstop.v1.ThreadResult
+	nil,                        // 13: allstop.v1.LeaseRequest.SelectorEntry
+	nil,                        // 14: allstop.v1.SlotStatus.MovableCountsEntry
+	(*GateStatus)(nil),         // 15: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 16: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 17: allstop.v1.StepBlocked
+	(*Report)(nil),             // 18: allstop.v1.Report
+	(*NodeResponse)(nil),       // 19: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 20: allstop.v1.HitCountRequest
+	(*LogpointOutput)(nil),     // 21: allstop.v1.LogpointOutput
+	(*SpanBatch)(nil),          // 22: allstop.v1.SpanBatch
+	(*Directive)(nil),          // 23: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 24: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 25: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 26: allstop.v1.Program
+	(*Shard)(nil),              // 27: allstop.v1.Shard
+	(*ThreadInfo)(nil),         // 28: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 29: allstop.v1.LogLine
+	(*Value)(nil),              // 30: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	16, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	17, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	18, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	19, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
-	9,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
-	4,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	20, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	21, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	22, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	6,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	23, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
-	24, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	2,  // 12: allstop.v1.ControllerFrame.relayed_directive:type_name -> allstop.v1.RelayedDirective
-	3,  // 13: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	5,  // 14: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	25, // 15: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	26, // 16: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	8,  // 17: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	7,  // 18: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	24, // 19: allstop.v1.RelayedDirective.directive:type_name -> allstop.v1.Directive
-	27, // 20: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	28, // 21: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	14, // 22: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	15, // 23: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	10, // 24: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	29, // 25: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	29, // 26: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	13, // 27: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	30, // 28: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	12, // 29: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	11, // 30: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	29, // 31: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	31, // 32: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	15, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	16, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	17, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	18, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	8,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
+	3,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
+	19, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	20, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	21, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	5,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	22, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
+	23, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	2,  // 12: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	4,  // 13: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	24, // 14: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	25, // 15: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	7,  // 16: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	6,  // 17: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	26, // 18: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	27, // 19: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	13, // 20: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	14, // 21: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	9,  // 22: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	28, // 23: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	28, // 24: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	12, // 25: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	29, // 26: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	11, // 27: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	10, // 28: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	28, // 29: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	30, // 30: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -1612,7 +1497,6 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_StopRequest)(nil),
 		(*NodeFrame_StepBlocked)(nil),
 		(*NodeFrame_Report)(nil),
-		(*NodeFrame_AppliedSequence)(nil),
 		(*NodeFrame_Events)(nil),
 		(*NodeFrame_LeaseRequest)(nil),
 		(*NodeFrame_Response)(nil),
@@ -1624,7 +1508,6 @@ func file_allstop_v1_coordination_proto_init() {
 	}
 	file_allstop_v1_coordination_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerFrame_Directive)(nil),
-		(*ControllerFrame_RelayedDirective)(nil),
 		(*ControllerFrame_Assignment)(nil),
 		(*ControllerFrame_Lease)(nil),
 		(*ControllerFrame_Request)(nil),
@@ -1640,7 +1523,7 @@ func file_allstop_v1_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

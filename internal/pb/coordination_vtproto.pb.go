@@ -26,7 +26,6 @@ func (m *NodeFrame) CloneVT() *NodeFrame {
 	r := new(NodeFrame)
 	r.Build = m.Build
 	r.Term = m.Term
-	r.RelayTarget = m.RelayTarget
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isNodeFrame_Kind }).CloneVT()
 	}
@@ -74,15 +73,6 @@ func (m *NodeFrame_Report) CloneVT() isNodeFrame_Kind {
 	}
 	r := new(NodeFrame_Report)
 	r.Report = m.Report.CloneVT()
-	return r
-}
-
-func (m *NodeFrame_AppliedSequence) CloneVT() isNodeFrame_Kind {
-	if m == nil {
-		return (*NodeFrame_AppliedSequence)(nil)
-	}
-	r := new(NodeFrame_AppliedSequence)
-	r.AppliedSequence = m.AppliedSequence
 	return r
 }
 
@@ -188,15 +178,6 @@ func (m *ControllerFrame_Directive) CloneVT() isControllerFrame_Kind {
 	return r
 }
 
-func (m *ControllerFrame_RelayedDirective) CloneVT() isControllerFrame_Kind {
-	if m == nil {
-		return (*ControllerFrame_RelayedDirective)(nil)
-	}
-	r := new(ControllerFrame_RelayedDirective)
-	r.RelayedDirective = m.RelayedDirective.CloneVT()
-	return r
-}
-
 func (m *ControllerFrame_Assignment) CloneVT() isControllerFrame_Kind {
 	if m == nil {
 		return (*ControllerFrame_Assignment)(nil)
@@ -267,25 +248,6 @@ func (m *ControllerFrame_SavedSpanLimit) CloneVT() isControllerFrame_Kind {
 	r := new(ControllerFrame_SavedSpanLimit)
 	r.SavedSpanLimit = m.SavedSpanLimit
 	return r
-}
-
-func (m *RelayedDirective) CloneVT() *RelayedDirective {
-	if m == nil {
-		return (*RelayedDirective)(nil)
-	}
-	r := new(RelayedDirective)
-	r.Directive = m.Directive.CloneVT()
-	r.DirectSequence = m.DirectSequence
-	r.Origin = m.Origin
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *RelayedDirective) CloneMessageVT() proto.Message {
-	return m.CloneVT()
 }
 
 func (m *Assignment) CloneVT() *Assignment {
@@ -601,9 +563,6 @@ func (this *NodeFrame) EqualVT(that *NodeFrame) bool {
 	if this.Term != that.Term {
 		return false
 	}
-	if this.RelayTarget != that.RelayTarget {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -710,23 +669,6 @@ func (this *NodeFrame_Report) EqualVT(thatIface isNodeFrame_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
-	}
-	return true
-}
-
-func (this *NodeFrame_AppliedSequence) EqualVT(thatIface isNodeFrame_Kind) bool {
-	that, ok := thatIface.(*NodeFrame_AppliedSequence)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if this.AppliedSequence != that.AppliedSequence {
-		return false
 	}
 	return true
 }
@@ -982,31 +924,6 @@ func (this *ControllerFrame_Directive) EqualVT(thatIface isControllerFrame_Kind)
 	return true
 }
 
-func (this *ControllerFrame_RelayedDirective) EqualVT(thatIface isControllerFrame_Kind) bool {
-	that, ok := thatIface.(*ControllerFrame_RelayedDirective)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.RelayedDirective, that.RelayedDirective; p != q {
-		if p == nil {
-			p = &RelayedDirective{}
-		}
-		if q == nil {
-			q = &RelayedDirective{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *ControllerFrame_Assignment) EqualVT(thatIface isControllerFrame_Kind) bool {
 	that, ok := thatIface.(*ControllerFrame_Assignment)
 	if !ok {
@@ -1191,31 +1108,6 @@ func (this *ControllerFrame_SavedSpanLimit) EqualVT(thatIface isControllerFrame_
 	return true
 }
 
-func (this *RelayedDirective) EqualVT(that *RelayedDirective) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Directive.EqualVT(that.Directive) {
-		return false
-	}
-	if this.DirectSequence != that.DirectSequence {
-		return false
-	}
-	if this.Origin != that.Origin {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *RelayedDirective) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RelayedDirective)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *Assignment) EqualVT(that *Assignment) bool {
 	if this == that {
 		return true
@@ -1706,15 +1598,6 @@ func (m *NodeFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if len(m.RelayTarget) > 0 {
-		i -= len(m.RelayTarget)
-		copy(dAtA[i:], m.RelayTarget)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RelayTarget)))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf2
-	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
@@ -1802,18 +1685,6 @@ func (m *NodeFrame_Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	return len(dAtA) - i, nil
-}
-func (m *NodeFrame_AppliedSequence) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *NodeFrame_AppliedSequence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedSequence))
-	i--
-	dAtA[i] = 0x38
 	return len(dAtA) - i, nil
 }
 func (m *NodeFrame_Events) MarshalToVT(dAtA []byte) (int, error) {
@@ -2041,25 +1912,6 @@ func (m *ControllerFrame_Directive) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControllerFrame_RelayedDirective) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControllerFrame_RelayedDirective) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.RelayedDirective != nil {
-		size, err := m.RelayedDirective.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x22
-	}
-	return len(dAtA) - i, nil
-}
 func (m *ControllerFrame_Assignment) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2207,61 +2059,6 @@ func (m *ControllerFrame_SavedSpanLimit) MarshalToSizedBufferVT(dAtA []byte) (in
 	dAtA[i] = 0x88
 	return len(dAtA) - i, nil
 }
-func (m *RelayedDirective) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *RelayedDirective) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *RelayedDirective) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Origin) > 0 {
-		i -= len(m.Origin)
-		copy(dAtA[i:], m.Origin)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Origin)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.DirectSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectSequence))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Directive != nil {
-		size, err := m.Directive.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *Assignment) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3058,10 +2855,6 @@ func (m *NodeFrame) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	l = len(m.RelayTarget)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3112,15 +2905,6 @@ func (m *NodeFrame_Report) SizeVT() (n int) {
 		l = m.Report.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	return n
-}
-func (m *NodeFrame_AppliedSequence) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedSequence))
 	return n
 }
 func (m *NodeFrame_Events) SizeVT() (n int) {
@@ -3247,18 +3031,6 @@ func (m *ControllerFrame_Directive) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ControllerFrame_RelayedDirective) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.RelayedDirective != nil {
-		l = m.RelayedDirective.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *ControllerFrame_Assignment) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3349,27 +3121,6 @@ func (m *ControllerFrame_SavedSpanLimit) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedSpanLimit))
 	return n
 }
-func (m *RelayedDirective) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Directive != nil {
-		l = m.Directive.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.DirectSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectSequence))
-	}
-	l = len(m.Origin)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *Assignment) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3902,26 +3653,6 @@ func (m *NodeFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &NodeFrame_Report{Report: v}
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AppliedSequence", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Kind = &NodeFrame_AppliedSequence{AppliedSequence: v}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
@@ -4230,38 +3961,6 @@ func (m *NodeFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &NodeFrame_Spans{Spans: v}
 			}
 			iNdEx = postIndex
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayTarget", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RelayTarget = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4390,47 +4089,6 @@ func (m *ControllerFrame) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &ControllerFrame_Directive{Directive: v}
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayedDirective", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*ControllerFrame_RelayedDirective); ok {
-				if err := oneof.RelayedDirective.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &RelayedDirective{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &ControllerFrame_RelayedDirective{RelayedDirective: v}
 			}
 			iNdEx = postIndex
 		case 10:
@@ -4720,144 +4378,6 @@ func (m *ControllerFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &ControllerFrame_SavedSpanLimit{SavedSpanLimit: v}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *RelayedDirective) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: RelayedDirective: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RelayedDirective: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Directive", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Directive == nil {
-				m.Directive = &Directive{}
-			}
-			if err := m.Directive.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DirectSequence", wireType)
-			}
-			m.DirectSequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DirectSequence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Origin = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

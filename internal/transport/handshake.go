@@ -54,13 +54,11 @@ const (
 	LanePeer
 	// LaneRaft carries the streams between controllers.
 	LaneRaft
-	// LaneRelay carries batches of epoch frames between controllers.
-	LaneRelay
 )
 
 // String returns the lane's service name in ALPN.
 func (l Lane) String() string {
-	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft", LaneRelay: "relay"}[l]
+	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft"}[l]
 }
 
 func formatProtocol(version int, service string) string {

@@ -2,9 +2,7 @@ package stops_test
 
 import (
 	"os"
-	"path/filepath"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,12 +12,6 @@ import (
 	"allstop/test/dapclient"
 	"allstop/test/e2e"
 	"allstop/test/harness"
-)
-
-const (
-	// relayedStopText and repetitionText are messages in the log of a coordinator's controller.
-	relayedStopText = "build stops through relays"
-	repetitionText  = "repeated relayed directives directly"
 )
 
 // rotatingHitProgram makes the next worker hit in each round, once all have taken part in that round.
@@ -48,25 +40,25 @@ def main():
     return len([join_thread(worker) for worker in workers])
 `
 
-// treeBuild is a build of rotatingHitProgram on a cluster that relays every broadcast.
-type treeBuild struct {
+// rotatingBuild is a build of rotatingHitProgram.
+type rotatingBuild struct {
 	e2e.Session
-	t           *testing.T
-	cluster     *harness.Cluster
-	nodeCount   int
-	coordinator string
-	relays      []string
+	t                *testing.T
+	cluster          *harness.Cluster
+	nodeCount        int
+	coordinator      string
+	otherControllers []string
 	// stopped is the open stop, and remainingCount the number of stops after it.
 	stopped        dapclient.Stopped
 	remainingCount int
 }
 
-// startTreeBuild returns at a stop that has gone through relays.
-func startTreeBuild(t *testing.T, controllerCount, nodeCount int) *treeBuild {
+// startRotatingBuild returns at the first stop.
+func startRotatingBuild(t *testing.T, controllerCount, nodeCount int) *rotatingBuild {
 	t.Helper()
 	const roundCount = 40
-	cluster := harness.StartCluster(t, nodeCount, "--controllers", strconv.Itoa(controllerCount), "--fan-out", "tree", "--tree-min-nodes", "2")
-	b := &treeBuild{t: t, cluster: cluster, nodeCount: nodeCount, remainingCount: roundCount - 1}
+	cluster := harness.StartCluster(t, nodeCount, "--controllers", strconv.Itoa(controllerCount))
+	b := &rotatingBuild{t: t, cluster: cluster, nodeCount: nodeCount, remainingCount: roundCount - 1}
 	b.Session = e2e.LaunchProgram(t, cluster, rotatingHitProgram, map[string]string{"rounds": strconv.Itoa(roundCount)})
 	b.stopped = b.RequireStop()
 	b.coordinator = harness.DecodeJSON[struct {
@@ -74,27 +66,20 @@ func startTreeBuild(t *testing.T, controllerCount, nodeCount int) *treeBuild {
 	}](t, cluster.RunAllstop("ps", "--json").RequireSuccess(t)).Builds[0].Coordinator
 	for _, member := range cluster.ListMembers() {
 		if member.Role == "controller" && member.Name != b.coordinator {
-			b.relays = append(b.relays, member.Name)
+			b.otherControllers = append(b.otherControllers, member.Name)
 		}
-	}
-	for !b.hasLogged(relayedStopText) {
-		b.advanceToNextStop()
 	}
 	return b
 }
 
-func (b *treeBuild) hasLogged(text string) bool {
-	return strings.Contains(e2e.ReadFile(filepath.Join(b.cluster.Directory, "logs", b.coordinator+".log")), text)
-}
-
-func (b *treeBuild) advanceToNextStop() {
+func (b *rotatingBuild) advanceToNextStop() {
 	b.t.Helper()
 	require.Positive(b.t, b.remainingCount, "the program has no further stop")
 	b.ResumeBuild(b.stopped.ThreadId)
 	b.requireNextStop()
 }
 
-func (b *treeBuild) requireNextStop() {
+func (b *rotatingBuild) requireNextStop() {
 	b.t.Helper()
 	b.stopped = b.RequireStop()
 	b.remainingCount--
@@ -107,7 +92,7 @@ func (b *treeBuild) requireNextStop() {
 }
 
 // requireSuccess checks that every remaining hit is shown exactly once.
-func (b *treeBuild) requireSuccess() {
+func (b *rotatingBuild) requireSuccess() {
 	b.t.Helper()
 	for b.remainingCount > 0 {
 		b.advanceToNextStop()
@@ -116,22 +101,20 @@ func (b *treeBuild) requireSuccess() {
 	e2e.RequireResult(b.t, "18", b.RequireEnd())
 }
 
-func TestTreeFanOutShowsEveryHitOnce(t *testing.T) {
-	startTreeBuild(t, 3, 9).requireSuccess()
+func TestEveryHitIsShownOnce(t *testing.T) {
+	startRotatingBuild(t, 3, 9).requireSuccess()
 }
 
-func TestTreeFanOutSurvivesARelayThatFailsBeforeAResume(t *testing.T) {
+func TestHitsSurviveAnotherControllerThatFailsBeforeAResume(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
-			b := startTreeBuild(t, 3, 9)
-			b.cluster.SendSignal(b.relays[0], signal)
+			b := startRotatingBuild(t, 3, 9)
+			b.cluster.SendSignal(b.otherControllers[0], signal)
 			for range 20 {
 				b.advanceToNextStop()
 			}
 			if signal == syscall.SIGSTOP {
-				require.True(t, b.hasLogged(repetitionText))
-				// The relay now forwards the stale directives in its socket buffer.
-				b.cluster.SendSignal(b.relays[0], syscall.SIGCONT)
+				b.cluster.SendSignal(b.otherControllers[0], syscall.SIGCONT)
 			} else {
 				b.cluster.StartMembers()
 			}
@@ -140,23 +123,22 @@ func TestTreeFanOutSurvivesARelayThatFailsBeforeAResume(t *testing.T) {
 	}
 }
 
-// Each of the four nodes has its own relay. Two relays fail while the hitting worker sleeps, so they
-// have confirmed the resume and lose the stop. One of the two pairs loses the stop request too.
-func TestTreeFanOutSurvivesRelaysThatFailBeforeAStop(t *testing.T) {
+// Two of five controllers fail while the hitting worker sleeps, with messages in their routers.
+func TestHitsSurviveTwoOtherControllersThatFailBeforeAStop(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		for pair := range 2 {
 			t.Run(signal.String()+"/pair "+strconv.Itoa(pair), func(t *testing.T) {
-				b := startTreeBuild(t, 5, 4)
-				var relays []*os.Process
-				for _, name := range b.relays[2*pair : 2*pair+2] {
-					relay, err := os.FindProcess(b.cluster.GetMember(name).PID)
+				b := startRotatingBuild(t, 5, 4)
+				var otherControllers []*os.Process
+				for _, name := range b.otherControllers[2*pair : 2*pair+2] {
+					controller, err := os.FindProcess(b.cluster.GetMember(name).PID)
 					require.NoError(t, err)
-					relays = append(relays, relay)
+					otherControllers = append(otherControllers, controller)
 				}
 				b.ResumeBuild(b.stopped.ThreadId)
 				time.Sleep(15 * time.Millisecond)
-				for _, relay := range relays {
-					require.NoError(t, relay.Signal(signal))
+				for _, controller := range otherControllers {
+					require.NoError(t, controller.Signal(signal))
 				}
 				b.requireNextStop()
 				b.requireSuccess()
@@ -165,8 +147,8 @@ func TestTreeFanOutSurvivesRelaysThatFailBeforeAStop(t *testing.T) {
 	}
 }
 
-func TestTreeFanOutSurvivesTheCoordinator(t *testing.T) {
-	b := startTreeBuild(t, 3, 9)
+func TestHitsSurviveTheCoordinator(t *testing.T) {
+	b := startRotatingBuild(t, 3, 9)
 	build := b.RequireSnapshot().Build
 	b.cluster.KillMember(b.coordinator)
 	require.True(t, b.cluster.InspectBuild(build).Complete)
