@@ -15,15 +15,17 @@ import (
 
 // nodeListing is one element of `nodes --json`.
 type nodeListing struct {
-	Name        string            `json:"name"`
-	State       string            `json:"state"`
-	Draining    bool              `json:"draining"`
-	Address     string            `json:"address"`
-	Labels      map[string]string `json:"labels"`
-	Slots       uint32            `json:"slots"`
-	SlotDemand  uint32            `json:"slot_demand"`
-	ThreadCount uint32            `json:"thread_count"`
-	BuildCount  uint32            `json:"build_count"`
+	Name             string            `json:"name"`
+	State            string            `json:"state"`
+	Draining         bool              `json:"draining"`
+	Impairment       string            `json:"impairment,omitempty"`
+	ImpairmentReason string            `json:"impairment_reason,omitempty"`
+	Address          string            `json:"address"`
+	Labels           map[string]string `json:"labels"`
+	Slots            uint32            `json:"slots"`
+	SlotDemand       uint32            `json:"slot_demand"`
+	ThreadCount      uint32            `json:"thread_count"`
+	BuildCount       uint32            `json:"build_count"`
 }
 
 func (app *application) newNodesCommand() *cobra.Command {
@@ -80,7 +82,15 @@ func newNodeListing(node *pb.NodeStatus) nodeListing {
 		Name: record.GetPeer().GetName(), State: strings.ToLower(strings.TrimPrefix(node.Health.String(), "NODE_HEALTH_")),
 		Draining: record.GetDraining(), Address: record.GetPeer().GetAddress(), Labels: labels, Slots: record.GetSlots(),
 		SlotDemand: load.GetSlotDemand(), ThreadCount: load.GetThreadCount(), BuildCount: load.GetBuildCount(),
+		Impairment: formatImpairmentKind(node.GetImpairment()), ImpairmentReason: node.GetImpairment().GetReason(),
 	}
+}
+
+func formatImpairmentKind(impairment *pb.Impairment) string {
+	if impairment == nil {
+		return ""
+	}
+	return strings.ToLower(strings.TrimPrefix(impairment.Kind.String(), "IMPAIRMENT_KIND_"))
 }
 
 func newNodeTable(nodes []nodeListing) [][]string {
@@ -88,6 +98,9 @@ func newNodeTable(nodes []nodeListing) [][]string {
 	for _, node := range nodes {
 		if node.Draining {
 			node.State += ", draining"
+		}
+		if node.Impairment != "" {
+			node.State += ", impaired: " + node.ImpairmentReason
 		}
 		rows = append(rows, []string{node.Name, node.State, node.Address, fmt.Sprintf("%d/%d", node.SlotDemand, node.Slots),
 			strconv.Itoa(int(node.ThreadCount)), strconv.Itoa(int(node.BuildCount)), client.FormatLabels(node.Labels)})

@@ -159,6 +159,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	}
 	credentials.SetRevocationCheck(func(peer identity.Identity) bool { return membership.IsRevoked(c.state.ListRevocations(), peer) })
 	c.coordinators = newCoordinatorSet(ctx, name, c.newCoordinator, c.requestMaintenance)
+	server.HandleTunnels(c.offerTunnel)
 	c.registry = membership.NewRegistry(server, membership.RegistryConfig{
 		HandleSessionStart: c.coordinators.handleSessionStart,
 		HandleFrame:        c.coordinators.handleFrame,

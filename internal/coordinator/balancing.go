@@ -55,7 +55,7 @@ func (c *Coordinator) balanceThreadsLocked() {
 	c.hasMovableThreads = len(sources) > 0 || awaitsLogSave
 	for _, target := range targets {
 		free := &c.members[target.Current.Owner.Name].slots
-		if !isUsable(c.nodes.findStatus(target.Current.Owner)) {
+		if node := c.nodes.findStatus(target.Current.Owner); !isUsable(node) || node.Impairment != nil {
 			continue
 		}
 		for free.reservedCount < free.freeCount {

@@ -20,6 +20,8 @@ type nodeIndex struct {
 	byName map[string]*pb.NodeStatus
 	// usable lists the nodes that may be given new shards and backups.
 	usable []*pb.NodeStatus
+	// unimpairedCount covers usable. The others are used only where these do not suffice.
+	unimpairedCount int
 	// getMedianInstability covers usable. Like listBackupKeys, it is computed on first use.
 	getMedianInstability func() uint32
 	// listBackupKeys is parallel to usable. Most rounds choose no backup, so it is computed on first use.
@@ -39,6 +41,9 @@ func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
 		index.byName[node.Record.Peer.Name] = node
 		if isUsable(node) {
 			index.usable = append(index.usable, node)
+			if node.Impairment == nil {
+				index.unimpairedCount++
+			}
 		}
 	}
 	index.getMedianInstability = sync.OnceValue(func() uint32 {
@@ -67,11 +72,11 @@ func isUsable(node *pb.NodeStatus) bool {
 	return node.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && !node.Record.Draining
 }
 
-// getStability returns 0 for a node that is likely to fall silent again, and otherwise 1. Such a node has
+// getStability returns 0 for a node that is impaired or likely to fall silent again, and otherwise 1. The latter has
 // lost its shards, so by load alone it would be given the next ones, and a build could wait for one
 // recovery after another. A silence that most nodes shared is no evidence against any one of them.
 func (n nodeIndex) getStability(node *pb.NodeStatus) uint64 {
-	if node.Instability > 0 && node.Instability > 2*n.getMedianInstability() {
+	if node.Impairment != nil || node.Instability > 0 && node.Instability > 2*n.getMedianInstability() {
 		return 0
 	}
 	return 1
@@ -120,7 +125,8 @@ func (n nodeIndex) listLabels() string {
 // owner's, then stable nodes, and then follows a rendezvous order, so that all logs of a node share the same two links.
 func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb.Peer {
 	backups := slices.DeleteFunc(slices.Clone(present), func(peer *pb.Peer) bool {
-		return !isUsable(n.findStatus(peer)) || peer.Name == owner.Record.Peer.Name
+		node := n.findStatus(peer)
+		return !isUsable(node) || peer.Name == owner.Record.Peer.Name || node.Impairment != nil && n.unimpairedCount > backupCount
 	})
 	for len(backups) < backupCount {
 		var best *pb.Peer
@@ -128,6 +134,9 @@ func (n nodeIndex) chooseBackups(owner *pb.NodeStatus, present []*pb.Peer) []*pb
 		ownerHash, ownerZone := membership.HashName(owner.Record.Peer.Name), getZone(owner)
 		for index, key := range n.listBackupKeys() {
 			score := key.stability<<62 | key.candidate.ComputeScore(ownerHash)>>2
+			if n.usable[index].Impairment != nil && n.unimpairedCount > backupCount {
+				continue
+			}
 			if key.zone != ownerZone {
 				score |= 1 << 63
 			}

@@ -30,6 +30,8 @@ type planner struct {
 	cursors map[string]int
 	// unrecoverableTimes holds since when a shard has lacked both its owner and a backup.
 	unrecoverableTimes map[uint32]time.Time
+	// diskEvictionCounts holds how often each shard has left a node whose disk was full.
+	diskEvictionCounts map[uint32]int
 	// massSilenceTime is since when many nodes have been silent; zero while few are.
 	massSilenceTime time.Time
 }
@@ -58,7 +60,7 @@ type recoveryError struct {
 }
 
 func newPlanner(maxNodeCount int) *planner {
-	return &planner{maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[uint32]time.Time{}}
+	return &planner{maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[uint32]time.Time{}, diskEvictionCounts: map[uint32]int{}}
 }
 
 func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {
@@ -119,9 +121,9 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 	return true
 }
 
-// rankNodes returns the usable nodes that match selector: the stable ones first, and then the least loaded.
+// rankNodes returns the usable nodes that match selector, unimpaired if any is: the stable ones first, and then the least loaded.
 func (p *plan) rankNodes(selector map[string]string) []*pb.NodeStatus {
-	nodes := filterByLabels(p.nodes.usable, selector)
+	nodes := preferUnimpaired(filterByLabels(p.nodes.usable, selector))
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	getLoad := func(node *pb.NodeStatus) float64 {
 		return float64(node.Load.GetSlotDemand()+node.Load.GetBuildCount()) / float64(max(node.Record.Slots, 1))
@@ -142,7 +144,7 @@ func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
 	return nil
 }
 
-// repairShards activates the generations that are ready, moves shards off dead and draining nodes,
+// repairShards activates the generations that are ready, moves shards off dead, draining and impaired nodes,
 // and replaces failed backups. A stopped build is not drained, since its threads would show as lost.
 func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, now time.Time) {
 	if p.isMassSilence(now) {
@@ -164,8 +166,8 @@ func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, 
 		}
 		isActive := current.Generation == record.Active.Generation
 		// The next owner must seal every backup, so a silent one is replaced first.
-		if owner.Record.Draining && isActive && !isStopped && !slices.ContainsFunc(current.Backups, p.nodes.isSilent) {
-			owner = cmp.Or(p.chooseOwner(record.Selector), owner)
+		if isActive && !isStopped && !slices.ContainsFunc(current.Backups, p.nodes.isSilent) {
+			owner = p.chooseSuccessor(record, owner)
 		}
 		if !isActive && readyGenerations[record.Id] == current.Generation && !slices.ContainsFunc(current.Backups, p.nodes.isDead) {
 			p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: current})
@@ -269,18 +271,20 @@ func (p *plan) placeThreads(selector map[string]string, count int) (placements [
 // that should take such threads, of which there is at least one.
 func (p *plan) growShards(selector map[string]string, count int) (added, rotation []uint32) {
 	var usable, others []uint32
-	covered := map[string]bool{}
+	covered, candidates := map[string]bool{}, p.rankNodes(selector)
+	acceptsImpaired := len(candidates) > 0 && candidates[0].Impairment != nil
 	for _, record := range p.shards {
 		if !maps.Equal(record.Selector, selector) {
 			continue
 		}
-		if owner := record.Current.GetOwner(); isUsable(p.nodes.findStatus(owner)) && !covered[owner.Name] {
+		owner := record.Current.GetOwner()
+		if node := p.nodes.findStatus(owner); isUsable(node) && (node.Impairment == nil || acceptsImpaired) && !covered[owner.Name] {
 			usable, covered[owner.Name] = append(usable, record.Id), true
 		} else {
 			others = append(others, record.Id)
 		}
 	}
-	for _, node := range p.rankNodes(selector) {
+	for _, node := range candidates {
 		name := node.Record.Peer.Name
 		mayGrow := p.shardCounts[name] > 0 || len(p.shardCounts) < p.maxNodeCount
 		if len(added) < count && !covered[name] && mayGrow && len(p.nodes.usable) > 1 {

@@ -72,6 +72,8 @@ type nodeEntry struct {
 	wasDeadWithQuorum bool
 	// instability is the time until the node's recent silences are forgotten.
 	instability time.Duration
+	// impairment is that of the node's last heartbeat.
+	impairment *pb.Impairment
 	// silence covers the control links of all sessions.
 	silence silenceTimer
 }
@@ -236,7 +238,7 @@ func (r *Registry) buildStatusesLocked() []*pb.NodeStatus {
 			record = entry.announced.CloneVT()
 			record.Draining = entry.registered.Draining
 		}
-		statuses[index] = &pb.NodeStatus{Record: record, Health: entry.health}
+		statuses[index] = &pb.NodeStatus{Record: record, Health: entry.health, Impairment: entry.impairment}
 	}
 	return statuses
 }

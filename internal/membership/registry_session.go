@@ -170,6 +170,7 @@ func (r *Registry) handleSessionFrame(name string, session *nodeSession, frame *
 			r.config.HandleFrame(name, kind.Build)
 		}
 	case *pb.NodeSessionFrame_Heartbeat:
+		r.updateImpairment(name, kind.Heartbeat.GetImpairment())
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if session.load.Swap(kind.Heartbeat) == nil {

@@ -41,7 +41,8 @@ func (t *thread) writeArtifact(content []byte) *pb.Outcome {
 		return nil
 	}
 	if err != nil {
-		return t.newErrorOutcome(err)
+		// Like any operation, this one lets the thread move away from a full disk before it fails.
+		return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(context.Context) *pb.Outcome { return t.newErrorOutcome(err) })
 	}
 	ref.Producer = t.getProducer()
 	if len(content) > maxInlineSize {

@@ -62,6 +62,7 @@ type node struct {
 	logs      *eventlog.Service
 	artifacts *artifact.Service
 	runner    *command.Runner
+	health    *healthMonitor
 	// interpreterSlots is a semaphore for running Starlark. It leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
 	interpreterSlots *slotPool
@@ -139,12 +140,14 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.runner.Close()
+	n.health = newHealthMonitor(config.DataDirectory, n.artifacts)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
 
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
 	group.Go(func() error { return n.server.ServeConnections(ctx) })
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
+	group.Go(func() error { n.health.monitorResources(ctx); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
 	err = group.Wait()
@@ -156,7 +159,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 }
 
 func (n *node) getLoad() *pb.NodeLoad {
-	load := &pb.NodeLoad{SlotDemand: uint32(n.runner.GetSlotDemand()), ArtifactsDrained: n.artifacts.IsDrained()}
+	load := &pb.NodeLoad{SlotDemand: uint32(n.runner.GetSlotDemand()), ArtifactsDrained: n.artifacts.IsDrained(), Impairment: n.health.getImpairment()}
 	for _, b := range n.listBuilds() {
 		if count := b.threadCount.Load(); count > 0 {
 			load.ThreadCount += uint32(count)
@@ -233,6 +236,8 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 			}
 			session.SendFrame(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
 		}()
+	case frame.GetTunnelOffer() != nil:
+		go n.server.AcceptTunnel(n.ctx, n.dialer, frame.GetTunnelOffer().ControllerAddress, frame.GetTunnelOffer().Token)
 	case frame.GetAssignment().GetRevokeShards() && n.findBuild(frame.Build) == nil:
 	default:
 		if b := n.openBuild(frame.Build); b != nil {

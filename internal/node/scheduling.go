@@ -184,6 +184,9 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 	t.wakeIfRunnable()
 	b.unlock()
 	outcome := operation(ctx)
+	if outcome.GetError() != "" || outcome.GetCommand().GetExitCode() != 0 {
+		b.waitForEviction(ctx)
+	}
 	b.mu.Lock()
 	t.needsBuild = false
 	t.markActive()

@@ -300,6 +300,7 @@ type ControllerFrame struct {
 	//	*ControllerFrame_End
 	//	*ControllerFrame_Move
 	//	*ControllerFrame_SavedSpanLimit
+	//	*ControllerFrame_TunnelOffer
 	Kind          isControllerFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -437,6 +438,15 @@ func (x *ControllerFrame) GetSavedSpanLimit() uint64 {
 	return 0
 }
 
+func (x *ControllerFrame) GetTunnelOffer() *TunnelOffer {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_TunnelOffer); ok {
+			return x.TunnelOffer
+		}
+	}
+	return nil
+}
+
 type isControllerFrame_Kind interface {
 	isControllerFrame_Kind()
 }
@@ -479,6 +489,11 @@ type ControllerFrame_SavedSpanLimit struct {
 	SavedSpanLimit uint64 `protobuf:"varint,17,opt,name=saved_span_limit,json=savedSpanLimit,proto3,oneof"`
 }
 
+type ControllerFrame_TunnelOffer struct {
+	// Belongs to no build.
+	TunnelOffer *TunnelOffer `protobuf:"bytes,30,opt,name=tunnel_offer,json=tunnelOffer,proto3,oneof"`
+}
+
 func (*ControllerFrame_Directive) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Assignment) isControllerFrame_Kind() {}
@@ -497,6 +512,61 @@ func (*ControllerFrame_Move) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_SavedSpanLimit) isControllerFrame_Kind() {}
 
+func (*ControllerFrame_TunnelOffer) isControllerFrame_Kind() {}
+
+// TunnelOffer asks a node to dial a controller, where a member waits that cannot dial the node.
+type TunnelOffer struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ControllerAddress string                 `protobuf:"bytes,1,opt,name=controller_address,json=controllerAddress,proto3" json:"controller_address,omitempty"`
+	Token             string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *TunnelOffer) Reset() {
+	*x = TunnelOffer{}
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TunnelOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TunnelOffer) ProtoMessage() {}
+
+func (x *TunnelOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TunnelOffer.ProtoReflect.Descriptor instead.
+func (*TunnelOffer) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TunnelOffer) GetControllerAddress() string {
+	if x != nil {
+		return x.ControllerAddress
+	}
+	return ""
+}
+
+func (x *TunnelOffer) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 // Assignment gives a node the shard table.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -513,7 +583,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +595,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +608,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Assignment) GetProgram() *Program {
@@ -574,7 +644,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +656,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +669,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaseRequest) GetId() uint64 {
@@ -639,7 +709,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +721,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +734,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -716,7 +786,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +798,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +811,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlotStatus) GetFreeSlots() uint32 {
@@ -776,7 +846,7 @@ type MoveOrder struct {
 
 func (x *MoveOrder) Reset() {
 	*x = MoveOrder{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +858,7 @@ func (x *MoveOrder) String() string {
 func (*MoveOrder) ProtoMessage() {}
 
 func (x *MoveOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +871,7 @@ func (x *MoveOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
 func (*MoveOrder) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveOrder) GetFromShard() uint32 {
@@ -829,7 +899,7 @@ type LogAcknowledgement struct {
 
 func (x *LogAcknowledgement) Reset() {
 	*x = LogAcknowledgement{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +911,7 @@ func (x *LogAcknowledgement) String() string {
 func (*LogAcknowledgement) ProtoMessage() {}
 
 func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +924,7 @@ func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LogAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogAcknowledgement) GetShard() uint32 {
@@ -885,7 +955,7 @@ type BuildEvents struct {
 
 func (x *BuildEvents) Reset() {
 	*x = BuildEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +967,7 @@ func (x *BuildEvents) String() string {
 func (*BuildEvents) ProtoMessage() {}
 
 func (x *BuildEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +980,7 @@ func (x *BuildEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEvents.ProtoReflect.Descriptor instead.
 func (*BuildEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildEvents) GetSequence() uint64 {
@@ -968,7 +1038,7 @@ type ShardEvents struct {
 
 func (x *ShardEvents) Reset() {
 	*x = ShardEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1050,7 @@ func (x *ShardEvents) String() string {
 func (*ShardEvents) ProtoMessage() {}
 
 func (x *ShardEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1063,7 @@ func (x *ShardEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEvents.ProtoReflect.Descriptor instead.
 func (*ShardEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardEvents) GetShard() uint32 {
@@ -1112,7 +1182,7 @@ type MovedThread struct {
 
 func (x *MovedThread) Reset() {
 	*x = MovedThread{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1194,7 @@ func (x *MovedThread) String() string {
 func (*MovedThread) ProtoMessage() {}
 
 func (x *MovedThread) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1207,7 @@ func (x *MovedThread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedThread.ProtoReflect.Descriptor instead.
 func (*MovedThread) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MovedThread) GetInfo() *ThreadInfo {
@@ -1168,7 +1238,7 @@ type PassiveState struct {
 
 func (x *PassiveState) Reset() {
 	*x = PassiveState{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1250,7 @@ func (x *PassiveState) String() string {
 func (*PassiveState) ProtoMessage() {}
 
 func (x *PassiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1263,7 @@ func (x *PassiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassiveState.ProtoReflect.Descriptor instead.
 func (*PassiveState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PassiveState) GetThreadCount() uint32 {
@@ -1230,7 +1300,7 @@ type ThreadResult struct {
 
 func (x *ThreadResult) Reset() {
 	*x = ThreadResult{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1312,7 @@ func (x *ThreadResult) String() string {
 func (*ThreadResult) ProtoMessage() {}
 
 func (x *ThreadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1325,7 @@ func (x *ThreadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadResult.ProtoReflect.Descriptor instead.
 func (*ThreadResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ThreadResult) GetThread() uint32 {
@@ -1310,7 +1380,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
 	"slotStatus\x12-\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchH\x00R\x05spansB\x06\n" +
-	"\x04kind\"\xa2\x04\n" +
+	"\x04kind\"\xe0\x04\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1325,8 +1395,12 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x13log_acknowledgement\x18\x0e \x01(\v2\x1e.allstop.v1.LogAcknowledgementH\x00R\x12logAcknowledgement\x12\x12\n" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
 	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12*\n" +
-	"\x10saved_span_limit\x18\x11 \x01(\x04H\x00R\x0esavedSpanLimitB\x06\n" +
-	"\x04kind\"\x8b\x01\n" +
+	"\x10saved_span_limit\x18\x11 \x01(\x04H\x00R\x0esavedSpanLimit\x12<\n" +
+	"\ftunnel_offer\x18\x1e \x01(\v2\x17.allstop.v1.TunnelOfferH\x00R\vtunnelOfferB\x06\n" +
+	"\x04kind\"R\n" +
+	"\vTunnelOffer\x12-\n" +
+	"\x12controller_address\x18\x01 \x01(\tR\x11controllerAddress\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x8b\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
@@ -1410,77 +1484,79 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_coordination_proto_rawDescData
 }
 
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*NodeFrame)(nil),          // 0: allstop.v1.NodeFrame
 	(*ControllerFrame)(nil),    // 1: allstop.v1.ControllerFrame
-	(*Assignment)(nil),         // 2: allstop.v1.Assignment
-	(*LeaseRequest)(nil),       // 3: allstop.v1.LeaseRequest
-	(*Lease)(nil),              // 4: allstop.v1.Lease
-	(*SlotStatus)(nil),         // 5: allstop.v1.SlotStatus
-	(*MoveOrder)(nil),          // 6: allstop.v1.MoveOrder
-	(*LogAcknowledgement)(nil), // 7: allstop.v1.LogAcknowledgement
-	(*BuildEvents)(nil),        // 8: allstop.v1.BuildEvents
-	(*ShardEvents)(nil),        // 9: allstop.v1.ShardEvents
-	(*MovedThread)(nil),        // 10: allstop.v1.MovedThread
-	(*PassiveState)(nil),       // 11: allstop.v1.PassiveState
-	(*ThreadResult)(nil),       // 12: allstop.v1.ThreadResult
-	nil,                        // 13: allstop.v1.LeaseRequest.SelectorEntry
-	nil,                        // 14: allstop.v1.SlotStatus.MovableCountsEntry
-	(*GateStatus)(nil),         // 15: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 16: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 17: allstop.v1.StepBlocked
-	(*Report)(nil),             // 18: allstop.v1.Report
-	(*NodeResponse)(nil),       // 19: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 20: allstop.v1.HitCountRequest
-	(*LogpointOutput)(nil),     // 21: allstop.v1.LogpointOutput
-	(*SpanBatch)(nil),          // 22: allstop.v1.SpanBatch
-	(*Directive)(nil),          // 23: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 24: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 25: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 26: allstop.v1.Program
-	(*Shard)(nil),              // 27: allstop.v1.Shard
-	(*ThreadInfo)(nil),         // 28: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 29: allstop.v1.LogLine
-	(*Value)(nil),              // 30: allstop.v1.Value
+	(*TunnelOffer)(nil),        // 2: allstop.v1.TunnelOffer
+	(*Assignment)(nil),         // 3: allstop.v1.Assignment
+	(*LeaseRequest)(nil),       // 4: allstop.v1.LeaseRequest
+	(*Lease)(nil),              // 5: allstop.v1.Lease
+	(*SlotStatus)(nil),         // 6: allstop.v1.SlotStatus
+	(*MoveOrder)(nil),          // 7: allstop.v1.MoveOrder
+	(*LogAcknowledgement)(nil), // 8: allstop.v1.LogAcknowledgement
+	(*BuildEvents)(nil),        // 9: allstop.v1.BuildEvents
+	(*ShardEvents)(nil),        // 10: allstop.v1.ShardEvents
+	(*MovedThread)(nil),        // 11: allstop.v1.MovedThread
+	(*PassiveState)(nil),       // 12: allstop.v1.PassiveState
+	(*ThreadResult)(nil),       // 13: allstop.v1.ThreadResult
+	nil,                        // 14: allstop.v1.LeaseRequest.SelectorEntry
+	nil,                        // 15: allstop.v1.SlotStatus.MovableCountsEntry
+	(*GateStatus)(nil),         // 16: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 17: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 18: allstop.v1.StepBlocked
+	(*Report)(nil),             // 19: allstop.v1.Report
+	(*NodeResponse)(nil),       // 20: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 21: allstop.v1.HitCountRequest
+	(*LogpointOutput)(nil),     // 22: allstop.v1.LogpointOutput
+	(*SpanBatch)(nil),          // 23: allstop.v1.SpanBatch
+	(*Directive)(nil),          // 24: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 25: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 26: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 27: allstop.v1.Program
+	(*Shard)(nil),              // 28: allstop.v1.Shard
+	(*ThreadInfo)(nil),         // 29: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 30: allstop.v1.LogLine
+	(*Value)(nil),              // 31: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	15, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	16, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	17, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	18, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
-	8,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
-	3,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	19, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	20, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	21, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	5,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	22, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
-	23, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	2,  // 12: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	4,  // 13: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	24, // 14: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	25, // 15: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	7,  // 16: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	6,  // 17: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	26, // 18: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	27, // 19: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	13, // 20: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	14, // 21: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	9,  // 22: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	28, // 23: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	28, // 24: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	12, // 25: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	29, // 26: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	11, // 27: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	10, // 28: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	28, // 29: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	30, // 30: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	16, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	17, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	18, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	19, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	9,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
+	4,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
+	20, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	21, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	22, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	6,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	23, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
+	24, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	3,  // 12: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	5,  // 13: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	25, // 14: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	26, // 15: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	8,  // 16: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	7,  // 17: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	2,  // 18: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	27, // 19: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	28, // 20: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	14, // 21: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	15, // 22: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	10, // 23: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	29, // 24: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	29, // 25: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	13, // 26: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	30, // 27: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	12, // 28: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	11, // 29: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	29, // 30: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	31, // 31: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -1516,6 +1592,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*ControllerFrame_End)(nil),
 		(*ControllerFrame_Move)(nil),
 		(*ControllerFrame_SavedSpanLimit)(nil),
+		(*ControllerFrame_TunnelOffer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1523,7 +1600,7 @@ func file_allstop_v1_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,6 +78,62 @@ func (NodeHealth) EnumDescriptor() ([]byte, []int) {
 	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{0}
 }
 
+// ImpairmentKind lists the causes. A node with several reports the first.
+type ImpairmentKind int32
+
+const (
+	ImpairmentKind_IMPAIRMENT_KIND_UNSPECIFIED ImpairmentKind = 0
+	// Other nodes and this one reach each other only through controllers. Its threads move away.
+	ImpairmentKind_IMPAIRMENT_KIND_NETWORK ImpairmentKind = 1
+	// The file system of the data directory is nearly full, or cannot be written. Its threads move away.
+	ImpairmentKind_IMPAIRMENT_KIND_DISK ImpairmentKind = 2
+	// The machine has little memory left. Its threads stay, because a move would copy their state.
+	ImpairmentKind_IMPAIRMENT_KIND_MEMORY ImpairmentKind = 3
+)
+
+// Enum value maps for ImpairmentKind.
+var (
+	ImpairmentKind_name = map[int32]string{
+		0: "IMPAIRMENT_KIND_UNSPECIFIED",
+		1: "IMPAIRMENT_KIND_NETWORK",
+		2: "IMPAIRMENT_KIND_DISK",
+		3: "IMPAIRMENT_KIND_MEMORY",
+	}
+	ImpairmentKind_value = map[string]int32{
+		"IMPAIRMENT_KIND_UNSPECIFIED": 0,
+		"IMPAIRMENT_KIND_NETWORK":     1,
+		"IMPAIRMENT_KIND_DISK":        2,
+		"IMPAIRMENT_KIND_MEMORY":      3,
+	}
+)
+
+func (x ImpairmentKind) Enum() *ImpairmentKind {
+	p := new(ImpairmentKind)
+	*p = x
+	return p
+}
+
+func (x ImpairmentKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ImpairmentKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_pool_proto_enumTypes[1].Descriptor()
+}
+
+func (ImpairmentKind) Type() protoreflect.EnumType {
+	return &file_allstop_v1_pool_proto_enumTypes[1]
+}
+
+func (x ImpairmentKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ImpairmentKind.Descriptor instead.
+func (ImpairmentKind) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{1}
+}
+
 type BuildState int32
 
 const (
@@ -120,11 +176,11 @@ func (x BuildState) String() string {
 }
 
 func (BuildState) Descriptor() protoreflect.EnumDescriptor {
-	return file_allstop_v1_pool_proto_enumTypes[1].Descriptor()
+	return file_allstop_v1_pool_proto_enumTypes[2].Descriptor()
 }
 
 func (BuildState) Type() protoreflect.EnumType {
-	return &file_allstop_v1_pool_proto_enumTypes[1]
+	return &file_allstop_v1_pool_proto_enumTypes[2]
 }
 
 func (x BuildState) Number() protoreflect.EnumNumber {
@@ -133,7 +189,7 @@ func (x BuildState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BuildState.Descriptor instead.
 func (BuildState) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{2}
 }
 
 // Peer is one run of a node agent.
@@ -276,8 +332,10 @@ type NodeLoad struct {
 	BuildCount  uint32 `protobuf:"varint,3,opt,name=build_count,json=buildCount,proto3" json:"build_count,omitempty"`
 	// The node is draining, and other nodes have copies of all its artifacts.
 	ArtifactsDrained bool `protobuf:"varint,4,opt,name=artifacts_drained,json=artifactsDrained,proto3" json:"artifacts_drained,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent while the node takes work.
+	Impairment    *Impairment `protobuf:"bytes,5,opt,name=impairment,proto3" json:"impairment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -338,6 +396,68 @@ func (x *NodeLoad) GetArtifactsDrained() bool {
 	return false
 }
 
+func (x *NodeLoad) GetImpairment() *Impairment {
+	if x != nil {
+		return x.Impairment
+	}
+	return nil
+}
+
+// Impairment is a live node's own report of why it should get no work. Such a node is given threads and
+// replicas only if no other node can take them.
+type Impairment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  ImpairmentKind         `protobuf:"varint,1,opt,name=kind,proto3,enum=allstop.v1.ImpairmentKind" json:"kind,omitempty"`
+	// For operators. It stays the same while the cause lasts, since every change is sent to all nodes.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Impairment) Reset() {
+	*x = Impairment{}
+	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Impairment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Impairment) ProtoMessage() {}
+
+func (x *Impairment) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Impairment.ProtoReflect.Descriptor instead.
+func (*Impairment) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Impairment) GetKind() ImpairmentKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ImpairmentKind_IMPAIRMENT_KIND_UNSPECIFIED
+}
+
+func (x *Impairment) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *NodeRecord            `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -345,14 +465,16 @@ type NodeStatus struct {
 	Load   *NodeLoad              `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
 	// Rises while the node is unreachable or dead, and then falls to 0 within two minutes. Like load, it
 	// is not in pool views.
-	Instability   uint32 `protobuf:"varint,4,opt,name=instability,proto3" json:"instability,omitempty"`
+	Instability uint32 `protobuf:"varint,4,opt,name=instability,proto3" json:"instability,omitempty"`
+	// From the node's last heartbeat. Unlike load, it is in pool views.
+	Impairment    *Impairment `protobuf:"bytes,5,opt,name=impairment,proto3" json:"impairment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +486,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +499,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeStatus) GetRecord() *NodeRecord {
@@ -408,6 +530,13 @@ func (x *NodeStatus) GetInstability() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetImpairment() *Impairment {
+	if x != nil {
+		return x.Impairment
+	}
+	return nil
+}
+
 // Shard is the unit of placement and recovery: threads of one build that have the same label
 // selector, share one event log, and move between nodes together.
 type Shard struct {
@@ -426,7 +555,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +567,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +580,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -496,7 +625,7 @@ type LogConfiguration struct {
 
 func (x *LogConfiguration) Reset() {
 	*x = LogConfiguration{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +637,7 @@ func (x *LogConfiguration) String() string {
 func (*LogConfiguration) ProtoMessage() {}
 
 func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +650,7 @@ func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogConfiguration.ProtoReflect.Descriptor instead.
 func (*LogConfiguration) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogConfiguration) GetGeneration() uint32 {
@@ -590,7 +719,7 @@ type BuildRecord struct {
 
 func (x *BuildRecord) Reset() {
 	*x = BuildRecord{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +731,7 @@ func (x *BuildRecord) String() string {
 func (*BuildRecord) ProtoMessage() {}
 
 func (x *BuildRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +744,7 @@ func (x *BuildRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRecord.ProtoReflect.Descriptor instead.
 func (*BuildRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildRecord) GetId() uint64 {
@@ -756,7 +885,7 @@ type BuildOptions struct {
 
 func (x *BuildOptions) Reset() {
 	*x = BuildOptions{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +897,7 @@ func (x *BuildOptions) String() string {
 func (*BuildOptions) ProtoMessage() {}
 
 func (x *BuildOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +910,7 @@ func (x *BuildOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildOptions.ProtoReflect.Descriptor instead.
 func (*BuildOptions) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildOptions) GetDebugSession() string {
@@ -817,7 +946,7 @@ type BuildEnd struct {
 
 func (x *BuildEnd) Reset() {
 	*x = BuildEnd{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +958,7 @@ func (x *BuildEnd) String() string {
 func (*BuildEnd) ProtoMessage() {}
 
 func (x *BuildEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +971,7 @@ func (x *BuildEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEnd.ProtoReflect.Descriptor instead.
 func (*BuildEnd) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildEnd) GetState() BuildState {
@@ -913,7 +1042,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1054,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1067,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredOutcome) GetFormatVersion() uint32 {
@@ -989,7 +1118,7 @@ type BuildUpdate struct {
 
 func (x *BuildUpdate) Reset() {
 	*x = BuildUpdate{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1130,7 @@ func (x *BuildUpdate) String() string {
 func (*BuildUpdate) ProtoMessage() {}
 
 func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1143,7 @@ func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildUpdate.ProtoReflect.Descriptor instead.
 func (*BuildUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuildUpdate) GetBuild() uint64 {
@@ -1118,7 +1247,7 @@ type LogLine struct {
 
 func (x *LogLine) Reset() {
 	*x = LogLine{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1259,7 @@ func (x *LogLine) String() string {
 func (*LogLine) ProtoMessage() {}
 
 func (x *LogLine) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1272,7 @@ func (x *LogLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogLine.ProtoReflect.Descriptor instead.
 func (*LogLine) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogLine) GetShard() uint32 {
@@ -1205,7 +1334,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1346,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1359,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogSegment) GetFormatVersion() uint32 {
@@ -1265,20 +1394,30 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9c\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x01\n" +
 	"\bNodeLoad\x12\x1f\n" +
 	"\vslot_demand\x18\x01 \x01(\rR\n" +
 	"slotDemand\x12!\n" +
 	"\fthread_count\x18\x02 \x01(\rR\vthreadCount\x12\x1f\n" +
 	"\vbuild_count\x18\x03 \x01(\rR\n" +
 	"buildCount\x12+\n" +
-	"\x11artifacts_drained\x18\x04 \x01(\bR\x10artifactsDrained\"\xb8\x01\n" +
+	"\x11artifacts_drained\x18\x04 \x01(\bR\x10artifactsDrained\x126\n" +
+	"\n" +
+	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
+	"impairment\"T\n" +
+	"\n" +
+	"Impairment\x12.\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1a.allstop.v1.ImpairmentKindR\x04kind\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf0\x01\n" +
 	"\n" +
 	"NodeStatus\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.allstop.v1.NodeRecordR\x06record\x12.\n" +
 	"\x06health\x18\x02 \x01(\x0e2\x16.allstop.v1.NodeHealthR\x06health\x12(\n" +
 	"\x04load\x18\x03 \x01(\v2\x14.allstop.v1.NodeLoadR\x04load\x12 \n" +
-	"\vinstability\x18\x04 \x01(\rR\vinstability\"\xff\x01\n" +
+	"\vinstability\x18\x04 \x01(\rR\vinstability\x126\n" +
+	"\n" +
+	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
+	"impairment\"\xff\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12;\n" +
 	"\bselector\x18\x02 \x03(\v2\x1f.allstop.v1.Shard.SelectorEntryR\bselector\x126\n" +
@@ -1375,7 +1514,12 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x17NODE_HEALTH_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_HEALTH_ALIVE\x10\x01\x12\x1b\n" +
 	"\x17NODE_HEALTH_UNREACHABLE\x10\x02\x12\x14\n" +
-	"\x10NODE_HEALTH_DEAD\x10\x03*\xa9\x01\n" +
+	"\x10NODE_HEALTH_DEAD\x10\x03*\x84\x01\n" +
+	"\x0eImpairmentKind\x12\x1f\n" +
+	"\x1bIMPAIRMENT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17IMPAIRMENT_KIND_NETWORK\x10\x01\x12\x18\n" +
+	"\x14IMPAIRMENT_KIND_DISK\x10\x02\x12\x1a\n" +
+	"\x16IMPAIRMENT_KIND_MEMORY\x10\x03*\xa9\x01\n" +
 	"\n" +
 	"BuildState\x12\x1b\n" +
 	"\x17BUILD_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -1397,65 +1541,70 @@ func file_allstop_v1_pool_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_proto_rawDescData
 }
 
-var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_allstop_v1_pool_proto_goTypes = []any{
 	(NodeHealth)(0),          // 0: allstop.v1.NodeHealth
-	(BuildState)(0),          // 1: allstop.v1.BuildState
-	(*Peer)(nil),             // 2: allstop.v1.Peer
-	(*NodeRecord)(nil),       // 3: allstop.v1.NodeRecord
-	(*NodeLoad)(nil),         // 4: allstop.v1.NodeLoad
-	(*NodeStatus)(nil),       // 5: allstop.v1.NodeStatus
-	(*Shard)(nil),            // 6: allstop.v1.Shard
-	(*LogConfiguration)(nil), // 7: allstop.v1.LogConfiguration
-	(*BuildRecord)(nil),      // 8: allstop.v1.BuildRecord
-	(*BuildOptions)(nil),     // 9: allstop.v1.BuildOptions
-	(*BuildEnd)(nil),         // 10: allstop.v1.BuildEnd
-	(*StoredOutcome)(nil),    // 11: allstop.v1.StoredOutcome
-	(*BuildUpdate)(nil),      // 12: allstop.v1.BuildUpdate
-	(*LogLine)(nil),          // 13: allstop.v1.LogLine
-	(*LogSegment)(nil),       // 14: allstop.v1.LogSegment
-	nil,                      // 15: allstop.v1.NodeRecord.LabelsEntry
-	nil,                      // 16: allstop.v1.Shard.SelectorEntry
-	nil,                      // 17: allstop.v1.BuildRecord.SavedLineCountsEntry
-	nil,                      // 18: allstop.v1.BuildUpdate.SavedLineCountsEntry
-	(*Program)(nil),          // 19: allstop.v1.Program
-	(*ArtifactRef)(nil),      // 20: allstop.v1.ArtifactRef
-	(*Value)(nil),            // 21: allstop.v1.Value
+	(ImpairmentKind)(0),      // 1: allstop.v1.ImpairmentKind
+	(BuildState)(0),          // 2: allstop.v1.BuildState
+	(*Peer)(nil),             // 3: allstop.v1.Peer
+	(*NodeRecord)(nil),       // 4: allstop.v1.NodeRecord
+	(*NodeLoad)(nil),         // 5: allstop.v1.NodeLoad
+	(*Impairment)(nil),       // 6: allstop.v1.Impairment
+	(*NodeStatus)(nil),       // 7: allstop.v1.NodeStatus
+	(*Shard)(nil),            // 8: allstop.v1.Shard
+	(*LogConfiguration)(nil), // 9: allstop.v1.LogConfiguration
+	(*BuildRecord)(nil),      // 10: allstop.v1.BuildRecord
+	(*BuildOptions)(nil),     // 11: allstop.v1.BuildOptions
+	(*BuildEnd)(nil),         // 12: allstop.v1.BuildEnd
+	(*StoredOutcome)(nil),    // 13: allstop.v1.StoredOutcome
+	(*BuildUpdate)(nil),      // 14: allstop.v1.BuildUpdate
+	(*LogLine)(nil),          // 15: allstop.v1.LogLine
+	(*LogSegment)(nil),       // 16: allstop.v1.LogSegment
+	nil,                      // 17: allstop.v1.NodeRecord.LabelsEntry
+	nil,                      // 18: allstop.v1.Shard.SelectorEntry
+	nil,                      // 19: allstop.v1.BuildRecord.SavedLineCountsEntry
+	nil,                      // 20: allstop.v1.BuildUpdate.SavedLineCountsEntry
+	(*Program)(nil),          // 21: allstop.v1.Program
+	(*ArtifactRef)(nil),      // 22: allstop.v1.ArtifactRef
+	(*Value)(nil),            // 23: allstop.v1.Value
 }
 var file_allstop_v1_pool_proto_depIdxs = []int32{
-	2,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
-	15, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
-	3,  // 2: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
-	0,  // 3: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
-	4,  // 4: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
-	16, // 5: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
-	7,  // 6: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
-	7,  // 7: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
-	2,  // 8: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
-	2,  // 9: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
-	19, // 10: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
-	9,  // 11: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
-	6,  // 12: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
-	20, // 13: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	17, // 14: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
-	10, // 15: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	20, // 16: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	1,  // 17: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	21, // 18: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	20, // 19: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	21, // 20: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	6,  // 21: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	20, // 22: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	18, // 23: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	10, // 24: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	20, // 25: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	13, // 26: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	3,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
+	17, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
+	6,  // 2: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
+	1,  // 3: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
+	4,  // 4: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
+	0,  // 5: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
+	5,  // 6: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
+	6,  // 7: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
+	18, // 8: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
+	9,  // 9: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
+	9,  // 10: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
+	3,  // 11: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
+	3,  // 12: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
+	21, // 13: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
+	11, // 14: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
+	8,  // 15: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
+	22, // 16: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
+	19, // 17: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	12, // 18: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
+	22, // 19: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	2,  // 20: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	23, // 21: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	22, // 22: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	23, // 23: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	8,  // 24: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	22, // 25: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	20, // 26: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	12, // 27: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	22, // 28: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	15, // 29: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }
@@ -1464,14 +1613,14 @@ func file_allstop_v1_pool_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_pool_proto_msgTypes[10].OneofWrappers = []any{}
+	file_allstop_v1_pool_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_proto_rawDesc), len(file_allstop_v1_pool_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   17,
+			NumEnums:      3,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

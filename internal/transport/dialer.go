@@ -18,6 +18,8 @@ type Target struct {
 	Role    identity.Role
 	// Name is empty if any holder of Role is acceptable.
 	Name string
+	// TunnelAddress, if set, is that of a controller through which the node Name is reached, instead of at Address.
+	TunnelAddress string
 }
 
 func (t Target) checkIdentity(peer identity.Identity) error {
@@ -82,7 +84,12 @@ func (d *Dialer) dialProtocol(ctx context.Context, target Target, protocol strin
 		}
 		defer release()
 	}
-	socket, err := d.dialSocket(ctx, "tcp", target.Address)
+	return d.dialUnlimited(ctx, target, protocol)
+}
+
+// dialUnlimited is dialProtocol without a dial slot.
+func (d *Dialer) dialUnlimited(ctx context.Context, target Target, protocol string) (*connection, error) {
+	socket, err := d.openSocket(ctx, target)
 	if err != nil {
 		return nil, err
 	}

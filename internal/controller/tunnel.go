@@ -1,0 +1,19 @@
+package controller
+
+import "allstop/internal/pb"
+
+// offerTunnel asks node to dial this controller with token. It returns false if the node has no session.
+func (c *controller) offerTunnel(node, token string) bool {
+	offer := &pb.TunnelOffer{ControllerAddress: c.config.AdvertiseAddress, Token: token}
+	c.registry.SendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_TunnelOffer{TunnelOffer: offer}})
+	return c.registry.HasSession(node)
+}
+
+// ListControllerAddresses implements artifact.Pool.
+func (c *controller) ListControllerAddresses() (addresses []string) {
+	status, _ := c.raft.GetStatus()
+	for _, member := range status.Members {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
+}

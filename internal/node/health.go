@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"allstop/internal/artifact"
+	"allstop/internal/pb"
+	"allstop/internal/wakeup"
+)
+
+const (
+	resourceCheckInterval = 500 * time.Millisecond
+	// evictionTimeout is how long, on the build clock, a failure on a full disk waits for its thread to move.
+	evictionTimeout = 5 * time.Second
+)
+
+var impairmentGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "allstop_node_impaired", Help: "1 while this node takes no work for the cause kind.",
+}, []string{"kind"})
+
+// healthMonitor holds the reasons why the node takes no work. Heartbeats carry one of them to the coordinators.
+type healthMonitor struct {
+	directory string
+	artifacts *artifact.Service
+
+	mu      sync.Mutex
+	reasons map[pb.ImpairmentKind]string
+}
+
+func newHealthMonitor(directory string, artifacts *artifact.Service) *healthMonitor {
+	m := &healthMonitor{directory: directory, artifacts: artifacts, reasons: map[pb.ImpairmentKind]string{}}
+	m.checkDisk() // The first heartbeat already has the result.
+	return m
+}
+
+// setImpairment reports a cause until it is called with an empty reason. reason should not change while the cause lasts.
+func (m *healthMonitor) setImpairment(kind pb.ImpairmentKind, reason string) {
+	m.mu.Lock()
+	hasChanged := m.reasons[kind] != reason
+	if m.reasons[kind] = reason; reason == "" {
+		delete(m.reasons, kind)
+	}
+	m.mu.Unlock()
+	label := strings.ToLower(strings.TrimPrefix(kind.String(), "IMPAIRMENT_KIND_"))
+	impairmentGauge.WithLabelValues(label).Set(float64(min(len(reason), 1)))
+	if hasChanged && reason != "" {
+		slog.Warn("node takes no work", "kind", label, "reason", reason)
+	} else if hasChanged {
+		slog.Info("node impairment ended", "kind", label)
+	}
+}
+
+func (m *healthMonitor) isImpaired(kind pb.ImpairmentKind) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.reasons[kind] != ""
+}
+
+// getImpairment returns nil if the node takes work.
+func (m *healthMonitor) getImpairment() *pb.Impairment {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.reasons) == 0 {
+		return nil
+	}
+	kind := slices.Min(slices.Collect(maps.Keys(m.reasons)))
+	return &pb.Impairment{Kind: kind, Reason: m.reasons[kind]}
+}
+
+// monitorResources checks disk and memory, and reclaims what it can of either, until ctx ends.
+func (m *healthMonitor) monitorResources(ctx context.Context) {
+	for wakeup.SleepFor(ctx, resourceCheckInterval) {
+		m.checkDisk()
+		m.checkMemory()
+	}
+}
+
+// checkDisk reports whether the disk is short of space.
+func (m *healthMonitor) checkDisk() bool {
+	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
+	reason := findDiskShortage(m.directory, m.isImpaired(kind))
+	m.setImpairment(kind, reason)
+	return reason != ""
+}
+
+func (m *healthMonitor) checkMemory() {
+	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY
+	wasShort := m.isImpaired(kind)
+	reason := findMemoryShortage(wasShort)
+	if reason != "" && !wasShort {
+		debug.FreeOSMemory()
+	}
+	m.setImpairment(kind, reason)
+}
+
+// waitForEviction delays the failure of an operation while the disk is full, since that may be its cause.
+// If another node can take the thread, ctx ends meanwhile, and the thread repeats the operation there.
+// It is called without the lock.
+func (b *build) waitForEviction(ctx context.Context) {
+	if ctx.Err() != nil || !b.node.health.checkDisk() {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var timeout *alarm
+	b.runLocked(func() { timeout = b.clock.setAlarm(int64(evictionTimeout), cancel) })
+	<-ctx.Done()
+	b.runLocked(func() { b.clock.cancelAlarm(timeout) })
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// measureDisk fails if the file system of directory is read-only, as after an I/O error.
+func measureDisk(directory string) (space, inodes resourceLevel, err error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return space, inodes, err
+	}
+	if status.Flags&unix.ST_RDONLY != 0 {
+		return space, inodes, unix.EROFS
+	}
+	blockSize := uint64(status.Bsize)
+	return resourceLevel{status.Bavail * blockSize, status.Blocks * blockSize}, resourceLevel{status.Ffree, status.Files}, nil
+}
+
+// memoryCgroup is the directory of a control group, and the names that its version of the interface uses.
+type memoryCgroup struct {
+	directory, limitFile, usageFile string
+	// cacheKeys name the page cache in memory.stat, which the kernel reclaims before it kills a process.
+	cacheKeys [2]string
+}
+
+// listLimitedCgroups returns the agent's control group and its ancestors, if they limit memory below the machine's size.
+var listLimitedCgroups = sync.OnceValue(func() (cgroups []memoryCgroup) {
+	machineSize := findField(readText("/proc/meminfo"), "MemTotal:") << 10
+	for line := range strings.Lines(readText("/proc/self/cgroup")) {
+		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
+		root := memoryCgroup{"/sys/fs/cgroup", "memory.max", "memory.current", [2]string{"active_file", "inactive_file"}}
+		if slices.Contains(strings.Split(fields[1], ","), "memory") {
+			root = memoryCgroup{"/sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", [2]string{"total_active_file", "total_inactive_file"}}
+		} else if fields[1] != "" {
+			continue
+		}
+		for cgroup, path := root, filepath.Join(root.directory, fields[2]); strings.HasPrefix(path, root.directory); path = filepath.Dir(path) {
+			cgroup.directory = path
+			if limit := cgroup.readNumber(cgroup.limitFile); limit > 0 && limit < machineSize {
+				cgroups = append(cgroups, cgroup)
+			}
+		}
+	}
+	return cgroups
+})
+
+// measureMemory returns the level of the machine, and of each control group that limits the agent.
+func measureMemory() []resourceLevel {
+	machine := readText("/proc/meminfo")
+	levels := []resourceLevel{{findField(machine, "MemAvailable:") << 10, findField(machine, "MemTotal:") << 10}}
+	for _, cgroup := range listLimitedCgroups() {
+		statistics := readText(filepath.Join(cgroup.directory, "memory.stat"))
+		limit := cgroup.readNumber(cgroup.limitFile)
+		obtainable := limit + findField(statistics, cgroup.cacheKeys[0]) + findField(statistics, cgroup.cacheKeys[1])
+		levels = append(levels, resourceLevel{obtainable - min(obtainable, cgroup.readNumber(cgroup.usageFile)), limit})
+	}
+	return levels
+}
+
+// readNumber returns 0 if the file is absent or holds "max".
+func (c memoryCgroup) readNumber(file string) uint64 {
+	number, _ := strconv.ParseUint(strings.TrimSpace(readText(filepath.Join(c.directory, file))), 10, 64)
+	return number
+}
+
+// readText returns "" for a file that cannot be read.
+func readText(path string) string {
+	content, _ := os.ReadFile(path)
+	return string(content)
+}
+
+// findField returns the number that follows key at the start of a line of text, or 0.
+func findField(text, key string) (number uint64) {
+	for line := range strings.Lines(text) {
+		if rest, found := strings.CutPrefix(line, key+" "); found {
+			number, _ = strconv.ParseUint(strings.Fields(rest)[0], 10, 64)
+		}
+	}
+	return number
+}

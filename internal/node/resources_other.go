@@ -1,0 +1,7 @@
+//go:build !linux
+
+package node
+
+func measureDisk(string) (space, inodes resourceLevel, err error) { return space, inodes, nil }
+
+func measureMemory() []resourceLevel { return nil }

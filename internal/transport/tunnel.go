@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"allstop/internal/identity"
+)
+
+// A tunnel is a connection to a node that the caller cannot dial. The caller dials a controller and
+// names the node. The controller sends the node a token through its session, the node dials the controller
+// with that token, and the controller copies bytes between the two. Caller and node then run their usual TLS
+// handshake inside, so a tunnel reaches every node that can heartbeat, and grants no access of its own.
+const (
+	tunnelCallerService = "tunnel-caller"
+	tunnelCalleeService = "tunnel-callee"
+	maxTunnelFrameSize  = 1024
+)
+
+// ErrNoSession reports that the controller of a tunnel answered, and has no session with the node.
+var ErrNoSession = errors.New("controller has no session with the node")
+
+var openTunnelCount = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "allstop_tunnels", Help: "Connections to nodes that this controller relays, because the direct path failed.",
+})
+
+// HandleTunnels makes the server of a controller relay tunnels. It must be called before ServeConnections.
+// offerTunnel has node call AcceptTunnel with token, or returns false if the node has no session.
+func (s *Server) HandleTunnels(offerTunnel func(node, token string) bool) {
+	broker := &tunnelBroker{offerTunnel: offerTunnel}
+	s.services[tunnelCallerService] = service{roles: []identity.Role{identity.RoleNode, identity.RoleController}, accept: broker.serveCaller}
+	s.services[tunnelCalleeService] = service{roles: []identity.Role{identity.RoleNode}, accept: broker.serveCallee}
+}
+
+// AcceptTunnel dials the controller at address, and serves the caller that waits there under token.
+func (s *Server) AcceptTunnel(ctx context.Context, dialer *Dialer, address, token string) {
+	c, err := dialer.dialTunnelEnd(ctx, address, tunnelCalleeService, token)
+	if err != nil {
+		slog.Debug("cannot accept a tunnel", "controller_address", address, "error", err)
+		return
+	}
+	s.serveSocket(c)
+}
+
+// openSocket returns the connection on which the TLS handshake with target runs.
+func (d *Dialer) openSocket(ctx context.Context, target Target) (net.Conn, error) {
+	if target.TunnelAddress == "" {
+		return d.dialSocket(ctx, "tcp", target.Address)
+	}
+	c, err := d.dialTunnelEnd(ctx, target.TunnelAddress, tunnelCallerService, target.Name)
+	if err != nil {
+		return nil, fmt.Errorf("open a tunnel to %s through %s: %w", target.Name, target.TunnelAddress, err)
+	}
+	return c, nil
+}
+
+// dialTunnelEnd sends argument to a controller, and returns the connection once the other end has arrived.
+func (d *Dialer) dialTunnelEnd(ctx context.Context, address, service, argument string) (net.Conn, error) {
+	c, err := d.dialUnlimited(ctx, Target{Address: address, Role: identity.RoleController}, formatProtocol(ProtocolVersion, service))
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	var refusal string
+	if err = writeTunnelFrame(c, argument); err == nil {
+		refusal, err = readTunnelFrame(c)
+	}
+	if refusal != "" {
+		err = ErrNoSession
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func writeTunnelFrame(c *connection, text string) error {
+	frame, err := appendFrame(nil, nil, RawMessage(text))
+	if err == nil {
+		_, err = c.Write(frame)
+	}
+	return err
+}
+
+func readTunnelFrame(c *connection) (string, error) {
+	defer time.AfterFunc(handshakeTimeout, func() { c.Close() }).Stop()
+	decoder := frameDecoder{reader: c, maxSize: maxTunnelFrameSize}
+	frame, err := decoder.readFrame()
+	return string(frame), err
+}
+
+type tunnelBroker struct {
+	offerTunnel func(node, token string) bool
+	callers     sync.Map // token -> *connection, while it waits for its node
+}
+
+func (b *tunnelBroker) serveCaller(caller *connection) {
+	node, err := readTunnelFrame(caller)
+	if err != nil {
+		caller.Close()
+		return
+	}
+	token := rand.Text()
+	b.callers.Store(token, caller)
+	if b.offerTunnel(node, token) {
+		time.Sleep(handshakeTimeout)
+	} else {
+		_ = writeTunnelFrame(caller, ErrNoSession.Error())
+	}
+	if _, isWaiting := b.callers.LoadAndDelete(token); isWaiting {
+		caller.Close()
+	}
+}
+
+func (b *tunnelBroker) serveCallee(callee *connection) {
+	defer callee.Close()
+	token, err := readTunnelFrame(callee)
+	if err != nil {
+		return
+	}
+	found, isWaiting := b.callers.LoadAndDelete(token)
+	if !isWaiting {
+		return
+	}
+	caller := found.(*connection)
+	openTunnelCount.Inc()
+	defer openTunnelCount.Dec()
+	// The end of either direction closes both connections.
+	copyBytes := func(destination, source *connection) {
+		if writeTunnelFrame(destination, "") == nil {
+			_, _ = io.Copy(destination, source)
+		}
+		destination.Close()
+		source.Close()
+	}
+	go copyBytes(caller, callee)
+	copyBytes(callee, caller)
+}
