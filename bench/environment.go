@@ -11,16 +11,21 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/google/go-dap"
 
 	"allstop/test/dapclient"
 )
 
+// interruptTimeout is the time after which an interrupted client is killed.
+const interruptTimeout = 5 * time.Second
+
 // environment is the binary and the cluster that a scenario measures.
 type environment struct {
 	binary, configPath             string
 	nodeCount, slots, maxNodeCount int
+	quota                          cpuQuota
 	// directory holds the workspace and, if the benchmark made them, the binary and the cluster.
 	directory, clusterDirectory string
 }
@@ -35,10 +40,15 @@ func defineEnvironment(flags *flag.FlagSet) *environment {
 	flags.IntVar(&env.nodeCount, "nodes", 300, "the number of nodes of the local cluster")
 	flags.IntVar(&env.slots, "slots", 2, "the CPU slots of each node of the local cluster")
 	flags.IntVar(&env.maxNodeCount, "max-nodes", 300, "the most nodes that one build spreads over")
+	flags.IntVar(&env.quota.percent, "node-cpu-percent", 0, "the share of one core to which a cgroup limits each node of the local cluster (default: no limit)")
+	flags.StringVar(&env.quota.parent, "cgroup", "/sys/fs/cgroup/cpu", "the writable cgroup with the cpu controller under which --node-cpu-percent creates its own")
 	return env
 }
 
 func (e *environment) openEnvironment(ctx context.Context) (err error) {
+	if e.quota.percent > 0 && e.configPath != "" {
+		return errors.New("--node-cpu-percent applies to a local cluster, expected no --config")
+	}
 	if e.directory, err = os.MkdirTemp("", "allstop-bench-"); err != nil {
 		return err
 	}
@@ -61,7 +71,19 @@ func (e *environment) openEnvironment(ctx context.Context) (err error) {
 
 // startCluster starts the members of the local cluster that are down.
 func (e *environment) startCluster(ctx context.Context) error {
-	return e.runClient(ctx, nil, "cluster", "up", "--directory", e.clusterDirectory, "--nodes", strconv.Itoa(e.nodeCount), "--controllers", "3", "--slots", strconv.Itoa(e.slots))
+	arguments := []string{"cluster", "up", "--directory", e.clusterDirectory, "--nodes", strconv.Itoa(e.nodeCount), "--controllers", "3", "--slots", strconv.Itoa(e.slots)}
+	if e.quota.percent == 0 {
+		return e.runClient(ctx, nil, arguments...)
+	}
+	// The cgroup freezer would move commands out of the cgroup that has their node's quota.
+	if err := e.runClient(ctx, nil, append(arguments, "--freezer", "signal")...); err != nil {
+		return err
+	}
+	members, err := e.listMembers(ctx)
+	if err != nil {
+		return err
+	}
+	return e.quota.limitNodes(members)
 }
 
 func (e *environment) stopCluster(ctx context.Context) error {
@@ -75,6 +97,9 @@ func (e *environment) close() {
 			return
 		}
 	}
+	if err := e.quota.removeCgroups(); err != nil {
+		fmt.Fprintln(os.Stderr, "bench:", err)
+	}
 	_ = os.RemoveAll(e.directory)
 }
 
@@ -87,6 +112,7 @@ func (e *environment) newCommand(ctx context.Context, arguments ...string) *exec
 	command.Env = append(os.Environ(), "ALLSTOP_CONFIG="+e.configPath)
 	// An interrupted run kills its build.
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	command.WaitDelay = interruptTimeout
 	return command
 }
 
@@ -104,15 +130,19 @@ func (e *environment) runClient(ctx context.Context, result any, arguments ...st
 
 // runProgram runs a program without a debugger, with further arguments, and decodes its result.
 func (e *environment) runProgram(ctx context.Context, path string, params parameters, result any, arguments ...string) error {
-	arguments = append([]string{"run", path, "--json", "--max-nodes", strconv.Itoa(e.maxNodeCount)}, arguments...)
-	for key, value := range params {
-		arguments = append(arguments, "--param", fmt.Sprintf("%s=%v", key, value))
-	}
 	var build dapclient.Build
-	if err := e.runClient(ctx, &build, arguments...); err != nil {
+	if err := e.runClient(ctx, &build, append(listRunArguments(path, params, e.maxNodeCount), arguments...)...); err != nil {
 		return err
 	}
 	return decodeResult(build, result)
+}
+
+func listRunArguments(path string, params parameters, maxNodeCount int) []string {
+	arguments := []string{"run", path, "--json", "--max-nodes", strconv.Itoa(maxNodeCount)}
+	for key, value := range params {
+		arguments = append(arguments, "--param", fmt.Sprintf("%s=%v", key, value))
+	}
+	return arguments
 }
 
 // launchProgram starts a program under a new debug adapter, with breakpoints on the lines that contain

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -10,8 +11,8 @@ import (
 
 // flagsAcceptingZero lists the numeric flags for which 0 is valid. All others must be positive.
 var flagsAcceptingZero = []string{
-	"compilers", "cores", "ended", "fault-interval", "listings", "network-mbit-s",
-	"steps", "stops", "storm-interval-ms", "time-percent", "warmup-ms",
+	"compilers", "compilers-per-node", "cores", "ended", "fault-interval", "listings", "machines", "network-mbit-s",
+	"node-cpu-percent", "snapshot-interval", "stacks", "steps", "stops", "storm-interval-ms", "time-percent", "warmup-ms",
 }
 
 // minimumsOfScenarios holds, by scenario and flag, the minimums above 1.
@@ -19,6 +20,9 @@ var minimumsOfScenarios = map[string]map[string]int{
 	"messages": {"threads": 2},
 	"overload": {"sessions": 2},
 }
+
+// fractionalMinimums holds the minimums between 0 and 1, by flag.
+var fractionalMinimums = map[string]float64{"load": 0.001}
 
 // checkFlags refuses positional arguments, which end the parsing of flags, and numbers that are out of range.
 func checkFlags(flags *flag.FlagSet) error {
@@ -35,7 +39,7 @@ func checkFlags(flags *flag.FlagSet) error {
 		case int:
 			errs = append(errs, checkMinimum(f.Name, value, minimum))
 		case float64:
-			errs = append(errs, checkMinimum(f.Name, value, float64(minimum)))
+			errs = append(errs, checkMinimum(f.Name, value, cmp.Or(fractionalMinimums[f.Name], float64(minimum))))
 		case time.Duration:
 			errs = append(errs, checkMinimum(f.Name, value, time.Duration(minimum)*time.Millisecond))
 		}

@@ -26,16 +26,17 @@ var programs embed.FS
 type scenario func(flags *flag.FlagSet) func(ctx context.Context, env *environment) error
 
 var scenarios = map[string]scenario{
-	"storms":    defineStorms,
-	"pool":      definePool,
-	"silent":    defineSilent,
-	"overload":  defineOverload,
-	"messages":  defineMessages,
-	"spawns":    defineSpawns,
-	"makespan":  defineMakespan,
-	"ninja":     defineNinja,
-	"artifacts": defineArtifacts,
-	"memory":    defineMemory,
+	"storms":      defineStorms,
+	"pool":        definePool,
+	"pool-storms": definePoolStorms,
+	"silent":      defineSilent,
+	"overload":    defineOverload,
+	"messages":    defineMessages,
+	"spawns":      defineSpawns,
+	"makespan":    defineMakespan,
+	"ninja":       defineNinja,
+	"artifacts":   defineArtifacts,
+	"memory":      defineMemory,
 }
 
 func main() {

@@ -19,15 +19,16 @@ func TestMain(m *testing.M) { harness.RunTests(m) }
 // The scenarios check their own answers, so a tiny run of each keeps it in step with the product.
 func TestScenariosRunAgainstExistingCluster(t *testing.T) {
 	const typical = "--threads 20 --rate 100 --storm-threads 4 --compilers 0 --warmup-ms 0 --storms 2 --storm-interval-ms 50 --steps 1"
-	cluster := harness.StartCluster(t, 3)
+	cluster := harness.StartCluster(t, 4)
 	for name, arguments := range map[string]string{
-		"pool":      typical + " --builds 2",
-		"silent":    typical,
-		"overload":  "--sessions 2 --threads 10 --duration 200ms",
-		"messages":  "--threads 8 --rounds 70 --repeats 1",
-		"spawns":    "--threads 10 --ended 1 --stops 2",
-		"makespan":  "--jobs 6 --depth 2 --time-percent 0 --repeats 1",
-		"artifacts": "--count 2 --large-size 2000000 --shared-size 1000 --readers 3",
+		"pool":        "--builds 7 --threads-per-node 100 --rate-per-node 100 --compilers-per-node 0 --duration 2s --stop-interval 200ms --snapshot-interval 2",
+		"pool-storms": typical + " --builds 2 --snapshot-interval 0",
+		"silent":      typical,
+		"overload":    "--sessions 2 --threads 10 --duration 200ms",
+		"messages":    "--threads 8 --rounds 70 --repeats 1",
+		"spawns":      "--threads 10 --ended 1 --stops 2",
+		"makespan":    "--jobs 6 --depth 2 --time-percent 0 --repeats 1",
+		"artifacts":   "--count 2 --large-size 2000000 --shared-size 1000 --readers 3",
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, runScenario(name, append(strings.Fields(arguments), "--allstop", harness.GetBinary(), "--config", cluster.ConfigPath)))

@@ -1,165 +1,156 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
-	"os"
+	"math"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"allstop/internal/wakeup"
 )
 
 const (
-	mergeCommand       = "merge"
-	poolRecordsVersion = 1
+	poolProgram  = "pool.star"
+	mixedTraffic = "mixed"
+	// buildsPerNode is the number of builds that share a node when 40 builds of 300 nodes run on 600 machines.
+	buildsPerNode = 20
+	// The link of a compile graph writes 300 MB, and a layer has 400 jobs, in a build of 4,000 threads.
+	linkBytesPerThread, threadsPerLayerJob = 75000, 10
+	poolProgressInterval                   = 5 * time.Second
+	// cleanupTimeout bounds what follows the end of a run: reading metrics, killing builds and closing sessions.
+	cleanupTimeout = 10 * time.Second
 )
 
-// poolRecords is the content of a --samples file.
-type poolRecords struct {
-	Version int           `json:"version"`
-	Builds  []buildRecord `json:"builds"`
+// trafficMix lists the traffic of the builds of a mixed run, in turn. pool.star describes each kind.
+var trafficMix = []string{"messages", "compile", "bursts", "requests", "hung", "stall", "labels", "messages", "compile", "messages"}
+
+// poolRun is many builds that start together, each with a debug session that stops it every few seconds.
+type poolRun struct {
+	env                                               *environment
+	traffic, metricsAddresses                         string
+	buildCount, machineCount, stackCount              int
+	snapshotInterval                                  int
+	threadsPerNode, ratePerNode, compilersPerNode     float64
+	loadFactor                                        float64
+	duration, timeout, stopInterval, operationTimeout time.Duration
+
+	startTime time.Time
+	figures   *poolFigures
 }
 
-// buildRecord holds the raw figures of one typical build, up to its failure if it has one.
-type buildRecord struct {
-	Error           string        `json:"error,omitempty"`
-	StartTime       time.Time     `json:"start_time"`
-	EndTime         time.Time     `json:"end_time"`
-	ThreadCount     int           `json:"thread_count"`
-	StormCount      int           `json:"storm_count"`
-	SplitCount      int           `json:"split_count"`
-	EpochCount      int           `json:"epoch_count"`
-	IncompleteCount int           `json:"incomplete_count"`
-	NotStoppedCount int           `json:"not_stopped_count"`
-	Rows            []row         `json:"rows"`
-	Result          typicalResult `json:"result"`
-}
-
-// definePool runs many typical builds at once, each under its own debug session.
 func definePool(flags *flag.FlagSet) func(context.Context, *environment) error {
-	options := defineStormOptions(flags)
-	setDefaults(flags, map[string]string{"storms": "64", "storm-interval-ms": "1000", "steps": "10", "listings": "0"})
-	buildCount := flags.Int("builds", 40, "builds; in turn they have 1, 2, 4 and 8 times the storm interval, and as many times fewer storms")
-	samplesPath := flags.String("samples", "", "the file to write the raw samples to, for bench merge")
-	timeout := flags.Duration("timeout", 8*time.Minute, "the time after which a build counts as failed")
+	run := newPoolRun(flags)
 	return func(ctx context.Context, env *environment) error {
-		ctx, cancel := context.WithTimeout(ctx, *timeout)
-		defer cancel()
-		records := poolRecords{Version: poolRecordsVersion, Builds: make([]buildRecord, *buildCount)}
-		var group sync.WaitGroup
-		for index := range records.Builds {
-			scaled, factor := *options, 1<<(index%4)
-			scaled.stormIntervalMs *= factor
-			scaled.stormCount = max(1, scaled.stormCount/factor)
-			group.Go(func() { records.Builds[index] = recordBuild(ctx, &stormRun{stormOptions: &scaled, env: env}) })
-		}
-		group.Wait()
-		err := printPoolFigures(records.Builds)
-		if *samplesPath == "" {
-			return err
-		}
-		content, marshalErr := json.Marshal(records)
-		return errors.Join(err, marshalErr, os.WriteFile(*samplesPath, content, 0o644))
+		run.env = env
+		return run.measurePool(ctx)
 	}
 }
 
-func recordBuild(ctx context.Context, run *stormRun) buildRecord {
-	err := run.driveBuild(ctx)
-	record := buildRecord{
-		StartTime: run.startTime, EndTime: time.Now(), ThreadCount: run.threadCount, StormCount: len(run.hitToStopped),
-		SplitCount: run.splitCount, EpochCount: run.epochCount, IncompleteCount: run.incompleteCount, NotStoppedCount: run.notStoppedCount,
-		Rows: slices.Concat(run.listStopRows(), run.listInspectionRows()), Result: run.result,
+func newPoolRun(flags *flag.FlagSet) *poolRun {
+	run := &poolRun{figures: newPoolFigures()}
+	flags.StringVar(&run.traffic, "traffic", mixedTraffic, fmt.Sprintf("the traffic of the builds: mixed or one of %v", listTrafficKinds()))
+	flags.IntVar(&run.buildCount, "builds", 40, "builds, each with a debug session; they share the load of the pool")
+	flags.IntVar(&run.machineCount, "machines", 0, "the number of nodes for which the load is sized (default: the live nodes)")
+	flags.Float64Var(&run.threadsPerNode, "threads-per-node", 267, "threads of all builds, for each node")
+	flags.Float64Var(&run.ratePerNode, "rate-per-node", 1334, "messages a second for each node, if all builds send messages")
+	flags.Float64Var(&run.compilersPerNode, "compilers-per-node", 1, "threads that run CPU-bound commands for each node, if all builds send messages")
+	flags.Float64Var(&run.loadFactor, "load", 1, "the factor on the message rate, the compilers and the jobs of compile graphs")
+	flags.DurationVar(&run.duration, "duration", time.Minute, "the time for which sessions stop builds, and the build time for which builds offer load")
+	flags.DurationVar(&run.timeout, "timeout", 2*time.Minute, "the time from the start after which builds count as failed and are killed")
+	flags.DurationVar(&run.stopInterval, "stop-interval", 2*time.Second, "the mean time for which a session lets its build run")
+	flags.DurationVar(&run.operationTimeout, "operation-timeout", 10*time.Second, "the time after which an attach, a stop or a listing counts as failed")
+	flags.IntVar(&run.stackCount, "stacks", 50, "threads whose stacks a session requests at each stop, beside the merged stacks of all")
+	flags.IntVar(&run.snapshotInterval, "snapshot-interval", 0, "stops of a session between two checks of a whole snapshot (default: none)")
+	flags.StringVar(&run.metricsAddresses, "metrics", "", "the controllers' --metrics addresses, separated by commas, for exact counts of their verdicts")
+	return run
+}
+
+func listTrafficKinds() []string { return slices.Compact(slices.Sorted(slices.Values(trafficMix))) }
+
+func (r *poolRun) checkOptions() error {
+	if r.traffic != mixedTraffic && !slices.Contains(trafficMix, r.traffic) {
+		return fmt.Errorf("--traffic is %q, expected mixed or one of %v", r.traffic, listTrafficKinds())
 	}
+	if r.timeout <= r.duration {
+		return fmt.Errorf("--timeout is %v, expected more than the --duration of %v", r.timeout, r.duration)
+	}
+	return nil
+}
+
+func (r *poolRun) measurePool(ctx context.Context) error {
+	if err := r.checkOptions(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	nodes, err := r.env.listLiveNodes(ctx)
 	if err != nil {
-		record.Error = err.Error()
+		return err
 	}
-	return record
-}
+	addresses := strings.FieldsFunc(r.metricsAddresses, func(character rune) bool { return character == ',' })
+	initialVerdicts, err := readVerdicts(ctx, addresses)
+	if err != nil {
+		return err
+	}
+	r.machineCount = cmp.Or(r.machineCount, len(nodes))
+	builds := r.planBuilds()
+	r.startTime = time.Now()
 
-// mergePoolRecords prints the figures of pool runs that were made at the same time on several machines.
-func mergePoolRecords(paths []string) error {
-	var builds []buildRecord
-	for _, path := range paths {
-		var records poolRecords
-		content, err := os.ReadFile(path)
-		if err == nil {
-			err = json.Unmarshal(content, &records)
-		}
-		if err != nil {
-			return fmt.Errorf("read the samples in %s: %w", path, err)
-		}
-		if records.Version != poolRecordsVersion {
-			return fmt.Errorf("%s has version %d, expected %d", path, records.Version, poolRecordsVersion)
-		}
-		builds = append(builds, records.Builds...)
-	}
-	return printPoolFigures(builds)
-}
-
-// printPoolFigures returns the failures of builds as its error. Their stops count like any other.
-func printPoolFigures(builds []buildRecord) error {
-	if len(builds) == 0 {
-		return errors.New("there are no builds, expected at least one")
-	}
-	var total buildRecord
-	var succeeded []buildRecord
-	var failures []error
-	for index, build := range builds {
-		total.StormCount += build.StormCount
-		total.SplitCount += build.SplitCount
-		total.EpochCount += build.EpochCount
-		total.IncompleteCount += build.IncompleteCount
-		total.NotStoppedCount += build.NotStoppedCount
-		total.Rows = mergeRows(total.Rows, build.Rows)
-		if build.Error == "" {
-			succeeded = append(succeeded, build)
-		} else {
-			failures = append(failures, fmt.Errorf("build %d, after %d storms: %.500s", index, build.StormCount, build.Error))
-		}
-	}
-	fmt.Printf("%d builds and sessions: %d with the right result, %d failed\n", len(builds), len(succeeded), len(failures))
-	printRows(total.Rows)
-	printStopCounts(total.StormCount, total.SplitCount, total.EpochCount, total.IncompleteCount, total.NotStoppedCount)
-	if len(succeeded) > 0 {
-		printPoolRates(succeeded)
-	}
-	return errors.Join(failures...)
-}
-
-func mergeRows(merged, rows []row) []row {
-	for _, added := range rows {
-		index := slices.IndexFunc(merged, func(other row) bool { return other.Label == added.Label })
-		if index < 0 {
-			index, merged = len(merged), append(merged, row{Label: added.Label})
-		}
-		merged[index].Samples = append(merged[index].Samples, added.Samples...)
-	}
-	return merged
-}
-
-func printPoolRates(builds []buildRecord) {
-	var deliveries, spawnTimes samples
-	var startTimes, runningTimes, endTimes []time.Time
-	threadCount, messageCount, messageRate := 0, 0, 0.0
+	var buildGroup, backgroundGroup sync.WaitGroup
+	backgroundGroup.Go(func() { r.pollNodeHealth(ctx, nodes) })
+	backgroundGroup.Go(func() { r.printProgress(ctx) })
 	for _, build := range builds {
-		spawnTime := time.Duration(build.Result.SpawnMs) * time.Millisecond
-		spawnTimes.addSample(spawnTime)
-		deliveries = append(deliveries, build.Result.DeliveryMs.listSamples()...)
-		startTimes, runningTimes, endTimes = append(startTimes, build.StartTime), append(runningTimes, build.StartTime.Add(spawnTime)), append(endTimes, build.EndTime)
-		threadCount += build.ThreadCount
-		messageCount += build.Result.ReceivedCount
-		messageRate += build.Result.getMessageRate()
+		buildGroup.Go(func() { r.figures.recordResult(build, r.runBuild(ctx, build, &backgroundGroup)) })
 	}
-	firstStart := slices.MinFunc(startTimes, time.Time.Compare)
-	seconds := slices.MaxFunc(endTimes, time.Time.Compare).Sub(firstStart).Seconds()
-	spawnSeconds := slices.MaxFunc(runningTimes, time.Time.Compare).Sub(firstStart).Seconds()
-	overlap := slices.MinFunc(endTimes, time.Time.Compare).Sub(slices.MaxFunc(startTimes, time.Time.Compare))
-	deliveries.printRow(deliveryLabel)
-	fmt.Printf("7  %d messages: %.0f a second of build time, %.0f a second of the whole run\n", messageCount, messageRate, float64(messageCount)/seconds)
-	spawnTimes.printRow("8  first spawn to all threads running, by build")
-	fmt.Printf("8  %d threads running %.2f s after the first build's start: %.0f spawns a second\n", threadCount, spawnSeconds, float64(threadCount)/spawnSeconds)
-	fmt.Printf("   the run took %.0f s, and all builds were live for %.0f s of it\n", seconds, max(0, overlap.Seconds()))
+	buildGroup.Wait()
+	cancel()
+
+	cleanupCtx, cancelCleanup := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancelCleanup()
+	err = r.figures.printFigures(builds, r.duration, time.Since(r.startTime))
+	err = errors.Join(err, printVerdicts(cleanupCtx, addresses, initialVerdicts), r.killBuilds(cleanupCtx, builds))
+	backgroundGroup.Wait()
+	return err
+}
+
+// planBuilds divides the load of the pool between the builds, and prints the size of one.
+func (r *poolRun) planBuilds() []*poolBuild {
+	getShare := func(perNode float64) int {
+		return int(math.Ceil(perNode * float64(r.machineCount) / float64(r.buildCount)))
+	}
+	threadCount, rate := getShare(r.threadsPerNode), getShare(r.ratePerNode*r.loadFactor)
+	nodeCount := min(r.env.maxNodeCount, r.machineCount, max(4, getShare(buildsPerNode)))
+	fmt.Printf("%d builds of %s traffic for %d machines, at load %g: each has %d threads on up to %d nodes, and %d messages a second if it sends any\n",
+		r.buildCount, r.traffic, r.machineCount, r.loadFactor, threadCount, nodeCount, rate)
+	builds := make([]*poolBuild, r.buildCount)
+	for index := range builds {
+		build := &poolBuild{traffic: r.traffic, nodeCount: nodeCount}
+		if r.traffic == mixedTraffic {
+			build.traffic = trafficMix[index%len(trafficMix)]
+		}
+		if build.traffic != "compile" && build.traffic != "hung" {
+			build.offeredRate = rate
+		}
+		build.params = parameters{
+			"traffic": build.traffic, "threads": threadCount, "rate": rate, "duration_ms": r.duration.Milliseconds(), "seed": rand.Int64(),
+			"compilers": getShare(r.compilersPerNode * r.loadFactor), "link_size": threadCount * linkBytesPerThread,
+			"layer_jobs": getShare(r.threadsPerNode * r.loadFactor / threadsPerLayerJob),
+		}
+		builds[index] = build
+	}
+	return builds
+}
+
+func (r *poolRun) printProgress(ctx context.Context) {
+	previousMessageCount := 0
+	for wakeup.SleepFor(ctx, poolProgressInterval) {
+		previousMessageCount = r.figures.printProgress(time.Since(r.startTime), previousMessageCount)
+	}
 }

@@ -14,10 +14,15 @@ type nodeStatus struct {
 	Slots       int
 }
 
-func (e *environment) listLiveNodes(ctx context.Context) ([]nodeStatus, error) {
+func (e *environment) listNodes(ctx context.Context) ([]nodeStatus, error) {
 	var output struct{ Nodes []nodeStatus }
 	err := e.runClient(ctx, &output, "nodes", "--json")
-	return slices.DeleteFunc(output.Nodes, func(node nodeStatus) bool { return node.State != "alive" }), err
+	return output.Nodes, err
+}
+
+func (e *environment) listLiveNodes(ctx context.Context) ([]nodeStatus, error) {
+	nodes, err := e.listNodes(ctx)
+	return slices.DeleteFunc(nodes, func(node nodeStatus) bool { return node.State != "alive" }), err
 }
 
 // countSlots returns the CPU slots of as many live nodes as one build may use.

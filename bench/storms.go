@@ -38,7 +38,7 @@ func defineStormOptions(flags *flag.FlagSet) *stormOptions {
 	flags.IntVar(&options.warmupMs, "warmup-ms", 10000, "build time before anything is measured")
 	flags.IntVar(&options.stepCount, "steps", 100, "steps after the last storm")
 	flags.IntVar(&options.listingCount, "listings", 10, "stops at which all stacks are listed, in each of two ways")
-	flags.IntVar(&options.snapshotInterval, "snapshot-interval", 1, "epochs between two checks of a whole snapshot, which fetch all pending messages")
+	flags.IntVar(&options.snapshotInterval, "snapshot-interval", 1, "epochs between two checks of a whole snapshot, which fetch all pending messages; 0 checks only irregular stops")
 	return options
 }
 
@@ -185,7 +185,7 @@ func (r *stormRun) driveStorms(ctx context.Context) (dapclient.Stopped, error) {
 // countHits returns the hits of a stop by line. A complete stop of a whole storm at one breakpoint needs
 // no snapshot for that, and so is checked in full only at every snapshotInterval-th epoch.
 func (r *stormRun) countHits(ctx context.Context, stopped dapclient.Stopped) (map[int]int, error) {
-	if r.epochCount%r.snapshotInterval != 0 && stopped.Complete && stopped.HitCount == r.stormThreadCount && len(stopped.HitBreakpointIds) == 1 {
+	if !isMultiple(r.epochCount, r.snapshotInterval) && stopped.Complete && stopped.HitCount == r.stormThreadCount && len(stopped.HitBreakpointIds) == 1 {
 		frames, err := r.client.GetStack(ctx, stopped.ThreadId)
 		if checkStack(frames, err) == nil {
 			return map[int]int{frames[0].Line: stopped.HitCount}, nil
@@ -202,6 +202,9 @@ func (r *stormRun) countHits(ctx context.Context, stopped dapclient.Stopped) (ma
 	}
 	return lineCounts, err
 }
+
+// isMultiple reports whether count is a multiple of interval. An interval of 0 has no multiples.
+func isMultiple(count, interval int) bool { return interval > 0 && count%interval == 0 }
 
 func (r *stormRun) measureStorm(ctx context.Context, stopped dapclient.Stopped) error {
 	timing := stopped.Timing

@@ -4,7 +4,7 @@ commands, and threads that pass two breakpoint lines together. Every thread chec
 The build clock has three phases: warm-up, a quiet phase in which delivery times are recorded, and the storms.
 """
 
-load("workload.star", "check_compiler_output", "draw_compile_ms", "draw_random", "draw_zipf_ranks", "get_compiler_argv")
+load("workload.star", "compile_forever", "draw_zipf_ranks")
 
 THREAD_COUNT = get_param("threads", 4000)
 MESSAGE_RATE = get_param("rate", 20000)
@@ -33,11 +33,7 @@ def run_storms(start_ms, _early_messages, parent):
     receive_message()
 
 def run_compiler(_start_ms, _early_messages, seed):
-    while True:
-        seed = draw_random(seed)
-        compile_ms = draw_compile_ms(seed)
-        result = run_command(get_compiler_argv(compile_ms), outputs = ["unit.o", "padding"])
-        check_compiler_output(sync_artifact(result.outputs["unit.o"]), compile_ms)
+    compile_forever(seed)
 
 def run_messenger(start_ms, early_messages, index, receivers, parent):
     """Sends until main says "finish", then receives until it has as many messages as main says were sent to it."""

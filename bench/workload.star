@@ -9,8 +9,12 @@ def draw_random(seed):
     return (seed * 6364136223846793005 + 1442695040888963407) % (1 << 64)
 
 def draw_compile_ms(seed):
+    return draw_from_quantiles(seed, COMPILE_MS_QUANTILES)
+
+def draw_from_quantiles(seed, quantiles):
+    """Interpolates between quantiles, which are pairs of a rank out of 1,000 and a value."""
     rank = (seed >> 32) % 1000
-    for (low_rank, low), (high_rank, high) in zip(COMPILE_MS_QUANTILES, COMPILE_MS_QUANTILES[1:]):
+    for (low_rank, low), (high_rank, high) in zip(quantiles, quantiles[1:]):
         if rank < high_rank:
             return low + (high - low) * (rank - low_rank) // (high_rank - low_rank)
     return 0
@@ -35,3 +39,10 @@ def get_compiler_argv(compile_ms):
 def check_compiler_output(artifact, compile_ms):
     if int(read_artifact(artifact).strip()) != compile_ms * ITERATIONS_PER_MS // 8 * 28:
         fail("wrong compiler output")
+
+def compile_forever(seed):
+    while True:
+        seed = draw_random(seed)
+        compile_ms = draw_compile_ms(seed)
+        result = run_command(get_compiler_argv(compile_ms), outputs = ["unit.o", "padding"])
+        check_compiler_output(sync_artifact(result.outputs["unit.o"]), compile_ms)

@@ -1,0 +1,59 @@
+"""One build of a shared pool. It offers one kind of traffic for a fixed build time, and checks all that it gets.
+
+The result has the amount of work that was issued and the amount that was checked, which must be equal.
+"""
+
+load("pool_compile.star", "run_compile_graph")
+load("pool_messages.star", "run_message_traffic")
+load("workload.star", "compile_forever", "draw_random")
+
+TRAFFIC = get_param("traffic", "messages")
+THREAD_COUNT = get_param("threads", 4000)
+COMPILER_COUNT = get_param("compilers", 15)
+DURATION_MS = get_param("duration_ms", 60000)
+SEED = get_param("seed", 1)
+
+# One thread in 20 passes the breakpoint lines, all at the same time.
+TICKER_COUNT = max(1, THREAD_COUNT // 20)
+TICK_MS = 500
+
+def run_ticker(end_ms):
+    pass_count, tick_ms = 0, 0
+
+    # A breakpoint that is set just before end_ms is still hit.
+    while tick_ms < end_ms + 2 * TICK_MS:
+        tick_ms = (get_time_ms() // TICK_MS + 1) * TICK_MS
+        sleep_until_ms(tick_ms)
+        pass_count += 1  # storm breakpoint
+        pass_count -= 1  # immediate breakpoint
+        if pass_count != 0:
+            fail("pass_count is %d, expected 0" % pass_count)  # idle breakpoint
+
+def wait_at_depth(depth):
+    return receive_message() if depth == 0 else wait_at_depth(depth - 1) + 1
+
+def run_hung_threads(thread_count, end_ms):
+    """The threads block 20 to 60 frames deep, and one in 100 at 1,000, until end_ms."""
+    depths = [1000 if index % 100 == 99 else 20 + index % 41 for index in range(thread_count)]
+    threads = [spawn_thread(wait_at_depth, depth) for depth in depths]
+    sleep_until_ms(end_ms)
+    for index, thread in enumerate(threads):
+        send_message(thread, index)
+    return thread_count, len([index for index, thread in enumerate(threads) if join_thread(thread) == index + depths[index]])
+
+def main():
+    end_ms = get_time_ms() + DURATION_MS
+    tickers = [spawn_thread(run_ticker, end_ms) for _ in range(TICKER_COUNT)]
+    thread_count = max(4, THREAD_COUNT - TICKER_COUNT)
+    if TRAFFIC == "hung":
+        issued_count, checked_count = run_hung_threads(thread_count, end_ms)
+    elif TRAFFIC == "compile":
+        issued_count, checked_count = run_compile_graph(end_ms, SEED)
+    else:
+        compilers = [spawn_thread(compile_forever, draw_random(SEED + index)) for index in range(COMPILER_COUNT)]
+        issued_count, checked_count = run_message_traffic(TRAFFIC, thread_count, end_ms, SEED)
+        for compiler in compilers:
+            cancel_thread(compiler)
+    for ticker in tickers:
+        join_thread(ticker)
+    return {"issued_count": issued_count, "checked_count": checked_count}

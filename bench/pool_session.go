@@ -1,0 +1,237 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/go-dap"
+
+	"allstop/internal/wakeup"
+	"allstop/test/dapclient"
+)
+
+const (
+	// idleMarker is on a line that never runs. Every session keeps a breakpoint there.
+	idleMarker = "# idle breakpoint"
+	// cyclesPerAttach is the number of pauses and breakpoints after which a session detaches and attaches again.
+	cyclesPerAttach = 10
+)
+
+// poolSession is an engineer who attaches to one running build, and alternately pauses it and stops it at a breakpoint.
+type poolSession struct {
+	*poolRun
+	build                 string
+	client                *dapclient.Client
+	lastEpoch             uint64
+	cycleCount, stopCount int
+}
+
+// runSessions attaches again after each failure, until the duration of the run has passed or ctx ends.
+func (s *poolSession) runSessions(ctx context.Context) {
+	s.cycleCount = rand.IntN(cyclesPerAttach)
+	for s.hasTimeLeft() && ctx.Err() == nil {
+		if err := s.runSession(ctx); err != nil && ctx.Err() == nil {
+			s.figures.recordSessionError(err)
+			wakeup.SleepFor(ctx, s.stopInterval)
+		}
+	}
+}
+
+func (s *poolSession) hasTimeLeft() bool { return time.Since(s.startTime) < s.duration }
+
+// runOperation gives operation the timeout of an operation, and records its duration under label, also if it fails.
+func (s *poolSession) runOperation(ctx context.Context, label string, operation func(context.Context) error) error {
+	operationCtx, cancel := context.WithTimeout(ctx, s.operationTimeout)
+	defer cancel()
+	start := time.Now()
+	err := operation(operationCtx)
+	if ctx.Err() == nil {
+		s.figures.recordSample(label, time.Since(start))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", strings.TrimSpace(label), err)
+	}
+	return nil
+}
+
+func (s *poolSession) runSession(ctx context.Context) error {
+	s.lastEpoch = 0
+	arguments := dapclient.Object{"build": s.build, "workspace": s.env.getProgramPath("")}
+	client, err := dapclient.StartClient(s.env.newCommand(ctx, "dap"))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	s.client = client
+	err = s.runOperation(ctx, attachLabel, func(ctx context.Context) error {
+		return client.BeginSession(ctx, "attach", arguments, func() error { return s.env.setBreakpoints(ctx, client, poolProgram, idleMarker) })
+	})
+	for err == nil {
+		if err = s.letBuildRun(ctx); err != nil || !s.hasTimeLeft() {
+			break
+		}
+		if s.cycleCount++; s.cycleCount%2 == 0 {
+			err = s.pauseBuild(ctx)
+		} else {
+			err = s.stopAtBreakpoints(ctx)
+		}
+		if s.cycleCount%cyclesPerAttach == 0 {
+			break
+		}
+	}
+	return err
+}
+
+// letBuildRun waits for about one stop interval. It resumes from stops that the session has not
+// requested: those at a failure, at a late hit, or left by the previous session.
+func (s *poolSession) letBuildRun(ctx context.Context) error {
+	intervalCtx, cancel := context.WithTimeout(ctx, min(s.stopInterval/2+rand.N(s.stopInterval), s.duration-time.Since(s.startTime)))
+	defer cancel()
+	for {
+		stopped, err := s.waitForNewStop(intervalCtx)
+		if errors.Is(err, context.DeadlineExceeded) {
+			return ctx.Err()
+		}
+		if err != nil {
+			return err
+		}
+		s.figures.recordUnrequestedStop()
+		if err := s.resumeBuild(ctx, stopped); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *poolSession) waitForNewStop(ctx context.Context) (dapclient.Stopped, error) {
+	for {
+		stopped, err := s.client.WaitForStop(ctx)
+		if err != nil || stopped.Epoch > s.lastEpoch {
+			s.lastEpoch = max(s.lastEpoch, stopped.Epoch)
+			return stopped, err
+		}
+	}
+}
+
+func (s *poolSession) pauseBuild(ctx context.Context) error {
+	stopped, err := s.measureStop(ctx, pauseLabel, func(ctx context.Context) error {
+		return s.client.CallAdapter(ctx, "pause", dapclient.Object{"threadId": mainThreadID}, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return s.resumeBuild(ctx, stopped)
+}
+
+// stopAtBreakpoints sets a breakpoint in the running build. At its stop it moves the breakpoint to the next line, which is hit at once.
+func (s *poolSession) stopAtBreakpoints(ctx context.Context) error {
+	stopped, err := s.measureStop(ctx, hitLabel, func(ctx context.Context) error { return s.editBreakpoints(ctx, stormMarker) })
+	if err != nil {
+		return err
+	}
+	if err := s.editBreakpoints(ctx, immediateMarker); err != nil {
+		return err
+	}
+	stopped, err = s.measureStop(ctx, continueLabel, func(ctx context.Context) error { return s.client.ContinueBuild(ctx, stopped.ThreadId) })
+	if err != nil {
+		return err
+	}
+	if err := s.editBreakpoints(ctx); err != nil {
+		return err
+	}
+	return s.resumeBuild(ctx, stopped)
+}
+
+func (s *poolSession) editBreakpoints(ctx context.Context, markers ...string) error {
+	return s.runOperation(ctx, editLabel, func(ctx context.Context) error {
+		return s.env.setBreakpoints(ctx, s.client, poolProgram, append(markers, idleMarker)...)
+	})
+}
+
+func (s *poolSession) resumeBuild(ctx context.Context, stopped dapclient.Stopped) error {
+	s.client.TakeEvents("output", "continued")
+	return s.runOperation(ctx, resumeLabel, func(ctx context.Context) error { return s.client.ContinueBuild(ctx, stopped.ThreadId) })
+}
+
+// measureStop calls request, waits for the stop that it causes and lists that stop. A stop that does not come is a miss.
+func (s *poolSession) measureStop(ctx context.Context, label string, request func(context.Context) error) (stopped dapclient.Stopped, err error) {
+	stopCtx, cancel := context.WithTimeout(ctx, s.operationTimeout)
+	defer cancel()
+	start := time.Now()
+	if err = request(stopCtx); err == nil {
+		stopped, err = s.waitForNewStop(stopCtx)
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			s.figures.recordMissingStop()
+		}
+		return stopped, fmt.Errorf("%s: %w", strings.TrimSpace(label), err)
+	}
+	if label == hitLabel && stopped.Timing.FirstHitUnixNs != 0 {
+		start = time.Unix(0, stopped.Timing.FirstHitUnixNs)
+	}
+	s.figures.recordStop(label, stopped, stopped.Time.Sub(start))
+	err = s.runOperation(ctx, listingLabel, func(ctx context.Context) error { return s.listStop(ctx, stopped) })
+	s.figures.recordSample(listedLabel, time.Since(start))
+	if err != nil && (strings.Contains(err.Error(), "revision was replaced") || !stopped.Complete && !errors.Is(err, context.DeadlineExceeded)) {
+		// The thread of a node that is silent has no stack and no variables.
+		err = nil
+	}
+	return stopped, err
+}
+
+// listStop requests what an editor shows: the threads, the variables of one, the stacks of some and the merged stacks of all.
+func (s *poolSession) listStop(ctx context.Context, stopped dapclient.Stopped) error {
+	if !stopped.Complete {
+		table, err := s.client.EvaluateExpression(ctx, 0, ":threads state=unconfirmed,unreachable,lost")
+		if err != nil {
+			return err
+		}
+		s.figures.recordUnconfirmedNodes(parseThreadNodes(table))
+	}
+	var list dap.ThreadsResponseBody
+	if err := s.client.CallAdapter(ctx, "threads", nil, &list); err != nil {
+		return err
+	}
+	var requests []dapclient.Pending
+	for _, thread := range list.Threads[:min(len(list.Threads), s.stackCount)] {
+		requests = append(requests, s.client.SendRequest("stackTrace", dapclient.Object{"threadId": thread.Id}))
+	}
+	for _, request := range requests {
+		if err := request.WaitForResponse(ctx, nil); err != nil {
+			return err
+		}
+	}
+	if _, err := s.client.EvaluateExpression(ctx, 0, ":stacks"); err != nil {
+		return err
+	}
+	frames, err := s.client.GetStack(ctx, stopped.ThreadId)
+	if stopped.HitCount > 0 {
+		// At a pause, the selected thread may not have started.
+		err = checkStack(frames, err)
+	}
+	if err == nil && len(frames) > 0 {
+		_, err = s.client.GetScope(ctx, frames[0].Id, "Locals")
+	}
+	if s.stopCount++; err == nil && isMultiple(s.stopCount, s.snapshotInterval) {
+		_, err = getCheckedSnapshot(ctx, s.client, stopped, len(list.Threads))
+	}
+	return err
+}
+
+// parseThreadNodes returns the distinct nodes in the output of :threads. The names of the threads have no spaces.
+func parseThreadNodes(table string) (nodes []string) {
+	column := -1
+	for line := range strings.Lines(table) {
+		if fields := strings.Fields(line); column < 0 {
+			column = slices.Index(fields, "NODE")
+		} else if column < len(fields) && !slices.Contains(nodes, fields[column]) {
+			nodes = append(nodes, fields[column])
+		}
+	}
+	return nodes
+}
