@@ -63,7 +63,7 @@ inspect and resume on all machines at once.`,
 	addGroup(root, "Debugging", app.newDebugCommand(), app.newDAPCommand(), app.newPauseCommand(), app.newInspectCommand(),
 		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())
 	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(),
-		app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
+		app.newProfileCommand(), app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
 	root.AddCommand(app.newVersionCommand())
 	return root
 }

@@ -176,6 +176,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	pb.RegisterBuildServiceServer(server.GetRegistrar(), &buildService{controller: c})
 	pb.RegisterDebugServiceServer(server.GetRegistrar(), &debugService{controller: c})
 	pb.RegisterAdministrationServiceServer(server.GetRegistrar(), &administrationService{controller: c})
+	registerProfileServices(server, c)
 	pb.RegisterControllerServiceServer(server.GetRegistrar(), &controllerService{controller: c})
 	return c, nil
 }

@@ -28,6 +28,7 @@ import (
 	"allstop/internal/membership"
 	"allstop/internal/metrics"
 	"allstop/internal/pb"
+	"allstop/internal/profile"
 	"allstop/internal/transport"
 )
 
@@ -142,6 +143,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	defer n.runner.Close()
 	n.health = newHealthMonitor(config.DataDirectory, n.artifacts)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
+	profile.RegisterService(n.server)
 
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
 	group.Go(func() error { return n.server.ServeConnections(ctx) })

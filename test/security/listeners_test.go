@@ -139,6 +139,8 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"AdministrationService": {controllerTarget, []identity.Role{administrator}},
 		"ArtifactStoreService":  {nodeTarget, []identity.Role{node, controller}},
 		"ControllerService":     controllerRule,
+		"ProfileGatewayService": {controllerTarget, []identity.Role{administrator}},
+		"ProfileService":        {nodeTarget, []identity.Role{controller}},
 		"RegenerationService":   nodeRule,
 	}
 	laneRules := map[transport.Lane]rule{
