@@ -2,7 +2,10 @@ package artifact
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -14,17 +17,13 @@ const syncConcurrency = 64
 type replicaPins struct {
 	id     contentID
 	group  replicaGroup
-	builds []uint64
+	builds buildSet
 }
 
 // isDurable reports whether the copy and all the pins are known to be on disk.
 func (s *store) isDurable(replica replicaPins) (isDurable bool) {
 	s.visitObject(replica.id.digest, func(o *object) {
-		isDurable = o.size == replica.id.size && o.copy != nil && o.copy.isDurable
-		for _, build := range replica.builds {
-			found := o.findPin(pinKey{build, replica.group})
-			isDurable = isDurable && found != nil && found.isDurable
-		}
+		isDurable = o.size == replica.id.size && o.copy != nil && o.copy.isDurable && replica.builds.removeBuilds(o.getDurableBuilds(replica.group)).isEmpty()
 	})
 	return isDurable
 }
@@ -33,6 +32,7 @@ func (s *store) isDurable(replica replicaPins) (isDurable bool) {
 // The caller has verified and pinned the copies. The calls need no order, since nothing is
 // confirmed until all have returned.
 func (s *store) makeDurable(replicas []replicaPins) error {
+	s.syncLoadedPins()
 	copies := make([]*storedCopy, len(replicas))
 	var volatileIndexes []int
 	records := map[uint64][]pinRecord{}
@@ -42,11 +42,9 @@ func (s *store) makeDurable(replicas []replicaPins) error {
 			if o.copy != nil && !o.copy.isDurable {
 				volatileIndexes = append(volatileIndexes, index)
 			}
-			for _, build := range replica.builds {
-				// A record that a failed fsync covered may be gone, so it is always written again.
-				if found := o.findPin(pinKey{build, replica.group}); found == nil || !found.isDurable {
-					records[build] = append(records[build], pinRecord{replica.id, replica.group, pinSynced})
-				}
+			// A record that a failed fsync covered may be gone, so it is always written again.
+			for build := range replica.builds.removeBuilds(o.getDurableBuilds(replica.group)).iterateBuilds() {
+				records[build] = append(records[build], pinRecord{replica.id, replica.group, pinSynced})
 			}
 		})
 		if copies[index] == nil {
@@ -74,6 +72,36 @@ func (s *store) makeDurable(replicas []replicaPins) error {
 		firstError = cmp.Or(firstError, s.recordDurability(replica, copies[index]))
 	}
 	return firstError
+}
+
+// syncLoadedPins runs fsync on the logs that were read at the start, once, so that a restart need not
+// write their records again. No copy counts as durable before it has run.
+func (s *store) syncLoadedPins() {
+	s.loadMutex.Lock()
+	defer s.loadMutex.Unlock()
+	if len(s.loadedBuilds) == 0 {
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(syncConcurrency)
+	group.Go(func() error { return s.disk.syncPath(s.disk.pinDirectory) })
+	for _, build := range s.loadedBuilds {
+		group.Go(func() error {
+			if err := s.disk.syncPath(newPinLog(s.disk, build).path); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil // the build has expired
+		})
+	}
+	s.loadedBuilds = nil
+	if err := group.Wait(); err != nil {
+		slog.Warn("cannot run fsync on the stored pins, so they are written again", "error", err)
+		s.visitObjects(func(_ digest, o *object) {
+			for index := range o.pins {
+				o.pins[index].durable = buildSet{}
+			}
+		})
+	}
 }
 
 // syncCopy discards the copy if fsync fails: the kernel may then have dropped its dirty pages, and
@@ -105,9 +133,9 @@ func (s *store) recordDurability(replica replicaPins, stored *storedCopy) error 
 			return
 		}
 		stored.isDurable, err = true, nil
-		for _, build := range replica.builds {
-			o.raisePin(pinKey{build, replica.group}, pinSynced).isDurable = true
-		}
+		pins := o.ensurePins(replica.group)
+		pins.raisePins(pinSynced, replica.builds.addBuilds)
+		pins.durable = pins.durable.addBuilds(replica.builds)
 		s.markChanged(replica.id.digest)
 	})
 	return err

@@ -21,7 +21,7 @@ func openStoreWithCopy(t *testing.T) (*store, []replicaPins) {
 	require.NoError(t, err)
 	id := computeID([]byte("content"))
 	require.NoError(t, s.receiveCopy(strings.NewReader("content"), id, testBuild, pinProduced))
-	return s, []replicaPins{{id, groupByDigest, []uint64{testBuild}}}
+	return s, []replicaPins{{id, groupByDigest, newBuildSet(testBuild)}}
 }
 
 func TestConcurrentSyncDoesNotConfirmCopyAfterFailedFsync(t *testing.T) {

@@ -122,7 +122,7 @@ func TestConcurrentFetchesAreMerged(t *testing.T) {
 		group.Go(func() error { return c.nodes[1].FetchArtifact(c.ctx, build, ref) })
 	}
 	require.NoError(t, group.Wait())
-	c.nodes[1].store.visitObject(digest(ref.GetDigest()), func(o *object) { require.Len(t, o.pins, 20) })
+	c.nodes[1].store.visitObject(digest(ref.GetDigest()), func(o *object) { require.Len(t, slices.Collect(o.getBuilds(pinFetched).iterateBuilds()), 20) })
 }
 
 func TestCancelledFetchDoesNotFailMergedOne(t *testing.T) {

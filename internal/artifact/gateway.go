@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -90,7 +91,7 @@ func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.Reu
 	for index, name := range digests {
 		if found, ok := s.holders[index]; ok {
 			ref := contentID{name, found.size}.newRef(found.path.target.GetName())
-			replicas = append(replicas, &pb.ArtifactReplica{Artifact: ref, Builds: []uint64{build}})
+			replicas = append(replicas, newReplica(ref, build))
 		} else {
 			response.MissingIndexes = append(response.MissingIndexes, uint32(index))
 		}
@@ -143,7 +144,9 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 		return err
 	}
 	view := g.remote.getView()
-	target := view.selectMember(view.resolveGroup(id.digest, groupByDigest), func(m *member) bool { return m.acceptsReplicas() && g.remote.isResponsive(m) })
+	group := view.resolveGroup(id.digest, groupByDigest)
+	isUsable := func(m *member) bool { return m.acceptsReplicas() && g.remote.isResponsive(m) }
+	target := cmp.Or(view.selectMember(group, func(m *member) bool { return isUsable(m) && !m.isImpaired() }), view.selectMember(group, isUsable))
 	if target == nil {
 		return status.Errorf(codes.Unavailable, "none of %d nodes can store artifact %s", len(view.members), id.digest)
 	}
@@ -155,7 +158,7 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 		g.remote.suspects.addMember(target, suspicionDuration)
 		return status.Errorf(codes.Unavailable, "store artifact %s on %s: %s", id.digest, target.GetName(), status.Convert(err).Message())
 	}
-	if err := g.syncUpload(ctx, &pb.ArtifactReplica{Artifact: id.newRef(target.GetName()), Builds: []uint64{build}}); err != nil {
+	if err := g.syncUpload(ctx, newReplica(id.newRef(target.GetName()), build)); err != nil {
 		return err
 	}
 	return stream.SendAndClose(&pb.Empty{})

@@ -32,8 +32,12 @@ func newReplicaGroup(nameHash uint64, generation uint16) replicaGroup {
 	return replicaGroup(nameHash>>generationBits<<generationBits | uint64(generation))
 }
 
+func (g replicaGroup) belongsTo(nameHash uint64) bool {
+	return uint64(g)>>generationBits == nameHash>>generationBits
+}
+
 func (g replicaGroup) computeScore(m *member) uint64 {
-	if uint64(g)>>generationBits == m.nameHash>>generationBits {
+	if g.belongsTo(m.nameHash) {
 		return math.MaxUint64
 	}
 	return membership.NewCandidate(m.nameHash).ComputeScore(uint64(g))

@@ -10,6 +10,7 @@ var (
 	storedFiles    = newGauge("stored_files", "Number of artifacts on this node's disk.")
 	pendingRepairs = newGauge("pending_repairs", "Artifacts of this node whose replicas are not confirmed.")
 	collectedBytes = newCounter("collected_bytes_total", "Bytes deleted by garbage collection.")
+	reclaimedBytes = newCounter("reclaimed_bytes_total", "Bytes of unsynced copies deleted because the disk was nearly full.")
 	corruptCopies  = newCounter("corrupt_copies_total", "Copies that were found corrupt, truncated or missing.")
 	servedBytes    = newCounter("served_bytes_total", "Bytes streamed to other members.")
 	lostArtifacts  = newCounter("lost_total", "Reads that found no copy on any node.")

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,10 +28,11 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 		if err != nil {
 			return nil, err
 		}
-		if len(replica.GetBuilds()) == 0 {
-			return nil, fmt.Errorf("%w: replica of %s names no build", errInvalid, id.digest)
+		builds, err := parseBuildSet(replica.GetBuildSet())
+		if err != nil {
+			return nil, err
 		}
-		pins[index] = replicaPins{id, getHint(replica.GetArtifact()).group, replica.GetBuilds()}
+		pins[index] = replicaPins{id, getHint(replica.GetArtifact()).group, builds}
 	}
 
 	results := make([]error, len(replicas))
@@ -45,7 +45,7 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 		}
 		volatileIndexes = append(volatileIndexes, index)
 		group.Go(func() error {
-			results[index] = s.obtainCopy(ctx, pins[index].id, replica)
+			results[index] = s.obtainCopy(ctx, pins[index].id, pins[index].builds.getNewestBuild(), replica)
 			return ctx.Err()
 		})
 	}
@@ -77,8 +77,7 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 }
 
 // obtainCopy ensures a verified and pinned copy, from the inline content if there is any.
-func (s *Service) obtainCopy(ctx context.Context, id contentID, replica *pb.ArtifactReplica) error {
-	build := replica.GetBuilds()[0]
+func (s *Service) obtainCopy(ctx context.Context, id contentID, build uint64, replica *pb.ArtifactReplica) error {
 	if replica.Content == nil {
 		if id.size > inlineSize {
 			defer s.startWriteback(id)()

@@ -48,16 +48,17 @@ func encodePinRecords(records []pinRecord) []byte {
 
 // decodePinRecords skips damaged records. Records have a fixed size, so one hides no other.
 func decodePinRecords(encoded []byte) []pinRecord {
-	var records []pinRecord
+	records := make([]pinRecord, 0, len(encoded)/pinRecordSize)
 	for raw := range slices.Chunk(encoded, pinRecordSize) {
 		if len(raw) < pinRecordSize {
 			break
 		}
 		body, checksum := raw[:pinRecordSize-4], raw[pinRecordSize-4:]
-		if crc32.ChecksumIEEE(body) == binary.LittleEndian.Uint32(checksum) {
+		kind := pinKind(body[len(body)-1])
+		if crc32.ChecksumIEEE(body) == binary.LittleEndian.Uint32(checksum) && pinFetched <= kind && kind <= pinSynced {
 			id := contentID{digest(body), int64(binary.LittleEndian.Uint64(body[len(digest{}):]))}
 			group := replicaGroup(binary.LittleEndian.Uint64(body[len(digest{})+8:]))
-			records = append(records, pinRecord{id, group, pinKind(body[len(body)-1])})
+			records = append(records, pinRecord{id, group, kind})
 		}
 	}
 	return records

@@ -16,6 +16,7 @@ type member struct {
 	zone       string
 	health     pb.NodeHealth
 	isDraining bool
+	impairment pb.ImpairmentKind
 	nameHash   uint64
 }
 
@@ -23,7 +24,11 @@ func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_A
 
 func (m *member) isDead() bool { return m.health == pb.NodeHealth_NODE_HEALTH_DEAD }
 
-// acceptsReplicas includes unreachable nodes, so that a short pause moves no data.
+func (m *member) isImpaired() bool {
+	return m.impairment != pb.ImpairmentKind_IMPAIRMENT_KIND_UNSPECIFIED
+}
+
+// acceptsReplicas includes unreachable and impaired nodes, so that a short pause or shortage moves no data.
 func (m *member) acceptsReplicas() bool { return !m.isDead() && !m.isDraining }
 
 // poolView is an immutable index of one result of Pool.ListNodes.
@@ -35,6 +40,8 @@ type poolView struct {
 	hasZones bool
 	// fingerprint changes whenever placement or the validity of a confirmed replica may.
 	fingerprint uint64
+	// fullMembers lists the nodes that report a full disk.
+	fullMembers []*member
 }
 
 func newPoolView(nodes []*pb.NodeStatus) *poolView {
@@ -47,10 +54,14 @@ func newPoolView(nodes []*pb.NodeStatus) *poolView {
 			zone:       record.GetLabels()[membership.ZoneLabel],
 			health:     node.GetHealth(),
 			isDraining: record.GetDraining(),
+			impairment: node.GetImpairment().GetKind(),
 			nameHash:   membership.HashName(record.GetPeer().GetName()),
 		}
 		view.members = append(view.members, m)
 		view.membersByName[m.GetName()] = m
+		if m.impairment == pb.ImpairmentKind_IMPAIRMENT_KIND_DISK {
+			view.fullMembers = append(view.fullMembers, m)
+		}
 		if m.acceptsReplicas() {
 			view.fingerprint += computeFingerprint(m)
 			if m.zone != "" {

@@ -80,7 +80,7 @@ func (r *Remote) SyncArtifact(ctx context.Context, build uint64, ref *pb.Artifac
 	if r.synced.containsKey(key, fingerprint) {
 		return nil
 	}
-	replica := &pb.ArtifactReplica{Artifact: getHint(ref).newRef(id), Builds: []uint64{build}}
+	replica := newReplica(getHint(ref).newRef(id), build)
 	if r.local != nil && r.local.offerLocalCopy(id, replica) {
 		r.local.commitToPlacement(replica)
 		defer r.local.store.markChanged(id.digest)
@@ -92,11 +92,17 @@ func (r *Remote) SyncArtifact(ctx context.Context, build uint64, ref *pb.Artifac
 	return nil
 }
 
+func newReplica(ref *pb.ArtifactRef, build uint64) *pb.ArtifactReplica {
+	return &pb.ArtifactReplica{Artifact: ref, BuildSet: []byte(newBuildSet(build).getEncoding())}
+}
+
 func newInlineReplica(ref *pb.ArtifactRef, build uint64, content []byte) *pb.ArtifactReplica {
 	if content == nil {
 		content = []byte{} // nil would mean that the content is absent
 	}
-	return &pb.ArtifactReplica{Artifact: ref, Builds: []uint64{build}, Content: content}
+	replica := newReplica(ref, build)
+	replica.Content = content
+	return replica
 }
 
 func (r *Remote) getView() *poolView {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
 
@@ -47,9 +48,13 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 		store.verifyProducedCopies(ctx)
 	}
 	r.wasDraining = self.isDraining
-	plan := repairPlan{view: view, self: self, requests: map[*member][]*pb.ArtifactReplica{}}
-	plan.excluded = slices.DeleteFunc(r.excluded.listMembers(view), func(m *member) bool { return !m.acceptsReplicas() })
-	fingerprint := view.fingerprint - computeFingerprint(plan.excluded...)
+	plan := newRepairPlan(view, self)
+	plan.excluded = r.excluded.listMembers(view)
+	// Where the other nodes do not suffice, one that is nearly full is asked until it refuses.
+	if len(view.selectReplicas(digest{}, 1, func(m *member) bool { return plan.isEligible(m) && !slices.Contains(view.fullMembers, m) })) == replicaCount {
+		plan.excluded = append(plan.excluded, view.fullMembers...)
+	}
+	fingerprint := view.fingerprint + membership.MixBits(computeFingerprint(plan.excluded...))
 	names := store.takeChanged()
 	if fingerprint != r.fingerprint {
 		r.fingerprint = fingerprint
@@ -85,10 +90,20 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 
 // repairPlan collects the requests of one round.
 type repairPlan struct {
-	view     *poolView
-	self     *member
+	view *poolView
+	self *member
+	// excluded lists nodes that keep the replicas that they have, and get no further ones.
 	excluded []*member
 	requests map[*member][]*pb.ArtifactReplica
+	// encodeBuilds lets the requests share the encodings of equal sets.
+	encodeBuilds func(buildSet) []byte
+}
+
+func newRepairPlan(view *poolView, self *member) *repairPlan {
+	return &repairPlan{
+		view: view, self: self, requests: map[*member][]*pb.ArtifactReplica{},
+		encodeBuilds: memoizeSets(func(builds buildSet) []byte { return []byte(builds.getEncoding()) }),
+	}
 }
 
 func (plan *repairPlan) isEligible(m *member) bool {
@@ -97,44 +112,48 @@ func (plan *repairPlan) isEligible(m *member) bool {
 
 // addObject reports whether the object needs any request.
 func (plan *repairPlan) addObject(name digest, o *object) (isPending bool) {
-	type requestKey struct {
-		target *member
-		group  replicaGroup
-	}
 	self := plan.self
-	replicas, placements := map[requestKey]*pb.ArtifactReplica{}, map[replicaGroup][]*member{}
 	for index := range o.pins {
 		p := &o.pins[index]
-		if p.kind != pinSynced && !p.isInitiator && (p.kind != pinProduced || !self.isDraining) {
-			continue
-		}
+		builds := p.getBuilds(pinSynced)
+		switch {
+		case !self.isDraining:
+			builds = builds.addBuilds(p.initiated)
 		// Each request for an unsynced artifact without a copy would be a search of all nodes. A batch
 		// of those exceeds its timeout, and the drain would never end.
-		if self.isDraining && p.kind != pinSynced && o.copy == nil {
+		case o.copy != nil:
+			builds = p.getBuilds(pinProduced).addBuilds(p.initiated)
+		}
+		if builds.isEmpty() {
 			continue
 		}
-		placement := placements[p.group]
-		if placement == nil {
-			placement = plan.view.selectReplicas(name, p.group, plan.isEligible)
-			placements[p.group] = placement
+		placement, missing := plan.findMissing(name, o, p, builds, (*member).acceptsReplicas)
+		if slices.ContainsFunc(plan.excluded, func(m *member) bool { return !missing[m].isEmpty() }) {
+			placement, missing = plan.findMissing(name, o, p, builds, plan.isEligible)
 		}
-		targets := p.listMissing(placement, self, plan.isEligible(self))
-		// A damaged copy is restored even outside the placement, since a sync may have counted it.
-		if plan.isEligible(self) && (o.copy == nil || !o.copy.isDurable || !p.isDurable) {
-			targets = append(targets, self)
-		}
-		for _, target := range targets {
-			key := requestKey{target, p.group}
-			if replicas[key] == nil {
-				ref := locationHint{self.GetName(), p.group}.newRef(contentID{name, o.size})
-				replicas[key] = &pb.ArtifactReplica{Artifact: ref, CommittedPlacement: getCommitment(placement, self)}
-				plan.requests[target] = append(plan.requests[target], replicas[key])
-			}
-			replicas[key].Builds = append(replicas[key].Builds, p.build)
-			p.isInitiator = true
+		for target, unconfirmed := range missing {
+			plan.requests[target] = append(plan.requests[target], &pb.ArtifactReplica{
+				Artifact: locationHint{self.GetName(), p.group}.newRef(contentID{name, o.size}),
+				BuildSet: plan.encodeBuilds(unconfirmed), CommittedPlacement: getCommitment(placement, self),
+			})
+			p.initiated, isPending = p.initiated.addBuilds(unconfirmed), true
 		}
 	}
-	return len(replicas) > 0
+	return isPending
+}
+
+// findMissing returns the placement among the eligible nodes, and those of builds for which each node must be asked.
+func (plan *repairPlan) findMissing(name digest, o *object, p *groupPins, builds buildSet, isEligible func(*member) bool) ([]*member, map[*member]buildSet) {
+	self, placement := plan.self, plan.view.selectReplicas(name, p.group, isEligible)
+	missing := p.findMissing(builds, placement, self, isEligible(self))
+	// A damaged copy is restored even outside the placement, since a sync may have counted it.
+	if o.copy != nil && o.copy.isDurable {
+		builds = builds.removeBuilds(p.durable)
+	}
+	if isEligible(self) && !builds.isEmpty() {
+		missing[self] = builds
+	}
+	return placement, missing
 }
 
 // sendRequests returns the replicas that the next round must examine again. A lost artifact is not
@@ -155,7 +174,7 @@ func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []
 			if !failure.GetLost() {
 				refusal = failure
 			} else if r.service.store.findCopy(id) == nil {
-				slog.Error("no live node has a copy of a pinned artifact", "digest", id.digest, "builds", replica.GetBuilds())
+				slog.Error("no live node has a copy of a pinned artifact", "digest", id.digest, "newest_build", internWords(replica.GetBuildSet()).getNewestBuild())
 				continue
 			}
 			unconfirmed = append(unconfirmed, replica)

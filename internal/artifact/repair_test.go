@@ -32,7 +32,7 @@ func TestRepairFollowsSuccessiveCrashes(t *testing.T) {
 // countPendingRepairs returns the number of objects for which a repair round would send a request.
 func (n *testNode) countPendingRepairs() (count int) {
 	view := n.remote.getView()
-	plan := repairPlan{view: view, self: view.membersByName[n.name], requests: map[*member][]*pb.ArtifactReplica{}}
+	plan := newRepairPlan(view, view.membersByName[n.name])
 	n.store.visitObjects(func(name digest, o *object) {
 		if plan.addObject(name, o) {
 			count++

@@ -6,38 +6,58 @@ import (
 	"allstop/internal/pb"
 )
 
-// replication is what this process knows about the other replicas of one pin.
+// replication is what this process knows about the other replicas of the pins in one group.
 //
 // Every holder of a synced pin restores its replicas when the placement changes. While it does not,
 // one holder is enough. A member of the placement therefore names that placement in its requests, as
 // a commitment to complete it. The receivers then send nothing. If that member dies, restarts or
 // drains, the placement is another one, and the commitment no longer applies.
 type replication struct {
-	// confirmations holds the fingerprints of the nodes that have confirmed the pin.
-	confirmations []uint64
-	// delegatedPlacement is the fingerprint of the placement that another holder completes.
+	// confirmations has at most one element for each node.
+	confirmations []confirmation
+	// delegated holds the builds for which another holder completes the placement with the fingerprint delegatedPlacement.
+	delegated          buildSet
 	delegatedPlacement uint64
-	// isInitiator is set before this process first asks for replicas. It then ignores
-	// delegatedPlacement, so two holders never wait for each other.
-	isInitiator bool
+	// initiated holds the builds for which this process has asked for replicas. It ignores their
+	// delegation, so two holders never wait for each other.
+	initiated buildSet
 }
 
-// listMissing returns the members of placement, other than self, that this node must ask for a replica.
-func (r *replication) listMissing(placement []*member, self *member, isSelfEligible bool) []*member {
-	if !self.isDraining && !r.isInitiator && r.delegatedPlacement == computeFingerprint(placement...) {
-		return nil
+// confirmation lists the builds for which one incarnation of a node has a durable replica.
+type confirmation struct {
+	nameHash, incarnation uint64
+	builds                buildSet
+}
+
+func (r *replication) getConfirmedBuilds(holder *member) buildSet {
+	for _, c := range r.confirmations {
+		if c.nameHash == holder.nameHash && c.incarnation == holder.GetIncarnation() {
+			return c.builds
+		}
 	}
-	missing := slices.DeleteFunc(slices.Clone(placement), func(m *member) bool {
-		return m == self || slices.Contains(r.confirmations, computeFingerprint(m))
-	})
+	return buildSet{}
+}
+
+// findMissing returns, for the members of placement other than self, those of builds for which this node must ask them.
+func (r *replication) findMissing(builds buildSet, placement []*member, self *member, isSelfEligible bool) map[*member]buildSet {
+	if !self.isDraining && r.delegatedPlacement == computeFingerprint(placement...) {
+		builds = builds.removeBuilds(r.delegated.removeBuilds(r.initiated))
+	}
 	// A holder outside the placement needs one member, which completes it. A retry asks all of them.
-	switch {
-	case !isSelfEligible || slices.Contains(placement, self):
-		return missing
-	case len(missing) < len(placement):
-		return nil
-	case !r.isInitiator:
-		return missing[:1]
+	isOutside := isSelfEligible && !slices.Contains(placement, self)
+	if isOutside {
+		for _, m := range placement {
+			builds = builds.removeBuilds(r.getConfirmedBuilds(m))
+		}
+	}
+	missing := map[*member]buildSet{}
+	for _, m := range placement {
+		if unconfirmed := builds.removeBuilds(r.getConfirmedBuilds(m)); m != self && !unconfirmed.isEmpty() {
+			missing[m] = unconfirmed
+		}
+		if isOutside {
+			builds = builds.removeBuilds(builds.removeBuilds(r.initiated))
+		}
 	}
 	return missing
 }
@@ -50,13 +70,13 @@ func getCommitment(placement []*member, self *member) uint64 {
 	return computeFingerprint(placement...)
 }
 
-// visitReplication calls visit for each local pin that replica names.
-func (s *store) visitReplication(replica *pb.ArtifactReplica, visit func(*replication)) {
-	ref := replica.GetArtifact()
+// visitReplication calls visit with those builds of replica that have a local pin in its group, if there are any.
+func (s *store) visitReplication(replica *pb.ArtifactReplica, visit func(*replication, buildSet)) {
+	ref, builds := replica.GetArtifact(), internWords(replica.GetBuildSet())
 	s.visitObject(digest(ref.GetDigest()), func(o *object) {
-		for _, build := range replica.GetBuilds() {
-			if found := o.findPin(pinKey{build, getHint(ref).group}); found != nil {
-				visit(&found.replication)
+		if found := o.findPins(getHint(ref).group); found != nil {
+			if pinned := builds.removeBuilds(builds.removeBuilds(found.getBuilds(pinFetched))); !pinned.isEmpty() {
+				visit(&found.replication, pinned)
 			}
 		}
 	})
@@ -64,18 +84,21 @@ func (s *store) visitReplication(replica *pb.ArtifactReplica, visit func(*replic
 
 // recordConfirmation notes that holder has replica durably.
 func (s *store) recordConfirmation(replica *pb.ArtifactReplica, holder *member) {
-	fingerprint := computeFingerprint(holder)
-	s.visitReplication(replica, func(r *replication) {
-		if !slices.Contains(r.confirmations, fingerprint) {
-			r.confirmations = append(r.confirmations, fingerprint)
-		}
+	s.visitReplication(replica, func(r *replication, builds buildSet) {
+		next := confirmation{holder.nameHash, holder.GetIncarnation(), r.getConfirmedBuilds(holder).addBuilds(builds)}
+		r.confirmations = append(slices.DeleteFunc(r.confirmations, func(c confirmation) bool { return c.nameHash == holder.nameHash }), next)
 	})
 }
 
 // recordDelegation accepts the commitment of the sender of replica, if it made one.
 func (s *store) recordDelegation(replica *pb.ArtifactReplica) {
 	if placement := replica.GetCommittedPlacement(); placement != 0 {
-		s.visitReplication(replica, func(r *replication) { r.delegatedPlacement = placement })
+		s.visitReplication(replica, func(r *replication, builds buildSet) {
+			if r.delegatedPlacement == placement {
+				builds = builds.addBuilds(r.delegated)
+			}
+			r.delegated, r.delegatedPlacement = builds, placement
+		})
 	}
 }
 
@@ -85,8 +108,8 @@ func (s *Service) commitToPlacement(replica *pb.ArtifactReplica) {
 	view, name := s.remote.getView(), digest(replica.GetArtifact().GetDigest())
 	placement := view.selectReplicas(name, getHint(replica.GetArtifact()).group, (*member).acceptsReplicas)
 	if commitment := getCommitment(placement, view.membersByName[s.name]); commitment != 0 {
-		s.store.visitReplication(replica, func(r *replication) {
-			r.isInitiator, replica.CommittedPlacement = true, commitment
+		s.store.visitReplication(replica, func(r *replication, builds buildSet) {
+			r.initiated, replica.CommittedPlacement = r.initiated.addBuilds(builds), commitment
 		})
 	}
 }

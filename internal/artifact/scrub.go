@@ -35,7 +35,7 @@ func (s *scrubber) scrubCopies(ctx context.Context) {
 	}
 	var candidates []candidate
 	s.store.visitObjects(func(name digest, o *object) {
-		if o.copy != nil && slices.ContainsFunc(o.pins, func(p pin) bool { return p.kind == pinSynced }) {
+		if o.copy != nil && !o.getBuilds(pinSynced).isEmpty() {
 			candidates = append(candidates, candidate{contentID{name, o.size}, *o.copy})
 		}
 	})
@@ -58,7 +58,7 @@ func (s *scrubber) scrubCopies(ctx context.Context) {
 func (s *store) verifyProducedCopies(ctx context.Context) {
 	var ids []contentID
 	s.visitObjects(func(name digest, o *object) {
-		if o.copy != nil && slices.ContainsFunc(o.pins, func(p pin) bool { return p.kind == pinProduced }) {
+		if o.copy != nil && o.getBuilds(pinProduced) != o.getBuilds(pinSynced) {
 			ids = append(ids, contentID{name, o.size})
 		}
 	})

@@ -75,13 +75,11 @@ func describeLocation(o *object, request *pb.LocateRequest) *pb.ArtifactLocation
 	if request.GetBuild() != 0 {
 		return &pb.ArtifactLocation{Size: o.size, Builds: []uint64{request.GetBuild()}}
 	}
-	pins := o.pins
-	if limit := int(request.GetBuildLimit()); limit > 0 && len(pins) > limit {
-		pins = pins[len(pins)-limit:]
-	}
 	location := &pb.ArtifactLocation{Size: o.size}
-	for _, p := range pins {
-		location.Builds = append(location.Builds, p.build)
+	for build := range o.getBuilds(pinFetched).iterateBuilds() {
+		if location.Builds = append(location.Builds, build); len(location.Builds) == int(request.GetBuildLimit()) {
+			break
+		}
 	}
 	return location
 }

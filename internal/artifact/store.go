@@ -6,28 +6,12 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 )
-
-// pinKey identifies a pin of an object. A build has several if several of its nodes produced the
-// content, since a reader looks in the group that its reference names. A pinFetched needs no group.
-type pinKey struct {
-	build uint64
-	group replicaGroup
-}
-
-// pin is one build's claim on an object.
-type pin struct {
-	pinKey
-	replication
-	kind      pinKind
-	isDurable bool // this process has run fsync on a pinSynced record
-}
 
 // storedCopy describes one file. A replacement has another storedCopy, so that a result obtained
 // from the old file never applies to the new one. The object's lock guards the fields.
@@ -36,41 +20,6 @@ type storedCopy struct {
 	modifiedTime time.Time // of the file when it was last verified
 	verifiedTime time.Time
 	source       *member // the node that had a copy when this one was fetched, or nil
-}
-
-// object is what the node knows about one digest.
-type object struct {
-	size int64
-	copy *storedCopy // nil while the file is missing
-	pins []pin       // oldest first
-}
-
-func (o *object) findPin(key pinKey) *pin {
-	for index := range slices.Backward(o.pins) {
-		if o.pins[index].pinKey == key {
-			return &o.pins[index]
-		}
-	}
-	return nil
-}
-
-func (o *object) isPinnedBy(build uint64) bool {
-	for index := range slices.Backward(o.pins) {
-		if o.pins[index].build == build {
-			return true
-		}
-	}
-	return false
-}
-
-func (o *object) raisePin(key pinKey, kind pinKind) *pin {
-	found := o.findPin(key)
-	if found == nil {
-		o.pins = append(o.pins, pin{pinKey: key})
-		found = &o.pins[len(o.pins)-1]
-	}
-	found.kind = max(found.kind, kind)
-	return found
 }
 
 // partition holds the objects with one first digest byte. Its lock also covers renaming and
@@ -85,6 +34,9 @@ type store struct {
 	disk       *disk
 	partitions [256]partition
 	copySyncs  singleflight.Group // by the address of the storedCopy
+
+	loadMutex    sync.Mutex // taken before a partition's
+	loadedBuilds []uint64   // whose logs were read at the start, until fsync has covered them
 
 	mutex   sync.Mutex // taken after a partition's
 	pinLogs map[uint64]*pinLog
@@ -120,9 +72,13 @@ func (s *store) loadPins() error {
 		if err != nil {
 			return err
 		}
+		addBuild := memoizeSets(newBuildSet(build).addBuilds)
 		for _, record := range records {
-			s.ensureObjectLocked(record.id).raisePin(pinKey{build, record.group}, record.kind)
+			pins := s.ensureObjectLocked(record.id).ensurePins(record.group)
+			pins.raisePins(record.kind, addBuild)
+			pins.durable = pins.getBuilds(pinSynced)
 		}
+		s.loadedBuilds = append(s.loadedBuilds, build)
 	}
 	return nil
 }
@@ -236,17 +192,29 @@ func (s *store) pinCopy(id contentID, key pinKey, kind pinKind) error {
 }
 
 func (s *store) addPinLocked(id contentID, o *object, key pinKey, kind pinKind) error {
-	if existing := o.findPin(key); existing != nil && existing.kind >= kind || kind == pinFetched && o.isPinnedBy(key.build) {
+	if pins := o.findPins(key.group); pins != nil && pins.getBuilds(kind).containsBuild(key.build) || kind == pinFetched && o.isPinnedBy(key.build) {
 		return nil
 	}
 	if err := s.getPinLog(key.build).appendRecords(pinRecord{id, key.group, kind}); err != nil {
 		return err
 	}
-	o.raisePin(key, kind)
+	o.ensurePins(key.group).raisePins(kind, newBuildSet(key.build).addBuilds)
 	if kind >= pinProduced {
 		s.markChanged(id.digest)
 	}
 	return nil
+}
+
+// findOwnGroup returns a group of the node with nameHash in which id is pinned, or groupByDigest.
+func (s *store) findOwnGroup(id contentID, nameHash uint64) (group replicaGroup) {
+	s.visitObject(id.digest, func(o *object) {
+		for index := range o.pins {
+			if o.pins[index].group.belongsTo(nameHash) {
+				group = o.pins[index].group
+			}
+		}
+	})
+	return group
 }
 
 // writeCopy stores and pins content. accept returns the key of the pin, or refuses the content.

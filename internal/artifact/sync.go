@@ -49,8 +49,10 @@ type syncTask struct {
 	name     digest
 	attempts []*attempt
 	// goal is the number of pending and confirmed attempts to maintain. Each hedge raises it.
-	goal    int
-	refusal string
+	goal int
+	// isOverdue is set by the first hedge.
+	isOverdue bool
+	refusal   string
 }
 
 func (t *syncTask) listTargets(states ...attemptState) (targets []*member) {
@@ -80,7 +82,7 @@ func (t *syncTask) selectTarget(r *Remote, view *poolView) *member {
 		return m.acceptsReplicas() && (len(covered) == 0 || !view.shareDomain(m, covered[0])) &&
 			!slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target.nameHash == m.nameHash })
 	}
-	isPreferred := func(m *member) bool { return isUseful(m) && r.isResponsive(m) }
+	isPreferred := func(m *member) bool { return isUseful(m) && r.isResponsive(m) && !m.isImpaired() }
 	hint := getHint(t.replica.GetArtifact())
 	if source := view.membersByName[hint.node]; source != nil && isPreferred(source) {
 		return source
@@ -92,6 +94,10 @@ func (t *syncTask) selectTarget(r *Remote, view *poolView) *member {
 	}
 	if target := view.selectMember(group, isPreferred); target != nil {
 		return target
+	}
+	// A node that is slow or impaired is asked only if the sync needs it.
+	if len(t.listTargets(attemptPending, attemptConfirmed)) >= 2 && !t.isOverdue {
+		return nil
 	}
 	return view.selectMember(group, isUseful)
 }
@@ -139,7 +145,7 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 			}
 		case <-hedgeTimer.C:
 			for _, t := range tasks {
-				t.goal = hedgedGoal
+				t.goal, t.isOverdue = hedgedGoal, true
 			}
 			hedgedGoal++
 			hedgeTimer.Reset(extraCopyDelay + expectedDuration)

@@ -78,9 +78,11 @@ func (m *healthMonitor) getImpairment() *pb.Impairment {
 }
 
 // monitorResources checks disk and memory, and reclaims what it can of either, until ctx ends.
-func (m *healthMonitor) monitorResources(ctx context.Context) {
+func (m *healthMonitor) monitorResources(ctx context.Context, hasBuildEnded func(build uint64) bool) {
 	for wakeup.SleepFor(ctx, resourceCheckInterval) {
-		m.checkDisk()
+		if m.checkDisk() {
+			m.artifacts.ReclaimSpace(hasBuildEnded)
+		}
 		m.checkMemory()
 	}
 }

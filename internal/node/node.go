@@ -149,7 +149,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error { return n.server.ServeConnections(ctx) })
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
-	group.Go(func() error { n.health.monitorResources(ctx); return nil })
+	group.Go(func() error { n.health.monitorResources(ctx, n.agent.HasBuildEnded); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
 	err = group.Wait()

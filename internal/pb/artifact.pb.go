@@ -27,7 +27,7 @@ type LocateRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ForwardTo string                 `protobuf:"bytes,1,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	Digests   [][]byte               `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
-	// If not 0, each location lists at most this many builds, the most recently pinned ones.
+	// If not 0, each location lists at most this many builds, the newest ones.
 	BuildLimit uint32 `protobuf:"varint,3,opt,name=build_limit,json=buildLimit,proto3" json:"build_limit,omitempty"`
 	// If not 0, only copies that this build pins are reported, and only this build is listed.
 	Build         uint64 `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
@@ -547,8 +547,9 @@ func (x *PersistRequest) GetReplicas() []*ArtifactReplica {
 type ArtifactReplica struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Artifact *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	// The builds to pin the artifact for.
-	Builds []uint64 `protobuf:"varint,2,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	// The builds to pin the artifact for: by ascending index, pairs of an index and a bitmap that is not 0, each
+	// 8 little-endian bytes. Bit k stands for the build 64 * index + k.
+	BuildSet []byte `protobuf:"bytes,2,opt,name=build_set,json=buildSet,proto3" json:"build_set,omitempty"`
 	// If absent, a node without a copy fetches one.
 	Content []byte `protobuf:"bytes,3,opt,name=content,proto3,oneof" json:"content,omitempty"`
 	// If not 0, the fingerprint of the nodes where the replicas belong. The sender is one of them, and
@@ -595,9 +596,9 @@ func (x *ArtifactReplica) GetArtifact() *ArtifactRef {
 	return nil
 }
 
-func (x *ArtifactReplica) GetBuilds() []uint64 {
+func (x *ArtifactReplica) GetBuildSet() []byte {
 	if x != nil {
-		return x.Builds
+		return x.BuildSet
 	}
 	return nil
 }
@@ -968,10 +969,10 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0ePersistRequest\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18\x01 \x01(\tR\tforwardTo\x127\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\"\xba\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\"\xbf\x01\n" +
 	"\x0fArtifactReplica\x123\n" +
-	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x16\n" +
-	"\x06builds\x18\x02 \x03(\x04R\x06builds\x12\x1d\n" +
+	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
+	"\tbuild_set\x18\x02 \x01(\fR\bbuildSet\x12\x1d\n" +
 	"\acontent\x18\x03 \x01(\fH\x00R\acontent\x88\x01\x01\x12/\n" +
 	"\x13committed_placement\x18\x04 \x01(\x06R\x12committedPlacementB\n" +
 	"\n" +

@@ -218,10 +218,10 @@ func (m *ArtifactReplica) CloneVT() *ArtifactReplica {
 	r := new(ArtifactReplica)
 	r.Artifact = m.Artifact.CloneVT()
 	r.CommittedPlacement = m.CommittedPlacement
-	if rhs := m.Builds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Builds = tmpContainer
+	if rhs := m.BuildSet; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BuildSet = tmpBytes
 	}
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -628,14 +628,8 @@ func (this *ArtifactReplica) EqualVT(that *ArtifactReplica) bool {
 	if !this.Artifact.EqualVT(that.Artifact) {
 		return false
 	}
-	if len(this.Builds) != len(that.Builds) {
+	if string(this.BuildSet) != string(that.BuildSet) {
 		return false
-	}
-	for i, vx := range this.Builds {
-		vy := that.Builds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if p, q := this.Content, that.Content; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
 		return false
@@ -1336,23 +1330,10 @@ func (m *ArtifactReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if len(m.Builds) > 0 {
-		var pksize2 int
-		for _, num := range m.Builds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Builds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+	if len(m.BuildSet) > 0 {
+		i -= len(m.BuildSet)
+		copy(dAtA[i:], m.BuildSet)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BuildSet)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1865,12 +1846,9 @@ func (m *ArtifactReplica) SizeVT() (n int) {
 		l = m.Artifact.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Builds) > 0 {
-		l = 0
-		for _, e := range m.Builds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	l = len(m.BuildSet)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Content != nil {
 		l = len(m.Content)
@@ -3235,81 +3213,39 @@ func (m *ArtifactReplica) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 2:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuildSet", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.Builds = append(m.Builds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.Builds) == 0 {
-					m.Builds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Builds = append(m.Builds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Builds", wireType)
 			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BuildSet = append(m.BuildSet[:0], dAtA[iNdEx:postIndex]...)
+			if m.BuildSet == nil {
+				m.BuildSet = []byte{}
+			}
+			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Content", wireType)
