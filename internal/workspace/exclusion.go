@@ -2,7 +2,10 @@ package workspace
 
 import (
 	"bytes"
+	"encoding/json"
 	"io/fs"
+	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -37,13 +40,23 @@ func isCredentialContent(head []byte) bool {
 	return pemKeyPattern.Match(head) || isJSON && jsonKeyPattern.Match(head)
 }
 
-// removeClusterData removes what a local cluster has created in its directory, which may be the
-// workspace itself. entries are those of one directory.
-func removeClusterData(entries []fs.DirEntry) []fs.DirEntry {
-	hasAuthority := slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "credentials" && entry.IsDir() })
-	if !hasAuthority || !hasRegularFile(entries, "cluster.json") {
-		return entries
+const clusterFileName = "cluster.json"
+
+// isClusterDirectory reports whether directory, which may be the workspace itself, is that of
+// `allstop cluster up`. Other programs have a cluster.json too, so its content decides.
+func isClusterDirectory(root *os.Root, directory string, entries []fs.DirEntry) bool {
+	if findEntry(entries, clusterFileName) == nil {
+		return false
 	}
-	clusterNames := []string{"cluster.json", "client.json", "credentials", "data", "logs", "processes"}
-	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return slices.Contains(clusterNames, entry.Name()) })
+	var settings struct {
+		ControllerPorts []int `json:"controller_ports"`
+		NodePorts       []int `json:"node_ports"`
+	}
+	content, err := readRegularFile(root.OpenFile(path.Join(directory, clusterFileName), readFlags, 0))
+	return err == nil && json.Unmarshal(content, &settings) == nil && len(settings.ControllerPorts) > 0 && len(settings.NodePorts) > 0
+}
+
+// isClusterDataName reports whether a local cluster creates name in its directory.
+func isClusterDataName(name string) bool {
+	return slices.Contains([]string{clusterFileName, "client.json", "credentials", "data", "logs", "processes"}, name)
 }

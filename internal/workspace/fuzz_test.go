@@ -9,7 +9,7 @@ import (
 func FuzzGitIgnoreNeverAdmitsCredential(f *testing.F) {
 	f.Add("\ufeff*.o\r\n!.env\n/a/**\n\\{x\\ \n[", ".env")
 	f.Fuzz(func(t *testing.T, content, entryPath string) {
-		rule := findRule(parseIgnoreFile("src/"+gitIgnoreName, content), "src/"+entryPath, false)
+		rule, _ := findRules(parseIgnoreFile(ignoreFile{prefix: "src/"}, content), "src/"+entryPath, false)
 		require.True(t, rule == nil || !rule.admitsCredential)
 	})
 }

@@ -1,11 +1,16 @@
 package workspace
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
-	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -15,12 +20,21 @@ const (
 	allstopIgnoreName = ".allstopignore"
 )
 
+// ignoreFile tells where rules come from.
+type ignoreFile struct {
+	// prefix is the path from the workspace to the file's directory. For a file above the workspace,
+	// outerPrefix is the path from that directory to the workspace. Each is empty or ends in a slash.
+	prefix, outerPrefix string
+	isAllstop           bool
+	// isUTF16 is true for a file that Git cannot read.
+	isUTF16 bool
+}
+
 // ignoreRule is one line of an ignore file, with the semantics of gitignore(5).
 type ignoreRule struct {
-	// prefix is the directory of the ignore file, with a trailing slash unless it is the root.
-	prefix string
-	// pattern matches the path below prefix if isAnchored, and otherwise the last element.
-	pattern         string
+	*ignoreFile
+	// pattern matches the path from the file's directory if isAnchored, and otherwise the last element.
+	pattern         pattern
 	isAnchored      bool
 	isNegated       bool
 	isDirectoryOnly bool
@@ -28,52 +42,91 @@ type ignoreRule struct {
 	admitsCredential bool
 }
 
-// braceEscaper disables doublestar's alternatives, which Git does not have. Escapes stay as they are.
-var braceEscaper = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, `{`, `\{`, `}`, `\}`)
+// readIgnoreFile follows links, also out of the workspace: the content only selects files.
+func readIgnoreFile(filePath string, origin ignoreFile) ([]ignoreRule, error) {
+	content, err := readRegularFile(os.OpenFile(filePath, readFlags, 0))
+	if err != nil {
+		return nil, fmt.Errorf("read ignore file: %w", err)
+	}
+	return parseIgnoreFile(origin, string(content)), nil
+}
 
-// parseIgnoreFile returns the rules of the ignore file at filePath. Like Git, it skips invalid patterns.
-func parseIgnoreFile(filePath, content string) []ignoreRule {
-	prefix, name := path.Split(filePath)
+// readOuterRules returns the rules of the checkout at checkoutRoot that are not in directory or below it.
+// prefix is the path from the workspace to directory.
+func readOuterRules(checkoutRoot, directory, prefix string) (rules []ignoreRule, err error) {
+	addFile := func(base, name string) {
+		relative, _ := filepath.Rel(base, directory) // Both are absolute.
+		origin := ignoreFile{prefix: prefix, outerPrefix: getPrefix(filepath.ToSlash(relative))}
+		fileRules, readErr := readIgnoreFile(filepath.Join(base, name), origin)
+		if !errors.Is(readErr, fs.ErrNotExist) && !errors.Is(readErr, syscall.ENOTDIR) {
+			rules, err = slices.Concat(fileRules, rules), errors.Join(err, readErr)
+		}
+	}
+	for base := directory; base != checkoutRoot; {
+		base = filepath.Dir(base)
+		addFile(base, gitIgnoreName)
+	}
+	addFile(checkoutRoot, filepath.Join(gitDirectoryName, "info", "exclude"))
+	return rules, err
+}
+
+// getPrefix returns what the paths below directory start with.
+func getPrefix(directory string) string { return strings.TrimPrefix(directory+"/", "./") }
+
+// parseIgnoreFile returns the rules in content. Like Git, it skips invalid patterns.
+func parseIgnoreFile(origin ignoreFile, content string) []ignoreRule {
 	// PowerShell's redirection writes UTF-16. The decoder replaces invalid input, and does not fail.
+	origin.isUTF16 = strings.HasPrefix(content, "\xff\xfe") || strings.HasPrefix(content, "\xfe\xff")
 	content, _, _ = transform.String(unicode.BOMOverride(transform.Nop), content)
 	var rules []ignoreRule
-	for line := range strings.Lines(content) {
-		line = strings.TrimRight(line, "\r\n")
-		pattern := strings.TrimRight(line, " ")
-		if strings.HasSuffix(pattern, `\`) && pattern != line {
-			pattern += " "
-		}
-		if strings.HasPrefix(pattern, "#") {
+	for line := range strings.SplitSeq(content, "\n") {
+		text := trimTrailingSpaces(strings.TrimSuffix(line, "\r"))
+		if strings.HasPrefix(text, "#") {
 			continue
 		}
-		rule := ignoreRule{prefix: prefix}
-		pattern, rule.isNegated = strings.CutPrefix(pattern, "!")
-		pattern, rule.isDirectoryOnly = strings.CutSuffix(pattern, "/")
-		rule.isAnchored = strings.Contains(pattern, "/")
-		rule.admitsCredential = rule.isNegated && name == allstopIgnoreName && !strings.ContainsAny(pattern, "*?[")
-		if strings.HasSuffix(pattern, "/**") {
-			pattern += "/*" // Git matches what is inside the directory, but not the directory
-		}
-		rule.pattern = braceEscaper.Replace(strings.TrimPrefix(pattern, "/"))
-		if rule.pattern != "" && doublestar.ValidatePattern(rule.pattern) {
+		rule := ignoreRule{ignoreFile: &origin}
+		text, rule.isNegated = strings.CutPrefix(text, "!")
+		text, rule.isDirectoryOnly = strings.CutSuffix(text, "/")
+		rule.isAnchored = strings.Contains(text, "/")
+		rule.admitsCredential = rule.isNegated && origin.isAllstop && !strings.ContainsAny(text, "*?[")
+		if rule.pattern = compilePattern(strings.TrimPrefix(text, "/")); rule.pattern != nil {
 			rules = append(rules, rule)
 		}
 	}
 	return rules
 }
 
-// findRule returns the last of rules that matches entryPath, or nil. The rules come from the
-// ancestors of entryPath.
-func findRule(rules []ignoreRule, entryPath string, isDirectory bool) *ignoreRule {
+// trimTrailingSpaces keeps a space that a backslash escapes.
+func trimTrailingSpaces(line string) string {
+	trimmed := strings.TrimRight(line, " ")
+	if backslashCount := len(trimmed) - len(strings.TrimRight(trimmed, `\`)); backslashCount%2 == 1 && trimmed != line {
+		return trimmed + " "
+	}
+	return trimmed
+}
+
+// findRules returns the last of rules that matches entryPath, and the last such rule of an
+// .allstopignore. Either may be nil. The rules come from the ancestors of entryPath.
+func findRules(rules []ignoreRule, entryPath string, isDirectory bool) (last, lastAllstop *ignoreRule) {
 	name := path.Base(entryPath)
-	for index, rule := range slices.Backward(rules) {
+	for index := len(rules) - 1; index >= 0; index-- {
+		rule := &rules[index]
+		if last != nil && !rule.isAllstop || rule.isDirectoryOnly && !isDirectory {
+			continue
+		}
 		subject := name
 		if rule.isAnchored {
-			subject = entryPath[len(rule.prefix):]
+			subject = rule.outerPrefix + entryPath[len(rule.prefix):]
 		}
-		if (isDirectory || !rule.isDirectoryOnly) && doublestar.MatchUnvalidated(rule.pattern, subject) {
-			return &rules[index]
+		if !rule.pattern.matchText(subject) {
+			continue
+		}
+		if last == nil {
+			last = rule
+		}
+		if rule.isAllstop {
+			return last, rule
 		}
 	}
-	return nil
+	return last, nil
 }

@@ -43,7 +43,7 @@ func (i *Index) GetSource(sourcePath string) (*pb.ArtifactRef, error) {
 	}
 	index, found := findFile(files, cleaned)
 	if !found {
-		return nil, fmt.Errorf("%q: %w in the workspace, which leaves out ignored files, credentials and links that lead outside it",
+		return nil, fmt.Errorf("%q: %w in the workspace; `allstop workspace` lists the files that are not uploaded",
 			sourcePath, fs.ErrNotExist)
 	}
 	return files[index].GetArtifact(), nil

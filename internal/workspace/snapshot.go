@@ -1,9 +1,10 @@
 // Package workspace snapshots the directory of a build program, uploads the snapshot, and answers
 // get_source and glob_sources from its manifest.
 //
-// A snapshot holds the regular files that no .gitignore or .allstopignore excludes. It never holds
-// version control metadata, the data of a local cluster, or anything outside the directory, and it
-// holds a credential only if .allstopignore names that file. Paths are relative, with forward slashes.
+// In a Git checkout, a snapshot holds the files that Git tracks or would add; elsewhere, those that no
+// .gitignore excludes. .allstopignore overrides both. A snapshot never holds anything outside the
+// directory, and it holds a credential only if Git tracks that file or .allstopignore names it. It
+// records what it leaves out. Paths are relative, with forward slashes.
 package workspace
 
 import (
@@ -13,7 +14,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"google.golang.org/grpc"
@@ -30,6 +30,8 @@ type Snapshot struct {
 	manifest        *pb.WorkspaceManifest
 	encodedManifest []byte
 	regularFiles    []*pb.WorkspaceFile // the files of manifest whose path has no link
+	omissions       []Omission
+	warnings        []string
 }
 
 // ScanDirectory lists and hashes the files below directory. It checks the limits before it hashes.
@@ -39,6 +41,15 @@ func ScanDirectory(directory string) (*Snapshot, error) {
 		return nil, fmt.Errorf("scan workspace %s: %w", directory, err)
 	}
 	return snapshot, nil
+}
+
+// ListPaths returns the sorted paths of the snapshot's files.
+func (s *Snapshot) ListPaths() []string {
+	paths := make([]string, len(s.manifest.GetFiles()))
+	for index, file := range s.manifest.GetFiles() {
+		paths[index] = file.GetPath()
+	}
+	return paths
 }
 
 // GetIndex returns the index of the snapshot's files.
@@ -62,7 +73,7 @@ func (s *Snapshot) ReadFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer root.Close()
-	content, err := readRegularFile(root, target)
+	content, err := readRegularFile(root.OpenFile(target, readFlags, 0))
 	if err != nil {
 		return nil, err
 	}
@@ -106,29 +117,22 @@ func (s *Snapshot) UploadFiles(ctx context.Context, connection grpc.ClientConnIn
 	return manifest, nil
 }
 
-// resolveLinks returns the path without symbolic links that path leads to, relative to directory.
-// Unlike os.Root, it accepts an absolute link that stays inside.
-func resolveLinks(directory, path string) (string, error) {
-	resolved, err := filepath.EvalSymlinks(filepath.Join(directory, filepath.FromSlash(path)))
-	if err != nil {
-		return "", err
-	}
-	relative, err := filepath.Rel(directory, resolved)
-	if err != nil || !filepath.IsLocal(relative) {
-		return "", fmt.Errorf("path %q leads outside the workspace by a symbolic link", path)
-	}
-	return filepath.ToSlash(relative), nil
+// readFlags do not block on a named pipe.
+const readFlags = os.O_RDONLY | syscall.O_NONBLOCK
+
+// openRegularFile refuses other files.
+func openRegularFile(root *os.Root, path string) (*os.File, os.FileInfo, error) {
+	return checkRegularFile(root.OpenFile(path, readFlags, 0))
 }
 
-// openRegularFile refuses other files, without blocking on a named pipe.
-func openRegularFile(root *os.Root, path string) (*os.File, os.FileInfo, error) {
-	file, err := root.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+// checkRegularFile takes the results of an open, and closes a file that it refuses.
+func checkRegularFile(file *os.File, err error) (*os.File, os.FileInfo, error) {
 	if err != nil {
 		return nil, nil, err
 	}
 	info, err := file.Stat()
 	if err == nil && !info.Mode().IsRegular() {
-		err = fmt.Errorf("%q is not a regular file", path)
+		err = fmt.Errorf("%q is not a regular file", file.Name())
 	}
 	if err != nil {
 		_ = file.Close()
@@ -137,14 +141,15 @@ func openRegularFile(root *os.Root, path string) (*os.File, os.FileInfo, error) 
 	return file, info, nil
 }
 
-func readRegularFile(root *os.Root, path string) ([]byte, error) {
-	file, info, err := openRegularFile(root, path)
+// readRegularFile takes the results of an open, and closes the file.
+func readRegularFile(file *os.File, err error) ([]byte, error) {
+	file, info, err := checkRegularFile(file, err)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	if info.Size() > limits.ReadSize {
-		return nil, fmt.Errorf("%q has %d bytes, the limit is %d", path, info.Size(), limits.ReadSize)
+		return nil, fmt.Errorf("%q has %d bytes, the limit is %d", file.Name(), info.Size(), limits.ReadSize)
 	}
 	return io.ReadAll(file)
 }

@@ -90,7 +90,7 @@ func TestCredentialsAreLeftOut(t *testing.T) {
 		".git/config": "", "vendor/.git": "", ".ssh/config": "", ".env": "",
 		"key.pem": string(bundle), "testdata/key.pem": string(bundle), "renamed.txt": string(configuration),
 		"parser.c":          `const char *header = "-----BEGIN PRIVATE KEY-----\n";`,
-		"pool/cluster.json": "", "pool/credentials/serial": "", "pool/data/node-0/artifacts/objects/0a": "", "pool/notes": "",
+		"pool/cluster.json": `{"controller_ports": [1], "node_ports": [2]}`, "pool/credentials/serial": "", "pool/data/node-0/artifacts/objects/0a": "", "pool/notes": "",
 	})
 	_, paths := scanPaths(t, directory)
 	require.Equal(t, []string{".allstopignore", ".gitignore", "parser.c", "pool/notes", "testdata/key.pem"}, paths)

@@ -1,0 +1,132 @@
+package workspace
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+const gitDirectoryName = ".git"
+
+// gitEntry is a file or directory in the tree of the paths that Git tracks or would add.
+// The methods accept nil, which stands for a path that Git does not list.
+type gitEntry struct {
+	name     string
+	children map[string]*gitEntry
+	// isListed is true for a file, a submodule or a nested checkout, and false for their ancestors.
+	isListed bool
+	// isTracked and isCheckedOut hold for the entry or for one below it. A file that a sparse
+	// checkout leaves out is tracked, but not checked out.
+	isTracked, isCheckedOut bool
+}
+
+// foldName maps the spellings of a name that the usual file system equates to one key.
+// There, the index may spell a name in another way than the directory does.
+func foldName(name string) string {
+	if runtime.GOOS == "darwin" || runtime.GOOS == "windows" {
+		return strings.ToLower(norm.NFC.String(name))
+	}
+	return name
+}
+
+func (e *gitEntry) findChild(name string) *gitEntry {
+	if e == nil {
+		return nil
+	}
+	return e.children[foldName(name)]
+}
+
+// addRecord adds one record of `git ls-files -t`, such as "H src/main.c".
+func (e *gitEntry) addRecord(record string) {
+	tag, filePath, _ := strings.Cut(record, " ")
+	for name := range strings.SplitSeq(strings.TrimSuffix(filePath, "/"), "/") {
+		child := e.findChild(name)
+		if child == nil {
+			if child = (&gitEntry{name: name}); e.children == nil {
+				e.children = map[string]*gitEntry{}
+			}
+			e.children[foldName(name)] = child
+		}
+		e = child
+		e.isTracked = e.isTracked || tag != "?"
+		e.isCheckedOut = e.isCheckedOut || tag != "S"
+	}
+	e.isListed = true
+}
+
+// findCheckoutRoot returns the nearest of directory and its ancestors that has a .git, or "".
+func findCheckoutRoot(directory string) string {
+	for {
+		if _, err := os.Lstat(filepath.Join(directory, gitDirectoryName)); err == nil {
+			return directory
+		}
+		parent := filepath.Dir(directory)
+		if parent == directory {
+			return ""
+		}
+		directory = parent
+	}
+}
+
+var (
+	errGitMissing      = errors.New("git is not installed")
+	errForeignCheckout = errors.New("another user owns the checkout, and safe.directory does not list it")
+	errNoRepository    = errors.New("not a git repository")
+)
+
+// listGitFiles returns the tree below directory, or nil if directory is not part of a checkout:
+// there is no repository, or it ignores directory and tracks nothing there.
+func listGitFiles(directory string, isCheckoutRoot bool) (*gitEntry, error) {
+	output, err := runGit(directory, "ls-files", "-z", "-t", "--cached", "--others", "--exclude-standard")
+	if errors.Is(err, errNoRepository) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	tree := &gitEntry{}
+	for record := range strings.FieldsFuncSeq(output, func(character rune) bool { return character == 0 }) {
+		tree.addRecord(record)
+	}
+	if output == "" && !isCheckoutRoot {
+		// The exit code is 0 only for an ignored path.
+		if _, err := runGit(directory, "check-ignore", "--quiet", "--no-index", "../"+filepath.Base(directory)); err == nil {
+			return nil, nil
+		}
+	}
+	return tree, nil
+}
+
+// repositoryVariables select a repository. A hook inherits them, and they are wrong in any other directory.
+var repositoryVariables = []string{"GIT_DIR", "GIT_WORK_TREE", "GIT_INDEX_FILE", "GIT_COMMON_DIR", "GIT_OBJECT_DIRECTORY"}
+
+// runGit returns the standard output. It disables core.fsmonitor, with which a repository's
+// configuration would run a program.
+func runGit(directory string, arguments ...string) (string, error) {
+	command := exec.Command("git", append([]string{"-C", directory, "-c", "core.fsmonitor="}, arguments...)...)
+	command.Env = append(slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		name, _, _ := strings.Cut(entry, "=")
+		return slices.Contains(repositoryVariables, name)
+	}), "LC_ALL=C")
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	switch {
+	case err == nil:
+		return string(output), nil
+	case errors.Is(err, exec.ErrNotFound):
+		return "", errGitMissing
+	case strings.Contains(stderr.String(), "safe.directory"):
+		return "", errForeignCheckout
+	case strings.Contains(stderr.String(), "fatal: not a git repository"), strings.Contains(stderr.String(), "fatal: invalid gitfile format"):
+		return "", errNoRepository
+	}
+	return "", fmt.Errorf("git %s in %s: %w: %s", arguments[0], directory, err, bytes.TrimSpace(stderr.Bytes()))
+}
