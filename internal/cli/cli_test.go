@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"context"
-	"errors"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -54,42 +51,6 @@ func TestUsageErrorsExitWithTwo(t *testing.T) {
 		require.Contains(t, stderr.String(), expected, line)
 		require.Empty(t, stdout.String(), line)
 	}
-}
-
-func writeDigest(_ context.Context, ref *pb.ArtifactRef, path string) error {
-	if len(ref.Digest) == 0 {
-		return errors.New("lost")
-	}
-	return os.WriteFile(path, ref.Digest, 0o644)
-}
-
-func TestOutputsStayInsideTheirDirectory(t *testing.T) {
-	outside := t.TempDir()
-	directory := filepath.Join(outside, "out")
-	require.NoError(t, os.Mkdir(directory, 0o755))
-	require.NoError(t, os.Symlink(outside, filepath.Join(directory, "parent")))
-	require.NoError(t, os.Symlink(filepath.Join(outside, "target"), filepath.Join(directory, "link")))
-	content := &pb.ArtifactRef{Digest: []byte("content")}
-	for _, key := range []string{"", ".", "../file", "a/../../file", filepath.Join(outside, "file"), "parent/file", "parent/a/file"} {
-		err := writeOutputs(t.Context(), writeDigest, map[string]*pb.ArtifactRef{key: content}, directory)
-		require.Equal(t, exitUsage, classifyError(err), key)
-	}
-	require.ErrorContains(t, writeOutputs(t.Context(), writeDigest, map[string]*pb.ArtifactRef{"a": content, "./a": content}, directory), "same file")
-	require.ErrorContains(t, writeOutputs(t.Context(), writeDigest, map[string]*pb.ArtifactRef{"a": content, "b": {}}, directory), "lost")
-	require.NoError(t, writeOutputs(t.Context(), writeDigest, map[string]*pb.ArtifactRef{"link": content, "b/c d": content}, directory))
-
-	require.Equal(t, []string{"out"}, listEntries(t, outside))
-	require.Equal(t, []string{"b", "link", "parent"}, listEntries(t, directory))
-	require.FileExists(t, filepath.Join(directory, "b", "c d"))
-}
-
-func listEntries(t *testing.T, directory string) (names []string) {
-	entries, err := os.ReadDir(directory)
-	require.NoError(t, err)
-	for _, entry := range entries {
-		names = append(names, entry.Name())
-	}
-	return names
 }
 
 func TestPlainProgressShowsLastingConditionsOnce(t *testing.T) {

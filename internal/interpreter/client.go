@@ -2,12 +2,10 @@ package interpreter
 
 import (
 	"encoding/json"
-	"fmt"
 	"math"
 
 	"go.starlark.net/starlark"
 
-	"allstop/internal/interpreter/source"
 	"allstop/internal/interpreter/value"
 	"allstop/internal/pb"
 )
@@ -43,37 +41,4 @@ func ConvertToJSON(encoded *pb.Value, functions []*pb.Function) (json.RawMessage
 		return nil, err
 	}
 	return value.AppendJSON(nil, decoded), nil
-}
-
-// ListOutputs returns the artifacts among the values of a dict, by key, and none for any other
-// value. The keys are clean relative paths; one that would leave the output directory is an error.
-func ListOutputs(encoded *pb.Value) (map[string]*pb.ArtifactRef, error) {
-	decoded, err := decodeForDisplay(encoded, nil)
-	if err != nil {
-		return nil, err
-	}
-	outputs := map[string]*pb.ArtifactRef{}
-	dict, isDict := decoded.(*starlark.Dict)
-	if !isDict {
-		return outputs, nil
-	}
-	for key, element := range dict.Entries() {
-		artifact, isArtifact := element.(value.Artifact)
-		if !isArtifact {
-			continue
-		}
-		name, isString := starlark.AsString(key)
-		if !isString {
-			name = key.String()
-		}
-		path, err := source.CleanPath(name)
-		if err != nil {
-			return nil, fmt.Errorf("cannot write an artifact of the result: %w", err)
-		}
-		if outputs[path] != nil {
-			return nil, fmt.Errorf("cannot write an artifact of the result: two keys name the path %q", path)
-		}
-		outputs[path] = artifact.Ref
-	}
-	return outputs, nil
 }
