@@ -30,6 +30,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [log-failover](log-failover.md) | The log of a build across a failover |
 | [build-limits](build-limits.md) | Refusing a build at its limits |
 | [artifact-store](artifact-store.md) | Replication, repair and transfer speed |
+| [workspace-selection](workspace-selection.md) | Asking Git for the files, matching its patterns, and writing every output |
 | [build-time](build-time.md) | The order of commands, and which threads move |
 | [debug-adapter](debug-adapter.md) | The DAP adapter |
 | [real-clients](real-clients.md) | What real editors revealed |
