@@ -34,6 +34,9 @@ Git 2.39.5 ignores 90,936. Its patterns and names are far stranger than real one
 Git 2.39 compares the literal start of a pattern separately, so the `**` of `a**/b` crosses directories, which gitignore(5) denies.
 The matcher follows the program. The committed test leaves such patterns out, since another version of Git may follow the manual.
 
+On a checkout of Go's `src` directory with nine common patterns and all 11,479 files tracked, 575ed13 selected 11,354 files and today's scan selects all.
+Four alternating scans took 324 to 478 ms before and 370 to 495 ms now, on a shared and loaded host, so the cost of asking Git is within the noise.
+
 ## Decisions at the edges
 
 | Case | Decision and reason |
@@ -42,7 +45,7 @@ The matcher follows the program. The committed test leaves such patterns out, si
 | Git is missing, or refuses another user's checkout | The checkout's ignore files apply, and the submission says so. Failing would break containers with a mounted checkout, which worked before. Overriding `safe.directory` would trust that user's configuration. Global excludes are not read here. |
 | Any other failure of Git | The submission fails, since a guess could leak. |
 | A workspace that its checkout ignores | Git lists nothing, as under a home directory whose `.gitignore` is `*`. It counts as outside a checkout. |
-| A `.gitignore` in UTF-16 | Git cannot read it, but 575ed13 did. Asking Git alone would have begun to upload those files, so its rules still apply to untracked ones. |
+| A `.gitignore` in UTF-16 | Git cannot read it, but 575ed13 did. Asking Git alone would have begun to upload those files, so its rules still apply to untracked ones. The same holds for lines that end in CR alone, which a trial with other encodings and line ends found silently misread. |
 | A repository's `core.fsmonitor` | Disabled for the call. It names a program to run, and a workspace may come from an archive. |
 
 ## Outputs

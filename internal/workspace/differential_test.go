@@ -38,7 +38,11 @@ func generateIgnoreFile(random *rand.Rand) string {
 				joinRandomPieces(random, []string{"", "", "", "", "", "", "", "", "/", " ", `\ `, "\t", "\r"}, 2) + "\n"
 		}
 	}
-	return strings.TrimSuffix(content, joinRandomPieces(random, []string{"", "\n"}, 1))
+	// A file with CR and no LF is read as one whose lines end in CR, which Git does not do.
+	if random.IntN(2) == 0 && !strings.Contains(content, "\r") {
+		return strings.TrimSuffix(content, "\n")
+	}
+	return content
 }
 
 // writeRandomTree writes files and ignore files below directory.

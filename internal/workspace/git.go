@@ -17,7 +17,6 @@ import (
 const gitDirectoryName = ".git"
 
 // gitEntry is a file or directory in the tree of the paths that Git tracks or would add.
-// The methods accept nil, which stands for a path that Git does not list.
 type gitEntry struct {
 	name     string
 	children map[string]*gitEntry
@@ -28,6 +27,9 @@ type gitEntry struct {
 	isTracked, isCheckedOut bool
 }
 
+// unlistedTree stands for a directory of a checkout in which Git lists nothing.
+var unlistedTree = &gitEntry{}
+
 // foldName maps the spellings of a name that the usual file system equates to one key.
 // There, the index may spell a name in another way than the directory does.
 func foldName(name string) string {
@@ -37,6 +39,7 @@ func foldName(name string) string {
 	return name
 }
 
+// findChild returns nil if e is nil or Git does not list name.
 func (e *gitEntry) findChild(name string) *gitEntry {
 	if e == nil {
 		return nil
@@ -50,7 +53,8 @@ func (e *gitEntry) addRecord(record string) {
 	for name := range strings.SplitSeq(strings.TrimSuffix(filePath, "/"), "/") {
 		child := e.findChild(name)
 		if child == nil {
-			if child = (&gitEntry{name: name}); e.children == nil {
+			child = &gitEntry{name: name}
+			if e.children == nil {
 				e.children = map[string]*gitEntry{}
 			}
 			e.children[foldName(name)] = child

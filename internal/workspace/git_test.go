@@ -97,6 +97,10 @@ func TestSubmodulesHaveTheirOwnRules(t *testing.T) {
 		".gitignore .gitmodules library/.gitignore library/kept.tmp library/new.dat library/table.dat nested/.gitignore nested/kept.tmp nested/table.dat",
 		map[string]Reason{"absent/": ReasonSubmodule, "library/new.tmp": ReasonGitIgnore, "top.dat": ReasonGitIgnore})
 
+	writeFiles(t, directory, map[string]string{".allstopignore": "/*\n!/absent\n", "absent/copied.dat": ""})
+	_, paths := scanPaths(t, directory)
+	require.Equal(t, []string{"absent/copied.dat"}, paths)
+
 	parent := t.TempDir()
 	requireGit(t, parent, "clone", library, "clone")
 	requireSelection(t, parent, "clone/.gitignore clone/kept.tmp clone/table.dat", map[string]Reason{})
@@ -133,9 +137,19 @@ func TestCheckoutThatGitCannotRead(t *testing.T) {
 	require.Contains(t, snapshot.DescribeOmissions(), "git is not installed")
 }
 
-func TestUTF16GitIgnoreAppliesInACheckout(t *testing.T) {
+func TestGitIgnoreThatGitCannotReadStillApplies(t *testing.T) {
 	isolateGit(t)
-	directory := createCheckout(t, map[string]string{".gitignore": "\xff\xfes\x00*\x00\r\x00\n\x00", "src/a.c": "", "setup": ""})
-	writeFiles(t, directory, map[string]string{"secret": ""})
-	requireSelection(t, directory, ".gitignore setup src/a.c", map[string]Reason{"secret": ReasonGitIgnore})
+	for _, content := range []string{"\xff\xfes\x00*\x00\r\x00\n\x00", "# comment\rs*\r"} {
+		directory := createCheckout(t, map[string]string{".gitignore": content, "src/a.c": "", "setup": ""})
+		writeFiles(t, directory, map[string]string{"secret": "", "src/new.c": ""})
+		requireSelection(t, directory, ".gitignore setup src/a.c", map[string]Reason{"secret": ReasonGitIgnore, "src/new.c": ReasonGitIgnore})
+	}
+}
+
+func TestCheckoutOfAnotherUserIsNotTrusted(t *testing.T) {
+	isolateGit(t)
+	directory := createCheckout(t, map[string]string{".gitignore": "*.o\n", "kept.o": ""})
+	t.Setenv("GIT_TEST_ASSUME_DIFFERENT_OWNER", "1")
+	snapshot := requireSelection(t, directory, ".gitignore", map[string]Reason{"kept.o": ReasonGitIgnore})
+	require.Contains(t, snapshot.DescribeOmissions(), "safe.directory")
 }

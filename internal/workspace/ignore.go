@@ -26,8 +26,8 @@ type ignoreFile struct {
 	// outerPrefix is the path from that directory to the workspace. Each is empty or ends in a slash.
 	prefix, outerPrefix string
 	isAllstop           bool
-	// isUTF16 is true for a file that Git cannot read.
-	isUTF16 bool
+	// isHiddenFromGit is true for a file that Git cannot read: one in UTF-16, or whose lines end in CR alone.
+	isHiddenFromGit bool
 }
 
 // ignoreRule is one line of an ignore file, with the semantics of gitignore(5).
@@ -76,8 +76,12 @@ func getPrefix(directory string) string { return strings.TrimPrefix(directory+"/
 // parseIgnoreFile returns the rules in content. Like Git, it skips invalid patterns.
 func parseIgnoreFile(origin ignoreFile, content string) []ignoreRule {
 	// PowerShell's redirection writes UTF-16. The decoder replaces invalid input, and does not fail.
-	origin.isUTF16 = strings.HasPrefix(content, "\xff\xfe") || strings.HasPrefix(content, "\xfe\xff")
+	origin.isHiddenFromGit = strings.HasPrefix(content, "\xff\xfe") || strings.HasPrefix(content, "\xfe\xff")
 	content, _, _ = transform.String(unicode.BOMOverride(transform.Nop), content)
+	// In a file with LF, a CR may be part of a name, such as macOS's "Icon\r".
+	if !strings.Contains(content, "\n") && strings.Contains(strings.TrimRight(content, "\r"), "\r") {
+		origin.isHiddenFromGit, content = true, strings.ReplaceAll(content, "\r", "\n")
+	}
 	var rules []ignoreRule
 	for line := range strings.SplitSeq(content, "\n") {
 		text := trimTrailingSpaces(strings.TrimSuffix(line, "\r"))

@@ -11,7 +11,7 @@ import (
 // Reason tells why a path is not in a snapshot. The surprising reasons come first.
 type Reason int
 
-// The reasons. A path has the first one that applies in the walk.
+// The reasons; reasonTexts explains each.
 const (
 	reasonNone Reason = iota
 	ReasonCredential
@@ -60,7 +60,7 @@ const (
 // ListOmissions returns all that the snapshot leaves out, sorted by path, except version control data and empty directories.
 func (s *Snapshot) ListOmissions() []Omission { return slices.Clone(s.omissions) }
 
-// ListWarnings returns a sentence for each place in which the selection may differ from the user's intent.
+// ListWarnings returns a sentence for each checkout or ignore file that could not be used.
 func (s *Snapshot) ListWarnings() []string { return slices.Clone(s.warnings) }
 
 // DescribeOmissions returns the warnings and a line for each reason, or "". Paths are quoted.

@@ -50,8 +50,11 @@ func (s *scanner) enterCheckout(directory, checkoutRoot string, outer selection)
 		return outer, err
 	}
 	rules, err := readOuterRules(checkoutRoot, absolutePath, getPrefix(directory))
-	allstopRules := slices.DeleteFunc(slices.Clone(outer.rules), func(rule ignoreRule) bool { return !rule.isAllstop })
-	return selection{rules: slices.Concat(rules, allstopRules), gitTree: tree, untrackedReason: outer.untrackedReason}, err
+	return selection{rules: slices.Concat(rules, selectAllstopRules(outer.rules)), gitTree: tree, untrackedReason: outer.untrackedReason}, err
+}
+
+func selectAllstopRules(rules []ignoreRule) []ignoreRule {
+	return slices.DeleteFunc(slices.Clone(rules), func(rule ignoreRule) bool { return !rule.isAllstop })
 }
 
 // walkDirectory collects the entries of directory. selected lacks the rules of its own ignore files.
@@ -157,7 +160,7 @@ func (selected selection) judgeEntry(entryPath string, entry fs.DirEntry) verdic
 		result.inner.untrackedReason = ReasonCredential
 	}
 	// Git's answer replaces the rules, except those that it cannot read.
-	isIgnored := rule != nil && !rule.isNegated && (listed == nil || rule.isUTF16)
+	isIgnored := rule != nil && !rule.isNegated && (listed == nil || rule.isHiddenFromGit)
 	if isIgnored && isTracked && entry.IsDir() {
 		result.inner.untrackedReason = ReasonGitIgnore
 	}
@@ -174,7 +177,7 @@ func (selected selection) judgeEntry(entryPath string, entry fs.DirEntry) verdic
 	// Git lists nothing below the directory. If the user has restored it, the rules decide there.
 	// Otherwise the walk goes on, since .allstopignore may restore a file.
 	if selected.gitTree != nil && listed == nil && !isNamed && (!isRestored || !isIgnoredByGitRules(selected.rules, entryPath)) {
-		result.inner.gitTree = &gitEntry{}
+		result.inner.gitTree = unlistedTree
 	}
 	return result
 }
@@ -215,7 +218,7 @@ func (s *scanner) visitEntry(entryPath string, entry fs.DirEntry, selected selec
 // visitDirectory asks Git again in a submodule or a nested checkout, and then walks directory.
 func (s *scanner) visitDirectory(directory string, selected selection) (err error) {
 	tree := selected.gitTree
-	if tree != nil && tree.name == "" {
+	if tree == unlistedTree {
 		return s.visitUnlistedDirectory(directory, selected)
 	}
 	if tree == nil || tree.isListed && tree.children == nil {
@@ -225,8 +228,11 @@ func (s *scanner) visitDirectory(directory string, selected selection) (err erro
 				return err
 			}
 		} else if tree != nil {
-			s.omitPath(directory, true, ReasonSubmodule)
-			return nil
+			if entries, _ := os.ReadDir(absolutePath); len(entries) == 0 {
+				s.omitPath(directory, true, ReasonSubmodule)
+			}
+			// A copy of a submodule's files has no repository to ask.
+			selected.gitTree, selected.rules = nil, selectAllstopRules(selected.rules)
 		}
 	}
 	return s.walkDirectory(directory, selected)
