@@ -43,12 +43,16 @@ const binaryVariable = "ALLSTOP_TEST_BINARY"
 
 var binary string
 
+// cacheDirectory replaces that of the user, whose saved outputs and debugger history tests must not touch.
+var cacheDirectory string
+
 // RunTests builds the binary and runs the tests.
 func RunTests(m *testing.M) {
 	directory, err := os.MkdirTemp("", "allstop-test-")
 	if err == nil {
 		err = os.Chmod(directory, 0o755)
 	}
+	cacheDirectory = filepath.Join(directory, "cache")
 	if binary = os.Getenv(binaryVariable); binary == "" && err == nil {
 		binary = filepath.Join(directory, "allstop")
 		build := exec.Command("go", "build", "-o", binary, "allstop/cmd/allstop")
@@ -91,6 +95,7 @@ type Result struct {
 func NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, binary, arguments...)
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "ALLSTOP_CONFIG=") })
+	command.Env = append(command.Env, "XDG_CACHE_HOME="+cacheDirectory)
 	command.WaitDelay = time.Second
 	return command
 }
