@@ -12,8 +12,8 @@ import (
 
 	"allstop/internal/controller"
 	"allstop/internal/limits"
+	"allstop/internal/mesh"
 	"allstop/internal/node"
-	"allstop/internal/transport"
 )
 
 // defaultCommandUser runs the commands of an agent that runs as root.
@@ -72,6 +72,9 @@ controller that starts with an empty data directory and without --bootstrap catc
 			if config.Controllers, err = parseAssignments("controllers", flags.controllers); err != nil {
 				return err
 			}
+			if config.PacketBudget < 0 {
+				return newUsageError("--packet-budget is %d, expected at least 1", config.PacketBudget)
+			}
 			config.ListenAddress, config.AdvertiseAddress, config.MetricsAddress = flags.listenAddress, flags.advertiseAddress, flags.metricsAddress
 			config.DataDirectory, config.CredentialsFile = flags.dataDirectory, flags.credentialsFile
 			return app.runDaemon(ctx, &flags, slices.Collect(maps.Values(config.Controllers)), func() error { return controller.RunDaemon(ctx, config) })
@@ -81,6 +84,8 @@ controller that starts with an empty data directory and without --bootstrap catc
 	command.Flags().BoolVar(&config.Bootstrap, "bootstrap", false, "create a new pool")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false, "start with a bare majority of controllers; asserts that DIR is not a restored backup")
 	command.Flags().IntVar(&config.MaxRunningBuilds, "max-running-builds", limits.DefaultRunningBuildCount, "queue new builds while `N` are running")
+	command.Flags().IntVar(&config.PacketBudget, "packet-budget", 0,
+		fmt.Sprintf("`N` packets a second that the router sends to nodes; more messages share them (default %d for each CPU)", mesh.DefaultPacketBudget))
 	command.Flags().DurationVar(&config.Retention, "retention", controller.DefaultRetention, "how long an ended build keeps its log and artifacts")
 	command.Flags().DurationVar(&config.MaxStopDuration, "max-stop-duration", 0, "resume a build that has been stopped for this long (default no limit)")
 	return command
@@ -101,9 +106,6 @@ func (app *application) newNodeCommand() *cobra.Command {
 			if config.Slots < 0 {
 				return newUsageError("--slots is %d, expected at least 1", config.Slots)
 			}
-			if config.PacketBudget < 0 {
-				return newUsageError("--packet-budget is %d, expected at least 1", config.PacketBudget)
-			}
 			if config.CommandUser == "" && os.Geteuid() == 0 {
 				config.CommandUser = defaultCommandUser
 			}
@@ -116,8 +118,6 @@ func (app *application) newNodeCommand() *cobra.Command {
 	flags.registerFlags(command, "the controllers, as `HOST:PORT,...`")
 	command.Flags().StringArrayVar(&labels, "label", nil, "`KEY=VALUE` for placement; repeatable; zone names the failure domain")
 	command.Flags().IntVar(&config.Slots, "slots", 0, "number `N` of CPU slots for commands (default the number of CPUs)")
-	command.Flags().IntVar(&config.PacketBudget, "packet-budget", 0,
-		fmt.Sprintf("`N` packets a second above which messages wait to share packets (default %d for each CPU)", transport.DefaultPacketBudget))
 	command.Flags().StringVar(&config.CommandUser, "command-user", "", "`USER` that runs commands if the agent runs as root; root gives them its keys (default "+defaultCommandUser+")")
 	addFreezerFlag(command, &config.Freezer, "auto")
 	return command

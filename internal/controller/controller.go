@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"runtime"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/limits"
 	"allstop/internal/membership"
+	"allstop/internal/mesh"
 	"allstop/internal/metrics"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
@@ -53,6 +55,8 @@ type Config struct {
 	// MaxRunningBuilds is the number of running builds past which new ones queue; 0 for the default.
 	// The value of the controller that received the latest submission applies.
 	MaxRunningBuilds int
+	// PacketBudget is the packets a second that the router sends to nodes; 0 for a default for each CPU.
+	PacketBudget int
 }
 
 type controller struct {
@@ -63,6 +67,7 @@ type controller struct {
 	state     *poolstate.State
 	raft      *consensus.Node
 	registry  *membership.Registry
+	router    *mesh.Router
 	artifacts *artifact.Remote
 	audit     *auditLog
 	// coordinators is updated only under reconcileMu.
@@ -168,6 +173,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 			c.requestMaintenance()
 		},
 	})
+	c.router = mesh.NewRouter(server, dialer, name, cmp.Or(config.PacketBudget, mesh.DefaultPacketBudget*runtime.NumCPU()))
 	c.artifacts = artifact.NewRemote(dialer, c)
 	c.audit = newAuditLog(c.applyCommand)
 

@@ -190,6 +190,7 @@ func (p *testPool) newNode(name string) *testNode {
 	node := &testNode{credentials: credentials, dialer: dialer}
 	p.t.Cleanup(dialer.Close)
 	node.Agent = membership.NewAgent(membership.AgentConfig{
+		ConnectRouter:    func(context.Context, transport.Target) error { return nil },
 		Self:             &pb.NodeRecord{Peer: &pb.Peer{Name: name, Address: "127.0.0.1:1", Incarnation: rand.Uint64()}, Slots: 1},
 		Controllers:      []string{p.controllers[0].proxy.GetAddress()},
 		Dialer:           dialer,

@@ -5,12 +5,15 @@ import (
 	"slices"
 
 	"allstop/internal/consensus"
+	"allstop/internal/identity"
+	"allstop/internal/transport"
 )
 
 // runReconciliation reconciles after every change of the pool state or the Raft status, until ctx ends.
 func (c *controller) runReconciliation(ctx context.Context) {
 	for {
-		_, statusChanged := c.raft.GetStatus()
+		status, statusChanged := c.raft.GetStatus()
+		c.router.SetPeers(ctx, c.listOtherControllers(status))
 		c.reconcileState()
 		select {
 		case <-ctx.Done():
@@ -19,6 +22,15 @@ func (c *controller) runReconciliation(ctx context.Context) {
 		case <-c.state.GetChanges():
 		}
 	}
+}
+
+func (c *controller) listOtherControllers(status *consensus.Status) (targets []transport.Target) {
+	for _, member := range status.Members {
+		if member.Name != c.name {
+			targets = append(targets, transport.Target{Address: member.Address, Role: identity.RoleController, Name: member.Name})
+		}
+	}
+	return targets
 }
 
 // reconcileState makes the registry, the connections and the coordinators agree with the applied state.

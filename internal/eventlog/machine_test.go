@@ -43,7 +43,7 @@ func (f *writerFixture) deliverFrames(name string) (frameCount int) {
 	for ; len(f.sent[name]) > 0; frameCount++ {
 		write := f.sent[name][0]
 		f.sent[name] = f.sent[name][1:]
-		f.handleAcknowledgement(f.now, &pb.Peer{Name: name}, f.backups[name].handleWrite(write))
+		f.handleAcknowledgement(f.now, name, f.backups[name].handleWrite(write))
 		f.advanceTime(f.now)
 	}
 	return frameCount

@@ -11,7 +11,7 @@
 //     So a lost copy is reported as ErrIncomplete, and never mistaken for an empty one.
 //
 // The protocol is three state machines without I/O: writerMachine, backupMachine and
-// recoveryMachine. Service and Writer give them locks, timers and a transport.Mesh.
+// recoveryMachine. Service and Writer give them locks, timers and a mesh.Mesh.
 package eventlog
 
 import (
@@ -25,8 +25,8 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/mesh"
 	"allstop/internal/pb"
-	"allstop/internal/transport"
 )
 
 // maxPendingSealCount bounds the seal requests that wait for an answer. Senders retransmit the excess.
@@ -58,7 +58,7 @@ func getID(address *pb.EventLogAddress) ID {
 // Service hosts the writers, backups and recoveries of one incarnation of a node.
 type Service struct {
 	self      *pb.Peer
-	mesh      *transport.Mesh
+	mesh      *mesh.Mesh
 	startTime time.Time
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -74,20 +74,20 @@ type Service struct {
 }
 
 type sealResponse struct {
-	from     *pb.Peer
+	from     string
 	response *pb.EventLogSealResponse
 }
 
-// NewService registers a service with mesh, whose server must not be serving yet. Backups spill to
+// NewService registers a service with nodeMesh, whose server must not be serving yet. Backups spill to
 // a subdirectory of directory, from which it removes the files of earlier incarnations.
-func NewService(directory string, self *pb.Peer, mesh *transport.Mesh) (*Service, error) {
+func NewService(directory string, self *pb.Peer, nodeMesh *mesh.Mesh) (*Service, error) {
 	directory = filepath.Join(directory, "spill")
 	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, 0o700)); err != nil {
 		return nil, fmt.Errorf("prepare event log directory: %w", err)
 	}
 	s := &Service{
 		self:        self,
-		mesh:        mesh,
+		mesh:        nodeMesh,
 		startTime:   time.Now(),
 		sealAnswers: make(chan func(), maxPendingSealCount),
 		backups:     newBackupMachine(self.Incarnation, newBlockStore(directory)),
@@ -95,13 +95,13 @@ func NewService(directory string, self *pb.Peer, mesh *transport.Mesh) (*Service
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.backups.store.runSpiller(s.ctx) })
 	s.workers.Go(s.runSealAnswers)
-	mesh.HandleFrames(transport.ProtocolEventLog, func(from *pb.Peer, encoded []byte) {
+	nodeMesh.HandleFrames(mesh.ProtocolEventLog, func(from mesh.Sender, encoded []byte) {
 		frame := &pb.EventLogFrame{}
 		if err := frame.UnmarshalVT(encoded); err != nil {
 			slog.Warn("dropping event log frame", "peer", from.Name, "error", err)
 			return
 		}
-		s.handleFrame(from, frame)
+		s.handleFrame(from.Name, frame, func(reply *pb.EventLogFrame) { from.SendReply(mesh.ProtocolEventLog, reply) })
 	})
 	return s, nil
 }
@@ -113,29 +113,26 @@ func (s *Service) getTime() time.Duration {
 // sendFrame handles a frame for this node synchronously. Only recoveries and drops send such frames,
 // and they hold no lock.
 func (s *Service) sendFrame(to *pb.Peer, frame *pb.EventLogFrame) {
-	switch {
-	case to.Name == s.self.Name:
-		s.handleFrame(s.self, frame)
-	case frame.GetWrite() != nil:
-		s.mesh.SendPaced(to, transport.ProtocolEventLog, frame)
-	default:
-		s.mesh.SendMessage(to, transport.ProtocolEventLog, frame)
+	if to.Name == s.self.Name {
+		s.handleFrame(to.Name, frame, func(reply *pb.EventLogFrame) { s.sendFrame(to, reply) })
+	} else {
+		s.mesh.SendMessage(to.Name, mesh.ProtocolEventLog, frame)
 	}
 }
 
-func (s *Service) handleFrame(from *pb.Peer, frame *pb.EventLogFrame) {
+func (s *Service) handleFrame(from string, frame *pb.EventLogFrame, sendReply func(*pb.EventLogFrame)) {
 	if s.ctx.Err() != nil {
 		return
 	}
 	switch kind := frame.Kind.(type) {
 	case *pb.EventLogFrame_Write:
-		s.handleWrite(from, kind.Write)
+		s.handleWrite(kind.Write, sendReply)
 	case *pb.EventLogFrame_Acknowledgement:
 		if w, found := s.writers.Load(kind.Acknowledgement.WriterId); found {
 			w.(*Writer).handleAcknowledgement(from, kind.Acknowledgement)
 		}
 	case *pb.EventLogFrame_Seal:
-		s.handleSeal(from, kind.Seal)
+		s.handleSeal(kind.Seal, sendReply)
 	case *pb.EventLogFrame_SealResponse:
 		if responses, found := s.recoveries.Load(kind.SealResponse.RecoveryId); found {
 			select {
@@ -150,22 +147,21 @@ func (s *Service) handleFrame(from *pb.Peer, frame *pb.EventLogFrame) {
 	}
 }
 
-func (s *Service) handleWrite(from *pb.Peer, write *pb.EventLogWrite) {
+func (s *Service) handleWrite(write *pb.EventLogWrite, sendReply func(*pb.EventLogFrame)) {
 	s.backupMutex.Lock()
 	acknowledgement := s.backups.handleWrite(write)
 	s.backupMutex.Unlock()
 	if acknowledgement != nil {
-		frame := &pb.EventLogFrame{Kind: &pb.EventLogFrame_Acknowledgement{Acknowledgement: acknowledgement}}
-		s.mesh.SendMessage(from, transport.ProtocolEventLog, frame)
+		sendReply(&pb.EventLogFrame{Kind: &pb.EventLogFrame_Acknowledgement{Acknowledgement: acknowledgement}})
 	}
 }
 
-func (s *Service) handleSeal(from *pb.Peer, seal *pb.EventLogSeal) {
+func (s *Service) handleSeal(seal *pb.EventLogSeal, sendReply func(*pb.EventLogFrame)) {
 	s.backupMutex.Lock()
 	computeResponse := s.backups.sealCopy(seal)
 	s.backupMutex.Unlock()
 	answer := func() {
-		s.sendFrame(from, &pb.EventLogFrame{Kind: &pb.EventLogFrame_SealResponse{SealResponse: computeResponse()}})
+		sendReply(&pb.EventLogFrame{Kind: &pb.EventLogFrame_SealResponse{SealResponse: computeResponse()}})
 	}
 	select {
 	case s.sealAnswers <- answer:
@@ -200,7 +196,7 @@ func (s *Service) RecoverLog(ctx context.Context, id ID, backups []*pb.Peer) (sn
 		select {
 		case <-time.After(machine.advanceTime(now) - now):
 		case received := <-responses:
-			machine.handleResponse(s.getTime(), received.from, received.response)
+			machine.handleResponse(s.getTime(), &pb.Peer{Name: received.from}, received.response)
 		case <-ctx.Done():
 			return nil, nil, fmt.Errorf("recover %s: %w", id, ctx.Err())
 		case <-s.ctx.Done():

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/identity"
+	"allstop/internal/mesh/meshtest"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
@@ -28,6 +29,7 @@ type testNode struct {
 type cluster struct {
 	t             testing.TB
 	pool          *transporttest.Pool
+	router        meshtest.Router
 	owner         *testNode
 	first, second *testNode
 	backups       []*pb.Peer
@@ -35,6 +37,7 @@ type cluster struct {
 
 func startCluster(t testing.TB) *cluster {
 	c := &cluster{t: t, pool: transporttest.NewPool(t)}
+	c.router = meshtest.StartRouter(c.pool, "router", 1_000_000)
 	c.owner, c.first, c.second = c.startNode("owner", "127.0.0.1:0"), c.startNode("first", "127.0.0.1:0"), c.startNode("second", "127.0.0.1:0")
 	c.backups = []*pb.Peer{c.first.Peer, c.second.Peer}
 	return c
@@ -42,8 +45,7 @@ func startCluster(t testing.TB) *cluster {
 
 func (c *cluster) startNode(name, address string) *testNode {
 	member := c.pool.NewMemberAt(identity.RoleNode, name, address)
-	mesh := member.NewMesh(nil)
-	service, err := NewService(c.t.TempDir(), member.Peer, mesh)
+	service, err := NewService(c.t.TempDir(), member.Peer, meshtest.NewMesh(c.t, member, c.router.Target))
 	require.NoError(c.t, err)
 	c.t.Cleanup(service.Close)
 	member.StartServer()

@@ -164,7 +164,7 @@ func (s *simulation) deliverFrame(from *pb.Peer, index int, frame *pb.EventLogFr
 	case *pb.EventLogFrame_Seal:
 		reply(from, &pb.EventLogFrame{Kind: &pb.EventLogFrame_SealResponse{SealResponse: node.backup.sealCopy(kind.Seal)()}})
 	case *pb.EventLogFrame_Acknowledgement:
-		s.writer.handleAcknowledgement(s.now, from, kind.Acknowledgement)
+		s.writer.handleAcknowledgement(s.now, from.Name, kind.Acknowledgement)
 		s.advanceNode(index)
 	case *pb.EventLogFrame_SealResponse:
 		node.recovery.handleResponse(s.now, from, kind.SealResponse)

@@ -36,6 +36,8 @@ type Writer struct {
 	timer     *time.Timer
 	timerTime time.Duration // At or before the machine's deadline.
 	isClosed  bool
+	// releaseLinks gives up the direct links to the backups.
+	releaseLinks []func()
 }
 
 // OpenWriter starts the log config.ID. A log has one writer, ever: backups ignore a second one.
@@ -53,7 +55,7 @@ func (s *Service) OpenWriter(config WriterConfig) *Writer {
 	s.writers.Store(w.machine.writerID, w)
 	w.isClosed = s.ctx.Err() != nil
 	for _, backup := range config.Backups {
-		s.mesh.ConnectPeer(backup)
+		w.releaseLinks = append(w.releaseLinks, s.mesh.RetainDirectLink(backup))
 	}
 	if w.machine.isReady() && w.onReady != nil {
 		go w.onReady()
@@ -113,6 +115,10 @@ func (w *Writer) Close() {
 	defer w.mutex.Unlock()
 	w.isClosed = true
 	w.timer.Stop()
+	for _, release := range w.releaseLinks {
+		release()
+	}
+	w.releaseLinks = nil
 	w.service.writers.Delete(w.machine.writerID)
 }
 
@@ -123,7 +129,7 @@ func (w *Writer) handleTimer() {
 	w.advanceTimeLocked(w.service.getTime())
 }
 
-func (w *Writer) handleAcknowledgement(from *pb.Peer, acknowledgement *pb.EventLogWriteAcknowledgement) {
+func (w *Writer) handleAcknowledgement(from string, acknowledgement *pb.EventLogWriteAcknowledgement) {
 	w.mutex.Lock()
 	now, wasReady, previousIndex := w.service.getTime(), w.machine.isReady(), w.machine.commitIndex
 	w.machine.handleAcknowledgement(now, from, acknowledgement)

@@ -122,10 +122,9 @@ func (m *writerMachine) isReady() bool {
 	return !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.snapshotNumber < m.firstSnapshotNumber })
 }
 
-func (m *writerMachine) handleAcknowledgement(now time.Duration, from *pb.Peer, state *pb.EventLogWriteAcknowledgement) {
-	index := slices.IndexFunc(m.replicas, func(r *replica) bool {
-		return r.peer.Name == from.Name && r.peer.Incarnation == from.Incarnation
-	})
+// handleAcknowledgement needs only the backup's name, because no other incarnation answers a write to this one.
+func (m *writerMachine) handleAcknowledgement(now time.Duration, from string, state *pb.EventLogWriteAcknowledgement) {
+	index := slices.IndexFunc(m.replicas, func(r *replica) bool { return r.peer.Name == from })
 	if index < 0 || state.EndOffset > m.getEndOffset() {
 		return
 	}

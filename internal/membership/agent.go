@@ -30,6 +30,8 @@ type AgentConfig struct {
 	Dialer      *transport.Dialer
 	// Credentials receives the pool's revocation check.
 	Credentials *identity.Credentials
+	// ConnectRouter precedes each session, and keeps a link to that controller's router until ctx ends.
+	ConnectRouter func(ctx context.Context, target transport.Target) error
 	// GetLoad is called for every heartbeat, and must not block.
 	GetLoad func() *pb.NodeLoad
 	// HandleFrame runs in the reader goroutine of the frame's link, and may keep the frame.

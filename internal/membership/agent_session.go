@@ -88,6 +88,10 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	}
 	defer a.removeSession(session)
 
+	// The node must be able to receive envelopes before it is given a shard.
+	if err := a.config.ConnectRouter(ctx, target); err != nil {
+		return fmt.Errorf("connect to the router: %w", err)
+	}
 	hello := &pb.SessionHello{Session: rand.Uint64(), Record: a.config.Self}
 	control.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Hello{Hello: hello}})
 	firstFrame, err := receiveFirstFrame[pb.ControllerSessionFrame](control)

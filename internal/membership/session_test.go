@@ -99,7 +99,8 @@ func startAgent(t *testing.T, pool *transporttest.Pool, record *pb.NodeRecord, a
 	dialer := transport.NewDialer(credentials)
 	t.Cleanup(dialer.Close)
 	agent = NewAgent(AgentConfig{
-		Self: record, Controllers: addresses, Dialer: dialer, Credentials: credentials,
+		ConnectRouter: func(context.Context, transport.Target) error { return nil },
+		Self:          record, Controllers: addresses, Dialer: dialer, Credentials: credentials,
 		GetLoad:          func() *pb.NodeLoad { return &pb.NodeLoad{ThreadCount: 7} },
 		HandleViewChange: func() {},
 		HandleFrame: func(session *Session, frame *pb.ControllerFrame) {

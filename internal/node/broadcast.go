@@ -35,7 +35,6 @@ func (b *build) awaitBroadcast(function *uint32) {
 		return
 	}
 	g.broadcast.deadline = time.Now().Add(broadcastTimeout)
-	b.node.mesh.SuspendAggregation(broadcastTimeout)
 	for _, t := range b.threads {
 		if t.getEntry().Function == *function {
 			g.broadcast.receivers = append(g.broadcast.receivers, t)

@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 
+	"allstop/internal/mesh"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/transport"
@@ -27,14 +28,14 @@ func (t *thread) waitToSend(request *pb.SendRequest) bool {
 }
 
 func (h *shardHost) SendBatch(batch *pb.EnvelopeBatch) {
-	h.routeBatch(batch, h.build.node.mesh.SendUnordered)
+	h.routeBatch(batch, h.build.node.mesh.SendMessage)
 }
 
 func (h *shardHost) SendBatchLazily(batch *pb.EnvelopeBatch) {
 	h.routeBatch(batch, h.build.node.mesh.SendLazily)
 }
 
-func (h *shardHost) routeBatch(batch *pb.EnvelopeBatch, send func(*pb.Peer, transport.Protocol, transport.Message)) {
+func (h *shardHost) routeBatch(batch *pb.EnvelopeBatch, send func(string, mesh.Protocol, transport.Message)) {
 	b := h.build
 	batch.Build, batch.ClockNs = b.id, b.clock.readNs()
 	switch owner := b.getOwner(batch.ToShard); {
@@ -42,7 +43,7 @@ func (h *shardHost) routeBatch(batch *pb.EnvelopeBatch, send func(*pb.Peer, tran
 	case owner.Name == b.node.record.Peer.Name:
 		b.localBatches = append(b.localBatches, batch.CloneVT())
 	default:
-		send(owner, transport.ProtocolEnvelopes, batch)
+		send(owner.Name, mesh.ProtocolEnvelopes, batch)
 	}
 }
 
@@ -54,7 +55,7 @@ func (b *build) getOwner(id uint32) *pb.Peer {
 	return b.table[id].GetCurrent().GetOwner()
 }
 
-func (n *node) handleBatch(from *pb.Peer, frame []byte) {
+func (n *node) handleBatch(from mesh.Sender, frame []byte) {
 	batch := &pb.EnvelopeBatch{}
 	if err := batch.UnmarshalVT(frame); err != nil {
 		slog.Warn("discarded a malformed envelope batch", "from", from.Name, "error", err)

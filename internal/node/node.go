@@ -7,7 +7,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -26,6 +25,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/interpreter"
 	"allstop/internal/membership"
+	"allstop/internal/mesh"
 	"allstop/internal/metrics"
 	"allstop/internal/pb"
 	"allstop/internal/profile"
@@ -44,11 +44,9 @@ type Config struct {
 	Controllers    []string
 	Labels         map[string]string
 	// Slots is the number of CPU slots for commands; the number of processors if 0.
-	Slots int
-	// PacketBudget is the packets a second above which the node aggregates messages; a default for each processor if 0.
-	PacketBudget int
-	Freezer      string
-	CommandUser  string
+	Slots       int
+	Freezer     string
+	CommandUser string
 }
 
 type node struct {
@@ -58,7 +56,7 @@ type node struct {
 	record    *pb.NodeRecord
 	server    *transport.Server
 	dialer    *transport.Dialer
-	mesh      *transport.Mesh
+	mesh      *mesh.Mesh
 	agent     *membership.Agent
 	logs      *eventlog.Service
 	artifacts *artifact.Service
@@ -115,14 +113,12 @@ func RunDaemon(ctx context.Context, config Config) error {
 	}
 	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
 	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots)}
+	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
 	n.agent = membership.NewAgent(membership.AgentConfig{
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
-		GetLoad: n.getLoad, HandleFrame: n.handleFrame, HandleViewChange: n.handleViewChange,
+		ConnectRouter: n.mesh.ConnectRouter, GetLoad: n.getLoad, HandleFrame: n.handleFrame, HandleViewChange: n.handleViewChange,
 	})
-	n.mesh = transport.NewMesh(n.server, n.dialer, peer, n.listRelays)
-	defer n.mesh.Close()
-	n.mesh.SetPacketBudget(cmp.Or(config.PacketBudget, transport.DefaultPacketBudget*runtime.NumCPU()))
-	n.mesh.HandleFrames(transport.ProtocolEnvelopes, n.handleBatch)
+	n.mesh.HandleFrames(mesh.ProtocolEnvelopes, n.handleBatch)
 	if n.logs, err = eventlog.NewService(filepath.Join(config.DataDirectory, "logs"), peer, n.mesh); err != nil {
 		return err
 	}
@@ -220,7 +216,6 @@ func (n *node) removeBuild(b *build) {
 func (n *node) handleViewChange() {
 	n.server.CloseRevoked()
 	n.dialer.CloseRevoked()
-	n.mesh.SetNodes(n.agent.ListNodes())
 	for _, b := range n.listBuilds() {
 		if n.agent.HasBuildEnded(b.id) {
 			go n.removeBuild(b)

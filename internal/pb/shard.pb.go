@@ -192,7 +192,10 @@ type EnvelopeBatch struct {
 	Envelopes     []*Envelope            `protobuf:"bytes,5,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
 	Acknowledged  uint64                 `protobuf:"varint,6,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// The sender's build clock, so that no message arrives before it was sent.
-	ClockNs       int64 `protobuf:"varint,7,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	ClockNs int64 `protobuf:"varint,7,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	// Asks for an answer at once, which has reports_gap if an envelope before first_sequence has not arrived.
+	IsProbe       bool `protobuf:"varint,8,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	ReportsGap    bool `protobuf:"varint,9,opt,name=reports_gap,json=reportsGap,proto3" json:"reports_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +277,20 @@ func (x *EnvelopeBatch) GetClockNs() int64 {
 		return x.ClockNs
 	}
 	return 0
+}
+
+func (x *EnvelopeBatch) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
+func (x *EnvelopeBatch) GetReportsGap() bool {
+	if x != nil {
+		return x.ReportsGap
+	}
+	return false
 }
 
 type Envelope struct {
@@ -1699,7 +1716,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18\x03 \x01(\tR\tforwardTo\"\xf9\x01\n" +
+	"forward_to\x18\x03 \x01(\tR\tforwardTo\"\xb5\x02\n" +
 	"\rEnvelopeBatch\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x1d\n" +
 	"\n" +
@@ -1708,7 +1725,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x04 \x01(\x04R\rfirstSequence\x122\n" +
 	"\tenvelopes\x18\x05 \x03(\v2\x14.allstop.v1.EnvelopeR\tenvelopes\x12\"\n" +
 	"\facknowledged\x18\x06 \x01(\x04R\facknowledged\x12\x19\n" +
-	"\bclock_ns\x18\a \x01(\x03R\aclockNs\"\xa6\x02\n" +
+	"\bclock_ns\x18\a \x01(\x03R\aclockNs\x12\x19\n" +
+	"\bis_probe\x18\b \x01(\bR\aisProbe\x12\x1f\n" +
+	"\vreports_gap\x18\t \x01(\bR\n" +
+	"reportsGap\"\xa6\x02\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x125\n" +
 	"\amessage\x18\x02 \x01(\v2\x19.allstop.v1.ThreadMessageH\x00R\amessage\x12/\n" +

@@ -50,6 +50,8 @@ func (m *EnvelopeBatch) CloneVT() *EnvelopeBatch {
 	r.FirstSequence = m.FirstSequence
 	r.Acknowledged = m.Acknowledged
 	r.ClockNs = m.ClockNs
+	r.IsProbe = m.IsProbe
+	r.ReportsGap = m.ReportsGap
 	if rhs := m.Envelopes; rhs != nil {
 		tmpContainer := make([]*Envelope, len(rhs))
 		for k, v := range rhs {
@@ -697,6 +699,12 @@ func (this *EnvelopeBatch) EqualVT(that *EnvelopeBatch) bool {
 		return false
 	}
 	if this.ClockNs != that.ClockNs {
+		return false
+	}
+	if this.IsProbe != that.IsProbe {
+		return false
+	}
+	if this.ReportsGap != that.ReportsGap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1829,6 +1837,26 @@ func (m *EnvelopeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReportsGap {
+		i--
+		if m.ReportsGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IsProbe {
+		i--
+		if m.IsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ClockNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockNs))
@@ -3330,6 +3358,12 @@ func (m *EnvelopeBatch) SizeVT() (n int) {
 	if m.ClockNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockNs))
 	}
+	if m.IsProbe {
+		n += 2
+	}
+	if m.ReportsGap {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4275,6 +4309,46 @@ func (m *EnvelopeBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

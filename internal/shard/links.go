@@ -10,23 +10,26 @@ import (
 const (
 	// TickInterval is the period at which the host calls HandleTick while NeedsTick is true.
 	TickInterval = 100 * time.Millisecond
-	// retransmissionTicks is how long a sender waits for an acknowledgement. It covers the lazy
-	// commit and the delayed acknowledgement of the receiver.
-	retransmissionTicks = 12
+	// probeTicks is how long a sender waits for an acknowledgement before it asks whether envelopes were
+	// lost. It covers the lazy commit and the delayed acknowledgement of the receiver.
+	probeTicks = 12
 	// linkWindow bounds the unacknowledged bytes on a link, and so the receiver's inbox.
-	linkWindow = 8 << 20
+	linkWindow = 2 << 20
 	// promptAcknowledgementSize is the accepted size above which a receiver does not delay its acknowledgement.
 	promptAcknowledgementSize = linkWindow / 8
 	maxBatchSize              = 256 << 10
 )
 
 // peer is the progress of both links between this shard and another. The protocol is go-back-N,
-// but the receiver keeps what follows a gap, because batches take different paths.
+// but the receiver keeps what follows a gap, because batches take different paths. A timeout causes only
+// an empty probe, and envelopes are repeated once the receiver reports a gap. So a slow path gets no more load.
 type peer struct {
 	// The envelopes up to released may be sent, and those up to transmitted have been.
 	released, transmitted uint64
 	inFlightSize          int
 	idleTicks             int
+	// isProbing is set from a probe until the retransmission, so that several reports of one gap cause only one.
+	isProbing bool
 	// receivedAcknowledgement takes effect once the gate is open.
 	receivedAcknowledgement uint64
 
@@ -93,6 +96,7 @@ func (s *Shard) newBatch(id uint32, envelopes []*pb.Envelope) *pb.EnvelopeBatch 
 func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) {
 	id := batch.FromShard
 	peer := s.getPeer(id)
+	hasGap := batch.IsProbe && !s.appendToInbox(batch)
 	if len(batch.Envelopes) > 0 {
 		s.fillInbox(batch)
 	}
@@ -101,6 +105,19 @@ func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) {
 	if s.open {
 		s.acceptWaitingEnvelopes()
 		s.transmitEnvelopes(id)
+		s.handleProbe(batch, hasGap)
+	}
+}
+
+// handleProbe answers a probe, or acts on the answer to one.
+func (s *Shard) handleProbe(batch *pb.EnvelopeBatch, hasGap bool) {
+	if batch.IsProbe && s.active {
+		answer := s.newBatch(batch.FromShard, nil)
+		answer.ReportsGap = hasGap
+		s.host.SendBatch(answer)
+	}
+	if batch.ReportsGap && s.peers[batch.FromShard].isProbing {
+		s.RetransmitEnvelopes(batch.FromShard)
 	}
 }
 
@@ -161,14 +178,14 @@ func (s *Shard) RetransmitEnvelopes(id uint32) {
 		return
 	}
 	peer := &s.peers[id]
-	peer.transmitted, peer.inFlightSize, peer.idleTicks = s.state.getLink(id).Acknowledged, 0, 0
+	peer.transmitted, peer.inFlightSize, peer.idleTicks, peer.isProbing = s.state.getLink(id).Acknowledged, 0, 0, false
 	s.transmitEnvelopes(id)
 }
 
 // NeedsTick reports whether an acknowledgement is due or awaited.
 func (s *Shard) NeedsTick() bool { return s.needsTick }
 
-// HandleTick sends the delayed acknowledgements, and retransmits to peers that have not acknowledged in time.
+// HandleTick sends the delayed acknowledgements, and probes the peers that have not acknowledged in time.
 func (s *Shard) HandleTick() {
 	if !s.open || !s.active {
 		return
@@ -178,8 +195,11 @@ func (s *Shard) HandleTick() {
 		id, peer := uint32(index), &s.peers[index]
 		if id != s.state.id && peer.transmitted > s.state.getLink(id).Acknowledged {
 			s.needsTick = true
-			if peer.idleTicks++; peer.idleTicks >= retransmissionTicks {
-				s.RetransmitEnvelopes(id)
+			if peer.idleTicks++; peer.idleTicks >= probeTicks {
+				peer.idleTicks, peer.isProbing = 0, true
+				probe := s.newBatch(id, nil)
+				probe.IsProbe = true
+				s.host.SendBatch(probe)
 			}
 		}
 		if peer.acknowledgementDue {

@@ -196,36 +196,3 @@ func BenchmarkIdleLink(b *testing.B) {
 		b.ReportMetric(float64(runtime.NumGoroutine()-goroutineCount)/count, "goroutines/link")
 	})
 }
-
-// BenchmarkConnectFullMesh has each of 60 nodes call ConnectPeer for all others at once.
-func BenchmarkConnectFullMesh(b *testing.B) {
-	const nodeCount = 60
-	pool := transporttest.NewPool(b)
-	for b.Loop() {
-		var nodes []*meshNode
-		for index := range nodeCount {
-			nodes = append(nodes, newMeshNode(pool.NewMember(identity.RoleNode, fmt.Sprintf("node-%d", index)), nil))
-			nodes[index].StartServer()
-		}
-		forEachPair := func(visit func(from, to *meshNode)) {
-			for index, from := range nodes {
-				for _, to := range nodes[:index] {
-					visit(from, to)
-					visit(to, from)
-				}
-			}
-		}
-		forEachPair(func(from, to *meshNode) { from.mesh.ConnectPeer(to.Peer) })
-		forEachPair(func(from, to *meshNode) {
-			for from.getRoute(to).LinkCount == 0 {
-				time.Sleep(time.Millisecond)
-			}
-		})
-		linkCount := 0
-		forEachPair(func(from, to *meshNode) { linkCount += from.getRoute(to).LinkCount })
-		b.ReportMetric(float64(linkCount)/(nodeCount*(nodeCount-1)), "links/pair")
-		for _, node := range nodes {
-			node.StopServer()
-		}
-	}
-}

@@ -8,8 +8,6 @@ import (
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
-
-	"allstop/internal/pb"
 )
 
 // FuzzFrameDecoder checks that the decoded frames encode to the input, or to a prefix of it after an error.
@@ -32,27 +30,5 @@ func FuzzFrameDecoder(f *testing.F) {
 			encoded, err = appendFrame(encoded, nil, RawMessage(frame))
 			require.NoError(t, err)
 		}
-	})
-}
-
-// FuzzParseMeshFrame checks that an accepted frame is valid and survives a round trip.
-func FuzzParseMeshFrame(f *testing.F) {
-	relayed := meshFrame{hop: hopToRelay, protocol: ProtocolEventLog, sequence: 7, echo: 9, remote: &pb.Peer{Name: "a", Incarnation: 3}}
-	f.Add(append(relayed.appendHeader(nil), "payload"...))
-	f.Add(relayed.appendHeader(nil)[:meshHeaderSize+2])
-	f.Add((&meshFrame{}).appendHeader(nil))
-	f.Add([]byte{9})
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		frame, payload, err := parseMeshFrame(encoded)
-		if err != nil {
-			return
-		}
-		require.Equal(t, frame.hop == hopDirect, frame.remote == nil)
-		header := frame.appendHeader(nil)
-		require.Equal(t, encoded[:meshHeaderSize], header[:meshHeaderSize])
-		decoded, decodedPayload, err := parseMeshFrame(append(header, payload...))
-		require.NoError(t, err)
-		require.Equal(t, payload, decodedPayload)
-		require.True(t, frame.remote.EqualVT(decoded.remote))
 	})
 }

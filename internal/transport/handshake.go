@@ -5,8 +5,7 @@
 // control frames. After the TLS handshake the server sends an admission frame: empty if it admits the
 // client, otherwise the reason for refusal. No handler sees a connection before it is admitted.
 //
-// A Link carries frames in order between two processes. A Mesh keeps links between nodes, and
-// routes around those that fail. Sending never blocks, and every buffer is bounded.
+// A Link carries frames in order between two processes. Sending never blocks, and every buffer is bounded.
 package transport
 
 import (
@@ -22,7 +21,7 @@ import (
 )
 
 // ProtocolVersion is the version of everything sent over a connection. Both ends must have the same.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
 const (
 	protocolPrefix = "allstop/"
@@ -39,7 +38,6 @@ const (
 var ErrRefused = errors.New("connection not authorized")
 
 // tcpKeepAlive only reclaims the sockets of vanished peers; the layers above detect failures.
-// With Go's default of 15 s, a mesh of 300 nodes would send 6,000 probes a second.
 var tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Minute, Interval: 15 * time.Second, Count: 4}
 
 // Lane is a class of traffic that has its own connections.
@@ -50,15 +48,17 @@ const (
 	LaneControl Lane = iota
 	// LaneBulk carries all other frames between a node and a controller.
 	LaneBulk
-	// LanePeer carries the frames of a Mesh.
+	// LanePeer carries mesh frames between two nodes.
 	LanePeer
 	// LaneRaft carries the streams between controllers.
 	LaneRaft
+	// LaneRouter carries mesh frames to and from a router.
+	LaneRouter
 )
 
 // String returns the lane's service name in ALPN.
 func (l Lane) String() string {
-	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft"}[l]
+	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft", LaneRouter: "router"}[l]
 }
 
 func formatProtocol(version int, service string) string {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"net"
@@ -44,23 +45,16 @@ func (l *Link) GetPeer() identity.Identity {
 // SendMessage encodes message and queues it as one frame. It never blocks, and does nothing on a closed
 // link. It closes the link if message exceeds MaxFrameSize or the backlog overflows.
 func (l *Link) SendMessage(message Message) {
-	l.queueFrame(nil, message)
-	l.flushFrames()
-}
-
-// queueFrame returns the size of the frame, which is written at the latest after flushFrames or Close.
-func (l *Link) queueFrame(prefix []byte, message Message) (frameSize int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.closeCause != nil {
-		return 0
+		return
 	}
 	if l.backlog == nil {
 		l.backlog = acquireBuffer()
 	}
 	var err error
-	start := len(*l.backlog)
-	*l.backlog, err = appendFrame(*l.backlog, prefix, message)
+	*l.backlog, err = appendFrame(*l.backlog, nil, message)
 	if size := len(*l.backlog); size > maxBacklogSize {
 		err = fmt.Errorf("backlog of %d bytes exceeds the limit of %d bytes", size, maxBacklogSize)
 	}
@@ -68,14 +62,8 @@ func (l *Link) queueFrame(prefix []byte, message Message) (frameSize int) {
 		slog.Warn("closing link", "peer", l.GetPeer().Name, "error", err)
 		l.backlog = nil
 		l.closeWithCauseLocked(err)
-		return 0
+		return
 	}
-	return len(*l.backlog) - start
-}
-
-func (l *Link) flushFrames() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.flushFramesLocked()
 }
 
@@ -84,15 +72,6 @@ func (l *Link) flushFramesLocked() {
 		l.isWriting = true
 		go l.writeBacklog()
 	}
-}
-
-func (l *Link) getBacklogSize() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.backlog == nil {
-		return 0
-	}
-	return len(*l.backlog)
 }
 
 func (l *Link) writeBacklog() {
@@ -113,6 +92,24 @@ func (l *Link) writeBacklog() {
 	l.isWriting = false
 	if l.closeCause != nil {
 		l.connection.Close()
+	}
+}
+
+// WriteFrame writes the bytes that appendContent appends as one frame, and blocks until the kernel has
+// them. It is for a caller that does its own queueing: calls must not overlap, nor be mixed with SendMessage.
+// An error closes the link.
+func (l *Link) WriteFrame(appendContent func([]byte) []byte) {
+	frame := acquireBuffer()
+	defer releaseBuffer(frame)
+	*frame = appendContent(binary.BigEndian.AppendUint32(*frame, 0))
+	binary.BigEndian.PutUint32(*frame, uint32(len(*frame)-frameHeaderSize))
+	if len(*frame) > tlsRecordSize {
+		defer l.connection.corkSocket()()
+	}
+	if _, err := l.connection.Write(*frame); err != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.closeWithCauseLocked(err)
 	}
 }
 

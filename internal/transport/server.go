@@ -34,7 +34,6 @@ type Server struct {
 	// These fields are constant once ServeConnections has been called.
 	services        map[string]service
 	streamListeners []net.Listener
-	meshDialer      *Dialer
 }
 
 type service struct {
@@ -164,13 +163,9 @@ func (s *Server) admitClient(c *connection) (service, error) {
 	return selected, nil
 }
 
-// CloseRevoked closes the connections of peers that now fail the revocation check of the
-// credentials: those that the server accepted, and those that the dialer of its Mesh made.
+// CloseRevoked closes the accepted connections of peers that now fail the revocation check of the credentials.
 func (s *Server) CloseRevoked() {
 	s.connections.closeRevoked()
-	if s.meshDialer != nil {
-		s.meshDialer.CloseRevoked()
-	}
 }
 
 // Close releases the port and closes every accepted connection, whether or not ServeConnections was called.

@@ -139,7 +139,7 @@ func TestDialIsRefused(t *testing.T) {
 		`authority of another pool`:                             dial(transporttest.NewPool(t).NewDialer(identity.RoleNode, "node-1"), target, transport.LaneControl),
 		`expected role node`:                                    dial(node, transport.Target{Address: target.Address, Role: identity.RoleNode}, transport.LaneControl),
 		`expected name "other"`:                                 dial(node, transport.Target{Address: target.Address, Role: target.Role, Name: "other"}, transport.LaneControl),
-		`client has protocol version "1", server has version 2`: node.DialVersion(t.Context(), target, 1),
+		`client has protocol version "1", server has version 3`: node.DialVersion(t.Context(), target, 1),
 	} {
 		require.ErrorIs(t, err, transport.ErrRefused, expected)
 		require.ErrorContains(t, err, expected)

@@ -26,9 +26,9 @@ func TestStorms(t *testing.T) {
 }
 
 func TestCongestedStorms(t *testing.T) {
-	pool := harness.StartPool(t, nil, harness.ListCongestedFlags(18))
+	pool := harness.StartCongestedPool(t, 18)
 	checkStorms(t, pool.Client, true)
-	assert.Positive(t, pool.SumNodeMetric("allstop_forwarded_frames_total"))
+	assert.Positive(t, pool.CountDelayedPackets())
 }
 
 func checkStorms(t *testing.T, cluster *harness.Cluster, isCongested bool) {

@@ -155,9 +155,11 @@ func (p *Pool) WaitUntilHealthy() {
 }
 
 // SumNodeMetric adds the values of series on the running nodes.
-func (p *Pool) SumNodeMetric(series string) (sum float64) {
-	for _, node := range p.ListRunningNodes() {
-		sum += node.ReadMetric(series)
+func (p *Pool) SumNodeMetric(series string) float64 { return sumMetric(p.ListRunningNodes(), series) }
+
+func sumMetric(daemons []*Daemon, series string) (sum float64) {
+	for _, daemon := range daemons {
+		sum += daemon.ReadMetric(series)
 	}
 	return sum
 }
@@ -253,13 +255,19 @@ func (d *Daemon) fetchPage(path string) string {
 	return string(content)
 }
 
-// ListCongestedFlags returns the flags of nodeCount nodes, of which two in three are always congested.
-func ListCongestedFlags(nodeCount int) [][]string {
-	flags := make([][]string, nodeCount)
-	for index := range flags {
-		if index%3 != 2 {
-			flags[index] = []string{"--packet-budget", "1"}
-		}
-	}
-	return flags
+// ListCongestedFlags returns controller flags with which a router writes to each of its nodes about every
+// 32 ms, if a pool of nodeCount nodes is busy.
+func ListCongestedFlags(nodeCount int) []string {
+	const routerCount, packetsPerNode = 3, 31
+	return []string{"--packet-budget", strconv.Itoa(packetsPerNode * nodeCount / routerCount)}
+}
+
+// StartCongestedPool returns a healthy pool whose routers have the flags of ListCongestedFlags.
+func StartCongestedPool(t testing.TB, nodeCount int) *Pool {
+	return StartPool(t, ListCongestedFlags(nodeCount), make([][]string, nodeCount))
+}
+
+// CountDelayedPackets returns the packets that the controllers have held back for their budgets.
+func (p *Pool) CountDelayedPackets() float64 {
+	return sumMetric(p.Controllers, "allstop_router_delayed_packets_total")
 }

@@ -60,7 +60,6 @@ func TestLinkFailureBetweenTwoNodesIsBypassed(t *testing.T) {
 			second.proxy.DropTraffic(true, isTwoWay)
 			first.proxy.DropTraffic(isTwoWay, true)
 			load.waitForProgress()
-			require.Positive(t, first.readMetric("allstop_relay_switches_total"))
 			p.runClient("pause", load.build)
 			require.NotContains(t, p.runClient("inspect", load.build, "--json"), `"lost"`)
 			p.runClient("resume", load.build)

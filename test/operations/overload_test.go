@@ -3,9 +3,11 @@
 package operations_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -16,26 +18,21 @@ import (
 	"allstop/test/harness"
 )
 
-func TestCongestedPoolSurvivesTheDeathOfAForwardingNode(t *testing.T) {
-	p := startPool(t, poolOptions{})
-	for range 16 {
-		p.addNode().startProcess("--packet-budget", "1")
-	}
-	p.waitUntilHealthy()
+func TestCongestedPoolSurvivesTheDeathOfItsBusiestRouter(t *testing.T) {
+	const nodeCount, packetSeries = 16, "allstop_mesh_packets_total"
+	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: nodeCount, controllerFlags: harness.ListCongestedFlags(nodeCount)})
 	load := p.startLoad()
-	busiest := p.nodes[0]
-	for _, node := range p.nodes {
-		if node.readMetric("allstop_forwarded_frames_total") > busiest.readMetric("allstop_forwarded_frames_total") {
-			busiest = node
-		}
-	}
-	require.Positive(t, busiest.readMetric("allstop_forwarded_frames_total"))
+	busiest := slices.MaxFunc(p.controllers, func(left, right *daemon) int {
+		return cmp.Compare(left.readMetric(packetSeries), right.readMetric(packetSeries))
+	})
+	require.Positive(t, busiest.readMetric(packetSeries))
 	busiest.killProcess()
 	load.waitForProgress()
 	p.runClient("pause", load.build)
 	p.runClient("resume", load.build)
 	load.finishLoad()
-	require.Zero(t, p.controllers[0].readMetric("allstop_cut_violations_total"))
+	survivors := slices.DeleteFunc(slices.Clone(p.controllers), func(controller *daemon) bool { return controller == busiest })
+	require.Zero(t, sumMetric(survivors, "allstop_cut_violations_total"))
 }
 
 // confineToOneCPU also applies to the threads and processes that the daemon creates later.

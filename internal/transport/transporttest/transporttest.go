@@ -1,4 +1,4 @@
-// Package transporttest creates authorities, servers, dialers and meshes on loopback for tests.
+// Package transporttest creates authorities, servers and dialers on loopback for tests.
 // Everything that it creates is closed when the test ends.
 package transporttest
 
@@ -74,7 +74,6 @@ type Member struct {
 	Target transport.Target
 
 	t       testing.TB
-	mesh    *transport.Mesh
 	serving sync.WaitGroup
 }
 
@@ -102,15 +101,6 @@ func (p *Pool) NewMemberAt(role identity.Role, name, address string) *Member {
 	return member
 }
 
-// NewMesh creates the member's mesh, before StartServer. A nil listRelays lists none.
-func (m *Member) NewMesh(listRelays func() []*pb.Peer) *transport.Mesh {
-	if listRelays == nil {
-		listRelays = func() []*pb.Peer { return nil }
-	}
-	m.mesh = transport.NewMesh(m.Server, m.Dialer, m.Peer, listRelays)
-	return m.mesh
-}
-
 // StartServer serves in the background.
 func (m *Member) StartServer() {
 	m.serving.Go(func() { assert.NoError(m.t, m.Server.ServeConnections(context.Background())) })
@@ -118,9 +108,6 @@ func (m *Member) StartServer() {
 
 // StopServer closes the port and every connection, as the end of a process does.
 func (m *Member) StopServer() {
-	if m.mesh != nil {
-		m.mesh.Close()
-	}
 	m.Server.Close()
 	m.Dialer.Close()
 	m.serving.Wait()

@@ -23,7 +23,7 @@ func TestFleetProgram(t *testing.T) {
 	if *fleetDuration == 0 {
 		t.Skip("takes minutes; set -fleet-duration")
 	}
-	pool, random, binary := harness.StartPool(t, nil, harness.ListCongestedFlags(24)), newRandom(), filepath.Join(t.TempDir(), "fleet")
+	pool, random, binary := harness.StartCongestedPool(t, 24), newRandom(), filepath.Join(t.TempDir(), "fleet")
 	output, err := exec.Command("go", "build", "-o", binary, "allstop/test/audit/fleet").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	fleet := exec.CommandContext(t.Context(), binary, "--allstop", harness.GetBinary(), "--config", pool.Client.ConfigPath,

@@ -73,7 +73,7 @@ func (h *logHistory) checkNext(t *testing.T, lines []logLine, isStopped bool) {
 // lines is silent too. Only then may it exit with code 3 and lack lines.
 func TestLogsAcrossFailovers(t *testing.T) {
 	t.Parallel()
-	pool, random := harness.StartPool(t, nil, harness.ListCongestedFlags(5)), newRandom()
+	pool, random := harness.StartCongestedPool(t, 5), newRandom()
 	cluster := pool.Client
 	build := cluster.SubmitProgram(`
 def count():

@@ -30,14 +30,14 @@ def main():
     return all([join_thread(thread) for thread in threads])
 `
 
-// TestStormsWhileForwardersFail fails the nodes that run no thread of the storms, but forward their messages.
-func TestStormsWhileForwardersFail(t *testing.T) {
+// TestStormsWhileBackupsFail fails the nodes that run no thread of the storms, but back up their event logs.
+func TestStormsWhileBackupsFail(t *testing.T) {
 	const threadCount, stormsPerFault = 200, 8
-	flags := harness.ListCongestedFlags(18)
+	flags := make([][]string, 18)
 	for index := 0; index < len(flags); index += 2 {
 		flags[index] = append(flags[index], "--label", "role=worker")
 	}
-	pool, random, client, ctx := harness.StartPool(t, nil, flags), newRandom(), harness.StartAdapter(t), harness.NewContext(t)
+	pool, random, client, ctx := harness.StartPool(t, harness.ListCongestedFlags(len(flags)), flags), newRandom(), harness.StartAdapter(t), harness.NewContext(t)
 	faults := shuffleFaults(random, []string{"kill", "pause", "add"})
 	source := fmt.Sprintf(stormProgram, threadCount, len(faults)*stormsPerFault)
 	program := harness.WriteProgram(t, source)
@@ -67,7 +67,7 @@ func TestStormsWhileForwardersFail(t *testing.T) {
 			runStorms(2)
 			node.SendSignal(syscall.SIGCONT)
 		case "add":
-			pool.AddNode("--packet-budget", "1")
+			pool.AddNode()
 			runStorms(2)
 		}
 		runStorms(stormsPerFault - 3)

@@ -53,7 +53,7 @@ type traffic struct {
 // TestTrafficUnderFaults injects each fault before a stop, as one begins, or during one.
 func TestTrafficUnderFaults(t *testing.T) {
 	t.Parallel()
-	pool := harness.StartPool(t, nil, harness.ListCongestedFlags(trafficNodeCount))
+	pool := harness.StartCongestedPool(t, trafficNodeCount)
 	random, totals := newRandom(), map[string]int{}
 	defer func() { t.Logf("seed %d: %v", *seed, totals) }()
 	for faults := range slices.Chunk(shuffleFaults(random, trafficFaults), faultsPerBuild) {
@@ -61,8 +61,8 @@ func TestTrafficUnderFaults(t *testing.T) {
 		r.runBuild(faults)
 		r.client.Close()
 	}
-	totals["forwarded frames"] = int(pool.SumNodeMetric("allstop_forwarded_frames_total"))
-	for _, name := range []string{"forwarded frames", "pending in_flight", "links"} {
+	totals["delayed packets"] = int(pool.CountDelayedPackets())
+	for _, name := range []string{"delayed packets", "pending in_flight", "links"} {
 		assert.Positive(t, totals[name], name)
 	}
 }
@@ -144,7 +144,7 @@ func (r *traffic) runFault(fault, phase string) {
 	switch fault {
 	case "replace node":
 		harness.WaitUntil(r.t, node.Name+" is dead", func() bool { return r.getNodeState(node) == "dead" })
-		r.pool.AddNode("--packet-budget", "1")
+		r.pool.AddNode()
 	case "kill coordinator":
 		coordinator.StartProcess()
 	}

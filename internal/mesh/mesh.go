@@ -1,0 +1,178 @@
+// Package mesh carries small frames between any two nodes, over a fixed number of links.
+//
+// Every controller runs a Router. A node has a link to each router, and uses the first one of its
+// ranking that answers, for both directions. Routers pass frames to each other over trunks. A node also
+// has direct links to the backups of its event logs, and uses the routers while one of those is down.
+// So a node's links and packets do not depend on the size of the pool or on its rate of frames.
+//
+// Delivery is best effort. Frames to one node arrive in order unless a link fails, and callers
+// retransmit what is lost. journal/message-path.md has the measurements and the alternatives.
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"allstop/internal/identity"
+	"allstop/internal/membership"
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+)
+
+// Mesh is a node's end of its links. It is safe for concurrent use.
+type Mesh struct {
+	dialer   *transport.Dialer
+	nameHash uint64
+	handlers [protocolCount]func(from Sender, payload []byte)
+
+	mutex sync.RWMutex
+	// routers is in the order of this node's ranking.
+	routers []*dialledChannel
+	// directLinks is keyed by node name.
+	directLinks map[string]*directLink
+}
+
+type directLink struct {
+	dialledChannel
+	cancel      context.CancelFunc
+	retainCount int
+}
+
+// New returns the mesh of the node name, and registers it with server, which must not be serving yet.
+func New(server *transport.Server, dialer *transport.Dialer, name string) *Mesh {
+	m := &Mesh{dialer: dialer, nameHash: membership.HashName(name), directLinks: map[string]*directLink{}}
+	server.HandleLinks(transport.LanePeer, []identity.Role{identity.RoleNode}, func(link *transport.Link) {
+		c := &channel{link: link}
+		c.serveFrames(m.newHandler(c))
+	})
+	return m
+}
+
+// HandleFrames sets the handler of protocol, before the server serves. It runs in the reader goroutine of
+// a link, concurrently with other calls, and payload is valid only during the call.
+func (m *Mesh) HandleFrames(protocol Protocol, handle func(from Sender, payload []byte)) {
+	m.handlers[protocol] = handle
+}
+
+func (m *Mesh) newHandler(c *channel) frameHandler {
+	peer := c.link.GetPeer()
+	return func(header frameHeader, payload []byte) {
+		from := Sender{Name: peer.Name, channel: c}
+		if peer.Role != identity.RoleNode {
+			from.Name = string(header.origin)
+		}
+		if handle := m.handlers[header.protocol]; handle != nil {
+			handle(from, payload)
+		}
+	}
+}
+
+// Sender is the node that a frame came from.
+type Sender struct {
+	Name    string
+	channel *channel
+}
+
+// SendReply sends message back over the link that the frame arrived on.
+func (s Sender) SendReply(protocol Protocol, message transport.Message) {
+	s.channel.sendMessage(frameHeader{protocol: protocol, destination: []byte(s.Name)}, message)
+}
+
+// SendMessage encodes message and queues it for the node with the name to, whatever its incarnation.
+// It never blocks and never calls a handler.
+func (m *Mesh) SendMessage(to string, protocol Protocol, message transport.Message) {
+	m.sendFrame(to, frameHeader{protocol: protocol}, message)
+}
+
+// SendLazily is SendMessage for a frame that may wait for other frames, for up to 200 ms on each of its links.
+func (m *Mesh) SendLazily(to string, protocol Protocol, message transport.Message) {
+	m.sendFrame(to, frameHeader{protocol: protocol, isLazy: true}, message)
+}
+
+func (m *Mesh) sendFrame(to string, header frameHeader, message transport.Message) {
+	if c := m.chooseChannel(to); c != nil {
+		header.destination = []byte(to)
+		c.sendMessage(header, message)
+	} else {
+		droppedFrameCount.Inc()
+	}
+}
+
+// chooseChannel returns the direct link to the node if that works, and otherwise the best router's, or nil.
+func (m *Mesh) chooseChannel(to string) *channel {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if direct := m.directLinks[to]; direct != nil {
+		if c := direct.current.Load(); c.isWorking() {
+			return c
+		}
+		bypassedFrameCount.Inc()
+	}
+	var fallback *channel
+	for _, router := range m.routers {
+		c := router.current.Load()
+		if c.isWorking() && !c.isPeerIsolated.Load() {
+			return c
+		}
+		if fallback == nil || c.isWorking() && !fallback.isWorking() {
+			fallback = c
+		}
+	}
+	return fallback
+}
+
+// ConnectRouter returns once there is a link to the router of target, and keeps one until ctx ends.
+func (m *Mesh) ConnectRouter(ctx context.Context, target transport.Target) error {
+	router := &dialledChannel{dialer: m.dialer, target: target, lane: transport.LaneRouter}
+	if err := router.dialChannel(ctx); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.routers = append(m.routers, router)
+	rankRouters(m.routers, m.nameHash)
+	go func() {
+		router.keepChannel(ctx, m.newHandler)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.routers = slices.DeleteFunc(m.routers, func(other *dialledChannel) bool { return other == router })
+	}()
+	return nil
+}
+
+// rankRouters sorts routers by their rendezvous scores for a node. The node and all routers compute the
+// same order, so they agree on the node's router without exchanging any state.
+func rankRouters(routers []*dialledChannel, nodeNameHash uint64) {
+	computeScore := func(router *dialledChannel) uint64 {
+		return membership.NewCandidate(membership.HashName(router.target.Name)).ComputeScore(nodeNameHash)
+	}
+	slices.SortFunc(routers, func(left, right *dialledChannel) int { return cmp.Compare(computeScore(right), computeScore(left)) })
+}
+
+// RetainDirectLink keeps a link to peer, which it dials in the background, until every caller has called release once.
+func (m *Mesh) RetainDirectLink(peer *pb.Peer) (release func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	direct := m.directLinks[peer.Name]
+	if direct == nil || direct.target.Address != peer.Address {
+		ctx, cancel := context.WithCancel(context.Background())
+		direct = &directLink{cancel: cancel}
+		direct.dialer, direct.lane = m.dialer, transport.LanePeer
+		direct.target = transport.Target{Address: peer.Address, Role: identity.RoleNode, Name: peer.Name}
+		m.directLinks[peer.Name] = direct
+		go direct.keepChannel(ctx, m.newHandler)
+	}
+	direct.retainCount++
+	return func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if direct.retainCount--; direct.retainCount == 0 {
+			direct.cancel()
+			if m.directLinks[peer.Name] == direct {
+				delete(m.directLinks, peer.Name)
+			}
+		}
+	}
+}

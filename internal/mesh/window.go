@@ -1,0 +1,109 @@
+package mesh
+
+import "time"
+
+const (
+	// maxPacketSize bounds the time between two answers. A larger frame spans several packets.
+	maxPacketSize = 128 << 10
+	// maxUnansweredCount bounds the full packets in flight.
+	maxUnansweredCount = 16
+
+	// A channel counts ticks rather than time, so that a stall of this process does not count against the peer.
+	tickInterval = 200 * time.Millisecond
+	// stallTickCount ticks without an answer make senders prefer another path.
+	stallTickCount = 4
+	// failureTickCount ticks without an answer close the link. After a partition, a new connection
+	// works sooner than TCP's next retransmission.
+	failureTickCount = 25
+	// probeTickCount ticks without a packet from the peer cause an empty request.
+	probeTickCount = 10
+)
+
+// packetHeader precedes the bytes of each packet.
+type packetHeader struct {
+	// isRequest asks the peer to answer as soon as it has handled the packet.
+	isRequest bool
+	// answerCount is the number of the peer's requests that this packet answers.
+	answerCount uint8
+}
+
+// window decides when one end of a channel writes a packet. It has no lock, clock or I/O.
+//
+// The rule is Nagle's, with the application's answers in place of TCP's: a frame leaves at once if no
+// request is unanswered, and otherwise with the next answer in either direction. So an idle channel
+// adds no delay, and a busy one writes one packet for each round trip, whatever its rate of frames.
+// A slow receiver answers later, and gets fewer and larger packets.
+type window struct {
+	queuedSize int
+	// needsRequest is set while prompt frames are queued, or a probe is due.
+	needsRequest bool
+	// isLazyWriteDue is set once lazy frames have waited for a tick.
+	isLazyWriteDue bool
+	// isHandling is set while the frames of a packet are handled, and isHandlingRequest if that is a request.
+	isHandling, isHandlingRequest bool
+	// unansweredCount counts this end's requests, and owedCount the peer's.
+	unansweredCount, owedCount uint8
+	// unansweredTicks is the time since the last answer, and idleTicks since the last packet of any kind.
+	unansweredTicks, idleTicks int
+}
+
+// addFrame notes a queued frame. One that a handler queues is part of the answer, and so needs no request.
+func (w *window) addFrame(size int, isLazy bool) {
+	w.queuedSize += size
+	w.needsRequest = w.needsRequest || !isLazy && !w.isHandlingRequest
+}
+
+func (w *window) beginHandling(header packetHeader) {
+	w.isHandling, w.isHandlingRequest, w.idleTicks = true, header.isRequest, 0
+	if header.answerCount > 0 {
+		w.unansweredCount -= min(header.answerCount, w.unansweredCount)
+		w.unansweredTicks = 0
+	}
+}
+
+func (w *window) endHandling() {
+	if w.isHandlingRequest {
+		w.owedCount++
+	}
+	w.isHandling, w.isHandlingRequest = false, false
+}
+
+func (w *window) mayRequest() bool {
+	if w.queuedSize >= maxPacketSize {
+		return w.unansweredCount < maxUnansweredCount
+	}
+	return w.needsRequest && w.unansweredCount == 0
+}
+
+func (w *window) isWriteDue() bool {
+	return w.owedCount > 0 || !w.isHandling && (w.isLazyWriteDue || w.mayRequest())
+}
+
+// takePacket returns the header of the next packet, and the number of queued bytes that it carries.
+func (w *window) takePacket() (header packetHeader, size int) {
+	header = packetHeader{isRequest: w.mayRequest(), answerCount: w.owedCount}
+	if header.isRequest {
+		w.unansweredCount++
+	}
+	size = min(w.queuedSize, maxPacketSize)
+	w.queuedSize -= size
+	w.owedCount, w.isLazyWriteDue, w.needsRequest = 0, false, w.queuedSize > 0
+	return header, size
+}
+
+// advanceTick counts no time while a handler runs, because the peer's answer may be waiting behind it.
+func (w *window) advanceTick() {
+	switch {
+	case w.isHandling:
+	case w.unansweredCount > 0:
+		w.unansweredTicks++
+	default:
+		w.idleTicks++
+		w.needsRequest = w.needsRequest || w.idleTicks >= probeTickCount
+		w.isLazyWriteDue = w.queuedSize > 0
+	}
+}
+
+func (w *window) isStalled() bool { return w.unansweredTicks >= stallTickCount }
+
+func (w *window) hasFailed() bool { return w.unansweredTicks >= failureTickCount }
