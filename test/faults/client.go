@@ -6,13 +6,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
 	"allstop/test/faults/record"
+	"allstop/test/harness/testnet"
 )
 
 const (
@@ -26,7 +29,11 @@ const (
 )
 
 // client runs the binary under test against one cluster.
-type client struct{ binary, configPath string }
+type client struct {
+	binary, configPath string
+	// host is nil unless the cluster is on a test network.
+	host *testnet.Host
+}
 
 // commandError is a run of the binary that did not succeed.
 type commandError struct {
@@ -46,7 +53,7 @@ func (c client) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, c.binary, arguments...)
 	command.Env = append(os.Environ(), "ALLSTOP_CONFIG="+c.configPath)
 	command.WaitDelay = time.Second
-	return command
+	return c.host.WrapCommand(command)
 }
 
 // runCommand returns the standard output, also beside an error.
@@ -125,6 +132,16 @@ func (c client) listControllers(ctx context.Context) ([]controllerStatus, error)
 	var list struct{ Controllers []controllerStatus }
 	err := c.queryJSON(ctx, &list, "controllers")
 	return list.Controllers, err
+}
+
+func (c client) areMembersReady(ctx context.Context, memberCount int) bool {
+	controllers, err := c.listControllers(ctx)
+	if err != nil || slices.ContainsFunc(controllers, func(s controllerStatus) bool { return !s.Ready || s.Role == "learner" }) {
+		return false
+	}
+	states, err := c.getNodeStates(ctx)
+	return err == nil && len(states)+len(controllers) == memberCount &&
+		!slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state string) bool { return state != "alive" })
 }
 
 func hasEnded(state string) bool {

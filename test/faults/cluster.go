@@ -20,8 +20,24 @@ type member struct {
 	DataDirectory string `json:"data_directory"`
 }
 
+// memberSet starts and stops the processes of a cluster.
+type memberSet interface {
+	// startMembers starts those that are down, and returns once the cluster is ready.
+	startMembers(ctx context.Context) error
+	stopMembers() error
+	listMembers(ctx context.Context) ([]member, error)
+}
+
+// loopbackSet is the members of allstop cluster up.
+type loopbackSet struct {
+	client    client
+	directory string
+	flags     []string
+}
+
 // localCluster is a cluster of processes that this suite started, and the only target of its faults.
 type localCluster struct {
+	memberSet
 	client    client
 	directory string
 	// members is fixed once the cluster has started, so its PIDs are stale.
@@ -31,7 +47,9 @@ type localCluster struct {
 // startCluster also saves each member's disk, so that an old one always exists.
 func startCluster(ctx context.Context, binary, directory string, nodeCount int, freezer string) (*localCluster, error) {
 	c := &localCluster{client: client{binary: binary, configPath: filepath.Join(directory, "client.json")}, directory: directory}
-	err := c.startMembers(ctx, "--nodes", strconv.Itoa(nodeCount), "--controllers", "3", "--slots", "8", "--freezer", freezer)
+	flags := []string{"--nodes", strconv.Itoa(nodeCount), "--controllers", strconv.Itoa(controllerCount), "--slots", "8", "--freezer", freezer}
+	c.memberSet = loopbackSet{client: c.client, directory: directory, flags: flags}
+	err := c.startMembers(ctx)
 	if err == nil {
 		c.members, err = c.listMembers(ctx)
 	}
@@ -49,21 +67,21 @@ func startCluster(ctx context.Context, binary, directory string, nodeCount int, 
 	return c, nil
 }
 
-func (c *localCluster) startMembers(ctx context.Context, arguments ...string) error {
-	if _, err := c.client.runCommand(ctx, hangTimeout, append([]string{"cluster", "up", "--directory", c.directory}, arguments...)...); err != nil {
+func (c loopbackSet) startMembers(ctx context.Context) error {
+	if _, err := c.client.runCommand(ctx, hangTimeout, append([]string{"cluster", "up", "--directory", c.directory}, c.flags...)...); err != nil {
 		return fmt.Errorf("cluster up: %w", err)
 	}
 	return nil
 }
 
-func (c *localCluster) stopMembers() error {
+func (c loopbackSet) stopMembers() error {
 	if _, err := c.client.runCommand(context.Background(), hangTimeout, "cluster", "down", "--directory", c.directory); err != nil {
 		return fmt.Errorf("cluster down: %w", err)
 	}
 	return nil
 }
 
-func (c *localCluster) listMembers(ctx context.Context) ([]member, error) {
+func (c loopbackSet) listMembers(ctx context.Context) ([]member, error) {
 	var status struct{ Members []member }
 	err := c.client.queryJSON(ctx, &status, "cluster", "status", "--directory", c.directory)
 	return status.Members, err

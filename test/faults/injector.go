@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -48,9 +47,12 @@ func (i *injector) injectFault(ctx context.Context, plan plan) error {
 	start, faultedMember := time.Now(), armed.getMember()
 	fault := record.Fault{Kind: plan.kind, Target: plan.target, Phase: plan.phase, Member: faultedMember.Name, IsNode: plan.isOnNode()}
 	defer func() { i.recorder.AppendEntry(record.Entry{Start: start, Fault: &fault}) }()
-	if plan.kind == kindCorrupt || plan.kind == kindTruncate {
+	switch {
+	case i.network != nil:
+		err = i.disturbNetwork(ctx, armed, &fault)
+	case plan.kind == kindCorrupt || plan.kind == kindTruncate:
 		err = i.damageArtifacts(ctx, armed)
-	} else {
+	default:
 		err = i.interruptMember(ctx, armed, &fault)
 	}
 	if err != nil {
@@ -144,7 +146,7 @@ func (i *injector) measureFailover(ctx context.Context, armed *trigger, start ti
 
 // waitUntilHealed waits for the repair that docs/guarantees.md requires before the next failure.
 func (i *injector) waitUntilHealed(ctx context.Context, start time.Time, fault *record.Fault) error {
-	if !waitUntil(ctx, hangTimeout, func() bool { return i.areMembersReady(ctx) }) {
+	if !waitUntil(ctx, hangTimeout, func() bool { return i.client.areMembersReady(ctx, len(i.cluster.members)) }) {
 		return i.recordTimeout(ctx, "", "all members are ready after the fault on "+fault.Member)
 	}
 	readyTime, digests := time.Now(), i.auditor.listDigests()
@@ -155,7 +157,7 @@ func (i *injector) waitUntilHealed(ctx context.Context, start time.Time, fault *
 		i.auditor.recordDownloads(ctx, i.replicas.selectAffectedArtifacts(digests, "", affectedArtifactCount))
 		return i.recordTimeout(ctx, "", "all synced artifacts have three intact copies after the fault on "+fault.Member)
 	}
-	if fault.Repair == 0 && fault.IsNode && fault.Kind != kindKillRestart && fault.Kind != kindPauseShort {
+	if fault.Repair == 0 && fault.IsNode && fault.Network == nil && fault.Kind != kindKillRestart && fault.Kind != kindPauseShort {
 		fault.Repair = time.Since(start)
 	}
 	for _, lane := range i.lanes {
@@ -165,14 +167,4 @@ func (i *injector) waitUntilHealed(ctx context.Context, start time.Time, fault *
 	}
 	sleepFor(ctx, time.Until(readyTime.Add(logRepairTime)))
 	return nil
-}
-
-func (i *injector) areMembersReady(ctx context.Context) bool {
-	controllers, err := i.client.listControllers(ctx)
-	if err != nil || slices.ContainsFunc(controllers, func(c controllerStatus) bool { return !c.Ready || c.Role == "learner" }) {
-		return false
-	}
-	states, err := i.client.getNodeStates(ctx)
-	return err == nil && len(states)+len(controllers) == len(i.cluster.members) &&
-		!slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state string) bool { return state != "alive" })
 }

@@ -31,12 +31,20 @@ type lane struct {
 	build string
 	// All threads were in order at some time after confirmedTime. A goroutine waits until that passes requiredTime.
 	confirmedTime, requiredTime time.Time
+	// lastOutcome is the entry of the latest build that has ended.
+	lastOutcome record.Entry
 }
 
 func (l *lane) getBuild() string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.build
+}
+
+func (l *lane) getLastOutcomeTimes() (submissionTime, endTime time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lastOutcome.Start, l.lastOutcome.End
 }
 
 func (l *lane) confirmRecovery(since time.Time) {
@@ -83,6 +91,9 @@ func (l *lane) runBuild(ctx context.Context) error {
 		params.TickFile = filepath.Join(l.directory, "ticks-"+params.Nonce)
 		defer os.Remove(params.TickFile)
 	}
+	if l.network != nil {
+		params.SamplerCount = l.options.nodeCount
+	}
 	var start time.Time
 	var submitted dapclient.Build
 	var err error
@@ -124,7 +135,10 @@ func (l *lane) runBuild(ctx context.Context) error {
 	if l.cluster != nil {
 		outcome.Ticks = readTicks(params.TickFile, l.cluster)
 	}
-	l.recorder.AppendEntry(record.Entry{Start: start, Build: build, Outcome: &outcome})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lastOutcome = record.Entry{Start: start, End: time.Now(), Build: build, Outcome: &outcome}
+	l.recorder.AppendEntry(l.lastOutcome)
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -31,6 +32,8 @@ type options struct {
 	nodeCount, buildCount, peerCount                    int
 	duration, buildTimeout, maxClockSkew                time.Duration
 	stopsOnFailure                                      bool
+	// networkKinds is nil for faults of processes and disks.
+	networkKinds []string
 }
 
 func parseOptions(arguments []string) (*options, error) {
@@ -47,6 +50,10 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&o.peerCount, "peers", 6, "threads of each build that exchange messages, at least 4; as many run commands")
 	flags.DurationVar(&o.buildTimeout, "build-timeout", 5*time.Minute, "time after which a build counts as hung")
 	flags.BoolVar(&o.stopsOnFailure, "stop-on-failure", false, "also stop at the tasks' failures, and restart them there")
+	flags.Func("network", "inject network faults of these `kinds` instead: all, or a list of "+strings.Join(networkKinds, ","), func(text string) (err error) {
+		o.networkKinds, err = parseNetworkKinds(text)
+		return err
+	})
 	flags.StringVar(&o.configPath, "config", "", "external mode: client configuration `file` of a cluster whose faults somebody else injects")
 	flags.DurationVar(&o.duration, "duration", time.Minute, "external mode: time during which builds are started")
 	flags.DurationVar(&o.maxClockSkew, "max-clock-skew", 250*time.Millisecond, "external mode: most that a node's clock differs from this machine's")
@@ -60,10 +67,21 @@ func parseOptions(arguments []string) (*options, error) {
 	if min(o.faultCount, o.faultsPerCluster, o.parallelCount, o.buildCount) < 1 || min(o.nodeCount, o.peerCount) < 4 {
 		return nil, errors.New("--faults, --faults-per-cluster, --parallel and --builds must be at least 1, and --nodes and --peers at least 4")
 	}
+	if o.configPath != "" && o.networkKinds != nil {
+		return nil, errors.New("--network needs clusters of its own, and cannot be combined with --config")
+	}
 	if o.configPath == "" {
 		o.duration, o.maxClockSkew = 0, 0
 	}
 	return &o, nil
+}
+
+func (o *options) drawPlans() []plan {
+	random := rand.New(rand.NewPCG(o.seed, 0))
+	if o.networkKinds != nil {
+		return drawNetworkPlans(random, o.faultCount, o.networkKinds)
+	}
+	return drawPlans(random, o.faultCount)
 }
 
 func main() {
@@ -127,7 +145,7 @@ func runTrials(ctx context.Context, options *options, output io.Writer, checkRec
 	fmt.Fprintf(output, "seed %d, output directory %s\n", options.seed, options.outputDirectory)
 	batches := [][]plan{nil}
 	if options.configPath == "" {
-		plans := drawPlans(rand.New(rand.NewPCG(options.seed, 0)), options.faultCount)
+		plans := options.drawPlans()
 		batchSize := min(options.faultsPerCluster, (len(plans)+options.parallelCount-1)/options.parallelCount)
 		batches = slices.Collect(slices.Chunk(plans, batchSize))
 	}

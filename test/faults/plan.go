@@ -39,6 +39,8 @@ const (
 	phaseResume   = "resume"
 )
 
+var phases = []string{phaseRunning, phaseStopping, phaseStopped, phaseStep, phaseResume}
+
 // longOutage exceeds the 5 s within which unreachable threads must be listed.
 const longOutage = 6500 * time.Millisecond
 
@@ -48,6 +50,10 @@ type plan struct {
 	// delay separates the request of a stop, step or resume from the fault.
 	delay  time.Duration
 	outage time.Duration
+	// direction is set for a cut of the network.
+	direction string
+	// isLasting extends the outage of a network fault until builds have ended beside it.
+	isLasting bool
 }
 
 func (p plan) isOnNode() bool { return p.target == targetNode || p.target == targetMainNode }
@@ -59,11 +65,11 @@ func drawPlans(random *rand.Rand, count int) []plan {
 	drawControllerKind := createShuffledCycle(random, memberKinds...)
 	drawTarget := createShuffledCycle(random, targetNode, targetNode, targetNode, targetNode, targetMainNode, targetMainNode,
 		targetCoordinator, targetCoordinator, targetLeader, targetFollower)
-	drawPhase := createShuffledCycle(random, phaseRunning, phaseStopping, phaseStopped, phaseStep, phaseResume)
+	drawPhase := createShuffledCycle(random, phases...)
 	plans := make([]plan, count)
 	for index := range plans {
 		p := plan{target: drawTarget(), phase: drawPhase()}
-		p.delay = drawDuration(random, drawElement(random, []time.Duration{time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond}))
+		p.delay = drawDelay(random)
 		if p.isOnNode() {
 			p.kind = drawNodeKind()
 		} else {
@@ -72,12 +78,21 @@ func drawPlans(random *rand.Rand, count int) []plan {
 		switch p.kind {
 		case kindKillOutage, kindPauseLong:
 			p.outage = longOutage
-		case kindPauseShort: // It spans the thresholds of unconfirmed, unreachable and dead.
-			p.outage = 100*time.Millisecond + drawDuration(random, 4200*time.Millisecond)
+		case kindPauseShort:
+			p.outage = drawShortOutage(random)
 		}
 		plans[index] = p
 	}
 	return plans
+}
+
+func drawDelay(random *rand.Rand) time.Duration {
+	return drawDuration(random, drawElement(random, []time.Duration{time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond}))
+}
+
+// drawShortOutage spans the thresholds of unconfirmed, unreachable and dead.
+func drawShortOutage(random *rand.Rand) time.Duration {
+	return 100*time.Millisecond + drawDuration(random, 4200*time.Millisecond)
 }
 
 func createShuffledCycle(random *rand.Rand, values ...string) func() string {

@@ -42,12 +42,25 @@ func (s *session) driveBuild(ctx context.Context) {
 	}
 	if s.adapter != nil {
 		defer s.adapter.Close()
+		defer s.recordConsole()
 	}
 	for sleepFor(ctx, 20*time.Millisecond) {
 		if s.isDebugged || !s.isRecovered() {
 			s.runCycle(ctx)
 		}
 	}
+}
+
+// recordConsole records the text of all output events of the adapter.
+func (s *session) recordConsole() {
+	var text strings.Builder
+	for _, event := range s.adapter.TakeEvents("output") {
+		var body dap.OutputEventBody
+		if json.Unmarshal(event.Body, &body) == nil {
+			text.WriteString(body.Output)
+		}
+	}
+	s.recorder.AppendEntry(record.Entry{Build: s.build, Console: text.String()})
 }
 
 func (s *session) attachAdapter(ctx context.Context) {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -42,6 +44,15 @@ func TestShortRunKeepsPromises(t *testing.T) {
 	}
 }
 
+func TestShortRunWithNetworkFaultsKeepsPromises(t *testing.T) {
+	report := requireCleanRun(t, "--network", "isolate", "--seed", "1", "--faults", "3", "--parallel", "1", "--nodes", "5")
+	require.Equal(t, 3, report.Counts["faults"])
+	require.Positive(t, report.Counts["packets dropped by "+kindIsolate])
+	for _, rule := range []checker.Rule{checker.RuleShownVariablesSurvive, checker.RuleShownLinesSurvive, checker.RuleEndsBesideFault} {
+		require.Positive(t, report.CheckCounts[rule], "the run made no check of %q", rule)
+	}
+}
+
 func TestRestartsAtFailureBreakpointsKeepPromises(t *testing.T) {
 	cluster := harness.StartCluster(t, 4, "--slots", "8")
 	report := requireCleanRun(t, "--config", cluster.ConfigPath, "--duration", "1s", "--max-clock-skew", "0", "--stop-on-failure")
@@ -65,4 +76,25 @@ func TestPlansCoverEveryCombination(t *testing.T) {
 	}
 	const nodeCombinations, controllerCombinations, phaseCount = 8 * 2, 6 * 3, 5
 	require.Len(t, combinations, (nodeCombinations+controllerCombinations)*phaseCount)
+}
+
+func TestNetworkPlansCoverEveryCombination(t *testing.T) {
+	combinations := map[string]bool{}
+	for _, plan := range drawNetworkPlans(rand.New(rand.NewPCG(1, 0)), 20000, networkKinds) {
+		combinations[fmt.Sprint(plan.kind, plan.direction, plan.target, plan.phase)] = true
+	}
+	const directionCount, targetCount, nodeTargetCount, phaseCount = 3, 5, 2, 5
+	const cutCombinations, otherCombinations = (5*targetCount + 2*nodeTargetCount) * directionCount, 3*targetCount + 2*nodeTargetCount
+	require.Len(t, combinations, (cutCombinations+otherCombinations)*phaseCount)
+}
+
+// The runs in journal/fault-suite.md can be repeated only while their command lines give the same faults.
+func TestSeedKeepsItsSchedule(t *testing.T) {
+	options, err := parseOptions([]string{"--seed", "3", "--faults", "500"})
+	require.NoError(t, err)
+	hash := sha256.New()
+	for _, plan := range options.drawPlans() {
+		fmt.Fprintln(hash, plan.kind, plan.target, plan.phase, plan.delay, plan.outage)
+	}
+	require.Equal(t, "28967aa408ffc250822077d623629f07166c3c813c784e2b01cd93f3df2d4aaf", fmt.Sprintf("%x", hash.Sum(nil)))
 }

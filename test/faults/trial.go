@@ -11,6 +11,7 @@ import (
 
 	"allstop/test/faults/record"
 	"allstop/test/faults/workload"
+	"allstop/test/harness/testnet"
 )
 
 const recordName = "record.jsonl"
@@ -25,7 +26,9 @@ type trial struct {
 	programPath string
 	client      client
 	// cluster is nil in external mode.
-	cluster  *localCluster
+	cluster *localCluster
+	// network is nil unless the faults are network faults.
+	network  *testnet.Network
 	recorder *record.Writer
 	auditor  *auditor
 	// lanes[0] is debugged.
@@ -47,15 +50,22 @@ func recordTrial(ctx context.Context, options *options, directory string, index 
 	}
 	defer func() { err = errors.Join(err, t.recorder.Close()) }()
 	if !header.IsExternal {
-		freezer := []string{"auto", "signal"}[index%2]
-		if t.cluster, err = startCluster(ctx, options.binary, filepath.Join(directory, "cluster"), options.nodeCount, freezer); err != nil {
+		freezer, clusterDirectory := []string{"auto", "signal"}[index%2], filepath.Join(directory, "cluster")
+		if options.networkKinds == nil {
+			t.cluster, err = startCluster(ctx, options.binary, clusterDirectory, options.nodeCount, freezer)
+		} else {
+			t.network = testnet.New()
+			defer t.network.Close()
+			t.cluster, err = startNetworkCluster(ctx, t.network, options.binary, clusterDirectory, options.nodeCount, freezer)
+		}
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, t.cluster.stopMembers()) }()
 		t.client = t.cluster.client
 	}
 	t.auditor = &auditor{client: t.client, recorder: t.recorder, directory: directory, isKnown: map[string]bool{}}
-	if err = t.runWorkload(ctx, rand.New(rand.NewPCG(options.seed, uint64(index)+1)), plans); err == nil && !header.IsExternal {
+	if err = t.runWorkload(ctx, rand.New(rand.NewPCG(options.seed, uint64(index)+1)), plans); err == nil && !header.IsExternal && t.network == nil {
 		err = t.runProbes(ctx)
 	}
 	if errors.Is(err, errTimedOut) {

@@ -29,10 +29,11 @@ type checker struct {
 
 // build holds the entries of one build by type, in the order of the record.
 type build struct {
-	params                                   workload.Params
-	requests, events, snapshots, inspections []record.Entry
-	outcome                                  *record.Entry
-	hasTimedOut                              bool
+	params                                             workload.Params
+	submission                                         record.Entry
+	requests, events, snapshots, inspections, consoles []record.Entry
+	outcome                                            *record.Entry
+	hasTimedOut                                        bool
 	// revisions holds the first snapshot of each revision.
 	revisions map[revisionKey]*dapclient.Snapshot
 }
@@ -58,7 +59,7 @@ func CheckRecord(entries []record.Entry) *Report {
 		switch {
 		case entry.Submission != nil:
 			c.checkRule(b == nil, RuleRightResult, entry, "the id of an earlier build was assigned again")
-			builds[entry.Build] = &build{params: *entry.Submission, revisions: map[revisionKey]*dapclient.Snapshot{}}
+			builds[entry.Build] = &build{params: *entry.Submission, submission: entry, revisions: map[revisionKey]*dapclient.Snapshot{}}
 		case entry.Request != nil:
 			b.requests = append(b.requests, entry)
 		case entry.Stopped != nil:
@@ -67,6 +68,8 @@ func CheckRecord(entries []record.Entry) *Report {
 			c.addSnapshot(b, entry)
 		case entry.Inspection != nil:
 			b.inspections = append(b.inspections, entry)
+		case entry.Console != "":
+			b.consoles = append(b.consoles, entry)
 		case entry.Outcome != nil:
 			b.outcome = &entry
 		case entry.Download != nil:
@@ -97,6 +100,9 @@ func CheckRecord(entries []record.Entry) *Report {
 		c.checkOutcome(b)
 		c.measureBuild(b)
 	}
+	for _, entry := range c.faults {
+		c.checkProgress(entry, builds)
+	}
 	c.measureFaults()
 	slices.SortStableFunc(c.report.Violations, func(a, b Violation) int { return a.Time.Compare(b.Time) })
 	return c.report
@@ -110,6 +116,9 @@ func (c *checker) checkRule(condition bool, rule Rule, entry record.Entry, forma
 		for _, fault := range c.faults {
 			if f := fault.Fault; fault.Start.Before(entry.End) {
 				violation.LastFault = fmt.Sprintf("%s of %s as %s, phase %s, at %s", f.Kind, f.Member, f.Target, f.Phase, formatTime(fault.Start))
+				if n := f.Network; n != nil {
+					violation.LastFault += fmt.Sprintf(" until %s, peers %q, direction %q", formatTime(n.End), n.Peers, n.Direction)
+				}
 			}
 		}
 		c.report.Violations = append(c.report.Violations, violation)

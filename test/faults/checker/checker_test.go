@@ -3,6 +3,7 @@ package checker
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ type scenario struct {
 	download    record.Download
 	outcome     record.Outcome
 	result      workload.Result
+	console     string
 	extra       []record.Entry
 }
 
@@ -66,7 +68,9 @@ func createScenario() *scenario {
 		Peers:     []workload.PeerResult{{ID: 1, Sent: map[int]int{2: 2}}, {ID: 2, History: []string{"1 1 0 0", "1 2 0 0"}}},
 		Outputs:   []struct{ Digest string }{{step.SyncedDigest}},
 		Collected: []string{"task 0.0", "reader 0.0", "end"},
+		Samples:   map[int][]string{6: {"10", "20"}},
 	}
+	s.inspections[0].States[6], s.console = `{"samples":["10"]}`, "[sampler-0] sample 6 1 20\n"
 	s.outcome.State = "succeeded"
 	s.outcome.Log = []record.LogLine{
 		{Thread: 3, ThreadName: "ticker-0", Text: fmt.Sprint("ticks 0 ", getTime(0.5).UnixMicro(), getTime(21).UnixMicro())},
@@ -96,6 +100,7 @@ func (s *scenario) listViolatedRules(t *testing.T) []Rule {
 		createEntry(4, record.Entry{Snapshot: &s.snapshots[1]}),
 		createEntry(10, record.Entry{Snapshot: &s.snapshots[2]}),
 		createEntry(11, record.Entry{Download: &s.download}),
+		createEntry(39, record.Entry{Console: s.console}),
 		createEntry(40, record.Entry{Outcome: &s.outcome}),
 	}, s.extra...)
 	var rules []Rule
@@ -107,6 +112,19 @@ func (s *scenario) listViolatedRules(t *testing.T) []Rule {
 
 func TestCorrectRecordHasNoViolation(t *testing.T) {
 	require.Empty(t, createScenario().listViolatedRules(t))
+}
+
+func TestLastingNetworkFaultNeedsBothRunningAndNewBuildToEnd(t *testing.T) {
+	for _, test := range []struct {
+		laterEndSeconds, faultEndSeconds float64
+		expectedCount                    int
+	}{{20, 50, 0}, {60, 50, 1}, {20, 30, 1}, {35, 30, 2}} {
+		s := createScenario()
+		s.fault.Network = &record.NetworkFault{Start: getTime(3), End: getTime(test.faultEndSeconds), IsLasting: true}
+		s.extra = []record.Entry{createEntry(5, record.Entry{Submission: &params}), createEntry(test.laterEndSeconds, record.Entry{Outcome: &s.outcome})}
+		s.extra[0].Build, s.extra[1].Build = "b-2", "b-2"
+		require.ElementsMatch(t, slices.Repeat([]Rule{RuleEndsBesideFault}, test.expectedCount), s.listViolatedRules(t), "%+v", test)
+	}
 }
 
 func TestEachRuleDetectsItsDefect(t *testing.T) {
@@ -152,6 +170,11 @@ func TestEachRuleDetectsItsDefect(t *testing.T) {
 				createEntry(20, record.Entry{Snapshot: &later}),
 				createEntry(21, record.Entry{Timeout: "the build ends"}),
 			}
+		},
+		RuleShownVariablesSurvive: func(s *scenario) { s.result.Samples[6][0] = "11" },
+		RuleShownLinesSurvive:     func(s *scenario) { s.result.Samples[6][1] = "21" },
+		RuleEndsBesideFault: func(s *scenario) {
+			s.fault.Network = &record.NetworkFault{Start: getTime(3), End: getTime(30), IsLasting: true}
 		},
 		RuleNoHang: func(s *scenario) { s.extra = []record.Entry{{Timeout: "the build ends"}} },
 	} {

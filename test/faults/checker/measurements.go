@@ -20,6 +20,12 @@ func (c *checker) measureFaults() {
 			c.report.Counts[name]++
 		}
 		c.addDuration("fault until healed", entry.End.Sub(entry.Start))
+		if n := fault.Network; n != nil {
+			c.report.Counts["packets dropped by "+fault.Kind] += int(n.DropCount)
+			if n.IsLasting {
+				c.addDuration("builds end beside "+fault.Kind, n.End.Sub(n.Start))
+			}
+		}
 		if fault.Failover > 0 {
 			c.addDuration("coordinator failover after "+fault.Kind+" (target 5 s)", fault.Failover)
 		}
@@ -83,7 +89,7 @@ func (c *checker) measureRecovery(b *build, fault *record.Fault) {
 		if execution.Node != fault.Member || !wasRunning {
 			continue
 		}
-		next := slices.IndexFunc(executions[index+1:], func(other record.Ticks) bool { return other.Thread == execution.Thread })
+		next := slices.IndexFunc(executions[index+1:], func(other record.Ticks) bool { return other.Thread == execution.Thread && other.Node != fault.Member })
 		if next < 0 || executions[index+1+next].Times[0] < down {
 			continue
 		}

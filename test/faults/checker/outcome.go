@@ -39,6 +39,7 @@ func (c *checker) checkOutcome(b *build) {
 	c.checkTasks(b, result)
 	c.checkPeriodicLines(b, chains)
 	c.checkLogPrefixes(b)
+	c.checkShownSamples(b, result.Samples)
 }
 
 // checkPeers returns, for each peer, the hash of its receive order after each number of messages.

@@ -40,6 +40,8 @@ type Entry struct {
 	SilenceProbe *dapclient.Thread `json:",omitempty"`
 	// NodeStates maps the names of nodes to their states in allstop nodes.
 	NodeStates map[string]string `json:",omitempty"`
+	// Console is the text of all output events that a debug adapter has sent during a build.
+	Console string `json:",omitempty"`
 	// Timeout names something that did not happen although the suite waited for minutes.
 	Timeout string `json:",omitempty"`
 }
@@ -131,11 +133,23 @@ type Fault struct {
 	Kind, Target, Phase string
 	Member              string
 	IsNode              bool
-	// The member certainly did not run between DownStart and DownEnd. Both are zero if it kept running.
+	// Nobody heard from the member between DownStart and DownEnd, because it did not run or all that it
+	// sent was dropped. Both are zero if there was no such time.
 	DownStart, DownEnd time.Time
 	// Failover and Repair are the times until a build had a new coordinator that answered, and until all
 	// synced artifacts had three copies again. They are zero if they were not measured.
 	Failover, Repair time.Duration
+	Network          *NetworkFault `json:",omitempty"`
+}
+
+// NetworkFault is the part of a Fault that dropped or delayed packets between Start and End.
+type NetworkFault struct {
+	// Peers is the testnet selector of the hosts at the other end, and Direction is set for a cut.
+	Peers, Direction string
+	Start, End       time.Time
+	// IsLasting means that the suite waited for builds to end before it removed the fault.
+	IsLasting bool
+	DropCount int64
 }
 
 // LogProbe holds the length of a build's log during one stop, before and after the return of Node,

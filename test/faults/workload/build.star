@@ -7,10 +7,13 @@ MESSAGES_PER_ROUND = get_param("messages_per_round", 0)
 TASK_COUNT = get_param("task_count", 0)
 STEP_COUNT = get_param("step_count", 0)
 TICKER_COUNT = get_param("ticker_count", 0)
+SAMPLER_COUNT = get_param("sampler_count", 0)
 TICK_FILE = get_param("tick_file", "")
 
 ROUND_MS = 25
 STEP_MS = 500
+SAMPLE_MS = 250
+SAMPLES_PER_LINE = 3
 ROUNDS_PER_LINE = 20
 STEPS_PER_CHECKPOINT = 3
 OUTPUT_SIZES = [100, 4000, 40000, 300, 150000]
@@ -152,6 +155,16 @@ def run_ticker():
     for index in range(ROUND_COUNT * ROUND_MS // 1000):
         print("ticks", index, run_command(["setsid", "--fork", "--wait", "bash", "-c", TICK_SCRIPT], env = env).stdout)
 
+# A command that runs again gives another sample, which exposes a result that was shown and then lost.
+def run_sampler():
+    state = {"samples": []}
+    for index in range(ROUND_COUNT * ROUND_MS // (SAMPLE_MS + ROUND_MS)):
+        state["samples"].append(run_command(["bash", "-c", "echo -n $RANDOM$RANDOM"]).stdout)
+        if index % SAMPLES_PER_LINE == 0:
+            print("sample", get_current_thread().id, index, state["samples"][-1])
+        sleep_ms(SAMPLE_MS)
+    return state["samples"]
+
 def run_spinner():
     state = {"round": 0}
     for _ in range(ROUND_COUNT):
@@ -170,7 +183,13 @@ def main():
     for index in range(TICKER_COUNT):
         spawn_thread(run_ticker, name = "ticker-%d" % index)
     spawn_thread(run_spinner, name = "spinner")
+    samplers = [spawn_thread(run_sampler, name = "sampler-%d" % index) for index in range(SAMPLER_COUNT)]
     own_result = exchange_messages(state, [], peers, "plain")
     outputs = [join_thread(task) for task in tasks]
     send_message(collector, "end")
-    return {"peers": [own_result] + [join_thread(peer) for peer in peers], "outputs": outputs, "collected": join_thread(collector)}
+    return {
+        "peers": [own_result] + [join_thread(peer) for peer in peers],
+        "outputs": outputs,
+        "collected": join_thread(collector),
+        "samples": {str(sampler.id): join_thread(sampler) for sampler in samplers},
+    }

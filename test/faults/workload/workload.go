@@ -42,6 +42,8 @@ type Params struct {
 	PeerCount, RoundCount, TickerCount int
 	MessagesPerRound                   int
 	TaskCount, StepCount               int
+	// SamplerCount is the number of threads that collect random command results.
+	SamplerCount int
 	// TickFile, unless empty, is where commands also append their timestamps, so that commands whose
 	// results are discarded are observed too.
 	TickFile string
@@ -54,6 +56,7 @@ func (p Params) FormatArguments() []string {
 		"--param=peer_count=" + strconv.Itoa(p.PeerCount), "--param=round_count=" + strconv.Itoa(p.RoundCount),
 		"--param=task_count=" + strconv.Itoa(p.TaskCount), "--param=step_count=" + strconv.Itoa(p.StepCount),
 		"--param=ticker_count=" + strconv.Itoa(p.TickerCount), "--param=messages_per_round=" + strconv.Itoa(p.MessagesPerRound),
+		"--param=sampler_count=" + strconv.Itoa(p.SamplerCount),
 	}
 }
 
@@ -96,11 +99,12 @@ func IsRestartable(name string) bool {
 	return isTask || IsPeer(name) && name != "main" && !strings.HasPrefix(name, "peer-plain-")
 }
 
-// State is the variable `state` of a peer or task. The maps count messages by thread id. Attempted
+// State is the variable `state` of a peer, task or sampler. The maps count messages by thread id. Attempted
 // rises before a send, Sent after it, and Received after a receive.
 type State struct {
 	Round                     int
 	Attempted, Sent, Received map[int]int
+	Samples                   []string
 }
 
 // PeerResult is what a peer returns. An element of History is a received message, as
@@ -116,4 +120,6 @@ type Result struct {
 	Peers     []PeerResult
 	Outputs   []struct{ Digest string }
 	Collected []string
+	// Samples holds each sampler's command results by its thread id.
+	Samples map[int][]string
 }
