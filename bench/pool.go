@@ -115,9 +115,11 @@ func (r *poolRun) measurePool(ctx context.Context) error {
 	cleanupCtx, cancelCleanup := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancelCleanup()
 	err = r.figures.printFigures(builds, r.duration, time.Since(r.startTime))
-	err = errors.Join(err, printVerdicts(cleanupCtx, addresses, initialVerdicts), r.killBuilds(cleanupCtx, builds))
+	var verdictErr error
+	backgroundGroup.Go(func() { verdictErr = printVerdicts(cleanupCtx, addresses, initialVerdicts) })
+	killErr := r.killBuilds(cleanupCtx, builds)
 	backgroundGroup.Wait()
-	return err
+	return errors.Join(err, verdictErr, killErr)
 }
 
 // planBuilds divides the load of the pool between the builds, and prints the size of one.

@@ -35,8 +35,15 @@ type poolSession struct {
 func (s *poolSession) runSessions(ctx context.Context) {
 	s.cycleCount = rand.IntN(cyclesPerAttach)
 	for s.hasTimeLeft() && ctx.Err() == nil {
-		if err := s.runSession(ctx); err != nil && ctx.Err() == nil {
+		err := s.runSession(ctx)
+		if err != nil && ctx.Err() == nil {
 			s.figures.recordSessionError(err)
+		}
+		// An adapter that has no answer from the pool is slow to exit, so the error is recorded first.
+		if s.client != nil {
+			s.client.Close()
+		}
+		if err != nil {
 			wakeup.SleepFor(ctx, s.stopInterval)
 		}
 	}
@@ -59,17 +66,15 @@ func (s *poolSession) runOperation(ctx context.Context, label string, operation 
 	return nil
 }
 
-func (s *poolSession) runSession(ctx context.Context) error {
+// runSession leaves it to the caller to close s.client.
+func (s *poolSession) runSession(ctx context.Context) (err error) {
 	s.lastEpoch = 0
 	arguments := dapclient.Object{"build": s.build, "workspace": s.env.getProgramPath("")}
-	client, err := dapclient.StartClient(s.env.newCommand(ctx, "dap"))
-	if err != nil {
+	if s.client, err = dapclient.StartClient(s.env.newCommand(ctx, "dap")); err != nil {
 		return err
 	}
-	defer client.Close()
-	s.client = client
 	err = s.runOperation(ctx, attachLabel, func(ctx context.Context) error {
-		return client.BeginSession(ctx, "attach", arguments, func() error { return s.env.setBreakpoints(ctx, client, poolProgram, idleMarker) })
+		return s.client.BeginSession(ctx, "attach", arguments, func() error { return s.env.setBreakpoints(ctx, s.client, poolProgram, idleMarker) })
 	})
 	for err == nil {
 		if err = s.letBuildRun(ctx); err != nil || !s.hasTimeLeft() {

@@ -20,6 +20,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [fan-out](fan-out.md) | Flat against tree fan-out |
 | [wakeups](wakeups.md) | The cost of a mostly idle node |
 | [packets](packets.md) | The cost of a message on a busy node |
+| [pool-traffic](pool-traffic.md) | The traffic of `bench pool`, overload under CPU quotas, and profiles of daemons |
 | [overload](overload.md) | The collapse on 600 machines |
 | [grid](grid.md) | Aggregating scattered messages, and the Pool at its full rate |
 | [link-transport](link-transport.md) | Framed TLS against gRPC streams |
