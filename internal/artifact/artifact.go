@@ -10,9 +10,9 @@
 //     A copy that fails verification is deleted; its pins remain, so that it is restored.
 //   - A sync returns only after two failure domains have run fsync on the file, its directory and
 //     a pin for the build.
-//   - An intact copy is deleted only after all its pins have expired. Copies never move, so a
+//   - An intact replica is deleted only after all its pins have expired. Replicas never move, so a
 //     query of all nodes cannot miss one.
-//   - ErrLost is returned only after every node that is not dead has answered.
+//   - ErrLost is returned only after every node that is not dead has answered. Silence proves nothing.
 package artifact
 
 import (
@@ -32,6 +32,15 @@ type Pool interface {
 	ListNodes() []*pb.NodeStatus
 	// IsPinExpired reports whether Raft has confirmed that build ended and its retention has passed.
 	IsPinExpired(build uint64) bool
+	// ListControllerAddresses returns where tunnels can be opened. The result is immutable.
+	ListControllerAddresses() []string
+}
+
+// NodePool is a node's view of the pool.
+type NodePool interface {
+	Pool
+	// CheckHealth returns an error while the view may be out of date.
+	CheckHealth() error
 }
 
 var (

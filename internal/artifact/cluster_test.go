@@ -39,6 +39,10 @@ type testCluster struct {
 	statuses  []*pb.NodeStatus
 	addresses map[[2]string]string // {from, to} -> the address that from dials
 	expired   map[uint64]bool
+	// tunnelAddress is that of a controller that only relays tunnels.
+	tunnelAddress string
+	members       sync.Map // node name -> *testNode
+	tunnelCount   atomic.Int32
 }
 
 type testNode struct {
@@ -47,6 +51,9 @@ type testNode struct {
 	index     int
 	directory string
 	stop      func()
+	member    *transporttest.Member
+	// hasNoSession makes the node unreachable through tunnels.
+	hasNoSession atomic.Bool
 
 	// freeSize is how many more bytes the disk accepts.
 	freeSize atomic.Int64
@@ -81,11 +88,32 @@ func (v testView) IsPinExpired(build uint64) bool {
 	return v.cluster.expired[build]
 }
 
+func (v testView) ListControllerAddresses() []string { return []string{v.cluster.tunnelAddress} }
+
+func (testView) CheckHealth() error { return nil }
+
+func (c *testCluster) startTunnelServer() {
+	controller := c.pool.NewMember(identity.RoleController, "tunnel-controller")
+	c.tunnelAddress = controller.Target.Address
+	controller.Server.HandleTunnels(func(name, token string) bool {
+		c.tunnelCount.Add(1)
+		found, _ := c.members.Load(name)
+		n := found.(*testNode)
+		if n.hasNoSession.Load() {
+			return false
+		}
+		go n.member.Server.AcceptTunnel(c.ctx, n.member.Dialer, c.tunnelAddress, token)
+		return true
+	})
+	controller.StartServer()
+}
+
 // startCluster starts nodes without background work; see startMaintenance.
 func startCluster(t testing.TB, nodeCount int) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx, pool: transporttest.NewPool(t), addresses: map[[2]string]string{}, expired: map[uint64]bool{}}
+	c.startTunnelServer()
 	for index := range nodeCount {
 		c.statuses = append(c.statuses, &pb.NodeStatus{Record: &pb.NodeRecord{}})
 		c.nodes = append(c.nodes, c.startNode(index, t.TempDir()))
@@ -103,7 +131,9 @@ func (c *testCluster) startNode(index int, directory string) *testNode {
 		Directory: directory, Self: member.Peer, Server: member.Server, Dialer: member.Dialer, Pool: testView{c, member.Peer.GetName()},
 	})
 	require.NoError(c.t, err)
-	n := &testNode{Service: service, cluster: c, index: index, directory: directory, stop: member.StopServer}
+	n := &testNode{Service: service, cluster: c, index: index, directory: directory, member: member}
+	n.stop = func() { n.hasNoSession.Store(true); member.StopServer() }
+	c.members.Store(n.name, n)
 	n.freeSize.Store(1 << 60)
 	service.store.disk.writeAt = n.writeAt
 	service.store.disk.syncFile = n.syncFile

@@ -78,6 +78,7 @@ func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, bu
 	}
 	defer temporary.close()
 	own.temporary.Store(temporary)
+	options.setQueueDepth = temporary.queueDepth.Store
 	source, err := s.remote.readContent(ctx, id, options, temporary)
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func TestFetchWaitsForRestartingPool(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
-func TestFetchContinuesThroughThirdNodeAfterLinkGoesSilent(t *testing.T) {
+func TestFetchContinuesThroughTunnelAfterLinkGoesSilent(t *testing.T) {
 	t.Parallel()
 	for _, byteLimit := range []int64{0, 1 << 20} {
 		t.Run(strconv.FormatInt(byteLimit, 10), func(t *testing.T) {
@@ -185,7 +185,7 @@ func TestReaderWaitsForSlowParentAndThenTurnsToRoot(t *testing.T) {
 	rootRoute := route{target: reader.remote.getView().membersByName[root.name]}
 	for _, name := range []string{parent.name, "second", "third"} {
 		request := &pb.ReadArtifactRequest{Digest: ref.GetDigest(), Size: id.size, Reader: name}
-		_, err := reader.remote.callRead(c.ctx, rootRoute, request, testTimeout, func([]byte) error { return nil })
+		_, err := reader.remote.callRead(c.ctx, rootRoute, request, testTimeout, func([]byte, uint32) error { return nil })
 		require.NoError(t, err)
 	}
 	require.NoError(t, <-requireBlocked(t, 2*initialStallTimeout, func() error { return reader.FetchArtifact(c.ctx, testBuild, ref) }))

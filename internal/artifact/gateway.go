@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -90,7 +91,7 @@ func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.Reu
 	var replicas []*pb.ArtifactReplica
 	for index, name := range digests {
 		if found, ok := s.holders[index]; ok {
-			ref := contentID{name, found.size}.newRef(found.path.target.GetName())
+			ref := contentID{name, found.size}.newRef(found.node.GetName())
 			replicas = append(replicas, newReplica(ref, build))
 		} else {
 			response.MissingIndexes = append(response.MissingIndexes, uint32(index))
@@ -155,7 +156,7 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 			return convertToStatus(err)
 		}
 		// The gateway keeps no content, so the client repeats the upload, to another node.
-		g.remote.suspects.addMember(target, suspicionDuration)
+		g.remote.suspects.addKey(target.GetName(), suspicionDuration)
 		return status.Errorf(codes.Unavailable, "store artifact %s on %s: %s", id.digest, target.GetName(), status.Convert(err).Message())
 	}
 	if err := g.syncUpload(ctx, newReplica(id.newRef(target.GetName()), build)); err != nil {
@@ -166,7 +167,13 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 
 // forwardUpload streams content to target. Time spent waiting for the user is not a stall.
 func (g *gateway) forwardUpload(ctx context.Context, target *member, id contentID, build uint64, content io.Reader) error {
-	client, _, err := g.remote.connectRoute(route{target: target})
+	pingContext, cancelPing := context.WithTimeout(ctx, uploadStallTimeout)
+	defer cancelPing()
+	_, path, err := callNode(pingContext, g.remote, target, sendPing)
+	if err != nil {
+		return err
+	}
+	connection, err := g.remote.dialer.GetConnection(path.getTarget())
 	if err != nil {
 		return err
 	}
@@ -174,7 +181,7 @@ func (g *gateway) forwardUpload(ctx context.Context, target *member, id contentI
 	defer cancel()
 	watchdog := time.AfterFunc(uploadStallTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := client.Write(ctx)
+	stream, err := pb.NewArtifactStoreServiceClient(connection).Write(ctx)
 	if err != nil {
 		return err
 	}
@@ -211,9 +218,13 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStream
 	found, ok := s.holders[0]
 	if !ok {
 		// One answer for both cases, so that users cannot probe for the content of others.
-		return status.Errorf(codes.NotFound, "artifact %s is not found, or %s has no permission to read a build that holds it", name, user.Name)
+		message := fmt.Sprintf("artifact %s is not found, or %s has no permission to read a build that holds it", name, user.Name)
+		if len(s.silent) > 1 {
+			message += "; these dead nodes could not be asked: " + formatMembers(s.silent)
+		}
+		return status.Error(codes.NotFound, message)
 	}
-	hint.node = found.path.target.GetName()
+	hint.node = found.node.GetName()
 	options := readOptions{hint: hint, verifyFirst: true}
 	_, err = g.remote.readContent(ctx, contentID{name, found.size}, options, writerFunc(func(content []byte) error {
 		return stream.Send(&pb.ArtifactChunk{Content: content})

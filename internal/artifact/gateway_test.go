@@ -135,7 +135,9 @@ func TestRepeatedUploadAvoidsFailedNode(t *testing.T) {
 		}
 	}
 	alice := c.connectAs(identity.RoleUser, "alice", c.startGateway())
-	require.Equal(t, codes.Unavailable, status.Code(UploadSources(c.ctx, alice, "1", []Source{source})))
+	// The request for reuse, which UploadSources begins with, would reveal the failure before the upload.
+	upload := &uploader{pb.NewArtifactGatewayServiceClient(alice), "1"}
+	require.Equal(t, codes.Unavailable, status.Code(upload.sendStream(c.ctx, source)))
 	require.NoError(t, UploadSources(c.ctx, alice, "1", []Source{source}))
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
@@ -16,12 +17,11 @@ const (
 	predictionTimeout = time.Second
 	// locateTimeout bounds one Locate call in a search of all nodes, which then repeats it.
 	locateTimeout = 5 * time.Second
-	// likelyHolderTimeout is how long a search waits for live nodes that should have a copy before it
-	// asks all the others. When the pool is slow, such searches on every node would overwhelm it.
-	likelyHolderTimeout = 8 * time.Second
+	// maxSearchDelay bounds the delay between the rounds of a search.
+	maxSearchDelay = time.Second
 	// maxSearchCallCount bounds the Locate calls of one process's searches of all nodes.
 	maxSearchCallCount = 8
-	// lossGracePeriod delays a loss report if the pool view itself is uncertain; see isLossUncertain.
+	// lossGracePeriod delays a loss report if the pool view itself is uncertain; see isAbsenceUncertain.
 	lossGracePeriod = 10 * time.Second
 )
 
@@ -29,7 +29,7 @@ var searchCallSlots = semaphore.NewWeighted(maxSearchCallCount)
 
 // holder is a node that has an acceptable copy.
 type holder struct {
-	path route
+	node *member
 	size int64
 }
 
@@ -46,6 +46,8 @@ type search struct {
 	accept func(index int, location *pb.ArtifactLocation) bool
 
 	holders map[int]holder // by index into digests
+	// silent lists the nodes that have not answered queryAllNodes.
+	silent []*member
 }
 
 func (s *search) isComplete() bool { return len(s.holders) == len(s.digests) }
@@ -64,24 +66,27 @@ func (s *search) queryPredictedNodes(ctx context.Context) {
 	s.queryMembers(ctx, queries, predictionTimeout, nil)
 }
 
-// queryLikelyNodes asks the node of the hint and those where replicas belong, until the search is complete,
-// each has answered or is dead, or likelyHolderTimeout has passed. The search has one digest.
-func (s *search) queryLikelyNodes(ctx context.Context) {
-	view := s.remote.getView()
-	queries := map[*member][]int{}
-	for _, m := range append(view.selectReplicas(s.digests[0], s.hint.group, (*member).acceptsReplicas), view.membersByName[s.hint.node]) {
-		if m != nil && !m.isDead() {
-			queries[m] = []int{0}
-		}
-	}
-	s.queryMembers(ctx, queries, likelyHolderTimeout, nil)
-}
-
-// queryAllNodes returns once the search is complete, or at least two nodes and every node that is not
-// dead have answered. Dead nodes are asked once too, since the verdict may be out of date.
+// queryAllNodes returns once the search is complete, or its failure is proved: at least two nodes have
+// answered, and all others are dead. Dead nodes are asked too, since a verdict may be out of date. If they
+// could hold all copies, they are asked for lossGracePeriod after the last new answer.
 func (s *search) queryAllNodes(ctx context.Context) error {
 	answered := map[uint64]bool{} // by fingerprint, so that a new incarnation is asked again
-	for isFirstRound := true; !s.isComplete(); isFirstRound = false {
+	var answerTime time.Time
+	var wait waitState
+	wait.recordProgress()
+	for delay := time.Duration(0); !s.isComplete(); delay = min(2*delay+retryInterval, maxSearchDelay) {
+		view := s.remote.getView()
+		s.silent = slices.DeleteFunc(slices.Clone(view.members), func(m *member) bool { return answered[computeFingerprint(m)] })
+		if delay > 0 && len(answered) >= 2 && !slices.ContainsFunc(s.silent, func(m *member) bool { return !m.isDead() }) &&
+			(!s.isAbsenceUncertain(view) || time.Since(answerTime) > lossGracePeriod) {
+			return nil
+		}
+		if err := wait.checkDeadline(s.remote, "the search for "+s.digests[0].String(), s.silent); err != nil {
+			return err
+		}
+		if !wakeup.SleepFor(ctx, delay) {
+			return ctx.Err()
+		}
 		var indexes []int
 		for index := range s.digests {
 			if _, found := s.holders[index]; !found {
@@ -89,24 +94,31 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 			}
 		}
 		queries := map[*member][]int{}
-		for _, m := range s.remote.getView().members {
-			if !answered[computeFingerprint(m)] && (isFirstRound || !m.isDead()) {
-				queries[m] = indexes
-			}
-		}
-		if len(queries) == 0 && len(answered) >= 2 {
-			return nil
-		}
-		if !isFirstRound {
-			if !wakeup.SleepFor(ctx, retryInterval) {
-				return ctx.Err()
-			}
+		for _, m := range s.silent {
+			queries[m] = indexes
 		}
 		for _, m := range s.queryMembers(ctx, queries, locateTimeout, searchCallSlots) {
-			answered[computeFingerprint(m)] = true
+			answered[computeFingerprint(m)], answerTime = true, time.Now()
+			wait.recordProgress()
 		}
 	}
 	return nil
+}
+
+// isAbsenceUncertain reports whether the producing node may be newer than view, or two nodes that may be
+// holders are silent at once, as while a pool restarts or a partition heals.
+func (s *search) isAbsenceUncertain(view *poolView) bool {
+	producer := view.membersByName[s.hint.node]
+	if s.hint.node != "" && producer == nil {
+		return true
+	}
+	candidates := s.silent
+	// A node has the handle, and must not wait for unrelated dead nodes before it has the artifact regenerated.
+	if s.remote.local != nil && 2*len(s.silent) < len(view.members) {
+		likely := append(view.selectReplicas(s.digests[0], s.hint.group, func(*member) bool { return true }), producer)
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(m *member) bool { return !slices.Contains(likely, m) })
+	}
+	return len(candidates) >= 2
 }
 
 // queryMembers asks each member about the digests with the given indexes, until the search is
@@ -116,7 +128,6 @@ func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, ti
 	type answer struct {
 		source   *member
 		response *pb.LocateResponse
-		path     route
 		err      error
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -137,11 +148,8 @@ func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, ti
 			for position, index := range indexes {
 				digests[position] = s.digests[index][:]
 			}
-			response, path, err := callNode(ctx, s.remote, m, 0,
-				func(ctx context.Context, client pb.ArtifactStoreServiceClient, forwardTo string) (*pb.LocateResponse, error) {
-					return client.Locate(ctx, &pb.LocateRequest{ForwardTo: forwardTo, Digests: digests, BuildLimit: s.buildLimit, Build: s.build})
-				})
-			answers <- answer{m, response, path, err}
+			response, err := s.remote.locateOnNode(ctx, m, &pb.LocateRequest{Digests: digests, BuildLimit: s.buildLimit, Build: s.build})
+			answers <- answer{m, response, err}
 		}()
 	}
 	if s.holders == nil {
@@ -156,7 +164,7 @@ func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, ti
 		indexes := queries[next.source]
 		for _, location := range next.response.GetLocations() {
 			if position := int(location.GetIndex()); position < len(indexes) && s.accept(indexes[position], location) {
-				s.holders[indexes[position]] = holder{next.path, location.GetSize()}
+				s.holders[indexes[position]] = holder{next.source, location.GetSize()}
 			}
 		}
 		if s.isComplete() {
@@ -166,40 +174,26 @@ func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, ti
 	return answered
 }
 
-// findHolder asks all nodes for id. It returns ErrLost if none has a copy.
-func (r *Remote) findHolder(ctx context.Context, id contentID, hint locationHint) (route, error) {
-	for startTime := time.Now(); ; {
-		s := &search{remote: r, digests: []digest{id.digest}, hint: hint, buildLimit: 1,
-			accept: func(_ int, location *pb.ArtifactLocation) bool { return location.GetSize() == id.size }}
-		s.queryLikelyNodes(ctx)
-		if err := s.queryAllNodes(ctx); err != nil {
-			return route{}, err
-		}
-		if s.isComplete() {
-			return s.holders[0].path, nil
-		}
-		if !isLossUncertain(r.getView(), id.digest, hint) || time.Since(startTime) > lossGracePeriod {
-			lostArtifacts.Inc()
-			return route{}, newLostError(id.digest)
-		}
-		if !wakeup.SleepFor(ctx, 10*retryInterval) {
-			return route{}, ctx.Err()
-		}
+func (r *Remote) locateOnNode(ctx context.Context, target *member, request *pb.LocateRequest) (*pb.LocateResponse, error) {
+	if r.isSelf(target) {
+		return r.local.store.locateCopies(request)
 	}
+	response, _, err := callNode(ctx, r, target, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.LocateResponse, error) {
+		return pb.NewArtifactStoreServiceClient(connection).Locate(ctx, request)
+	})
+	return response, err
 }
 
-// isLossUncertain reports whether the producing node may be newer than view, or two likely holders
-// are dead at once, as while a whole pool restarts.
-func isLossUncertain(view *poolView, name digest, hint locationHint) bool {
-	likely := view.selectReplicas(name, hint.group, func(*member) bool { return true })
-	if hint.node != "" {
-		producer := view.membersByName[hint.node]
-		if producer == nil {
-			return true
-		}
-		if !slices.Contains(likely, producer) {
-			likely = append(likely, producer)
-		}
+// findHolder asks all nodes for id. It returns ErrLost if none has a copy.
+func (r *Remote) findHolder(ctx context.Context, id contentID, hint locationHint) (*member, error) {
+	s := &search{remote: r, digests: []digest{id.digest}, hint: hint, buildLimit: 1,
+		accept: func(_ int, location *pb.ArtifactLocation) bool { return location.GetSize() == id.size }}
+	if err := s.queryAllNodes(ctx); err != nil {
+		return nil, err
 	}
-	return len(slices.DeleteFunc(likely, func(m *member) bool { return !m.isDead() })) >= 2
+	if !s.isComplete() {
+		lostArtifacts.Inc()
+		return nil, newLostError(id.digest)
+	}
+	return s.holders[0].node, nil
 }

@@ -15,9 +15,12 @@ import (
 
 const (
 	// initialStallTimeout is how long a source may be silent before a read moves to another one.
-	// It doubles, up to maxStallTimeout, whenever a known holder times out, so slow links still work.
+	// It doubles, up to maxStallTimeout, whenever all routes have timed out, so slow links still work.
 	initialStallTimeout = time.Second
 	maxStallTimeout     = 16 * time.Second
+	// likelyHolderTimeout is how long a read without progress waits for live nodes that should have a copy
+	// before it asks all the others. When the pool is slow, such searches on every node would overwhelm it.
+	likelyHolderTimeout = 30 * time.Second
 )
 
 type readOptions struct {
@@ -25,6 +28,8 @@ type readOptions struct {
 	// verifyFirst and reader are as in pb.ReadArtifactRequest.
 	verifyFirst bool
 	reader      string
+	// setQueueDepth, if set, receives each change of the queue_depth at which the read waits.
+	setQueueDepth func(depth uint32)
 }
 
 // contentRead is one read of an artifact. After a failure it continues at the same offset from
@@ -37,56 +42,75 @@ type contentRead struct {
 	offset       int64
 	stallTimeout time.Duration
 	writeError   error
+	// isAbsent holds the fingerprints of the nodes that have answered that they have no copy.
+	isAbsent map[uint64]bool
+	wait     waitState
 }
 
 // readContent writes id.size bytes to destination. The caller verifies them. source is the node that
 // served or redirected the last request, and so had a copy.
 func (r *Remote) readContent(ctx context.Context, id contentID, options readOptions, destination io.Writer) (source *member, err error) {
-	read := &contentRead{readOptions: options, remote: r, id: id, destination: destination, stallTimeout: initialStallTimeout}
-	for _, path := range r.listLikelyRoutes(id.digest, options.hint) {
-		if read.tryRoute(ctx, path) {
-			return path.target, read.writeError
+	read := &contentRead{readOptions: options, remote: r, id: id, destination: destination, stallTimeout: initialStallTimeout, isAbsent: map[uint64]bool{}}
+	read.wait.recordProgress()
+	var found *member // by the last search
+	for round := 0; ; round++ {
+		holders := r.listLikelyHolders(id.digest, options.hint)
+		if found != nil {
+			holders = slices.Insert(slices.DeleteFunc(holders, func(m *member) bool { return isSameIncarnation(m, found) }), 0, found)
 		}
-	}
-	for {
-		path, err := r.findHolder(ctx, id, options.hint)
-		if err != nil {
-			return nil, err
+		for _, m := range holders {
+			if read.tryHolder(ctx, m, round) {
+				return m, read.writeError
+			}
 		}
-		if read.tryRoute(ctx, path) {
-			return path.target, read.writeError
-		}
-		read.stallTimeout = min(2*read.stallTimeout, maxStallTimeout)
-		if !wakeup.SleepFor(ctx, retryInterval) {
+		view := r.getView()
+		holders = slices.DeleteFunc(holders, func(m *member) bool { return read.isAbsent[computeFingerprint(m)] || !view.isCurrent(m) })
+		if round > 0 && !wakeup.SleepFor(ctx, retryInterval) {
 			return nil, ctx.Err()
 		}
+		if len(holders) == 0 || read.wait.getDuration() > likelyHolderTimeout {
+			if found, err = r.findHolder(ctx, id, options.hint); err != nil {
+				return nil, err
+			}
+			delete(read.isAbsent, computeFingerprint(found))
+		}
+		if err := read.wait.checkDeadline(r, "the read of "+id.digest.String(), holders); err != nil {
+			return nil, err
+		}
+		if round > 0 {
+			read.stallTimeout = min(2*read.stallTimeout, maxStallTimeout)
+		}
 	}
 }
 
-// listLikelyRoutes returns direct routes to the node of hint and the predicted replicas, and then a
-// relayed route to that node if its link is suspect.
-func (r *Remote) listLikelyRoutes(name digest, hint locationHint) []route {
+// listLikelyHolders returns the node of hint and the predicted replicas, without this node and dead ones.
+func (r *Remote) listLikelyHolders(name digest, hint locationHint) []*member {
 	view := r.getView()
-	sources := view.selectReplicas(name, hint.group, (*member).acceptsReplicas)
-	producer := view.membersByName[hint.node]
-	if producer != nil {
-		sources = slices.Insert(slices.DeleteFunc(sources, func(m *member) bool { return m == producer }), 0, producer)
+	holders := view.selectReplicas(name, hint.group, (*member).acceptsReplicas)
+	if producer := view.membersByName[hint.node]; producer != nil {
+		holders = slices.Insert(slices.DeleteFunc(holders, func(m *member) bool { return m == producer }), 0, producer)
+	} else if r.local != nil && len(holders) > 0 {
+		// The readers of a workspace file share the work of its replicas.
+		first := r.local.groups.nameHash % uint64(len(holders))
+		holders[0], holders[first] = holders[first], holders[0]
 	}
-	var routes []route
-	for _, m := range sources {
-		if !r.isSelf(m) && r.isResponsive(m) {
-			routes = append(routes, route{target: m})
-		}
-	}
-	if producer != nil && producer.isAlive() && r.suspects.containsMember(producer) {
-		if relay := r.selectRelay(producer); relay != nil {
-			routes = append(routes, route{producer, relay})
-		}
-	}
-	return routes
+	return slices.DeleteFunc(holders, func(m *member) bool { return r.isSelf(m) || m.isDead() })
 }
 
-// tryRoute reports whether the read has ended, by completion or with writeError.
+// tryHolder reports whether the read has ended, by completion or with writeError. The first round skips
+// a node that has just failed. Each later one tries one more route after the best.
+func (c *contentRead) tryHolder(ctx context.Context, holder *member, round int) bool {
+	routes, fingerprint := c.remote.listRoutes(holder), computeFingerprint(holder)
+	_, hasTunnel := c.remote.workingTunnels.Load(holder.GetName())
+	if c.isAbsent[fingerprint] || round == 0 && !c.remote.isResponsive(holder) && !hasTunnel {
+		return false
+	}
+	if c.tryRoute(ctx, routes[0]) {
+		return true
+	}
+	return round > 0 && len(routes) > 1 && !c.isAbsent[fingerprint] && c.tryRoute(ctx, routes[1+(round-1)%(len(routes)-1)])
+}
+
 func (c *contentRead) tryRoute(ctx context.Context, path route) bool {
 	request := &pb.ReadArtifactRequest{VerifyFirst: c.verifyFirst, Reader: c.reader}
 	redirect, hasEnded := c.streamContent(ctx, path, request)
@@ -94,7 +118,7 @@ func (c *contentRead) tryRoute(ctx context.Context, path route) bool {
 		return hasEnded
 	}
 	if parent := c.remote.getView().membersByName[redirect]; parent != nil && c.remote.isResponsive(parent) {
-		if _, hasEnded = c.streamContent(ctx, route{target: parent}, &pb.ReadArtifactRequest{IsRedirected: true}); hasEnded {
+		if _, hasEnded = c.streamContent(ctx, c.remote.listRoutes(parent)[0], &pb.ReadArtifactRequest{IsRedirected: true}); hasEnded {
 			return true
 		}
 	}
@@ -107,35 +131,66 @@ func (c *contentRead) tryRoute(ctx context.Context, path route) bool {
 // streamContent completes request with the content that is still missing, and sends it.
 func (c *contentRead) streamContent(ctx context.Context, path route, request *pb.ReadArtifactRequest) (redirect string, hasEnded bool) {
 	request.Digest, request.Size, request.Offset = c.id.digest[:], c.id.size, c.offset
-	redirect, err := c.remote.callRead(ctx, path, request, c.stallTimeout, func(content []byte) error {
+	defer c.publishQueueDepth(0)
+	c.publishQueueDepth(1)
+	release, err := c.remote.acquireReadSlot(ctx, path, request)
+	if err != nil {
+		return "", false
+	}
+	c.publishQueueDepth(0)
+	redirect, err = c.remote.callRead(ctx, path, request, c.stallTimeout, func(content []byte, queueDepth uint32) error {
+		c.publishQueueDepth(queueDepth)
 		if len(content) > 0 {
 			_, c.writeError = c.destination.Write(content)
 			c.offset += int64(len(content))
 		}
+		c.wait.recordProgress()
 		return c.writeError
 	})
-	if err != nil && c.writeError == nil && ctx.Err() == nil && path.relay == nil && !errors.Is(err, errAbsent) {
-		c.remote.suspects.addMember(path.target, suspicionDuration)
+	hasAnswered := err == nil || errors.Is(err, errAbsent)
+	hasFailed := !hasAnswered && c.writeError == nil && ctx.Err() == nil
+	release(hasFailed)
+	if hasAnswered {
+		c.remote.recordSuccess(path)
+		c.isAbsent[computeFingerprint(path.target)] = err != nil
+	} else if hasFailed {
+		c.remote.recordFailure(path)
 	}
 	return redirect, c.writeError != nil || err == nil && redirect == ""
+}
+
+func (c *contentRead) publishQueueDepth(depth uint32) {
+	if c.setQueueDepth != nil {
+		c.setQueueDepth(depth)
+	}
 }
 
 // callRead passes the content of each response to handle, an empty one for a keepalive. It fails if the
 // source is silent for stallTimeout. Without an error or a redirect, the content is complete.
 func (r *Remote) callRead(ctx context.Context, path route, request *pb.ReadArtifactRequest, stallTimeout time.Duration,
-	handle func(content []byte) error,
+	handle func(content []byte, queueDepth uint32) error,
 ) (redirect string, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(stallTimeout, cancel)
 	defer watchdog.Stop()
-	var target transport.Target
-	target, request.ForwardTo = path.getFirstHop()
 	missingSize := request.GetSize() - request.GetOffset()
 	var response pb.ReadArtifactResponse
-	err = r.streams.CallPeer(ctx, target, request, func(stream *transport.Stream) error {
+	receiveContent := func(stream *transport.Stream, size int64) error {
+		// The wait for this node's own processor is no stall of the source.
+		watchdog.Stop()
+		yieldBeforeChunk(int(size))
 		buffer := bufferPool.Get().(*[chunkSize]byte)
 		defer bufferPool.Put(buffer)
+		watchdog.Reset(stallTimeout)
+		if err := stream.ReceiveContent(buffer[:size]); err != nil {
+			return err
+		}
+		watchdog.Stop()
+		missingSize -= size
+		return handle(buffer[:size], response.GetQueueDepth())
+	}
+	err = r.streams.CallPeer(ctx, path.getTarget(), request, func(stream *transport.Stream) error {
 		for {
 			response.Reset()
 			if err := stream.ReceiveMessage(&response); err != nil || response.GetIsEnd() {
@@ -145,15 +200,14 @@ func (r *Remote) callRead(ctx context.Context, path route, request *pb.ReadArtif
 			if limit := min(missingSize, chunkSize); size > limit {
 				return fmt.Errorf("source sent %d bytes, expected at most %d", size, limit)
 			}
-			if err := stream.ReceiveContent(buffer[:size]); err != nil {
+			if err := receiveContent(stream, size); err != nil || size > 0 && missingSize == 0 {
 				return err
 			}
-			watchdog.Stop()
-			missingSize -= size
-			if err := handle(buffer[:size]); err != nil || size > 0 && missingSize == 0 {
-				return err
+			if response.GetQueueDepth() > 0 {
+				watchdog.Reset(stallTimeout + 2*queueNoticeInterval)
+			} else {
+				watchdog.Reset(stallTimeout)
 			}
-			watchdog.Reset(stallTimeout)
 		}
 	})
 	switch {
@@ -162,7 +216,7 @@ func (r *Remote) callRead(ctx context.Context, path route, request *pb.ReadArtif
 	case response.GetIsAbsent():
 		return "", errAbsent
 	case response.GetError() != "" || missingSize != 0:
-		return "", fmt.Errorf("%s ended the read with %d bytes missing: %s", target.Name, missingSize, response.GetError())
+		return "", fmt.Errorf("%s ended the read with %d bytes missing: %s", path.target.GetName(), missingSize, response.GetError())
 	}
 	return "", nil
 }

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
 
 	"allstop/internal/limits"
 	"allstop/internal/pb"
@@ -20,9 +23,16 @@ type Remote struct {
 	// local is the Service that this Remote is part of; nil on a controller.
 	local *Service
 
-	view     atomic.Pointer[poolView]
-	suspects expiringSet // nodes whose direct link recently failed
-	synced   syncCache
+	view   atomic.Pointer[poolView]
+	synced syncCache
+
+	suspects       expiringSet[string] // nodes to which a route recently failed
+	busyNodes      expiringSet[string] // nodes that recently answered a ping during a long call
+	directRetries  expiringSet[string] // nodes that were recently pinged directly, although a tunnel is in use
+	failedTunnels  expiringSet[transport.Target]
+	workingTunnels sync.Map // node name -> controller address
+	pings          singleflight.Group
+	readSlots      sync.Map // readClass -> *readSlots
 }
 
 // NewRemote returns a Remote that reaches the nodes of pool through dialer.
@@ -117,4 +127,12 @@ func (r *Remote) getView() *poolView {
 
 func (r *Remote) isSelf(m *member) bool {
 	return r.local != nil && m.GetName() == r.local.name
+}
+
+// findSelf returns nil on a controller, and before this node is in the view.
+func (r *Remote) findSelf() *member {
+	if r.local == nil {
+		return nil
+	}
+	return r.getView().membersByName[r.local.name]
 }

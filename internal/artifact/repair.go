@@ -29,7 +29,7 @@ const (
 // An object is examined when it changes, and all objects when the pool does.
 type repairer struct {
 	service   *Service
-	excluded  expiringSet
+	excluded  expiringSet[string]
 	isDrained atomic.Bool
 
 	// fingerprint covers the eligible nodes at the last examination of all objects.
@@ -49,7 +49,11 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	}
 	r.wasDraining = self.isDraining
 	plan := newRepairPlan(view, self)
-	plan.excluded = r.excluded.listMembers(view)
+	for _, m := range view.members {
+		if r.excluded.containsKey(m.GetName()) {
+			plan.excluded = append(plan.excluded, m)
+		}
+	}
 	// Where the other nodes do not suffice, one that is nearly full is asked until it refuses.
 	if len(view.selectReplicas(digest{}, 1, func(m *member) bool { return plan.isEligible(m) && !slices.Contains(view.fullMembers, m) })) == replicaCount {
 		plan.excluded = append(plan.excluded, view.fullMembers...)
@@ -181,7 +185,7 @@ func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []
 		}
 		if refusal != nil {
 			slog.Warn("node refused an artifact replica", "node", target.GetName(), "error", refusal.GetMessage())
-			r.excluded.addMember(target, exclusionDuration)
+			r.excluded.addKey(target.GetName(), exclusionDuration)
 			return append(unconfirmed, replicas...), nil
 		}
 	}

@@ -85,10 +85,10 @@ func TestRepairKeepsEachProducersGroup(t *testing.T) {
 		n.startMaintenance()
 	}
 	for _, ref := range refs {
-		routes := c.newRemote().listLikelyRoutes(digest(ref.GetDigest()), getHint(ref))
-		require.Len(t, routes, replicaCount)
-		for _, path := range routes {
-			holder := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.remote.isSelf(path.target) })]
+		predicted := c.newRemote().listLikelyHolders(digest(ref.GetDigest()), getHint(ref))
+		require.Len(t, predicted, replicaCount)
+		for _, m := range predicted {
+			holder := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.remote.isSelf(m) })]
 			c.waitUntil("the predicted node has a replica", func() bool { return holder.hasDurableFile(ref, testBuild) })
 		}
 	}

@@ -3,148 +3,223 @@ package artifact
 import (
 	"context"
 	"errors"
-	"math"
-	"math/rand/v2"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 const (
-	// relayDelay is how long a direct call may stay unanswered before it is also sent through a relay.
-	relayDelay = 500 * time.Millisecond
-	// suspicionDuration is how long a node is tried last after its direct link failed.
+	// pingDelay is how long a call may stay unanswered before a ping tells a slow node from a broken route.
+	pingDelay = 250 * time.Millisecond
+	// pingTimeout is how long a ping may take. It is also how long its result serves all calls on its route.
+	pingTimeout = 750 * time.Millisecond
+	// suspicionDuration is how long a node is tried last after a route to it failed.
 	suspicionDuration = 5 * time.Second
+	// tunnelRetryDelay is how long a tunnel that has failed is not dialled again.
+	tunnelRetryDelay = time.Second
+	// directRetryInterval is how often a member that uses a tunnel pings the node directly.
+	directRetryInterval = 5 * time.Second
 )
 
 var errNodeGone = errors.New("node is dead or has restarted")
 
-// expiringSet is a set of node names, each with a lifetime. The zero value is empty.
-type expiringSet struct {
-	deadlines sync.Map // name -> time.Time
+// expiringSet is a set whose elements each have a lifetime. The zero value is empty.
+type expiringSet[Key comparable] struct {
+	deadlines sync.Map // Key -> time.Time
 }
 
-func (s *expiringSet) addMember(m *member, lifetime time.Duration) {
-	s.deadlines.Store(m.GetName(), time.Now().Add(lifetime))
+func (s *expiringSet[Key]) addKey(key Key, lifetime time.Duration) {
+	s.deadlines.Store(key, time.Now().Add(lifetime))
 }
 
-func (s *expiringSet) containsMember(m *member) bool {
-	deadline, found := s.deadlines.Load(m.GetName())
+func (s *expiringSet[Key]) containsKey(key Key) bool {
+	deadline, found := s.deadlines.Load(key)
 	return found && time.Now().Before(deadline.(time.Time))
 }
 
-func (s *expiringSet) listMembers(view *poolView) (members []*member) {
-	for name := range s.deadlines.Range {
-		if m := view.membersByName[name.(string)]; m != nil && s.containsMember(m) {
-			members = append(members, m)
+// route leads to target: through a tunnel at the controller with tunnelAddress, or directly if that is empty.
+type route struct {
+	target        *member
+	tunnelAddress string
+}
+
+func (path route) getTarget() transport.Target {
+	return transport.Target{Address: path.target.GetAddress(), Role: identity.RoleNode, Name: path.target.GetName(), TunnelAddress: path.tunnelAddress}
+}
+
+// isResponsive reports whether a call to m is expected to succeed at once.
+func (r *Remote) isResponsive(m *member) bool {
+	return m.isAlive() && !r.suspects.containsKey(m.GetName())
+}
+
+// listRoutes returns the routes to target, the most promising one first.
+func (r *Remote) listRoutes(target *member) []route {
+	routes := []route{{target: target}}
+	// A controller's verdict may stem from its own isolation, so it asks the others for a dead node too.
+	if target.isDead() && r.local != nil {
+		return routes
+	}
+	addresses := r.pool.ListControllerAddresses()
+	for index := range addresses {
+		path := route{target, addresses[(uint64(index)+target.nameHash>>1)%uint64(len(addresses))]}
+		if !r.failedTunnels.containsKey(path.getTarget()) {
+			routes = append(routes, path)
 		}
 	}
-	return members
-}
-
-// route leads to target, through relay unless that is nil.
-type route struct {
-	target, relay *member
-}
-
-// getFirstHop also returns the forward_to of requests on the route.
-func (path route) getFirstHop() (target transport.Target, forwardTo string) {
-	hop := path.target
-	if path.relay != nil {
-		hop, forwardTo = path.relay, path.target.GetName()
+	const networkImpairment = pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK
+	if self := r.findSelf(); target.isDead() || target.impairment == networkImpairment || self != nil && self.impairment == networkImpairment {
+		routes = append(routes[1:], routes[0])
 	}
-	return transport.Target{Address: hop.GetAddress(), Role: identity.RoleNode, Name: hop.GetName()}, forwardTo
+	if address, found := r.workingTunnels.Load(target.GetName()); found {
+		if index := slices.Index(routes, route{target, address.(string)}); index > 0 {
+			routes[0], routes[index] = routes[index], routes[0]
+		}
+	}
+	return routes
 }
 
-// connectRoute returns the client of the first hop, and the forward_to of requests on the route.
-func (r *Remote) connectRoute(path route) (client pb.ArtifactStoreServiceClient, forwardTo string, err error) {
-	target, forwardTo := path.getFirstHop()
-	connection, err := r.dialer.GetConnection(target)
+// recordSuccess makes a tunnel the first route to its node, until a ping shows that the direct one works.
+func (r *Remote) recordSuccess(path route) {
+	name := path.target.GetName()
+	if path.tunnelAddress == "" {
+		r.workingTunnels.Delete(name)
+		return
+	}
+	r.workingTunnels.Store(name, path.tunnelAddress)
+	if !r.directRetries.containsKey(name) && !path.target.isDead() {
+		r.directRetries.addKey(name, directRetryInterval)
+		go func() {
+			if r.pingRoute(route{target: path.target}) == nil {
+				r.workingTunnels.Delete(name)
+			}
+		}()
+	}
+}
+
+func (r *Remote) recordFailure(path route) {
+	r.suspects.addKey(path.target.GetName(), suspicionDuration)
+	if path.tunnelAddress != "" {
+		r.failedTunnels.addKey(path.getTarget(), tunnelRetryDelay)
+		r.workingTunnels.CompareAndDelete(path.target.GetName(), path.tunnelAddress)
+	}
+}
+
+func sendPing(ctx context.Context, connection grpc.ClientConnInterface) (*pb.Empty, error) {
+	return pb.NewArtifactStoreServiceClient(connection).Ping(ctx, &pb.PingRequest{})
+}
+
+func (r *Remote) pingRoute(path route) error {
+	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+	defer cancel()
+	_, err := callRoute(ctx, r, path, sendPing)
+	return err
+}
+
+// waitForSilence returns true once path has not answered a ping, or false once ctx has ended.
+func (r *Remote) waitForSilence(ctx context.Context, path route) bool {
+	for ctx.Err() == nil {
+		_, err, _ := r.pings.Do(fmt.Sprint(path.getTarget()), func() (any, error) {
+			err := r.pingRoute(path)
+			if err == nil {
+				r.busyNodes.addKey(path.target.GetName(), 2*pingTimeout)
+				wakeup.SleepFor(context.Background(), pingTimeout)
+			}
+			return nil, err
+		})
+		if err != nil {
+			return ctx.Err() == nil
+		}
+	}
+	return false
+}
+
+// nodeCall is an idempotent gRPC call.
+type nodeCall[Response any] = func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error)
+
+func callRoute[Response any](ctx context.Context, r *Remote, path route, call nodeCall[Response]) (response Response, err error) {
+	connection, err := r.dialer.GetConnection(path.getTarget())
 	if err != nil {
-		return nil, "", err
+		return response, err
 	}
-	return pb.NewArtifactStoreServiceClient(connection), forwardTo, nil
+	return call(ctx, connection)
 }
 
-// isResponsive reports whether a direct call to m is expected to succeed.
-func (r *Remote) isResponsive(m *member) bool {
-	return m.isAlive() && !r.suspects.containsMember(m)
+// CallNode runs an idempotent call on the node with the given name, through a controller if the direct route has failed.
+func CallNode[Response any](ctx context.Context, s *Service, name string, call nodeCall[Response]) (response Response, err error) {
+	target := s.remote.getView().membersByName[name]
+	if target == nil {
+		return response, status.Errorf(codes.Unavailable, "node %s does not know node %q", s.name, name)
+	}
+	response, _, err = callNode(ctx, s.remote, target, call)
+	return response, err
 }
 
-// selectRelay returns a third node, a responsive one if possible, or nil. A slow pool must not get new
-// connections for every call, so it is mostly a node of this member's first replica groups. Generation n
-// or above has a probability of 1/(n+1), so repeated calls reach any node.
-func (r *Remote) selectRelay(target *member) *member {
-	var nameHash uint64
-	if r.local != nil {
-		nameHash = r.local.groups.nameHash
-	}
-	key := newReplicaGroup(nameHash, uint16(math.MaxUint16/(1+rand.IntN(math.MaxUint16))-1))
-	view := r.getView()
-	isThird := func(m *member) bool { return m.isAlive() && !r.isSelf(m) && m.GetName() != target.GetName() }
-	if relay := view.selectMember(key, func(m *member) bool { return isThird(m) && r.isResponsive(m) }); relay != nil {
-		return relay
-	}
-	return view.selectMember(key, isThird)
-}
-
-// callNode runs an idempotent call on target. If the direct call fails or is slower than
-// relayDelay plus expectedDuration, it races with calls through relays. callNode aborts when all
-// calls have failed, or when the pool view shows that target is gone.
-func callNode[T any](ctx context.Context, r *Remote, target *member, expectedDuration time.Duration,
-	call func(ctx context.Context, client pb.ArtifactStoreServiceClient, forwardTo string) (T, error),
-) (response T, path route, err error) {
-	const maxCallCount = 3
+// callNode runs call on target. It adds a call on the next route only when one has failed or its route
+// is silent, never because target is slow. It ends when all routes have failed, or when the pool view
+// shows that target is gone.
+func callNode[Response any](ctx context.Context, r *Remote, target *member, call nodeCall[Response]) (response Response, path route, err error) {
 	type result struct {
-		response T
+		response Response
 		path     route
 		err      error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan result, maxCallCount)
+	routes := r.listRoutes(target)
+	results, silences := make(chan result, len(routes)), make(chan route, len(routes))
 	startedCount, failedCount := 0, 0
-	startCall := func(path route) {
+	startCall := func() {
+		path := routes[startedCount]
 		startedCount++
 		go func() {
-			var response T
-			client, forwardTo, err := r.connectRoute(path)
-			if err == nil {
-				response, err = call(ctx, client, forwardTo)
-			}
+			watchContext, stopWatch := context.WithCancel(ctx)
+			defer stopWatch()
+			defer time.AfterFunc(pingDelay, func() {
+				if r.waitForSilence(watchContext, path) {
+					silences <- path
+				}
+			}).Stop()
+			response, err := callRoute(ctx, r, path, call)
 			results <- result{response, path, err}
 		}()
 	}
-	startCall(route{target: target})
-	ticker := time.NewTicker(relayDelay)
+	startCall()
+	ticker := time.NewTicker(2 * pingDelay)
 	defer ticker.Stop()
-	for startTime := time.Now(); ; {
+	for {
+		var failed route
 		select {
 		case outcome := <-results:
-			if outcome.err == nil {
-				if outcome.path.relay != nil {
-					r.suspects.addMember(target, suspicionDuration)
-				}
-				return outcome.response, outcome.path, nil
+			if code := status.Code(outcome.err); code != codes.Unavailable && code != codes.Canceled && code != codes.DeadlineExceeded {
+				r.recordSuccess(outcome.path)
+				return outcome.response, outcome.path, outcome.err
 			}
-			failedCount, err = failedCount+1, outcome.err
+			failed, failedCount, err = outcome.path, failedCount+1, outcome.err
+		case failed = <-silences:
 		case <-ticker.C:
-			if !r.getView().isCurrent(target) {
+			// A node that was dead from the start is given each route once.
+			if !r.getView().isCurrent(target) && (!target.isDead() || startedCount == len(routes)) {
 				return response, path, errNodeGone
 			}
-			if time.Since(startTime) < expectedDuration {
-				continue
-			}
+			continue
 		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
 			return response, path, ctx.Err()
 		}
-		if startedCount < maxCallCount && !target.isDead() {
-			if relay := r.selectRelay(target); relay != nil {
-				startCall(route{target, relay})
-			}
+		r.recordFailure(failed)
+		if failed == routes[startedCount-1] && startedCount < len(routes) {
+			startCall()
 		}
 		if failedCount == startedCount {
 			return response, path, err

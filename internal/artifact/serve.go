@@ -1,12 +1,13 @@
 package artifact
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -21,8 +22,13 @@ const (
 
 // readServer answers the ReadArtifactRequests of other nodes and of controllers.
 type readServer struct {
-	service *Service
-	readers readerTable
+	service       *Service
+	readers       readerTable
+	transferSlots *semaphore.Weighted
+}
+
+func newReadServer(service *Service) *readServer {
+	return &readServer{service: service, transferSlots: semaphore.NewWeighted(transferSlotCount)}
 }
 
 // serveCall returns an error only if stream is unusable.
@@ -31,11 +37,8 @@ func (s *readServer) serveCall(stream *transport.Stream) error {
 	if err := stream.ReceiveMessage(request); err != nil {
 		return err
 	}
-	serve := s.serveRead
-	if request.GetForwardTo() != "" {
-		serve = s.forwardRead
-	}
-	redirect, err := serve(request, stream)
+	transport.YieldToControl()
+	redirect, err := s.serveRead(request, stream)
 	end := &pb.ReadArtifactResponse{IsEnd: true, Redirect: redirect}
 	if err != nil {
 		end.Error, end.IsAbsent = err.Error(), errors.Is(err, errAbsent)
@@ -43,16 +46,6 @@ func (s *readServer) serveCall(stream *transport.Stream) error {
 		return nil // the last content has ended the call
 	}
 	return stream.SendMessage(end, nil)
-}
-
-func (s *readServer) forwardRead(request *pb.ReadArtifactRequest, stream *transport.Stream) (redirect string, err error) {
-	target, err := s.service.findForwardTarget(request.GetForwardTo())
-	if err != nil {
-		return "", err
-	}
-	return s.service.remote.callRead(context.Background(), route{target: target}, request, maxStallTimeout, func(content []byte) error {
-		return sendContent(stream, content)
-	})
 }
 
 func (s *readServer) serveRead(request *pb.ReadArtifactRequest, stream *transport.Stream) (redirect string, err error) {
@@ -68,7 +61,7 @@ func (s *readServer) serveRead(request *pb.ReadArtifactRequest, stream *transpor
 	if temporary := s.service.fetches.findTemporary(id); temporary != nil && request.GetIsRedirected() {
 		if file, err := os.Open(temporary.file.Name()); err == nil {
 			defer file.Close()
-			return "", followFetch(temporary, file, offset, id.size, stream)
+			return "", s.followFetch(temporary, file, offset, id.size, stream)
 		}
 	}
 	opened, err := s.service.store.openCopy(id)
@@ -84,7 +77,7 @@ func (s *readServer) serveRead(request *pb.ReadArtifactRequest, stream *transpor
 	if redirect := s.readers.assignReader(id, request.GetReader()); redirect != "" {
 		return redirect, nil
 	}
-	if err := sendRange(opened, offset, id.size, stream); err != nil {
+	if err := s.sendRange(opened, offset, id.size, stream); err != nil {
 		return "", s.service.store.discardIfDamaged(id, opened.stored, err)
 	}
 	return "", nil
@@ -107,34 +100,61 @@ func newKeepaliveWriter(stream *transport.Stream) io.Writer {
 	})
 }
 
-func sendRange(file io.ReaderAt, offset, endOffset int64, stream *transport.Stream) error {
-	err := copyChunks(writerFunc(func(content []byte) error {
-		servedBytes.Add(float64(len(content)))
-		offset += int64(len(content))
-		return sendContent(stream, content)
-	}), io.NewSectionReader(file, offset, endOffset-offset))
-	if err == nil && offset < endOffset {
-		return fmt.Errorf("%w: file has %d bytes, expected %d", ErrCorrupt, offset, endOffset)
+// sendRange holds a buffer only while it sends, and a transfer slot unless the range is small.
+func (s *readServer) sendRange(file io.ReaderAt, offset, endOffset int64, stream *transport.Stream) (err error) {
+	for offset < endOffset && err == nil {
+		release := func() {}
+		if endOffset-offset > smallReadSize {
+			if release, err = s.acquireTransferSlot(stream); err != nil {
+				return err
+			}
+		}
+		for startTime := time.Now(); offset < endOffset && err == nil && time.Since(startTime) < transferLease; offset += chunkSize {
+			err = sendChunk(file, offset, min(endOffset-offset, chunkSize), stream)
+		}
+		release()
 	}
 	return err
 }
 
+func sendChunk(file io.ReaderAt, offset, size int64, stream *transport.Stream) error {
+	yieldBeforeChunk(int(size))
+	buffer := bufferPool.Get().(*[chunkSize]byte)
+	defer bufferPool.Put(buffer)
+	readSize, err := file.ReadAt(buffer[:size], offset)
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: file has %d bytes, expected at least %d", ErrCorrupt, offset+int64(readSize), offset+size)
+	}
+	if err != nil {
+		return err
+	}
+	servedBytes.Add(float64(size))
+	return sendContent(stream, buffer[:size])
+}
+
 // followFetch sends the content of a fetch in progress as it arrives. Keepalives let the readers
 // below a slow node wait for it, instead of all turning to the root of their tree.
-func followFetch(temporary *temporaryFile, file *os.File, offset, size int64, stream *transport.Stream) (err error) {
+func (s *readServer) followFetch(temporary *temporaryFile, file *os.File, offset, size int64, stream *transport.Stream) (err error) {
+	delay := keepaliveInterval
 	for progressTime := time.Now(); offset < size && err == nil; {
 		availableSize, changed := temporary.getProgress()
 		switch {
 		case availableSize > offset:
-			err = sendRange(file, offset, availableSize, stream)
-			offset, progressTime = availableSize, time.Now()
+			err = s.sendRange(file, offset, availableSize, stream)
+			offset, progressTime, delay = availableSize, time.Now(), keepaliveInterval
 		case changed == nil || time.Since(progressTime) > followTimeout:
 			return errAbsent
 		default:
 			select {
 			case <-changed:
-			case <-time.After(keepaliveInterval):
-				err = sendContent(stream, nil)
+			case <-time.After(delay):
+				keepalive := &pb.ReadArtifactResponse{}
+				delay = keepaliveInterval
+				// A fetch that waits in a queue will go on, and the root would queue its followers too.
+				if depth := temporary.queueDepth.Load(); depth > 0 && depth < maxQueueDepth {
+					keepalive.QueueDepth, progressTime, delay = depth+1, time.Now(), queueNoticeInterval
+				}
+				err = stream.SendMessage(keepalive, nil)
 			}
 		}
 	}

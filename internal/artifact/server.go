@@ -3,7 +3,6 @@ package artifact
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -23,42 +22,21 @@ type storeServer struct {
 	service *Service
 }
 
-// admitRequest checks the caller's role. If forwardTo is set, it returns the client of that node.
-func (s *storeServer) admitRequest(ctx context.Context, forwardTo string) (pb.ArtifactStoreServiceClient, error) {
-	if _, err := transport.RequireRole(ctx, memberRoles...); err != nil || forwardTo == "" {
-		return nil, err
-	}
-	target, err := s.service.findForwardTarget(forwardTo)
-	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	client, _, err := s.service.remote.connectRoute(route{target: target})
-	return client, err
-}
-
-func (s *Service) findForwardTarget(name string) (*member, error) {
-	if target := s.remote.getView().membersByName[name]; target != nil {
-		return target, nil
-	}
-	return nil, fmt.Errorf("node %s does not know node %q", s.name, name)
-}
-
 func (s *storeServer) Locate(ctx context.Context, request *pb.LocateRequest) (*pb.LocateResponse, error) {
-	next, err := s.admitRequest(ctx, request.GetForwardTo())
-	if err != nil {
+	if _, err := transport.RequireRole(ctx, memberRoles...); err != nil {
 		return nil, err
 	}
-	if next != nil {
-		request.ForwardTo = ""
-		return next.Locate(ctx, request)
-	}
+	return s.service.store.locateCopies(request)
+}
+
+func (s *store) locateCopies(request *pb.LocateRequest) (*pb.LocateResponse, error) {
 	response := &pb.LocateResponse{}
 	for index, raw := range request.GetDigests() {
 		name, err := parseDigest(raw)
 		if err != nil {
 			return nil, convertToStatus(err)
 		}
-		s.service.store.visitObject(name, func(o *object) {
+		s.visitObject(name, func(o *object) {
 			if location := describeLocation(o, request); location != nil {
 				location.Index = uint32(index)
 				response.Locations = append(response.Locations, location)
@@ -85,20 +63,15 @@ func describeLocation(o *object, request *pb.LocateRequest) *pb.ArtifactLocation
 }
 
 func (s *storeServer) Persist(ctx context.Context, request *pb.PersistRequest) (*pb.PersistResponse, error) {
-	next, err := s.admitRequest(ctx, request.GetForwardTo())
-	if err != nil {
+	if _, err := transport.RequireRole(ctx, memberRoles...); err != nil {
 		return nil, err
-	}
-	if next != nil {
-		request.ForwardTo = ""
-		return next.Persist(ctx, request)
 	}
 	response, err := s.service.persistReplicas(ctx, request.GetReplicas())
 	return response, convertToStatus(err)
 }
 
 func (s *storeServer) Write(stream grpc.ClientStreamingServer[pb.WriteArtifactRequest, pb.Empty]) error {
-	if _, err := s.admitRequest(stream.Context(), ""); err != nil {
+	if _, err := transport.RequireRole(stream.Context(), memberRoles...); err != nil {
 		return err
 	}
 	header, id, content, err := receiveArtifact(stream)
@@ -122,6 +95,8 @@ func convertToStatus(err error) error {
 		code = codes.NotFound
 	case errors.Is(err, errInvalid), errors.Is(err, ErrCorrupt):
 		code = codes.InvalidArgument
+	case errors.Is(err, errUnreachable):
+		code = codes.Unavailable
 	case errors.Is(err, errDisksRefused):
 		code = codes.ResourceExhausted
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):

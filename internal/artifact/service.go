@@ -32,7 +32,7 @@ type ServiceConfig struct {
 	// Server must not be serving yet.
 	Server *transport.Server
 	Dialer *transport.Dialer
-	Pool   Pool
+	Pool   NodePool
 }
 
 // Service is a node's artifact store. Every artifact that a build puts, fetches or reads here is
@@ -45,6 +45,8 @@ type Service struct {
 	groups   groupSequence
 	fetches  fetchTable
 	repairer *repairer
+	// checkPoolHealth is NodePool.CheckHealth.
+	checkPoolHealth func() error
 }
 
 // NewService opens or creates the store, and registers its handlers.
@@ -53,13 +55,13 @@ func NewService(config ServiceConfig) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open artifact store %s: %w", config.Directory, err)
 	}
-	s := &Service{name: config.Self.GetName(), store: opened}
+	s := &Service{name: config.Self.GetName(), store: opened, checkPoolHealth: config.Pool.CheckHealth}
 	s.groups.nameHash = membership.HashName(s.name)
 	s.remote = NewRemote(config.Dialer, config.Pool)
 	s.remote.local = s
 	s.repairer = &repairer{service: s}
 	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})
-	config.Server.HandleStreams(memberRoles, (&readServer{service: s}).serveCall)
+	config.Server.HandleStreams(memberRoles, newReadServer(s).serveCall)
 	return s, nil
 }
 

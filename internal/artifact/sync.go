@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"allstop/internal/pb"
 )
 
@@ -17,12 +19,15 @@ const (
 	thirdCopyDelay = 25 * time.Millisecond
 	// maxThirdCopyDelay bounds that delay for large artifacts.
 	maxThirdCopyDelay = 2 * time.Second
-	// extraCopyDelay is the hedge delay of each further copy.
-	extraCopyDelay = 500 * time.Millisecond
+	// extraCopyDelay is the hedge delay of each further copy, which is for disks that hang. It is long, since
+	// further copies would add to the load of a slow pool. A node that is silent is replaced without it.
+	extraCopyDelay = 5 * time.Second
 	// maxPendingCopyCount bounds the unanswered requests for one artifact.
 	maxPendingCopyCount = 5
 	// lingerDuration is how long the requests of a completed sync go on, so that repair need not repeat them.
-	lingerDuration = relayDelay / 2
+	lingerDuration = 250 * time.Millisecond
+	// maxSlowdown times the expected duration is how long a node that answers pings counts as making progress.
+	maxSlowdown = 500
 	// syncCacheSize bounds the entries of a syncCache.
 	syncCacheSize = 100_000
 )
@@ -62,6 +67,11 @@ func (t *syncTask) listTargets(states ...attemptState) (targets []*member) {
 		}
 	}
 	return targets
+}
+
+// countPromising returns the number of attempts that are confirmed, or pending on a responsive node.
+func (t *syncTask) countPromising(r *Remote) int {
+	return len(t.listTargets(attemptConfirmed)) + len(slices.DeleteFunc(t.listTargets(attemptPending), func(m *member) bool { return !r.isResponsive(m) }))
 }
 
 // isSynced first discards the answers of nodes that have since died or restarted.
@@ -128,6 +138,7 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 	retryTicker := time.NewTicker(retryInterval)
 	defer retryTicker.Stop()
 	outcomes := make(chan persistOutcome)
+	wait := waitState{progressTime: startTime}
 	for hedgedGoal := replicaCount; ; {
 		view := r.getView()
 		if tasks = slices.DeleteFunc(tasks, func(t *syncTask) bool { return t.isSynced(view) }); len(tasks) == 0 {
@@ -150,6 +161,13 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 			hedgedGoal++
 			hedgeTimer.Reset(extraCopyDelay + expectedDuration)
 		case <-retryTicker.C:
+			isWorking := func(m *member) bool { return r.isSelf(m) || r.busyNodes.containsKey(m.GetName()) }
+			if time.Since(startTime) < maxSlowdown*expectedDuration && slices.ContainsFunc(tasks[0].listTargets(attemptPending), isWorking) {
+				wait.recordProgress()
+			}
+			if err := wait.checkDeadline(r, "the sync of "+tasks[0].name.String(), tasks[0].listTargets(attemptPending, attemptUnreachable)); err != nil {
+				return err
+			}
 			for _, t := range tasks {
 				t.attempts = slices.DeleteFunc(t.attempts, func(a *attempt) bool { return a.state == attemptUnreachable })
 			}
@@ -163,7 +181,7 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 func (r *Remote) startAttempts(ctx context.Context, view *poolView, tasks []*syncTask, outcomes chan<- persistOutcome) error {
 	batches := map[*member][]*attempt{}
 	for _, t := range tasks {
-		for len(t.listTargets(attemptPending, attemptConfirmed)) < t.goal && len(t.listTargets(attemptPending)) < maxPendingCopyCount {
+		for t.countPromising(r) < t.goal && len(t.listTargets(attemptPending)) < maxPendingCopyCount {
 			target := t.selectTarget(r, view)
 			if target == nil {
 				break
@@ -215,10 +233,9 @@ func (r *Remote) persistOnNode(ctx context.Context, target *member, replicas []*
 	if r.isSelf(target) {
 		return r.local.persistReplicas(ctx, replicas)
 	}
-	response, _, err := callNode(ctx, r, target, estimatePersistTime(replicas),
-		func(ctx context.Context, client pb.ArtifactStoreServiceClient, forwardTo string) (*pb.PersistResponse, error) {
-			return client.Persist(ctx, &pb.PersistRequest{ForwardTo: forwardTo, Replicas: replicas})
-		})
+	response, _, err := callNode(ctx, r, target, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.PersistResponse, error) {
+		return pb.NewArtifactStoreServiceClient(connection).Persist(ctx, &pb.PersistRequest{Replicas: replicas})
+	})
 	if err != nil {
 		return nil, err
 	}

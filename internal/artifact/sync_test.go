@@ -72,6 +72,7 @@ func TestSyncBypassesOneFaultyNode(t *testing.T) {
 		"silence": func(n *testNode) {
 			n.cluster.limitLink("node-000", n, 0)
 			n.cluster.limitLink("node-002", n, 0)
+			n.hasNoSession.Store(true)
 		},
 	}
 	for name, injectFault := range faults {
@@ -87,7 +88,7 @@ func TestSyncBypassesOneFaultyNode(t *testing.T) {
 	}
 }
 
-func TestSyncCrossesBrokenLinkThroughThirdNode(t *testing.T) {
+func TestSyncCrossesBrokenLinkThroughTunnel(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.nodes[2].updateStatus(func(status *pb.NodeStatus) { status.Record.Draining = true })

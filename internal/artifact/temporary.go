@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 )
 
 // temporaryFile receives content before it has a name in the store. One goroutine writes; others
@@ -14,6 +15,8 @@ type temporaryFile struct {
 	disk      *disk
 	file      *os.File
 	isRenamed bool
+	// queueDepth is as in pb.ReadArtifactResponse, for the fetch that writes the file.
+	queueDepth atomic.Uint32
 
 	mutex       sync.Mutex
 	writtenSize int64

@@ -48,6 +48,7 @@ func (c *openedCopy) verifyContent(destination io.Writer) error {
 	hashed, content := newHashingWriter(destination), io.NewSectionReader(c, 0, c.id.size)
 	err := copyChunks(hashed, readerFunc(func(buffer []byte) (size int, _ error) {
 		size, readError = content.Read(buffer)
+		yieldBeforeChunk(size)
 		return size, readError
 	}))
 	if err != nil && !errors.Is(err, readError) {

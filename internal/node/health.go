@@ -77,8 +77,13 @@ func (m *healthMonitor) getImpairment() *pb.Impairment {
 	return &pb.Impairment{Kind: kind, Reason: m.reasons[kind]}
 }
 
-// monitorResources checks disk and memory, and reclaims what it can of either, until ctx ends.
+// monitorResources checks network, disk and memory, and reclaims what it can of the latter two, until ctx ends.
 func (m *healthMonitor) monitorResources(ctx context.Context, hasBuildEnded func(build uint64) bool) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		m.artifacts.MonitorReachability(ctx, func(reason string) { m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK, reason) })
+	})
 	for wakeup.SleepFor(ctx, resourceCheckInterval) {
 		if m.checkDisk() {
 			m.artifacts.ReclaimSpace(hasBuildEnded)

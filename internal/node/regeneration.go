@@ -5,10 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -60,7 +59,6 @@ func (b *build) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use func(*
 }
 
 // requestRegeneration asks whichever node has the producer's shard, and follows the shard when it moves.
-// Every second call goes through a third node, in case only the direct link is broken.
 func (b *build) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
 	getOwner := func() (owner *pb.Peer) {
 		b.runLocked(func() { owner = b.getOwner(ref.Producer.Shard) })
@@ -68,13 +66,9 @@ func (b *build) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*
 	}
 	ticker := time.NewTicker(ownerPollInterval)
 	defer ticker.Stop()
-	for usesRelay := false; ; usesRelay = !usesRelay {
+	for {
 		if callee := getOwner(); callee != nil {
-			request := &pb.RegenerateRequest{Build: b.id, Artifact: ref}
-			if relay := b.node.chooseThirdNode(callee); usesRelay && relay != nil {
-				request.ForwardTo, callee = callee.Name, relay
-			}
-			regenerated, err := b.node.callRegenerate(ctx, callee, request)
+			regenerated, err := b.node.callRegenerate(ctx, callee, &pb.RegenerateRequest{Build: b.id, Artifact: ref})
 			if code := status.Code(err); code == codes.OK || code == codes.DataLoss {
 				return regenerated, err
 			}
@@ -87,41 +81,18 @@ func (b *build) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*
 	}
 }
 
-// chooseThirdNode returns a random live node other than this one and target, or nil.
-func (n *node) chooseThirdNode(target *pb.Peer) *pb.Peer {
-	peers := slices.DeleteFunc(n.listRelays(), func(peer *pb.Peer) bool { return peer.Name == target.Name || peer.Name == n.record.Peer.Name })
-	if len(peers) == 0 {
-		return nil
-	}
-	return peers[rand.IntN(len(peers))]
-}
-
 func (n *node) callRegenerate(ctx context.Context, callee *pb.Peer, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
-	connection, err := n.dialer.GetConnection(transport.Target{Address: callee.Address, Role: identity.RoleNode, Name: callee.Name})
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, regenerationCallTimeout)
 	defer cancel()
-	return pb.NewRegenerationServiceClient(connection).Regenerate(ctx, request)
-}
-
-func (n *node) forwardRegeneration(ctx context.Context, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
-	for _, peer := range n.listRelays() {
-		if peer.Name == request.ForwardTo {
-			return n.callRegenerate(ctx, peer, &pb.RegenerateRequest{Build: request.Build, Artifact: request.Artifact})
-		}
-	}
-	return nil, status.Errorf(codes.Unavailable, "node %q is not alive", request.ForwardTo)
+	return artifact.CallNode(ctx, n.artifacts, callee.Name, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.ArtifactRef, error) {
+		return pb.NewRegenerationServiceClient(connection).Regenerate(ctx, request)
+	})
 }
 
 // Regenerate implements pb.RegenerationServiceServer.
 func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
 	if _, err := transport.RequireRole(ctx, identity.RoleNode); err != nil {
 		return nil, err
-	}
-	if request.ForwardTo != "" {
-		return n.forwardRegeneration(ctx, request)
 	}
 	ref, shardID := request.Artifact, request.Artifact.GetProducer().GetShard()
 	var host *shardHost

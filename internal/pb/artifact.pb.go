@@ -23,10 +23,54 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The callee pings the caller directly before it answers.
+	CallsBack     bool `protobuf:"varint,1,opt,name=calls_back,json=callsBack,proto3" json:"calls_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PingRequest) Reset() {
+	*x = PingRequest{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PingRequest) ProtoMessage() {}
+
+func (x *PingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
+func (*PingRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PingRequest) GetCallsBack() bool {
+	if x != nil {
+		return x.CallsBack
+	}
+	return false
+}
+
 type LocateRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ForwardTo string                 `protobuf:"bytes,1,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
-	Digests   [][]byte               `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Digests [][]byte               `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
 	// If not 0, each location lists at most this many builds, the newest ones.
 	BuildLimit uint32 `protobuf:"varint,3,opt,name=build_limit,json=buildLimit,proto3" json:"build_limit,omitempty"`
 	// If not 0, only copies that this build pins are reported, and only this build is listed.
@@ -37,7 +81,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[0]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +93,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[0]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,14 +106,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *LocateRequest) GetForwardTo() string {
-	if x != nil {
-		return x.ForwardTo
-	}
-	return ""
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LocateRequest) GetDigests() [][]byte {
@@ -102,7 +139,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[1]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +151,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[1]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +164,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LocateResponse) GetLocations() []*ArtifactLocation {
@@ -151,7 +188,7 @@ type ArtifactLocation struct {
 
 func (x *ArtifactLocation) Reset() {
 	*x = ArtifactLocation{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[2]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +200,7 @@ func (x *ArtifactLocation) String() string {
 func (*ArtifactLocation) ProtoMessage() {}
 
 func (x *ArtifactLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[2]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +213,7 @@ func (x *ArtifactLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactLocation.ProtoReflect.Descriptor instead.
 func (*ArtifactLocation) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArtifactLocation) GetIndex() uint32 {
@@ -202,11 +239,10 @@ func (x *ArtifactLocation) GetBuilds() []uint64 {
 
 // ReadArtifactRequest is a call on a transport.Stream, which is faster than gRPC.
 type ReadArtifactRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ForwardTo string                 `protobuf:"bytes,1,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
-	Digest    []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Size      int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Offset    int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Size   int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Offset int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The node hashes its copy before it sends a byte. Otherwise only the reader verifies.
 	VerifyFirst bool `protobuf:"varint,5,opt,name=verify_first,json=verifyFirst,proto3" json:"verify_first,omitempty"`
 	// If set, the name of a node that accepts a redirect and serves later readers in turn.
@@ -219,7 +255,7 @@ type ReadArtifactRequest struct {
 
 func (x *ReadArtifactRequest) Reset() {
 	*x = ReadArtifactRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[3]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +267,7 @@ func (x *ReadArtifactRequest) String() string {
 func (*ReadArtifactRequest) ProtoMessage() {}
 
 func (x *ReadArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[3]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,14 +280,7 @@ func (x *ReadArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArtifactRequest.ProtoReflect.Descriptor instead.
 func (*ReadArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ReadArtifactRequest) GetForwardTo() string {
-	if x != nil {
-		return x.ForwardTo
-	}
-	return ""
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadArtifactRequest) GetDigest() []byte {
@@ -296,7 +325,7 @@ func (x *ReadArtifactRequest) GetIsRedirected() bool {
 	return false
 }
 
-// ReadArtifactResponse with no field set is a keepalive. A call ends with the artifact's last byte, or
+// ReadArtifactResponse without content or is_end is a keepalive. A call ends with the artifact's last byte, or
 // else with is_end.
 type ReadArtifactResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -307,14 +336,16 @@ type ReadArtifactResponse struct {
 	Redirect string `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	Error    string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The error is that the node has no copy.
-	IsAbsent      bool `protobuf:"varint,5,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	IsAbsent bool `protobuf:"varint,5,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	// In a keepalive: 1 if the read waits for a transfer slot, and otherwise one more than the fetch that it follows.
+	QueueDepth    uint32 `protobuf:"varint,6,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadArtifactResponse) Reset() {
 	*x = ReadArtifactResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +357,7 @@ func (x *ReadArtifactResponse) String() string {
 func (*ReadArtifactResponse) ProtoMessage() {}
 
 func (x *ReadArtifactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +370,7 @@ func (x *ReadArtifactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArtifactResponse.ProtoReflect.Descriptor instead.
 func (*ReadArtifactResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadArtifactResponse) GetContentSize() uint32 {
@@ -377,6 +408,13 @@ func (x *ReadArtifactResponse) GetIsAbsent() bool {
 	return false
 }
 
+func (x *ReadArtifactResponse) GetQueueDepth() uint32 {
+	if x != nil {
+		return x.QueueDepth
+	}
+	return 0
+}
+
 type ArtifactChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
@@ -386,7 +424,7 @@ type ArtifactChunk struct {
 
 func (x *ArtifactChunk) Reset() {
 	*x = ArtifactChunk{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +436,7 @@ func (x *ArtifactChunk) String() string {
 func (*ArtifactChunk) ProtoMessage() {}
 
 func (x *ArtifactChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +449,7 @@ func (x *ArtifactChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactChunk.ProtoReflect.Descriptor instead.
 func (*ArtifactChunk) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ArtifactChunk) GetContent() []byte {
@@ -436,7 +474,7 @@ type WriteArtifactRequest struct {
 
 func (x *WriteArtifactRequest) Reset() {
 	*x = WriteArtifactRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +486,7 @@ func (x *WriteArtifactRequest) String() string {
 func (*WriteArtifactRequest) ProtoMessage() {}
 
 func (x *WriteArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +499,7 @@ func (x *WriteArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArtifactRequest.ProtoReflect.Descriptor instead.
 func (*WriteArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteArtifactRequest) GetArtifact() *ArtifactRef {
@@ -494,7 +532,6 @@ func (x *WriteArtifactRequest) GetContent() []byte {
 
 type PersistRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ForwardTo     string                 `protobuf:"bytes,1,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	Replicas      []*ArtifactReplica     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -502,7 +539,7 @@ type PersistRequest struct {
 
 func (x *PersistRequest) Reset() {
 	*x = PersistRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +551,7 @@ func (x *PersistRequest) String() string {
 func (*PersistRequest) ProtoMessage() {}
 
 func (x *PersistRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,14 +564,7 @@ func (x *PersistRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistRequest.ProtoReflect.Descriptor instead.
 func (*PersistRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *PersistRequest) GetForwardTo() string {
-	if x != nil {
-		return x.ForwardTo
-	}
-	return ""
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PersistRequest) GetReplicas() []*ArtifactReplica {
@@ -561,7 +591,7 @@ type ArtifactReplica struct {
 
 func (x *ArtifactReplica) Reset() {
 	*x = ArtifactReplica{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +603,7 @@ func (x *ArtifactReplica) String() string {
 func (*ArtifactReplica) ProtoMessage() {}
 
 func (x *ArtifactReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +616,7 @@ func (x *ArtifactReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactReplica.ProtoReflect.Descriptor instead.
 func (*ArtifactReplica) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArtifactReplica) GetArtifact() *ArtifactRef {
@@ -626,7 +656,7 @@ type PersistResponse struct {
 
 func (x *PersistResponse) Reset() {
 	*x = PersistResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +668,7 @@ func (x *PersistResponse) String() string {
 func (*PersistResponse) ProtoMessage() {}
 
 func (x *PersistResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +681,7 @@ func (x *PersistResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistResponse.ProtoReflect.Descriptor instead.
 func (*PersistResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PersistResponse) GetFailures() []*PersistFailure {
@@ -674,7 +704,7 @@ type PersistFailure struct {
 
 func (x *PersistFailure) Reset() {
 	*x = PersistFailure{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +716,7 @@ func (x *PersistFailure) String() string {
 func (*PersistFailure) ProtoMessage() {}
 
 func (x *PersistFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +729,7 @@ func (x *PersistFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistFailure.ProtoReflect.Descriptor instead.
 func (*PersistFailure) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PersistFailure) GetIndex() uint32 {
@@ -733,7 +763,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +775,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +788,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadRequest) GetUploadId() string {
@@ -785,7 +815,7 @@ type UploadedArtifact struct {
 
 func (x *UploadedArtifact) Reset() {
 	*x = UploadedArtifact{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +827,7 @@ func (x *UploadedArtifact) String() string {
 func (*UploadedArtifact) ProtoMessage() {}
 
 func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +840,7 @@ func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadedArtifact.ProtoReflect.Descriptor instead.
 func (*UploadedArtifact) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UploadedArtifact) GetArtifact() *ArtifactRef {
@@ -837,7 +867,7 @@ type ReuseResponse struct {
 
 func (x *ReuseResponse) Reset() {
 	*x = ReuseResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +879,7 @@ func (x *ReuseResponse) String() string {
 func (*ReuseResponse) ProtoMessage() {}
 
 func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +892,7 @@ func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseResponse.ProtoReflect.Descriptor instead.
 func (*ReuseResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReuseResponse) GetMissingIndexes() []uint32 {
@@ -883,7 +913,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +925,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +938,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DownloadRequest) GetDigest() []byte {
@@ -930,10 +960,11 @@ var File_allstop_v1_artifact_proto protoreflect.FileDescriptor
 const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/artifact.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\"\x7f\n" +
-	"\rLocateRequest\x12\x1d\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\",\n" +
+	"\vPingRequest\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18\x01 \x01(\tR\tforwardTo\x12\x18\n" +
+	"calls_back\x18\x01 \x01(\bR\tcallsBack\"`\n" +
+	"\rLocateRequest\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\fR\adigests\x12\x1f\n" +
 	"\vbuild_limit\x18\x03 \x01(\rR\n" +
 	"buildLimit\x12\x14\n" +
@@ -943,32 +974,30 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x10ArtifactLocation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
-	"\x06builds\x18\x03 \x03(\x04R\x06builds\"\xd8\x01\n" +
-	"\x13ReadArtifactRequest\x12\x1d\n" +
-	"\n" +
-	"forward_to\x18\x01 \x01(\tR\tforwardTo\x12\x16\n" +
+	"\x06builds\x18\x03 \x03(\x04R\x06builds\"\xb9\x01\n" +
+	"\x13ReadArtifactRequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12!\n" +
 	"\fverify_first\x18\x05 \x01(\bR\vverifyFirst\x12\x16\n" +
 	"\x06reader\x18\x06 \x01(\tR\x06reader\x12#\n" +
-	"\ris_redirected\x18\a \x01(\bR\fisRedirected\"\x9f\x01\n" +
+	"\ris_redirected\x18\a \x01(\bR\fisRedirected\"\xc0\x01\n" +
 	"\x14ReadArtifactResponse\x12!\n" +
 	"\fcontent_size\x18\x01 \x01(\rR\vcontentSize\x12\x15\n" +
 	"\x06is_end\x18\x02 \x01(\bR\x05isEnd\x12\x1a\n" +
 	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1b\n" +
-	"\tis_absent\x18\x05 \x01(\bR\bisAbsent\")\n" +
+	"\tis_absent\x18\x05 \x01(\bR\bisAbsent\x12\x1f\n" +
+	"\vqueue_depth\x18\x06 \x01(\rR\n" +
+	"queueDepth\")\n" +
 	"\rArtifactChunk\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\"\x98\x01\n" +
 	"\x14WriteArtifactRequest\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\x04R\x05build\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\tR\buploadId\x12\x18\n" +
-	"\acontent\x18\x04 \x01(\fR\acontent\"h\n" +
-	"\x0ePersistRequest\x12\x1d\n" +
-	"\n" +
-	"forward_to\x18\x01 \x01(\tR\tforwardTo\x127\n" +
+	"\acontent\x18\x04 \x01(\fR\acontent\"I\n" +
+	"\x0ePersistRequest\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\"\xbf\x01\n" +
 	"\x0fArtifactReplica\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
@@ -993,8 +1022,9 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\"N\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12#\n" +
-	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup2\xdb\x01\n" +
-	"\x14ArtifactStoreService\x12?\n" +
+	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup2\x8f\x02\n" +
+	"\x14ArtifactStoreService\x122\n" +
+	"\x04Ping\x12\x17.allstop.v1.PingRequest\x1a\x11.allstop.v1.Empty\x12?\n" +
 	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12>\n" +
 	"\x05Write\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12B\n" +
 	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\xa1\x02\n" +
@@ -1016,50 +1046,53 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_artifact_proto_rawDescData
 }
 
-var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_allstop_v1_artifact_proto_goTypes = []any{
-	(*LocateRequest)(nil),        // 0: allstop.v1.LocateRequest
-	(*LocateResponse)(nil),       // 1: allstop.v1.LocateResponse
-	(*ArtifactLocation)(nil),     // 2: allstop.v1.ArtifactLocation
-	(*ReadArtifactRequest)(nil),  // 3: allstop.v1.ReadArtifactRequest
-	(*ReadArtifactResponse)(nil), // 4: allstop.v1.ReadArtifactResponse
-	(*ArtifactChunk)(nil),        // 5: allstop.v1.ArtifactChunk
-	(*WriteArtifactRequest)(nil), // 6: allstop.v1.WriteArtifactRequest
-	(*PersistRequest)(nil),       // 7: allstop.v1.PersistRequest
-	(*ArtifactReplica)(nil),      // 8: allstop.v1.ArtifactReplica
-	(*PersistResponse)(nil),      // 9: allstop.v1.PersistResponse
-	(*PersistFailure)(nil),       // 10: allstop.v1.PersistFailure
-	(*UploadRequest)(nil),        // 11: allstop.v1.UploadRequest
-	(*UploadedArtifact)(nil),     // 12: allstop.v1.UploadedArtifact
-	(*ReuseResponse)(nil),        // 13: allstop.v1.ReuseResponse
-	(*DownloadRequest)(nil),      // 14: allstop.v1.DownloadRequest
-	(*ArtifactRef)(nil),          // 15: allstop.v1.ArtifactRef
-	(*Empty)(nil),                // 16: allstop.v1.Empty
+	(*PingRequest)(nil),          // 0: allstop.v1.PingRequest
+	(*LocateRequest)(nil),        // 1: allstop.v1.LocateRequest
+	(*LocateResponse)(nil),       // 2: allstop.v1.LocateResponse
+	(*ArtifactLocation)(nil),     // 3: allstop.v1.ArtifactLocation
+	(*ReadArtifactRequest)(nil),  // 4: allstop.v1.ReadArtifactRequest
+	(*ReadArtifactResponse)(nil), // 5: allstop.v1.ReadArtifactResponse
+	(*ArtifactChunk)(nil),        // 6: allstop.v1.ArtifactChunk
+	(*WriteArtifactRequest)(nil), // 7: allstop.v1.WriteArtifactRequest
+	(*PersistRequest)(nil),       // 8: allstop.v1.PersistRequest
+	(*ArtifactReplica)(nil),      // 9: allstop.v1.ArtifactReplica
+	(*PersistResponse)(nil),      // 10: allstop.v1.PersistResponse
+	(*PersistFailure)(nil),       // 11: allstop.v1.PersistFailure
+	(*UploadRequest)(nil),        // 12: allstop.v1.UploadRequest
+	(*UploadedArtifact)(nil),     // 13: allstop.v1.UploadedArtifact
+	(*ReuseResponse)(nil),        // 14: allstop.v1.ReuseResponse
+	(*DownloadRequest)(nil),      // 15: allstop.v1.DownloadRequest
+	(*ArtifactRef)(nil),          // 16: allstop.v1.ArtifactRef
+	(*Empty)(nil),                // 17: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
-	2,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
-	15, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
-	8,  // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
-	15, // 3: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
-	10, // 4: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
-	12, // 5: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	15, // 6: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
-	0,  // 7: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
-	6,  // 8: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
-	7,  // 9: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	11, // 10: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	11, // 11: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	6,  // 12: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	14, // 13: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	1,  // 14: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	16, // 15: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	9,  // 16: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	13, // 17: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	16, // 18: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	16, // 19: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	5,  // 20: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
+	3,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
+	16, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	9,  // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
+	16, // 3: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	11, // 4: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
+	13, // 5: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
+	16, // 6: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	0,  // 7: allstop.v1.ArtifactStoreService.Ping:input_type -> allstop.v1.PingRequest
+	1,  // 8: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
+	7,  // 9: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
+	8,  // 10: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
+	12, // 11: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	12, // 12: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	7,  // 13: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	15, // 14: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	17, // 15: allstop.v1.ArtifactStoreService.Ping:output_type -> allstop.v1.Empty
+	2,  // 16: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	17, // 17: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	10, // 18: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	14, // 19: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	17, // 20: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	17, // 21: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	6,  // 22: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1072,14 +1105,14 @@ func file_allstop_v1_artifact_proto_init() {
 	}
 	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_artifact_proto_msgTypes[8].OneofWrappers = []any{}
+	file_allstop_v1_artifact_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -20,12 +20,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+func (m *PingRequest) CloneVT() *PingRequest {
+	if m == nil {
+		return (*PingRequest)(nil)
+	}
+	r := new(PingRequest)
+	r.CallsBack = m.CallsBack
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PingRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *LocateRequest) CloneVT() *LocateRequest {
 	if m == nil {
 		return (*LocateRequest)(nil)
 	}
 	r := new(LocateRequest)
-	r.ForwardTo = m.ForwardTo
 	r.BuildLimit = m.BuildLimit
 	r.Build = m.Build
 	if rhs := m.Digests; rhs != nil {
@@ -99,7 +115,6 @@ func (m *ReadArtifactRequest) CloneVT() *ReadArtifactRequest {
 		return (*ReadArtifactRequest)(nil)
 	}
 	r := new(ReadArtifactRequest)
-	r.ForwardTo = m.ForwardTo
 	r.Size = m.Size
 	r.Offset = m.Offset
 	r.VerifyFirst = m.VerifyFirst
@@ -131,6 +146,7 @@ func (m *ReadArtifactResponse) CloneVT() *ReadArtifactResponse {
 	r.Redirect = m.Redirect
 	r.Error = m.Error
 	r.IsAbsent = m.IsAbsent
+	r.QueueDepth = m.QueueDepth
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -192,7 +208,6 @@ func (m *PersistRequest) CloneVT() *PersistRequest {
 		return (*PersistRequest)(nil)
 	}
 	r := new(PersistRequest)
-	r.ForwardTo = m.ForwardTo
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ArtifactReplica, len(rhs))
 		for k, v := range rhs {
@@ -370,13 +385,29 @@ func (m *DownloadRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *LocateRequest) EqualVT(that *LocateRequest) bool {
+func (this *PingRequest) EqualVT(that *PingRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.ForwardTo != that.ForwardTo {
+	if this.CallsBack != that.CallsBack {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PingRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PingRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *LocateRequest) EqualVT(that *LocateRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
 		return false
 	}
 	if len(this.Digests) != len(that.Digests) {
@@ -474,9 +505,6 @@ func (this *ReadArtifactRequest) EqualVT(that *ReadArtifactRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.ForwardTo != that.ForwardTo {
-		return false
-	}
 	if string(this.Digest) != string(that.Digest) {
 		return false
 	}
@@ -524,6 +552,9 @@ func (this *ReadArtifactResponse) EqualVT(that *ReadArtifactResponse) bool {
 		return false
 	}
 	if this.IsAbsent != that.IsAbsent {
+		return false
+	}
+	if this.QueueDepth != that.QueueDepth {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -587,9 +618,6 @@ func (this *PersistRequest) EqualVT(that *PersistRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
-		return false
-	}
-	if this.ForwardTo != that.ForwardTo {
 		return false
 	}
 	if len(this.Replicas) != len(that.Replicas) {
@@ -810,6 +838,49 @@ func (this *DownloadRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (m *PingRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PingRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallsBack {
+		i--
+		if m.CallsBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *LocateRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -858,13 +929,6 @@ func (m *LocateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x12
 		}
-	}
-	if len(m.ForwardTo) > 0 {
-		i -= len(m.ForwardTo)
-		copy(dAtA[i:], m.ForwardTo)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForwardTo)))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1051,13 +1115,6 @@ func (m *ReadArtifactRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if len(m.ForwardTo) > 0 {
-		i -= len(m.ForwardTo)
-		copy(dAtA[i:], m.ForwardTo)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForwardTo)))
-		i--
-		dAtA[i] = 0xa
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -1090,6 +1147,11 @@ func (m *ReadArtifactResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueueDepth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDepth))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsAbsent {
 		i--
@@ -1276,13 +1338,6 @@ func (m *PersistRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x12
 		}
-	}
-	if len(m.ForwardTo) > 0 {
-		i -= len(m.ForwardTo)
-		copy(dAtA[i:], m.ForwardTo)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForwardTo)))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1651,16 +1706,25 @@ func (m *DownloadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *PingRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CallsBack {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *LocateRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	l = len(m.ForwardTo)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if len(m.Digests) > 0 {
 		for _, b := range m.Digests {
 			l = len(b)
@@ -1722,10 +1786,6 @@ func (m *ReadArtifactRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.ForwardTo)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	l = len(m.Digest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1772,6 +1832,9 @@ func (m *ReadArtifactResponse) SizeVT() (n int) {
 	}
 	if m.IsAbsent {
 		n += 2
+	}
+	if m.QueueDepth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDepth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1822,10 +1885,6 @@ func (m *PersistRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.ForwardTo)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if len(m.Replicas) > 0 {
 		for _, e := range m.Replicas {
 			l = e.SizeVT()
@@ -1969,6 +2028,77 @@ func (m *DownloadRequest) SizeVT() (n int) {
 	return n
 }
 
+func (m *PingRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PingRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PingRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallsBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CallsBack = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *LocateRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -1998,38 +2128,6 @@ func (m *LocateRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: LocateRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForwardTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ForwardTo = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)
@@ -2401,38 +2499,6 @@ func (m *ReadArtifactRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ReadArtifactRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForwardTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ForwardTo = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
@@ -2751,6 +2817,25 @@ func (m *ReadArtifactResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAbsent = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDepth", wireType)
+			}
+			m.QueueDepth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDepth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3059,38 +3144,6 @@ func (m *PersistRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: PersistRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForwardTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ForwardTo = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)

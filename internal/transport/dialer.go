@@ -141,6 +141,9 @@ func (d *Dialer) GetConnection(target Target) (*grpc.ClientConn, error) {
 		return nil, fmt.Errorf("connect to %s: %w", target.Address, err)
 	}
 	d.clients[target] = client
+	if target.TunnelAddress != "" {
+		go d.closeAfterUse(target, client)
+	}
 	return client, nil
 }
 

@@ -33,7 +33,9 @@ func newStream(c *connection) *Stream {
 
 // HandleStreams admits streams from peers with one of roles. It must be called before ServeConnections.
 // serveCall receives and answers one request. It is repeated until it fails, which closes the stream.
+// All of the server's connections then count as bulk traffic.
 func (s *Server) HandleStreams(roles []identity.Role, serveCall func(*Stream) error) {
+	s.rankHandshakesLast()
 	s.services[streamService] = service{roles: roles, accept: func(c *connection) {
 		defer c.Close()
 		for stream := newStream(c); ; {

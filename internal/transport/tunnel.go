@@ -13,6 +13,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"allstop/internal/identity"
 )
@@ -27,8 +29,8 @@ const (
 	maxTunnelFrameSize  = 1024
 )
 
-// ErrNoSession reports that the controller of a tunnel answered, and has no session with the node.
-var ErrNoSession = errors.New("controller has no session with the node")
+// errNoSession reports that the controller of a tunnel answered, and has no session with the node.
+var errNoSession = errors.New("controller has no session with the node")
 
 var openTunnelCount = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "allstop_tunnels", Help: "Connections to nodes that this controller relays, because the direct path failed.",
@@ -44,6 +46,10 @@ func (s *Server) HandleTunnels(offerTunnel func(node, token string) bool) {
 
 // AcceptTunnel dials the controller at address, and serves the caller that waits there under token.
 func (s *Server) AcceptTunnel(ctx context.Context, dialer *Dialer, address, token string) {
+	// The caller's direct connection is then most likely in the backlog, which a tunnel would only lengthen.
+	if hasHandshakeBacklog() {
+		return
+	}
 	c, err := dialer.dialTunnelEnd(ctx, address, tunnelCalleeService, token)
 	if err != nil {
 		slog.Debug("cannot accept a tunnel", "controller_address", address, "error", err)
@@ -64,6 +70,21 @@ func (d *Dialer) openSocket(ctx context.Context, target Target) (net.Conn, error
 	return c, nil
 }
 
+// closeAfterUse removes the gRPC connection of a tunnel once it has failed or become idle. gRPC would
+// otherwise dial the controller again every second.
+func (d *Dialer) closeAfterUse(target Target, client *grpc.ClientConn) {
+	client.Connect()
+	for state := connectivity.Idle; client.WaitForStateChange(context.Background(), state); {
+		if state = client.GetState(); state != connectivity.Connecting && state != connectivity.Ready {
+			break
+		}
+	}
+	d.mutex.Lock()
+	delete(d.clients, target)
+	d.mutex.Unlock()
+	client.Close()
+}
+
 // dialTunnelEnd sends argument to a controller, and returns the connection once the other end has arrived.
 func (d *Dialer) dialTunnelEnd(ctx context.Context, address, service, argument string) (net.Conn, error) {
 	c, err := d.dialUnlimited(ctx, Target{Address: address, Role: identity.RoleController}, formatProtocol(ProtocolVersion, service))
@@ -76,7 +97,7 @@ func (d *Dialer) dialTunnelEnd(ctx context.Context, address, service, argument s
 		refusal, err = readTunnelFrame(c)
 	}
 	if refusal != "" {
-		err = ErrNoSession
+		err = errNoSession
 	}
 	if err != nil {
 		c.Close()
@@ -116,7 +137,7 @@ func (b *tunnelBroker) serveCaller(caller *connection) {
 	if b.offerTunnel(node, token) {
 		time.Sleep(handshakeTimeout)
 	} else {
-		_ = writeTunnelFrame(caller, ErrNoSession.Error())
+		_ = writeTunnelFrame(caller, errNoSession.Error())
 	}
 	if _, isWaiting := b.callers.LoadAndDelete(token); isWaiting {
 		caller.Close()
