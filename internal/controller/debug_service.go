@@ -47,7 +47,7 @@ func (s *debugService) routeRequest(ctx context.Context, build uint64) (debugAcc
 // It confirms with Raft that the coordinator has not been replaced, so that the stop still holds.
 func (s *debugService) routeInspection(ctx context.Context, build uint64) (debugAccess, error) {
 	access, err := s.routeRequest(ctx, build)
-	if err != nil || !access.server.GetState().Stopped {
+	if err != nil || !access.coordinator.IsStopped() {
 		return access, err
 	}
 	if err := s.controller.SynchronizeState(ctx); err != nil {

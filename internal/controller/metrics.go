@@ -64,7 +64,7 @@ func (c *controller) sampleGauges() {
 		case record.Coordinator != c.name:
 		case record.Queued:
 			buildCounts["queued"]++
-		case coordinator != nil && coordinator.GetDebugServer().GetState().Stopped:
+		case coordinator != nil && coordinator.IsStopped():
 			buildCounts["stopped"]++
 		default:
 			buildCounts["running"]++

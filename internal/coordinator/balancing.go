@@ -15,12 +15,11 @@ type slotState struct {
 	freeCount, reservedCount uint32
 	reservationTime          time.Time
 	movableCounts            map[uint32]uint32
-	awaitsLogSave            bool
 }
 
 func (c *Coordinator) applySlotStatusLocked(m *member, status *pb.SlotStatus) {
-	m.slots = slotState{freeCount: status.FreeSlots, movableCounts: status.MovableCounts, awaitsLogSave: status.AwaitsLogSave}
-	if len(status.MovableCounts) > 0 || status.AwaitsLogSave {
+	m.slots = slotState{freeCount: status.FreeSlots, movableCounts: status.MovableCounts}
+	if len(status.MovableCounts) > 0 {
 		c.hasMovableThreads = true
 	}
 	if status.SizeVT() > 0 {
@@ -29,14 +28,12 @@ func (c *Coordinator) applySlotStatusLocked(m *member, status *pb.SlotStatus) {
 }
 
 // balanceThreadsLocked gives every free CPU slot a thread from the longest queue with the same selector.
-// If a slot stays free, it has the log saved, so that threads that have printed can move too.
 func (c *Coordinator) balanceThreadsLocked() {
 	if !c.hasMovableThreads {
 		return
 	}
 	now := time.Now()
 	var sources, targets []*pb.Shard
-	awaitsLogSave := false
 	for _, record := range c.shards {
 		m := c.members[record.Current.GetOwner().GetName()]
 		if m == nil {
@@ -45,14 +42,13 @@ func (c *Coordinator) balanceThreadsLocked() {
 		if m.slots.reservedCount > 0 && now.Sub(m.slots.reservationTime) >= reservationTimeout {
 			m.slots.reservedCount = 0
 		}
-		awaitsLogSave = awaitsLogSave || m.slots.awaitsLogSave
 		if m.slots.movableCounts[record.Id] > 0 {
 			sources = append(sources, record)
 		} else if m.slots.freeCount > m.slots.reservedCount {
 			targets = append(targets, record)
 		}
 	}
-	c.hasMovableThreads = len(sources) > 0 || awaitsLogSave
+	c.hasMovableThreads = len(sources) > 0
 	for _, target := range targets {
 		free := &c.members[target.Current.Owner.Name].slots
 		if node := c.nodes.findStatus(target.Current.Owner); !isUsable(node) || node.Impairment != nil {
@@ -61,9 +57,6 @@ func (c *Coordinator) balanceThreadsLocked() {
 		for free.reservedCount < free.freeCount {
 			source := c.findLongestQueueLocked(sources, target.Selector)
 			if source == nil {
-				if awaitsLogSave {
-					c.requestEarlySaveLocked(now)
-				}
 				break
 			}
 			c.members[source.Current.Owner.Name].slots.movableCounts[source.Id]--

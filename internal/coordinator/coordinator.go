@@ -3,6 +3,9 @@
 //
 // What must survive the coordinator is in the build's record in Raft, which changes only when the
 // build grows or a node fails. The rest is soft state, which the nodes send again to a successor.
+//
+// A coordinator handles one event at a time, under one mutex that its debug half shares: a frame, a timer, a request,
+// or the result of a write. Writes to Raft and to nodes' stores run outside the mutex, in the goroutines of RunBuild.
 package coordinator
 
 import (
@@ -56,16 +59,15 @@ type Coordinator struct {
 	stop context.CancelFunc
 	// Each of these wakes one goroutine of RunBuild.
 	placementSignal, logSignal, traceSignal wakeup.Signal
+	// logFlushSignal makes the log saver skip its pause.
+	logFlushSignal wakeup.Signal
 	// endDecided closes when pendingEnd is set.
 	endDecided chan struct{}
 
-	// The debug server calls back with its own lock held, so it is never called under mu. These
-	// two keep such calls in order, and are taken before mu.
-	topologyMutex, admissionMutex sync.Mutex
-	// topologyNodes are those of the last topology. topologyMutex guards them.
-	topologyNodes []*pb.NodeStatus
-
+	// mu guards the following fields and the debug server.
 	mu sync.Mutex
+	// topologyNodes are those that the debug server was last given.
+	topologyNodes []*pb.NodeStatus
 	// shards is replaced, never modified.
 	shards  []*pb.Shard
 	members map[string]*member
@@ -80,7 +82,6 @@ type Coordinator struct {
 	hasMovableThreads bool
 	threads           threadTable
 	log               buildLog
-	logRecovery       logRecovery
 	trace             *trace.Collector
 	// pendingEnd is how the build is going to end, and end is set once Raft has recorded that.
 	pendingEnd, end *pb.BuildEnd
@@ -95,12 +96,12 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{
 		record: config.Record, pool: config.Pool, artifacts: config.Artifacts,
 		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), endDecided: make(chan struct{}),
+		logFlushSignal:   wakeup.NewSignal(),
 		members:          map[string]*member{},
 		readyGenerations: map[uint32]uint32{},
 		recoveryErrors:   map[uint32]recoveryError{},
 		threads:          newThreadTable(),
 		log:              newBuildLog(config.Record),
-		logRecovery:      newLogRecovery(config.Record),
 		trace:            trace.NewCollector(config.Record.TraceSegments),
 		changed:          make(chan struct{}),
 	}
@@ -108,7 +109,7 @@ func New(config Config) *Coordinator {
 	c.threads.placeThread(shard.NewMainInfo(), 0)
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.debug = debugserver.New(debugserver.Config{
-		Record: config.Record, Host: debugHost{c}, ObserveEvent: c.addEpochSpans,
+		Record: config.Record, Host: debugHost{c}, Mutex: &c.mu, ObserveEvent: c.addEpochSpansLocked,
 		MaxStopDuration: config.MaxStopDuration, RecordStopExpiry: config.RecordStopExpiry,
 	})
 	return c

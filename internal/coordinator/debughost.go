@@ -23,34 +23,16 @@ func (h debugHost) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb
 }
 
 func (h debugHost) ListThreads(shard uint32) []*pb.ThreadInfo {
-	h.c.mu.Lock()
-	defer h.c.mu.Unlock()
 	return h.c.threads.appendSentThreads(h.c.threads.listShard(shard), shard)
 }
 
-func (h debugHost) GetEmptyState(shard uint32) *pb.PassiveState {
-	h.c.mu.Lock()
-	defer h.c.mu.Unlock()
-	return h.c.threads.getShard(shard).emptyState
-}
-
-func (h debugHost) HasThreadList(shard uint32) bool {
-	h.c.mu.Lock()
-	defer h.c.mu.Unlock()
-	return h.c.threads.getShard(shard).hasWholeState
-}
-
 func (h debugHost) FindThread(id uint32) (shard uint32, found bool) {
-	h.c.mu.Lock()
-	defer h.c.mu.Unlock()
 	shard, found = h.c.threads.locations[id]
 	return shard, found
 }
 
-func (h debugHost) PublishLogs(lines []*pb.LogLine) { h.c.publishLines(lines) }
+func (h debugHost) AppendLines(lines []*pb.LogLine) { h.c.appendLinesLocked(lines) }
 
-func (h debugHost) HandleStateChange() {
-	h.c.mu.Lock()
-	defer h.c.mu.Unlock()
-	h.c.notifyWatchersLocked()
-}
+func (h debugHost) FlushLines() []*pb.LogLine { return h.c.flushLinesLocked() }
+
+func (h debugHost) HandleStateChange() { h.c.notifyWatchersLocked() }

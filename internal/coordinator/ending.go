@@ -14,6 +14,8 @@ import (
 const (
 	// maxListedFailures bounds the uncollected failures that a build's error gives as its cause.
 	maxListedFailures = 3
+	// shardStateTimeout bounds the wait of a successor for the unsaved log lines of the shards. An ending build recovers no shard.
+	shardStateTimeout = 2 * time.Second
 	// failedLogTimeout bounds the wait for nodes to store the last log lines of a build that has
 	// not succeeded, which may be for lack of nodes.
 	failedLogTimeout = 8 * time.Second
@@ -91,15 +93,14 @@ func (c *Coordinator) failBuild(reason string) {
 // finishBuild records pendingEnd in Raft before the nodes drop their state, since a successor would
 // otherwise find a build with neither an end nor shards.
 func (c *Coordinator) finishBuild() {
-	c.admissionMutex.Lock()
-	c.debug.PrepareEnd()
-	c.admissionMutex.Unlock()
-
-	recoveryContext, cancel := context.WithTimeout(c.done, finalLogRecoveryTimeout)
+	stateContext, cancel := context.WithTimeout(c.done, shardStateTimeout)
 	defer cancel()
-	if err := c.awaitResentLines(recoveryContext); err != nil {
+	c.mu.Lock()
+	c.debug.PrepareEndLocked()
+	if err := c.debug.WaitForShardStatesLocked(stateContext); err != nil {
 		slog.Warn("a build ends before all shards have resent their log lines", "build", c.record.Id, "error", err)
 	}
+	c.mu.Unlock()
 
 	waitForTraceUpdate := c.startLastTraceWrite()
 	logContext, abandonLog := context.WithCancel(c.done)
@@ -125,14 +126,14 @@ func (c *Coordinator) finishBuild() {
 	if _, err := c.updateBuild(c.done, update); err != nil {
 		return
 	}
-	countEndedBuild(pendingEnd.State)
+	getEndedBuildCounter(pendingEnd.State).Inc()
 	slog.Info("build ended", "build", c.record.Id, "state", pendingEnd.State.String(), "thread_count", pendingEnd.ThreadCount)
 	c.endMembers()
 	c.mu.Lock()
 	c.end = pendingEnd
 	c.notifyWatchersLocked()
+	c.debug.FinishSessionsLocked(c.getStatusLocked())
 	c.mu.Unlock()
-	c.debug.FinishSessions(c.GetStatus())
 }
 
 // endMembers has the nodes kill the build's commands. A node that is out of contact does so when

@@ -2,40 +2,49 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 
 	"allstop/internal/limits"
 	"allstop/internal/pb"
+	"allstop/internal/snapshot"
 )
 
 // HandleFrame takes a frame from node. It is called from the reader goroutines of all links at once.
 func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
+	// The work that is linear in a report's threads runs concurrently, outside the mutex.
+	var report *snapshot.Report
+	if frame.GetReport() != nil {
+		report = snapshot.PrepareReport(frame.GetReport())
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if frame.Term > c.record.Term {
 		c.stop()
 	}
-	if frame.Term != c.record.Term {
-		c.debug.HandleFrame(node, frame)
+	if frame.Term == c.record.Term && frame.GetSpans() != nil {
+		c.addSpansLocked(node, frame.GetSpans())
+		return
+	}
+	m := c.members[node]
+	if frame.Term != c.record.Term || m == nil {
+		c.debug.HandleFrameLocked(node, frame)
 		return
 	}
 	switch kind := frame.Kind.(type) {
 	case *pb.NodeFrame_Report:
-		if !c.holdReport(node, frame) {
-			c.debug.HandleFrame(node, frame)
-		}
+		m.heldReport = report
+		c.releaseReportLocked(node, m)
 	case *pb.NodeFrame_Events:
-		c.applyEvents(node, kind.Events)
+		c.applyEventsLocked(node, m, kind.Events)
 	case *pb.NodeFrame_LeaseRequest:
-		c.updateMember(node, func(*member) { c.admitLeaseRequestLocked(node, kind.LeaseRequest) })
+		c.admitLeaseRequestLocked(node, kind.LeaseRequest)
 	case *pb.NodeFrame_SlotStatus:
-		c.updateMember(node, func(m *member) { c.applySlotStatusLocked(m, kind.SlotStatus) })
-	case *pb.NodeFrame_Spans:
-		c.addSpans(node, kind.Spans)
+		c.applySlotStatusLocked(m, kind.SlotStatus)
 	case *pb.NodeFrame_Ended:
-		c.updateMember(node, func(m *member) {
-			m.ended = true
-			c.notifyWatchersLocked()
-		})
+		m.ended = true
+		c.notifyWatchersLocked()
 	default:
-		c.debug.HandleFrame(node, frame)
+		c.debug.HandleFrameLocked(node, frame)
 	}
 }
 
@@ -50,66 +59,38 @@ func (c *Coordinator) admitLeaseRequestLocked(node string, request *pb.LeaseRequ
 	c.placementSignal.NotifyReceiver()
 }
 
-// updateMember calls update with the lock held, if node is a member.
-func (c *Coordinator) updateMember(node string, update func(*member)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if m := c.members[node]; m != nil {
-		update(m)
+// releaseReportLocked passes the node's held report on once its output from before the cut has arrived, so that
+// the output reaches clients before the stop does. Output waits for the event log, and a report does not.
+func (c *Coordinator) releaseReportLocked(node string, m *member) {
+	report := m.heldReport
+	if report == nil || report.LogpointSequence > m.eventSequence || slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
+		return shard.LineCount > c.log.receivedCounts[shard.Shard] && int(shard.Shard) < len(c.shards) && c.shards[shard.Shard].Current.GetOwner().GetName() == node
+	}) {
+		return
 	}
+	m.heldReport = nil
+	c.debug.HandleReportLocked(node, report)
 }
 
-// holdReport keeps a report that has overtaken events on the bulk link, so that the log lines from
-// before the cut reach clients before the stop does.
-func (c *Coordinator) holdReport(node string, frame *pb.NodeFrame) (held bool) {
-	c.updateMember(node, func(m *member) {
-		m.heldReport = nil
-		if held = frame.GetReport().EventSequence > m.eventSequence; held {
-			m.heldReport = frame
-		}
-	})
-	return held
-}
-
-func (c *Coordinator) applyEvents(node string, events *pb.BuildEvents) {
-	c.admissionMutex.Lock()
-	defer c.admissionMutex.Unlock()
-	var lines []*pb.LogLine
-	var resentShards []uint32
-	c.updateMember(node, func(m *member) {
-		if events.Sequence <= m.eventSequence {
-			return
-		}
-		if events.FatalError != "" {
-			c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
-		}
-		for _, shardEvents := range events.Shards {
-			isResent := c.isResentStateLocked(node, shardEvents)
-			if isResent {
-				resentShards = append(resentShards, shardEvents.Shard)
-			}
-			// A build that is ending takes only the lines that clients may have read in an earlier term.
-			if c.pendingEnd == nil || isResent {
-				lines = c.applyShardEventsLocked(node, shardEvents, lines)
-			}
-		}
-	})
-	if len(lines) > 0 {
-		c.debug.AdmitLogs(lines)
+func (c *Coordinator) applyEventsLocked(node string, m *member, events *pb.BuildEvents) {
+	if events.Sequence <= m.eventSequence {
+		return
 	}
-	isStopped := c.debug.GetState().Stopped
-	var report *pb.NodeFrame
-	c.updateMember(node, func(m *member) {
-		c.completeLogRecoveryLocked(resentShards)
-		c.checkTerminationLocked(isStopped)
-		m.eventSequence = max(m.eventSequence, events.Sequence)
-		if m.heldReport != nil && m.heldReport.GetReport().EventSequence <= m.eventSequence {
-			report, m.heldReport = m.heldReport, nil
-		}
-	})
-	if report != nil {
-		c.debug.HandleFrame(node, report)
+	m.eventSequence = events.Sequence
+	if events.FatalError != "" {
+		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
 	}
+	if events.LogpointOutput != nil {
+		c.debug.AdmitLogpointOutputLocked(events.LogpointOutput)
+	}
+	for _, shardEvents := range events.Shards {
+		// A build that is ending takes only a whole state, which has the lines that a session may have had in an earlier term.
+		if c.pendingEnd == nil || shardEvents.Full {
+			c.applyShardEventsLocked(node, shardEvents)
+		}
+	}
+	c.checkTerminationLocked(c.debug.IsStoppedLocked())
+	c.releaseReportLocked(node, m)
 }
 
 // isCurrentLocked reports whether events come from the present generation of their shard.
@@ -121,25 +102,22 @@ func (c *Coordinator) isCurrentLocked(node string, events *pb.ShardEvents) bool 
 	return current.GetGeneration() == events.Generation && current.GetOwner().GetName() == node
 }
 
-// applyShardEventsLocked appends the new log lines in events to lines.
-func (c *Coordinator) applyShardEventsLocked(node string, events *pb.ShardEvents, lines []*pb.LogLine) []*pb.LogLine {
-	if !c.isCurrentLocked(node, events) {
+func (c *Coordinator) applyShardEventsLocked(node string, events *pb.ShardEvents) {
+	switch {
+	case !c.isCurrentLocked(node, events):
 		// The shard's next generation starts by sending its whole state.
-		return lines
-	}
-	if events.RecoveryError != "" {
+	case events.RecoveryError != "":
 		c.recoveryErrors[events.Shard] = recoveryError{generation: events.Generation, text: events.RecoveryError}
 		c.placementSignal.NotifyReceiver()
-		return lines
-	}
-	if events.Ready {
+	case events.Ready:
 		c.readyGenerations[events.Shard] = events.Generation
 		c.placementSignal.NotifyReceiver()
-		return lines
+	default:
+		c.threads.applyEvents(events)
+		c.debug.AdmitLinesLocked(c.log.receiveLines(events.Lines))
+		if events.Full {
+			c.acknowledgeLinesLocked(events.Shard)
+			c.debug.HandleShardStateLocked(events.Shard)
+		}
 	}
-	c.threads.applyEvents(events)
-	if events.Full {
-		c.acknowledgeLinesLocked(events.Shard)
-	}
-	return c.log.appendNewLines(lines, events.Lines)
 }

@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -16,28 +19,30 @@ import (
 
 const (
 	logFormatVersion = 1
-	// Log lines are saved once they have segmentSize bytes, or after logSaveInterval. Until then the
-	// event logs of their shards keep them safe.
-	segmentSize     = 1 << 20
-	maxSegmentSize  = 8 << 20
-	logSaveInterval = 10 * time.Second
-	logRetryDelay   = 200 * time.Millisecond
-	// tailSaveTimeout keeps the log of a stopped build readable while nothing can be saved.
-	tailSaveTimeout = 2 * time.Second
-	// earlySaveSpacing, times the number of segments, separates the saves that let threads move. The
-	// segments that they add to the build's record thus grow with the square root of its duration.
-	earlySaveSpacing = 10 * time.Millisecond
+	// logSaveSpacing separates two saves, which bounds a build's writes to Raft. The first line after a pause is saved at once.
+	logSaveSpacing = 100 * time.Millisecond
+	// maxRecordTailSize bounds the lines in the build's record. Beyond it they move to a segment.
+	maxRecordTailSize = 128 << 10
+	// urgentTailSize ends the pause between saves, before a shard has so many unsaved lines that print waits.
+	urgentTailSize = 1 << 20
+	maxSegmentSize = 8 << 20
+	logRetryDelay  = 200 * time.Millisecond
+	// logSaveTimeout bounds a client's wait for the lines so far to be saved.
+	logSaveTimeout = 15 * time.Second
 )
 
-// buildLog is the build's log: segments that are saved as artifacts, followed by a tail in memory.
+// buildLog is the build's log: segments that are saved as artifacts, followed by a tail. The start of the tail is saved in the
+// build's record. Watchers see only saved lines, so no failure takes back a line that they have had. Until a line is
+// saved, the event log of its shard keeps it.
 type buildLog struct {
 	segments []*pb.ArtifactRef
 	// lastSegment caches the lines of the last segment for watchers that are nearly up to date.
-	lastSegment   []*pb.LogLine
-	tail          []*pb.LogLine
-	tailSize      int
-	totalSize     int64
-	earlySaveTime time.Time
+	lastSegment []*pb.LogLine
+	tail        []*pb.LogLine
+	// savedTailCount is the number of lines of tail that the record holds.
+	savedTailCount int
+	tailSize       int
+	totalSize      int64
 	// receivedCounts and savedCounts hold, for each shard, the sequence of its last such line.
 	receivedCounts, savedCounts map[uint32]uint64
 }
@@ -49,127 +54,168 @@ func newBuildLog(record *pb.BuildRecord) buildLog {
 	for _, segment := range record.LogSegments {
 		log.totalSize += segment.Size
 	}
+	log.appendLines(record.LogTail.GetLines())
+	log.savedTailCount = len(log.tail)
 	return log
 }
 
-// appendNewLines appends to lines those of received that are not repetitions.
-func (l *buildLog) appendNewLines(lines, received []*pb.LogLine) []*pb.LogLine {
-	for _, line := range received {
+// receiveLines returns those of lines that are not repetitions.
+func (l *buildLog) receiveLines(lines []*pb.LogLine) (newLines []*pb.LogLine) {
+	for _, line := range lines {
 		if line.Sequence == l.receivedCounts[line.Shard]+1 {
 			l.receivedCounts[line.Shard]++
-			lines = append(lines, line)
+			newLines = append(newLines, line)
 		}
 	}
-	return lines
+	return newLines
 }
 
-func (c *Coordinator) publishLines(lines []*pb.LogLine) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	log := &c.log
-	log.tail = append(log.tail, lines...)
+func (l *buildLog) appendLines(lines []*pb.LogLine) {
+	l.tail = append(l.tail, lines...)
 	for _, line := range lines {
-		log.tailSize += shard.GetLineSize(line.Text)
-		log.totalSize += int64(shard.GetLineSize(line.Text))
+		l.tailSize += shard.GetLineSize(line.Text)
+		l.totalSize += int64(shard.GetLineSize(line.Text))
 	}
-	if log.tailSize >= segmentSize {
-		c.logSignal.NotifyReceiver()
+}
+
+func (c *Coordinator) appendLinesLocked(lines []*pb.LogLine) {
+	if len(lines) == 0 {
+		return
 	}
-	if log.totalSize > limits.BuildLogSize {
-		reason := fmt.Sprintf("the build's log has %d bytes; the limit is %d", log.totalSize, limits.BuildLogSize)
+	c.log.appendLines(lines)
+	c.logSignal.NotifyReceiver()
+	if c.log.tailSize >= urgentTailSize {
+		c.logFlushSignal.NotifyReceiver()
+	}
+	if c.log.totalSize > limits.BuildLogSize {
+		reason := fmt.Sprintf("the build's log has %d bytes; the limit is %d", c.log.totalSize, limits.BuildLogSize)
 		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
 	}
-	c.notifyWatchersLocked()
 }
 
-// requestEarlySaveLocked has the tail saved now, unless it is too soon. Placement rounds repeat the request.
-func (c *Coordinator) requestEarlySaveLocked(now time.Time) {
-	log := &c.log
-	if len(log.tail) > 0 && now.Sub(log.earlySaveTime) >= time.Duration(len(log.segments))*earlySaveSpacing {
-		log.earlySaveTime = now
-		c.logSignal.NotifyReceiver()
+// flushLinesLocked returns the unsaved lines, and has them saved without the pause of logSaveSpacing.
+func (c *Coordinator) flushLinesLocked() []*pb.LogLine {
+	unsaved := c.log.tail[c.log.savedTailCount:]
+	if len(unsaved) > 0 {
+		c.logFlushSignal.NotifyReceiver()
 	}
+	return unsaved
 }
 
-// awaitSavedTail fixes the order of the lines so far. A successor collects unsaved lines from the shards
-// again, and interleaves them differently.
-func (c *Coordinator) awaitSavedTail(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, tailSaveTimeout)
+// waitForSavedLines returns nil once the lines so far are saved.
+func (c *Coordinator) waitForSavedLines(ctx context.Context) error {
+	c.mu.Lock()
+	unsaved := c.flushLinesLocked()
+	c.mu.Unlock()
+	if len(unsaved) == 0 {
+		return nil
+	}
+	saveContext, cancel := context.WithTimeout(ctx, logSaveTimeout)
 	defer cancel()
-	for ctx.Err() == nil {
-		c.mu.Lock()
-		isSaved, changed := len(c.log.tail) == 0, c.changed
-		c.mu.Unlock()
-		if isSaved {
+	last := unsaved[len(unsaved)-1]
+	switch {
+	case c.waitUntil(saveContext, func() bool { return c.log.savedCounts[last.Shard] >= last.Sequence }):
+		return nil
+	case ctx.Err() != nil || c.done.Err() != nil:
+		return getInterruptionError(ctx)
+	}
+	return status.Errorf(codes.DeadlineExceeded, "timed out after %v waiting for the pool to save the last %d lines of the log", logSaveTimeout, len(unsaved))
+}
+
+func (c *Coordinator) runLogSaver(ctx context.Context) {
+	for {
+		select {
+		case <-c.logSignal:
+		case <-ctx.Done():
 			return
 		}
-		c.logSignal.NotifyReceiver()
+		if _, err := c.saveLines(ctx, maxRecordTailSize); err != nil && ctx.Err() == nil {
+			slog.Warn("log lines were not saved and will be retried", "build", c.record.Id, "error", err)
+			c.logSignal.NotifyReceiver()
+		}
 		select {
-		case <-changed:
+		case <-time.After(logSaveSpacing):
+		case <-c.logFlushSignal:
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (c *Coordinator) runLogSaver(ctx context.Context) {
-	ticker := time.NewTicker(logSaveInterval)
-	defer ticker.Stop()
-	for waitForRound(ctx, ticker, c.logSignal) {
-		if _, err := c.saveSegment(ctx); err != nil && ctx.Err() == nil {
-			slog.Warn("log lines were not saved and will be retried", "build", c.record.Id, "error", err)
-		}
-	}
-}
-
+// saveAllLines moves the whole tail to segments, since every controller keeps the record of an ended build in memory.
+// If no node stores them, a tail that fits stays in the record.
 func (c *Coordinator) saveAllLines(ctx context.Context) error {
-	for {
-		savedCount, err := c.saveSegment(ctx)
-		if err == nil && savedCount == 0 {
+	for maxTailSize := 0; ; {
+		switch savedCount, err := c.saveLines(ctx, maxTailSize); {
+		case err == nil && savedCount == 0:
 			return nil
-		}
-		if err != nil && !wakeup.SleepFor(ctx, logRetryDelay) {
-			return err
+		case err == nil:
+		case maxTailSize == 0:
+			maxTailSize = maxRecordTailSize
+		default:
+			c.setWaitingReason("waiting for nodes to store the build's log: " + err.Error())
+			if !wakeup.SleepFor(ctx, logRetryDelay) {
+				return err
+			}
 		}
 	}
 }
 
-// saveSegment moves the start of the tail into a segment, and returns the number of its lines.
-// Only one goroutine at a time calls it.
-func (c *Coordinator) saveSegment(ctx context.Context) (int, error) {
+// saveLines adds the unsaved lines to the record if the tail has at most maxTailSize bytes, and otherwise moves the start
+// of the tail into a segment. It returns the number of lines written. Only one goroutine at a time calls it.
+func (c *Coordinator) saveLines(ctx context.Context, maxTailSize int) (int, error) {
 	c.mu.Lock()
-	lines, index := c.log.tail, len(c.log.segments)
+	log := c.log
 	c.mu.Unlock()
-	count, size, savedCounts := 0, 0, map[uint32]uint64{}
-	for ; count < len(lines) && size < maxSegmentSize; count++ {
-		size += shard.GetLineSize(lines[count].Text)
-		savedCounts[lines[count].Shard] = lines[count].Sequence
+	update := &pb.BuildUpdate{SavedLineCounts: map[uint32]uint64{}}
+	content, segmentSize := &pb.LogSegment{FormatVersion: logFormatVersion}, 0
+	if log.tailSize <= maxTailSize {
+		content.Lines, update.LogTail = log.tail[log.savedTailCount:], content
+	} else {
+		for ; len(content.Lines) < len(log.tail) && segmentSize < maxSegmentSize; content.Lines = log.tail[:len(content.Lines)+1] {
+			segmentSize += shard.GetLineSize(log.tail[len(content.Lines)].Text)
+		}
+		ref, err := writeMessage(ctx, c.artifacts, c.record.Id, content)
+		if err != nil {
+			return 0, err
+		}
+		update.LogSegment, update.LogSegmentIndex = ref, uint32(len(log.segments))
 	}
-	if count == 0 {
+	if len(content.Lines) == 0 {
 		return 0, nil
 	}
-	ref, err := writeMessage(ctx, c.artifacts, c.record.Id, &pb.LogSegment{FormatVersion: logFormatVersion, Lines: lines[:count]})
-	if err != nil {
-		return 0, err
+	for _, line := range content.Lines {
+		update.SavedLineCounts[line.Shard] = line.Sequence
 	}
 	// An update that was abandoned halfway could still be applied after its replacement.
-	if _, err := c.updateBuild(c.done, &pb.BuildUpdate{LogSegment: ref, LogSegmentIndex: uint32(index), SavedLineCounts: savedCounts}); err != nil {
+	if _, err := c.updateBuild(c.done, update); err != nil {
 		return 0, err
 	}
-
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.noteSavedLinesLocked(update, content.Lines, segmentSize)
+	return len(content.Lines), nil
+}
+
+// noteSavedLinesLocked shows the lines that update has saved to the clients, and lets their shards discard them.
+func (c *Coordinator) noteSavedLinesLocked(update *pb.BuildUpdate, lines []*pb.LogLine, segmentSize int) {
 	log := &c.log
-	log.segments, log.lastSegment = append(log.segments, ref), lines[:count]
-	log.tail, log.tailSize = slices.Clone(log.tail[count:]), log.tailSize-size
-	if log.tailSize >= segmentSize {
+	if update.LogSegment == nil {
+		log.savedTailCount += len(lines)
+	} else {
+		log.segments, log.lastSegment = append(log.segments, update.LogSegment), lines
+		log.tail, log.savedTailCount, log.tailSize = slices.Clone(log.tail[len(lines):]), 0, log.tailSize-segmentSize
+	}
+	if len(log.tail) > log.savedTailCount {
 		c.logSignal.NotifyReceiver()
 	}
-	maps.Copy(log.savedCounts, savedCounts)
-	for id := range savedCounts {
-		c.acknowledgeLinesLocked(id)
+	for id, count := range update.SavedLineCounts {
+		if count > log.savedCounts[id] {
+			log.savedCounts[id] = count
+			c.acknowledgeLinesLocked(id)
+		}
 	}
+	c.debug.SendLinesLocked(lines)
 	c.notifyWatchersLocked()
-	return count, nil
 }
 
 func (c *Coordinator) acknowledgeLinesLocked(shardID uint32) {

@@ -4,14 +4,16 @@ import (
 	"slices"
 
 	"allstop/internal/pb"
+	"allstop/internal/snapshot"
 )
 
 // member is a node that owns a shard of the build.
 type member struct {
-	// eventSequence is that of the last events applied. heldReport waits for later ones.
+	// eventSequence is that of the last events applied.
 	eventSequence uint64
-	heldReport    *pb.NodeFrame
-	slots         slotState
+	// heldReport waits for the log lines and logpoint outputs that precede it.
+	heldReport *snapshot.Report
+	slots      slotState
 	// ended is set once the node has confirmed that the build's commands are dead.
 	ended bool
 }
@@ -19,20 +21,17 @@ type member struct {
 // HandleSessionStart brings node up to date. It is called before any frame of a new node session.
 func (c *Coordinator) HandleSessionStart(node string) {
 	c.mu.Lock()
-	m := c.members[node]
-	switch {
+	defer c.mu.Unlock()
+	switch m := c.members[node]; {
 	case c.end != nil:
 	case m != nil:
 		// The sequences of a restarted node are lower if its wall clock was set back.
 		m.eventSequence, m.heldReport = 0, nil
 		c.sendFrame(node, newAssignmentEncoder(c.shards).newFrame(node, c.record.Program))
+		c.refreshTopologyLocked(c.pool.ListNodes())
+		c.debug.HandleSessionStartLocked(node)
 	case len(c.shards) > 0:
 		c.revokeShards(node)
-	}
-	c.mu.Unlock()
-	if m != nil {
-		c.updateTopology()
-		c.debug.HandleSessionStart(node)
 	}
 }
 
@@ -55,6 +54,7 @@ func (c *Coordinator) revokeShardsOfOtherNodes() {
 // publishShards adopts a shard table that Raft holds, and notifies the nodes and the debug server.
 func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	var changed []*pb.Shard
 	owners, formerOwners := map[string]bool{}, map[string]bool{}
 	for index, record := range shards {
@@ -91,28 +91,20 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 			c.sendFrame(name, table.newFrame(name, c.record.Program))
 		}
 	}
-	c.mu.Unlock()
-	c.updateTopology()
-}
-
-func (c *Coordinator) updateTopology() {
-	c.topologyMutex.Lock()
-	defer c.topologyMutex.Unlock()
 	c.topologyNodes = c.pool.ListNodes()
-	c.debug.SetTopology(c.getShards(), c.topologyNodes)
+	c.debug.SetTopologyLocked(shards, c.topologyNodes)
+	// The lines of a shard that has left a node no longer hold its report.
+	for name, m := range c.members {
+		c.releaseReportLocked(name, m)
+	}
 }
 
-// isTopologyCurrent reports whether the debug server has been given the same verdicts as are in nodes.
-func (c *Coordinator) isTopologyCurrent(nodes []*pb.NodeStatus) bool {
-	c.topologyMutex.Lock()
-	defer c.topologyMutex.Unlock()
-	return slices.EqualFunc(c.topologyNodes, nodes, func(left, right *pb.NodeStatus) bool {
+// refreshTopologyLocked gives the debug server the verdicts in nodes, unless it has them.
+func (c *Coordinator) refreshTopologyLocked(nodes []*pb.NodeStatus) {
+	if !slices.EqualFunc(c.topologyNodes, nodes, func(left, right *pb.NodeStatus) bool {
 		return left.Health == right.Health && left.Record.Peer.EqualVT(right.Record.Peer)
-	})
-}
-
-func (c *Coordinator) getShards() []*pb.Shard {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.shards
+	}) {
+		c.topologyNodes = nodes
+		c.debug.SetTopologyLocked(c.shards, nodes)
+	}
 }

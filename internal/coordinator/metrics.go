@@ -18,6 +18,13 @@ var (
 	}, []string{"state"})
 )
 
-func countEndedBuild(state pb.BuildState) {
-	endedBuildCount.WithLabelValues(strings.ToLower(strings.TrimPrefix(state.String(), "BUILD_STATE_"))).Inc()
+// A series that appears with its first sample has no increase, so an alert would miss that sample.
+func init() {
+	for _, state := range []pb.BuildState{pb.BuildState_BUILD_STATE_SUCCEEDED, pb.BuildState_BUILD_STATE_FAILED, pb.BuildState_BUILD_STATE_CANCELLED} {
+		getEndedBuildCounter(state)
+	}
+}
+
+func getEndedBuildCounter(state pb.BuildState) prometheus.Counter {
+	return endedBuildCount.WithLabelValues(strings.ToLower(strings.TrimPrefix(state.String(), "BUILD_STATE_")))
 }

@@ -54,13 +54,11 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 // runRound makes at most one write to Raft, however many shards it changes and leases it grants.
 func (p *placer) runRound(ctx context.Context) error {
 	c := p.c
-	nodes := c.pool.ListNodes()
-	if !c.isTopologyCurrent(nodes) {
-		c.updateTopology()
-	}
-	isStopped := c.debug.GetState().Stopped
-	plan := p.planner.newPlan(c.getShards(), nodes)
 	c.mu.Lock()
+	nodes := c.pool.ListNodes()
+	c.refreshTopologyLocked(nodes)
+	isStopped := c.debug.IsStoppedLocked()
+	plan := p.planner.newPlan(c.shards, nodes)
 	requests, readyGenerations := c.leaseRequests, maps.Clone(c.readyGenerations)
 	plan.recoveryErrors = maps.Clone(c.recoveryErrors)
 	c.leaseRequests, c.nodes = nil, plan.nodes
@@ -94,9 +92,7 @@ func (p *placer) runRound(ctx context.Context) error {
 	for index, request := range requests {
 		c.sendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: leases[index]}})
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.waitingReason = plan.waitingReason
+	c.setWaitingReason(plan.waitingReason)
 	return nil
 }
 

@@ -15,14 +15,6 @@ import (
 // unrecoverableTimeout is how long a build waits for a node or a backup to return when a shard has lost both.
 const unrecoverableTimeout = 30 * time.Second
 
-// Repairs wait for up to massSilenceTimeout once more than minMassSilenceCount nodes, and more than
-// one in massSilenceDivisor, are silent.
-const (
-	minMassSilenceCount = 8
-	massSilenceDivisor  = 20
-	massSilenceTimeout  = 30 * time.Second
-)
-
 // planner decides where shards go. It has no I/O; one goroutine owns it.
 type planner struct {
 	maxNodeCount int
@@ -32,8 +24,7 @@ type planner struct {
 	unrecoverableTimes map[uint32]time.Time
 	// diskEvictionCounts holds how often each shard has left a node whose disk was full.
 	diskEvictionCounts map[uint32]int
-	// massSilenceTime is since when many nodes have been silent; zero while few are.
-	massSilenceTime time.Time
+	silences           silenceTracker
 }
 
 // plan is one round's change to the shard table.
@@ -176,29 +167,6 @@ func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, 
 			p.reassignShard(record, owner)
 		}
 	}
-}
-
-// isMassSilence reports whether many nodes have recently fallen silent together. The cause is then
-// more often overload or the network than the nodes, and moving their shards would add to both.
-func (p *plan) isMassSilence(now time.Time) bool {
-	silentCount := 0
-	for _, node := range p.nodes.all {
-		if node.Health != pb.NodeHealth_NODE_HEALTH_ALIVE {
-			silentCount++
-		}
-	}
-	if silentCount <= max(minMassSilenceCount, len(p.nodes.all)/massSilenceDivisor) {
-		p.massSilenceTime = time.Time{}
-		return false
-	}
-	if p.massSilenceTime.IsZero() {
-		p.massSilenceTime = now
-	}
-	if now.Sub(p.massSilenceTime) >= massSilenceTimeout {
-		return false
-	}
-	p.waitingReason = fmt.Sprintf("waiting for %d nodes that fell silent together", silentCount)
-	return true
 }
 
 // handleUnreadableLog returns true if the shard needs its active log, and cannot get it because a

@@ -23,9 +23,13 @@ func describeBuild(record *pb.BuildRecord, end *pb.BuildEnd) *pb.BuildStatus {
 
 // GetStatus returns the present status of the build.
 func (c *Coordinator) GetStatus() *pb.BuildStatus {
-	debugState := c.debug.GetState()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.getStatusLocked()
+}
+
+func (c *Coordinator) getStatusLocked() *pb.BuildStatus {
+	debugState := c.debug.GetStateLocked()
 	result := describeBuild(c.record, c.end)
 	result.NodeCount, result.FailedThreadCount = uint32(len(c.members)), uint32(len(c.threads.failures))
 	if c.end != nil {
@@ -42,6 +46,19 @@ func (c *Coordinator) GetStatus() *pb.BuildStatus {
 		result.WaitingReason = fmt.Sprintf("no thread can make progress; `allstop pause b-%[1]d` and `allstop inspect b-%[1]d` show why", c.record.Id)
 	}
 	return result
+}
+
+// IsStopped reports whether a stop is published.
+func (c *Coordinator) IsStopped() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.debug.IsStoppedLocked()
+}
+
+func (c *Coordinator) setWaitingReason(reason string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.waitingReason = reason
 }
 
 // ListThreads returns the threads last known to be alive, sorted by id.

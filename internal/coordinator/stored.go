@@ -3,11 +3,15 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"allstop/internal/artifact"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
+
+// storeTimeout bounds one read or write of a stored message, which has a few MiB at most.
+const storeTimeout = 30 * time.Second
 
 // storedMessage is a part of a build's log, trace or outcome, which is saved as an artifact.
 type storedMessage interface {
@@ -22,6 +26,8 @@ func writeMessage(ctx context.Context, artifacts *artifact.Remote, build uint64,
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	return artifacts.WriteArtifact(ctx, build, content)
 }
 
@@ -29,6 +35,8 @@ func writeMessage(ctx context.Context, artifacts *artifact.Remote, build uint64,
 func readMessage(ctx context.Context, artifacts *artifact.Remote, build uint64, ref *pb.ArtifactRef,
 	message storedMessage, formatName string, expectedVersion uint32,
 ) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	content, err := artifacts.ReadArtifact(ctx, build, ref)
 	if err != nil {
 		return err

@@ -35,10 +35,6 @@ type shardEntry struct {
 	threads             map[uint32]*pb.ThreadInfo
 	passive             *pb.PassiveState
 	droppedMessageCount uint64
-	// emptyState is the last passive state without threads. Unlike passive, it outlives a generation.
-	emptyState *pb.PassiveState
-	// hasWholeState is set once the shard has sent that in this term.
-	hasWholeState bool
 }
 
 func newThreadTable() threadTable {
@@ -67,8 +63,7 @@ func (t *threadTable) updateShard(record *pb.Shard) {
 }
 
 func (t *threadTable) applyEvents(events *pb.ShardEvents) {
-	entry := t.getShard(events.Shard)
-	entry.droppedMessageCount, entry.hasWholeState = events.DroppedMessageCount, entry.hasWholeState || events.Full
+	t.getShard(events.Shard).droppedMessageCount = events.DroppedMessageCount
 	for _, info := range events.Spawned {
 		t.placeSentThread(info, events.Shard, info.Shard)
 	}
@@ -98,9 +93,6 @@ func (t *threadTable) applyEvents(events *pb.ShardEvents) {
 	}
 	if events.Passive != nil || events.Full || events.Woken {
 		t.setPassive(events.Shard, events.Passive)
-	}
-	if events.Passive != nil && events.Passive.ThreadCount == 0 {
-		entry.emptyState = events.Passive
 	}
 }
 

@@ -150,15 +150,6 @@ func TestThreadInTransitIsListedWithItsSender(t *testing.T) {
 	}
 }
 
-func TestEmptyStateOutlivesLaterStatesAndGenerations(t *testing.T) {
-	host, emptyState := debugHost{&Coordinator{threads: newThreadTable()}}, &pb.PassiveState{Accepted: 1}
-	require.Nil(t, host.GetEmptyState(1))
-	host.c.threads.applyEvents(&pb.ShardEvents{Shard: 1, Passive: emptyState})
-	host.c.threads.applyEvents(&pb.ShardEvents{Shard: 1, Passive: &pb.PassiveState{ThreadCount: 1, Accepted: 2}})
-	host.c.threads.updateShard(&pb.Shard{Id: 1, Active: &pb.LogConfiguration{Generation: 2}})
-	require.Same(t, emptyState, host.GetEmptyState(1))
-}
-
 // A directive can overtake the assignment, and the node then confirms a stop without shard 0.
 func TestMainIsListedBeforeItsShardOpensInEveryTerm(t *testing.T) {
 	for _, term := range []uint64{1, 2} {

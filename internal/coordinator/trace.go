@@ -24,9 +24,7 @@ const (
 	lastTraceTimeout = 2 * time.Second
 )
 
-func (c *Coordinator) addSpans(node string, batch *pb.SpanBatch) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *Coordinator) addSpansLocked(node string, batch *pb.SpanBatch) {
 	batch.Node = node
 	if !c.trace.AddBatch(batch) {
 		c.acknowledgeSpans(node, trace.GetSequenceLimit(batch))
@@ -36,9 +34,7 @@ func (c *Coordinator) addSpans(node string, batch *pb.SpanBatch) {
 	}
 }
 
-func (c *Coordinator) addEpochSpans(event *pb.DebugEvent) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *Coordinator) addEpochSpansLocked(event *pb.DebugEvent) {
 	c.trace.AddDebugEvent(event)
 	c.traceSignal.NotifyReceiver()
 }
@@ -132,7 +128,9 @@ func (c *Coordinator) SendTrace(ctx context.Context, send func(*pb.TraceSegment)
 func SendSavedTrace(ctx context.Context, build uint64, segments []*pb.ArtifactRef, artifacts *artifact.Remote, send func(*pb.TraceSegment) error) error {
 	for index, ref := range segments {
 		var segment *pb.TraceSegment
-		content, err := artifacts.ReadArtifact(ctx, build, ref)
+		readContext, cancel := context.WithTimeout(ctx, storeTimeout)
+		content, err := artifacts.ReadArtifact(readContext, build, ref)
+		cancel()
 		if err == nil {
 			segment, err = trace.DecodeSegment(content)
 		}

@@ -12,8 +12,12 @@ import (
 	"allstop/internal/pb"
 )
 
-// statusInterval is how often a watcher is notified of changed thread counts.
-const statusInterval = 200 * time.Millisecond
+const (
+	// statusInterval is how often a watcher is notified of changed thread counts.
+	statusInterval = 200 * time.Millisecond
+	// logBatchSize bounds one message of a watcher's stream, unless it has a single line.
+	logBatchSize = 1 << 20
+)
 
 // logReader sends one client the lines that it does not have.
 type logReader struct {
@@ -46,8 +50,8 @@ func (r *logReader) sendNewLines(ctx context.Context, log buildLog) error {
 			return err
 		}
 	}
-	lines := log.tail[r.tailCount:]
-	r.tailCount = len(log.tail)
+	lines := log.tail[r.tailCount:log.savedTailCount]
+	r.tailCount = log.savedTailCount
 	return r.sendLines(lines)
 }
 
@@ -58,7 +62,7 @@ func (r *logReader) sendLines(lines []*pb.LogLine) error {
 			r.receivedCounts[line.Shard] = line.Sequence
 			progress.Lines, size = append(progress.Lines, line), size+line.SizeVT()
 		}
-		if size >= segmentSize || size > 0 && index == len(lines)-1 {
+		if size >= logBatchSize || size > 0 && index == len(lines)-1 {
 			if err := r.send(progress); err != nil {
 				return err
 			}
@@ -71,12 +75,13 @@ func (r *logReader) sendLines(lines []*pb.LogLine) error {
 // WatchBuild serves BuildService.WatchBuild. A slow client only falls behind in the log.
 func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, send func(*pb.BuildProgress) error) error {
 	reader := newLogReader(c.record.Id, c.artifacts, request, send)
-	// recoveryErr follows the lines that exist.
-	var recoveryErr error
 	if request.Logs && !request.Follow {
-		recoveryErr = c.awaitRecoveredLog(ctx)
-		if c.debug.GetState().Stopped {
-			c.awaitSavedTail(ctx)
+		// The debug server holds lines until it knows whether the build is stopped.
+		c.mu.Lock()
+		err := c.debug.WaitForTakeoverLocked(ctx)
+		c.mu.Unlock()
+		if err != nil && c.done.Err() == nil && status.Code(err) != codes.FailedPrecondition {
+			return err
 		}
 	}
 	ticker := time.NewTicker(statusInterval)
@@ -84,15 +89,19 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 	var sent *pb.BuildStatus
 	for {
 		isOver := c.done.Err() != nil
+		// The status is read first, so that the log is complete if the status has a stop or an end.
 		c.mu.Lock()
-		changed := c.changed
+		changed, current := c.changed, c.getStatusLocked()
 		c.mu.Unlock()
-		// The status is read first, so that the log is complete if the status has an end.
-		current := c.GetStatus()
 		if isOver && current.End == nil {
 			return getInterruptionError(ctx)
 		}
+		// saveErr follows the lines that are saved.
+		var saveErr error
 		if request.Logs {
+			if current.End == nil && (!request.Follow || current.State == pb.BuildState_BUILD_STATE_STOPPED) {
+				saveErr = c.waitForSavedLines(ctx)
+			}
 			c.mu.Lock()
 			log := c.log
 			c.mu.Unlock()
@@ -107,7 +116,7 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 			sent = current
 		}
 		if current.End != nil || !request.Follow {
-			return recoveryErr
+			return saveErr
 		}
 		select {
 		case <-changed:
@@ -122,7 +131,7 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 // WatchEndedBuild serves BuildService.WatchBuild for a build that has ended.
 func WatchEndedBuild(ctx context.Context, record *pb.BuildRecord, artifacts *artifact.Remote, request *pb.WatchBuildRequest, send func(*pb.BuildProgress) error) error {
 	if request.Logs {
-		if err := newLogReader(record.Id, artifacts, request, send).sendNewLines(ctx, buildLog{segments: record.LogSegments}); err != nil {
+		if err := newLogReader(record.Id, artifacts, request, send).sendNewLines(ctx, newBuildLog(record)); err != nil {
 			return err
 		}
 	}

@@ -14,8 +14,12 @@ import (
 	"allstop/internal/pb"
 )
 
-// maxAnswerCount bounds the answers to hit count requests that are kept for each node.
-const maxAnswerCount = 256
+const (
+	// maxAnswerCount bounds the answers to hit count requests that are kept for each node.
+	maxAnswerCount = 256
+	// breakpointTimeout bounds the wait for nodes to confirm breakpoints, so that an attach takes under a second.
+	breakpointTimeout = 500 * time.Millisecond
+)
 
 // activeBreakpoint is a breakpoint of a session.
 type activeBreakpoint struct {
@@ -32,14 +36,14 @@ type answerHistory struct {
 }
 
 // SetBreakpoints replaces the session's breakpoints. An unchanged one keeps its id and pass count.
-// It returns once Raft holds them and the reachable nodes will honour them.
+// It returns once Raft holds them, and each node has either confirmed them or been named in a notice.
 func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.SetBreakpointsRequest) (*pb.SetBreakpointsResponse, error) {
 	if err := validateBreakpoints(request); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.waitForTakeoverLocked(ctx); err != nil {
+	if err := s.WaitForTakeoverLocked(ctx); err != nil {
 		return nil, err
 	}
 	session, err := s.findSessionLocked(user, request.Session)
@@ -56,10 +60,12 @@ func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.Se
 	}
 	s.applyBreakpointsLocked()
 	version := s.requestSaveLocked()
-	err = s.waitUntilLocked(ctx, func() bool {
-		return s.hasEndedLocked() || s.isSavedLocked(version) && s.machine.AreBreakpointsApplied()
-	})
-	if err != nil {
+	nodeContext, cancel := context.WithTimeout(ctx, breakpointTimeout)
+	defer cancel()
+	// The notice reports a timeout, and the next wait any other error.
+	_ = s.waitUntilLocked(nodeContext, "the nodes to confirm the breakpoints", func() bool { return s.hasEndedLocked() || s.machine.AreBreakpointsApplied() })
+	s.applyEventLocked(func(time.Time) { s.machine.AnnounceMissingBreakpoints() })
+	if err := s.waitForSaveLocked(ctx, version); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -18,7 +18,7 @@ var errBuildEnded = status.Error(codes.FailedPrecondition, "the build has ended"
 func (s *Server) Pause(ctx context.Context, user string, request *pb.SessionRequest) (*pb.Snapshot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.waitForTakeoverLocked(ctx); err != nil {
+	if err := s.WaitForTakeoverLocked(ctx); err != nil {
 		return nil, err
 	}
 	s.log.Info("pause requested", "user", user)
@@ -91,7 +91,7 @@ func (s *Server) Resume(ctx context.Context, user string, request *pb.ResumeRequ
 	}
 	// A successor would keep the build stopped unless the resume is saved, or overtaken by the next stop.
 	version := s.requestSaveLocked()
-	return s.waitUntilLocked(ctx, func() bool { return s.isSavedLocked(version) || s.machine.GetPhase() == epoch.PhaseStopped })
+	return s.waitUntilLocked(ctx, "a majority of the controllers to save the resume", func() bool { return s.isSavedLocked(version) || s.IsStoppedLocked() })
 }
 
 // GetSnapshot returns the published revision.
@@ -115,15 +115,6 @@ func (s *Server) Refresh(ctx context.Context, _ string, _ *pb.BuildRequest) (*pb
 	s.machine.RefreshStop()
 	s.flushLocked()
 	return s.machine.GetRevision().Snapshot, nil
-}
-
-// waitForStopLocked waits while a stop is on its way to publication, or its hold to Raft: a
-// successor would not keep a stop that no user is known to hold.
-func (s *Server) waitForStopLocked(ctx context.Context) error {
-	return s.waitUntilLocked(ctx, func() bool {
-		phase := s.machine.GetPhase()
-		return phase != epoch.PhaseProbing && phase != epoch.PhaseStopping && s.isSavedLocked(s.saver.holdVersion)
-	})
 }
 
 // waitForRevisionLocked returns the published revision, which must be of expectedEpoch unless that is 0.

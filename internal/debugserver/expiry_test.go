@@ -18,7 +18,7 @@ func TestAutomaticResumeWaitsForItsRecord(t *testing.T) {
 		h.startNextTerm()
 		h.pauseBuild()
 		time.Sleep(2 * maxStopDuration)
-		require.True(t, h.server.GetState().Stopped)
+		require.True(t, h.getState().Stopped)
 		saved <- nil
 		h.requireGates(epoch.GateOpen)
 
@@ -29,7 +29,7 @@ func TestAutomaticResumeWaitsForItsRecord(t *testing.T) {
 		time.Sleep(2 * maxStopDuration)
 		saved <- nil
 		time.Sleep(time.Second)
-		require.True(t, h.server.GetState().Stopped, "the record of an earlier stop does not end this one")
+		require.True(t, h.getState().Stopped, "the record of an earlier stop does not end this one")
 		saved <- nil
 		h.requireGates(epoch.GateOpen)
 	})

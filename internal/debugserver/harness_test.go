@@ -17,6 +17,7 @@ import (
 	"allstop/internal/debugserver"
 	"allstop/internal/epoch"
 	"allstop/internal/pb"
+	"allstop/internal/snapshot"
 )
 
 // fakeNode hosts the shard with its index, and in it the thread index+1, which has messageCount messages.
@@ -39,6 +40,9 @@ type harness struct {
 	frames chan func()
 	// config has the options of the next term.
 	config debugserver.Config
+	// serverMutex guards the server and savedLineCount.
+	serverMutex    sync.Mutex
+	savedLineCount int
 
 	mutex       sync.Mutex
 	record      *pb.BuildRecord
@@ -83,12 +87,15 @@ func (h *harness) startNextTerm() {
 	}
 	h.record = h.record.CloneVT()
 	h.record.Term++
-	h.lines = nil
+	h.lines, h.savedLineCount = nil, 0
 	var ctx context.Context
 	ctx, h.cancel = context.WithCancel(h.t.Context())
-	h.config.Record, h.config.Host = h.record.CloneVT(), h
+	h.config.Record, h.config.Host, h.config.Mutex = h.record.CloneVT(), h, &h.serverMutex
 	h.server = debugserver.New(h.config)
-	h.server.SetTopology(h.record.Shards, h.statuses)
+	h.applyTopology()
+	for _, shard := range h.record.Shards {
+		h.runLocked(func() { h.server.HandleShardStateLocked(shard.Id) })
+	}
 	go h.server.RunStateSaver(ctx)
 	synctest.Wait()
 }
@@ -164,7 +171,47 @@ func (h *harness) answerRequest(index int, request *pb.NodeRequest) {
 func (h *harness) sendToServer(index int, frame *pb.NodeFrame) {
 	server := h.server
 	frame.Term = h.record.Term
-	h.frames <- func() { server.HandleFrame(fmt.Sprintf("node-%d", index), frame) }
+	h.frames <- func() {
+		h.serverMutex.Lock()
+		defer h.serverMutex.Unlock()
+		if node := fmt.Sprintf("node-%d", index); frame.GetReport() != nil {
+			server.HandleReportLocked(node, snapshot.PrepareReport(frame.GetReport()))
+		} else {
+			server.HandleFrameLocked(node, frame)
+		}
+	}
+}
+
+func (h *harness) runLocked(function func()) {
+	h.serverMutex.Lock()
+	defer h.serverMutex.Unlock()
+	function()
+}
+
+func (h *harness) applyTopology() {
+	h.runLocked(func() { h.server.SetTopologyLocked(h.record.Shards, h.statuses) })
+}
+
+func (h *harness) startNodeSession(node string) {
+	h.runLocked(func() { h.server.HandleSessionStartLocked(node) })
+}
+
+func (h *harness) getState() (state debugserver.State) {
+	h.runLocked(func() { state = h.server.GetStateLocked() })
+	return state
+}
+
+// admitLines saves those of lines that the server does not hold.
+func (h *harness) admitLines(lines []*pb.LogLine) {
+	h.runLocked(func() { h.server.AdmitLinesLocked(lines) })
+	h.saveLines()
+}
+
+func (h *harness) saveLines() {
+	h.runLocked(func() {
+		h.server.SendLinesLocked(h.FlushLines())
+		h.savedLineCount = len(h.lines)
+	})
 }
 
 func (h *harness) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
@@ -185,17 +232,15 @@ func (h *harness) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.
 	return h.record.CloneVT(), nil
 }
 
-func (h *harness) GetEmptyState(uint32) *pb.PassiveState { return nil }
-
-func (h *harness) HasThreadList(uint32) bool { return true }
-
 func (h *harness) ListThreads(shard uint32) []*pb.ThreadInfo {
 	return []*pb.ThreadInfo{{Id: shard + 1, Shard: shard}}
 }
 
 func (h *harness) FindThread(id uint32) (uint32, bool) { return id - 1, id == 1 || id == 2 }
 
-func (h *harness) PublishLogs(lines []*pb.LogLine) { h.lines = append(h.lines, lines...) }
+func (h *harness) AppendLines(lines []*pb.LogLine) { h.lines = append(h.lines, lines...) }
+
+func (h *harness) FlushLines() []*pb.LogLine { return h.lines[h.savedLineCount:] }
 
 func (h *harness) HandleStateChange() {}
 

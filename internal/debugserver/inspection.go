@@ -70,7 +70,7 @@ func (s *Server) RestartThread(ctx context.Context, user string, request *pb.Res
 func (s *Server) startRestart(ctx context.Context, thread uint32) (*nodeRequest, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.waitForTakeoverLocked(ctx); err != nil {
+	if err := s.WaitForTakeoverLocked(ctx); err != nil {
 		return nil, err
 	}
 	if s.hasEndedLocked() {
@@ -130,10 +130,12 @@ func (s *Server) acquireInspectionSlot(ctx context.Context, user string) (releas
 		s.inspectionSlots[user] = slots
 	}
 	s.mutex.Unlock()
+	ctx, cancel := limitWait(ctx, waitTimeout, "the other inspections of user "+user+" to finish")
+	defer cancel()
 	select {
 	case slots <- struct{}{}:
 		return func() { <-slots }, nil
 	case <-ctx.Done():
-		return nil, status.FromContextError(ctx.Err()).Err()
+		return nil, getWaitError(ctx)
 	}
 }

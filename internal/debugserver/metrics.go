@@ -26,6 +26,12 @@ var (
 	})
 )
 
+// A series that appears with its first sample has no increase, so an alert would miss that sample.
+func init() {
+	stopDurationHistogram.WithLabelValues("true")
+	stopDurationHistogram.WithLabelValues("false")
+}
+
 func observeStop(stopped *pb.Snapshot) {
 	stopDurationHistogram.WithLabelValues(strconv.FormatBool(stopped.Complete)).Observe(time.Duration(stopped.Timing.PublishNs).Seconds())
 }

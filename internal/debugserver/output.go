@@ -17,8 +17,8 @@ type outputGate struct {
 	closed        bool
 	heldLines     []*pb.LogLine
 	heldLogpoints []*pb.LogpointOutput
-	// publishedLineCounts also covers lines that an earlier term published before the open stop,
-	// which are not held when the nodes send them again.
+	// publishedLineCounts holds, for each shard, the sequence of the last line that went to the sessions. It also covers
+	// lines that an earlier term published before the open stop, which are not held when the nodes send them again.
 	publishedLineCounts map[uint32]uint64
 }
 
@@ -30,12 +30,10 @@ func newOutputGate(state *pb.DebugState, term uint64) outputGate {
 	return gate
 }
 
-// AdmitLogs passes lines to Host.PublishLogs and to the sessions: now, or when the published stop ends.
-func (s *Server) AdmitLogs(lines []*pb.LogLine) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// AdmitLinesLocked passes lines to Host.AppendLines: now, or when the published stop ends.
+func (s *Server) AdmitLinesLocked(lines []*pb.LogLine) {
 	if !s.output.closed {
-		s.publishLinesLocked(lines)
+		s.host.AppendLines(lines)
 		return
 	}
 	var repeated []*pb.LogLine
@@ -46,12 +44,11 @@ func (s *Server) AdmitLogs(lines []*pb.LogLine) {
 			s.output.heldLines = append(s.output.heldLines, line)
 		}
 	}
-	if len(repeated) > 0 {
-		s.host.PublishLogs(repeated)
-	}
+	s.host.AppendLines(repeated)
 }
 
-func (s *Server) admitLogpointOutputLocked(output *pb.LogpointOutput) {
+// AdmitLogpointOutputLocked sends output to the session of its breakpoint: now, or when the published stop ends.
+func (s *Server) AdmitLogpointOutputLocked(output *pb.LogpointOutput) {
 	if s.output.closed {
 		if len(s.output.heldLogpoints) < maxHeldLogpointCount {
 			s.output.heldLogpoints = append(s.output.heldLogpoints, output)
@@ -64,24 +61,26 @@ func (s *Server) admitLogpointOutputLocked(output *pb.LogpointOutput) {
 func (s *Server) releaseOutputLocked() {
 	lines, logpoints := s.output.heldLines, s.output.heldLogpoints
 	s.output.closed, s.output.heldLines, s.output.heldLogpoints = false, nil, nil
-	s.publishLinesLocked(lines)
+	s.host.AppendLines(lines)
 	for _, output := range logpoints {
-		s.admitLogpointOutputLocked(output)
+		s.AdmitLogpointOutputLocked(output)
 	}
 }
 
-func (s *Server) publishLinesLocked(lines []*pb.LogLine) {
-	if len(lines) == 0 {
-		return
-	}
+// SendLinesLocked sends the sessions those of lines that they have not had. A line goes out once it is saved, or with
+// the first stop that follows it, because a stop does not wait for Raft.
+func (s *Server) SendLinesLocked(lines []*pb.LogLine) {
+	counts := s.output.publishedLineCounts
+	var unsent []*pb.LogLine
 	for _, line := range lines {
-		s.output.publishedLineCounts[line.Shard] = max(s.output.publishedLineCounts[line.Shard], line.Sequence)
+		if line.Sequence > counts[line.Shard] {
+			counts[line.Shard], unsent = line.Sequence, append(unsent, line)
+		}
 	}
-	s.host.PublishLogs(lines)
 	if len(s.sessions) == 0 {
 		return
 	}
-	for _, batch := range splitBatches(lines) {
+	for _, batch := range splitBatches(unsent) {
 		event := &pb.DebugEvent{Kind: &pb.DebugEvent_Logs{Logs: &pb.LogSegment{Lines: batch}}}
 		for _, session := range s.sessions {
 			if session.stream != nil && session.stream.carriesLogs {

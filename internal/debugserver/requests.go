@@ -135,7 +135,7 @@ func (s *Server) repeatRequestsLocked(node string) {
 	}
 }
 
-func (s *Server) handleResponseLocked(node string, response *pb.NodeResponse, memorySize int) {
+func (s *Server) handleResponseLocked(node string, response *pb.NodeResponse) {
 	t := &s.requests
 	request := t.pending[response.Id]
 	if request == nil || request.node != node {
@@ -144,7 +144,7 @@ func (s *Server) handleResponseLocked(node string, response *pb.NodeResponse, me
 	if response.Error != "" {
 		request.err = status.Errorf(codes.FailedPrecondition, "node %s: %s", node, response.Error)
 	} else {
-		request.response, request.memorySize = response, memorySize
+		request.response, request.memorySize = response, estimateResponseMemory(response)
 	}
 	t.cacheAnswer(request)
 	t.removePending(request)
@@ -173,8 +173,10 @@ func estimateResponseMemory(response *pb.NodeResponse) int {
 	return size
 }
 
-// waitForAnswer needs no timeout: if the node stays silent, a new revision replaces this one.
+// waitForAnswer ends early if the node falls silent, since a new revision then replaces this one.
 func (s *Server) waitForAnswer(ctx context.Context, request *nodeRequest, revisionEnded <-chan struct{}) error {
+	ctx, cancel := limitWait(ctx, waitTimeout, "node "+request.node+", which is overloaded or cannot replicate its event log")
+	defer cancel()
 	select {
 	case <-request.done:
 		return request.err
@@ -183,6 +185,6 @@ func (s *Server) waitForAnswer(ctx context.Context, request *nodeRequest, revisi
 	case <-s.closed:
 		return s.closeError
 	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
+		return getWaitError(ctx)
 	}
 }

@@ -71,12 +71,6 @@ func (s *Server) isSavedLocked(version uint64) bool {
 	return s.saver.savedVersion >= version || s.hasEndedLocked()
 }
 
-// saveLocked returns once Raft holds the present state. It releases the mutex meanwhile.
-func (s *Server) saveLocked(ctx context.Context) error {
-	version := s.requestSaveLocked()
-	return s.waitUntilLocked(ctx, func() bool { return s.isSavedLocked(version) })
-}
-
 // runSaver returns when ctx ends or Raft refuses a write.
 func (s *Server) runSaver(ctx context.Context) {
 	for {

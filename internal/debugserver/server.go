@@ -1,8 +1,9 @@
 // Package debugserver is the debug half of a build's coordinator. It drives an epoch.Coordinator with
 // frames, timers and requests, and adds debug sessions, breakpoints, inspection and saved state.
 //
-// One mutex guards everything, and nothing waits while holding it: a session that does not read, a
-// silent node and Raft delay only the requests that need them. All errors are gRPC status errors.
+// The server shares one mutex with the rest of the coordinator, so a build handles one event at a time. Nothing
+// waits while holding it: a session that does not read, a silent node and Raft delay only the requests that need
+// them, and each of those waits has a deadline (wait.go). All errors are gRPC status errors.
 package debugserver
 
 import (
@@ -22,7 +23,7 @@ import (
 	"allstop/internal/wakeup"
 )
 
-// Host is the rest of the coordinator. The server calls all methods but UpdateBuild with its mutex held.
+// Host is the rest of the coordinator. The server calls all methods but UpdateBuild with the mutex held.
 type Host interface {
 	// SendFrame sets the build and term. It never blocks.
 	SendFrame(node string, frame *pb.ControllerFrame)
@@ -32,14 +33,12 @@ type Host interface {
 	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)
 	// ListThreads returns the threads last known to be alive in the shard, or in transit from it.
 	ListThreads(shard uint32) []*pb.ThreadInfo
-	// HasThreadList reports whether the shard has sent its whole state in this term.
-	HasThreadList(shard uint32) bool
-	// GetEmptyState returns the last passive state without threads that the shard has sent in this term, or nil.
-	GetEmptyState(shard uint32) *pb.PassiveState
 	FindThread(id uint32) (shard uint32, found bool)
-	// PublishLogs makes lines visible to clients that watch the build.
-	PublishLogs(lines []*pb.LogLine)
-	// HandleStateChange signals that GetState has changed. It never blocks.
+	// AppendLines adds lines to the build's log. The host passes them to SendLinesLocked once they are saved.
+	AppendLines(lines []*pb.LogLine)
+	// FlushLines has the log saved at once, and returns the lines that are not saved yet.
+	FlushLines() []*pb.LogLine
+	// HandleStateChange signals that GetStateLocked has changed. It never blocks.
 	HandleStateChange()
 }
 
@@ -47,6 +46,8 @@ type Host interface {
 type Config struct {
 	Record *pb.BuildRecord
 	Host   Host
+	// Mutex guards the server and the host. A method whose name ends in Locked needs it held.
+	Mutex *sync.Mutex
 	// MaxStopDuration is the time after which a stop ends by itself; 0 for no limit.
 	MaxStopDuration time.Duration
 	// RecordStopExpiry, unless nil, runs without the mutex when a stop reaches MaxStopDuration. The build resumes once it has succeeded.
@@ -75,7 +76,7 @@ type Server struct {
 	// closed is closed with closeError set, when the server stops serving.
 	closed chan struct{}
 
-	mutex      sync.Mutex
+	mutex      *sync.Mutex
 	closeError error
 	machine    *epoch.Coordinator
 	// changed is closed and replaced when a condition of waitUntilLocked may have become true.
@@ -105,7 +106,7 @@ type Server struct {
 func New(config Config) *Server {
 	record := config.Record
 	s := &Server{
-		host: config.Host, term: record.Term, log: slog.With("build", record.Id, "term", record.Term),
+		host: config.Host, mutex: config.Mutex, term: record.Term, log: slog.With("build", record.Id, "term", record.Term),
 		observeEvent: config.ObserveEvent, recordStopExpiry: config.RecordStopExpiry,
 		closed: make(chan struct{}), changed: make(chan struct{}),
 		sessions: map[string]*session{}, launchSession: record.Options.GetDebugSession(),
@@ -127,7 +128,7 @@ func New(config Config) *Server {
 	s.machine = epoch.NewCoordinator(epoch.Config{
 		Build: record.Id, Term: record.Term, EpochLimit: record.EpochLimit, State: state.Epoch,
 		Breakpoints: s.mergeBreakpointsLocked(), MaxStopDuration: config.MaxStopDuration,
-		ListThreads: config.Host.ListThreads, HasThreadList: config.Host.HasThreadList, GetEmptyState: config.Host.GetEmptyState,
+		ListThreads: config.Host.ListThreads,
 	}, time.Now())
 	s.phase = s.machine.GetPhase()
 	s.timer = time.AfterFunc(time.Hour, s.handleTimeout)
@@ -144,34 +145,40 @@ func (s *Server) RunStateSaver(ctx context.Context) {
 	s.closeLocked()
 }
 
-// SetTopology makes the owners in shards[i].current the nodes of the build.
-func (s *Server) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus) {
-	s.applyEvent(func(now time.Time) {
+// SetTopologyLocked makes the owners in shards[i].current the nodes of the build.
+func (s *Server) SetTopologyLocked(shards []*pb.Shard, nodes []*pb.NodeStatus) {
+	s.applyEventLocked(func(now time.Time) {
 		s.machine.SetTopology(shards, nodes, now)
 		s.signalChangeLocked()
 	})
 }
 
-// HandleSessionStart repeats the node's directive and requests. SetTopology must already have given
+// HandleSessionStartLocked repeats the node's directive and requests. SetTopologyLocked must already have given
 // the incarnation of the new node session.
-func (s *Server) HandleSessionStart(node string) {
-	s.applyEvent(func(now time.Time) {
+func (s *Server) HandleSessionStartLocked(node string) {
+	s.applyEventLocked(func(now time.Time) {
 		s.machine.HandleSessionStart(node, now)
 		s.flushLocked()
 		s.repeatRequestsLocked(node)
 	})
 }
 
-// HandleFrame takes ownership of frame. It does the work for each report and response in the caller's goroutine.
-func (s *Server) HandleFrame(node string, frame *pb.NodeFrame) {
-	var report *snapshot.Report
-	var responseSize int
-	if frame.GetReport() != nil {
-		report = snapshot.PrepareReport(frame.GetReport())
-	} else if frame.GetResponse() != nil {
-		responseSize = estimateResponseMemory(frame.GetResponse())
-	}
-	s.applyEvent(func(now time.Time) {
+// HandleReportLocked takes a report of this term whose log lines have been admitted.
+func (s *Server) HandleReportLocked(node string, report *snapshot.Report) {
+	s.applyEventLocked(func(now time.Time) { s.machine.HandleReport(node, report, now) })
+}
+
+// HandleShardStateLocked notes that the thread table has the whole state of the shard, and that its lines have been admitted.
+func (s *Server) HandleShardStateLocked(shard uint32) {
+	s.applyEventLocked(func(now time.Time) {
+		s.machine.HandleShardState(shard, now)
+		s.signalChangeLocked()
+	})
+}
+
+// HandleFrameLocked takes ownership of a frame other than a report.
+func (s *Server) HandleFrameLocked(node string, frame *pb.NodeFrame) {
+	s.applyEventLocked(func(now time.Time) {
 		if frame.Term > s.term {
 			s.closeLocked()
 		}
@@ -179,8 +186,6 @@ func (s *Server) HandleFrame(node string, frame *pb.NodeFrame) {
 			return
 		}
 		switch kind := frame.Kind.(type) {
-		case *pb.NodeFrame_Report:
-			s.machine.HandleReport(node, report, now)
 		case *pb.NodeFrame_StopRequest:
 			s.machine.HandleStopRequest(node, kind.StopRequest, now)
 		case *pb.NodeFrame_StepBlocked:
@@ -189,19 +194,18 @@ func (s *Server) HandleFrame(node string, frame *pb.NodeFrame) {
 			s.machine.HandleGateStatus(node, kind.GateStatus, now)
 			s.signalChangeLocked()
 		case *pb.NodeFrame_Response:
-			s.handleResponseLocked(node, kind.Response, responseSize)
+			s.handleResponseLocked(node, kind.Response)
 		case *pb.NodeFrame_HitCountRequest:
 			s.answerHitCountLocked(node, kind.HitCountRequest)
-		case *pb.NodeFrame_LogpointOutput:
-			s.admitLogpointOutputLocked(kind.LogpointOutput)
 		}
 	})
 }
 
-// GetState returns the debugger's part of the build's status.
-func (s *Server) GetState() State {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// IsStoppedLocked reports whether a stop is published.
+func (s *Server) IsStoppedLocked() bool { return s.machine.GetPhase() == epoch.PhaseStopped }
+
+// GetStateLocked returns the debugger's part of the build's status.
+func (s *Server) GetStateLocked() State {
 	state := State{Debuggers: s.listDebuggersLocked()}
 	if revision := s.machine.GetRevision(); revision != nil {
 		state.Stopped, state.Epoch, state.StopTime = true, revision.Snapshot.Epoch, s.machine.GetStopTime()
@@ -221,26 +225,17 @@ func (s *Server) GetState() State {
 	return state
 }
 
-// PrepareEnd publishes the held log lines and opens no more epochs.
-func (s *Server) PrepareEnd() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.endLocked()
-}
-
-// FinishSessions sends the last event to all sessions.
-func (s *Server) FinishSessions(finalStatus *pb.BuildStatus) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.endLocked()
-	s.finalStatus = finalStatus
-	s.broadcastLocked(s.describeStateLocked())
-}
-
-func (s *Server) endLocked() {
+// PrepareEndLocked releases the held log lines and opens no more epochs.
+func (s *Server) PrepareEndLocked() {
 	s.machine.EndBuild()
 	s.releaseOutputLocked()
 	s.flushLocked()
+}
+
+// FinishSessionsLocked sends the last event to all sessions. PrepareEndLocked precedes it.
+func (s *Server) FinishSessionsLocked(finalStatus *pb.BuildStatus) {
+	s.finalStatus = finalStatus
+	s.broadcastLocked(s.describeStateLocked())
 }
 
 func (s *Server) handleTimeout() {
@@ -275,10 +270,14 @@ func (s *Server) expireStop(deadline time.Time) {
 	})
 }
 
-// applyEvent runs handle, which gives the state machine an event, and executes the effects.
 func (s *Server) applyEvent(handle func(now time.Time)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.applyEventLocked(handle)
+}
+
+// applyEventLocked runs handle, which gives the state machine an event, and executes the effects.
+func (s *Server) applyEventLocked(handle func(now time.Time)) {
 	if s.closeError == nil {
 		handle(time.Now())
 		s.flushLocked()
@@ -329,6 +328,7 @@ func (s *Server) publishEventLocked(event *pb.DebugEvent) {
 		// Only the first publication of an epoch lacks this duration, and no other goroutine has the snapshot yet.
 		if timing := stopped.Timing; timing.PublishNs == 0 {
 			s.releaseOutputLocked()
+			s.SendLinesLocked(s.host.FlushLines())
 			timing.BroadcastNs, timing.PublishNs = int64(s.broadcastDuration), max(time.Now().UnixNano()-timing.OpenUnixNs, 1)
 			observeStop(stopped)
 		}
@@ -354,40 +354,6 @@ func (s *Server) closeLocked() {
 	for _, session := range s.sessions {
 		session.cancelExpiry()
 	}
-}
-
-func (s *Server) signalChangeLocked() {
-	close(s.changed)
-	s.changed = make(chan struct{})
-}
-
-// waitUntilLocked releases the mutex while it waits for isDone. It fails if the server has closed.
-func (s *Server) waitUntilLocked(ctx context.Context, isDone func() bool) error {
-	for s.closeError == nil && !isDone() {
-		if ctx.Err() != nil {
-			return status.FromContextError(ctx.Err()).Err()
-		}
-		changed := s.changed
-		s.mutex.Unlock()
-		select {
-		case <-changed:
-		case <-s.closed:
-		case <-ctx.Done():
-		}
-		s.mutex.Lock()
-	}
-	return s.closeError
-}
-
-// WaitForTakeover waits until the state that an earlier coordinator left is established.
-func (s *Server) WaitForTakeover(ctx context.Context) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.waitForTakeoverLocked(ctx)
-}
-
-func (s *Server) waitForTakeoverLocked(ctx context.Context) error {
-	return s.waitUntilLocked(ctx, func() bool { return !s.machine.IsTakingOver() })
 }
 
 func (s *Server) listDebuggersLocked() []string {

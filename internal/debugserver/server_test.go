@@ -100,7 +100,7 @@ func TestLastDetachResumesUnlessHeld(t *testing.T) {
 				h.startNextTerm()
 				time.Sleep(time.Hour)
 				h.requireGates(epoch.GateClosed)
-				require.Equal(t, "ada", h.server.GetState().StoppedBy)
+				require.Equal(t, "ada", h.getState().StoppedBy)
 				h.resumeBuild()
 			}
 			h.requireGates(epoch.GateOpen)
@@ -136,7 +136,7 @@ func TestLaunchedBuildWaitsForItsSession(t *testing.T) {
 		_, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main"})
 		require.NoError(t, err)
 		h.requireGates(epoch.GateClosed)
-		require.Contains(t, h.server.GetState().WaitingReason, "waiting for the debugger")
+		require.Contains(t, h.getState().WaitingReason, "waiting for the debugger")
 
 		require.NoError(t, h.server.Start(t.Context(), "ada", &pb.SessionRequest{Session: "a"}))
 		h.requireGates(epoch.GateOpen)
@@ -158,11 +158,11 @@ func TestSetBreakpointsWaitsForReachableNodes(t *testing.T) {
 		})
 		require.Empty(t, result)
 		h.statuses[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
-		h.server.SetTopology(h.record.Shards, h.statuses)
+		h.applyTopology()
 		require.NoError(t, <-result)
 
 		h.modifyState(func() { h.nodes[1].silent = false })
-		h.server.HandleSessionStart("node-1")
+		h.startNodeSession("node-1")
 		require.Len(t, h.nodes[1].breakpoints.Breakpoints, 1)
 	})
 }
@@ -212,16 +212,15 @@ func TestOutputWaitsForResume(t *testing.T) {
 		a := h.attachSession("ada", "a")
 		ids, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main", LogMessage: "x"})
 		require.NoError(t, err)
-		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 1}})
+		h.admitLines([]*pb.LogLine{{Sequence: 1}})
 		h.pauseBuild()
-		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 2}})
-		h.modifyState(func() {
-			h.sendToServer(0, &pb.NodeFrame{Kind: &pb.NodeFrame_LogpointOutput{LogpointOutput: &pb.LogpointOutput{BreakpointId: ids[0], Text: "x"}}})
-		})
+		h.admitLines([]*pb.LogLine{{Sequence: 2}})
+		h.runLocked(func() { h.server.AdmitLogpointOutputLocked(&pb.LogpointOutput{BreakpointId: ids[0], Text: "x"}) })
 		require.Equal(t, []string{"running 0", "lines to 1", "stopped 1.1"}, a.readEvents())
 		require.Len(t, h.lines, 1)
 		require.NoError(t, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{Session: "a"}))
-		require.Equal(t, []string{"running 1", "lines to 2", "logpoint x"}, a.readEvents())
+		h.saveLines()
+		require.Equal(t, []string{"running 1", "logpoint x", "lines to 2"}, a.readEvents())
 	})
 }
 
@@ -258,11 +257,11 @@ func TestInspectionOfSilentNode(t *testing.T) {
 			return err
 		})
 		h.statuses[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
-		h.server.SetTopology(h.record.Shards, h.statuses)
+		h.applyTopology()
 		requireCode(t, codes.Aborted, <-listed)
 
 		h.modifyState(func() { h.nodes[0].silent = false })
-		h.server.HandleSessionStart("node-0")
+		h.startNodeSession("node-0")
 		require.NoError(t, <-queried, "a request is repeated on a new node session")
 		messages, err := h.listMessages(2)
 		require.NoError(t, err)
@@ -286,7 +285,7 @@ func TestSessionThatDoesNotReadDelaysNoOtherSession(t *testing.T) {
 		slow, fast := h.attachSession("ada", "slow"), h.attachSession("ada", "fast")
 		text, readCount := make([]byte, 1<<20), 0
 		for sequence := range uint64(40) {
-			h.server.AdmitLogs([]*pb.LogLine{{Sequence: sequence + 1, Text: text}})
+			h.admitLines([]*pb.LogLine{{Sequence: sequence + 1, Text: text}})
 			readCount += len(fast.readEvents())
 		}
 		require.Equal(t, 41, readCount)
@@ -304,7 +303,7 @@ func TestStopSurvivesFailover(t *testing.T) {
 		old := h.attachSession("ada", "a")
 		_, err := h.setBreakpoints("a", &pb.Breakpoint{Function: "main"})
 		require.NoError(t, err)
-		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 1}})
+		h.admitLines([]*pb.LogLine{{Sequence: 1}})
 		h.hitBuiltin(0)
 		before, err := h.server.GetSnapshot(t.Context(), "ada", &pb.BuildRequest{})
 		require.NoError(t, err)
@@ -313,7 +312,7 @@ func TestStopSurvivesFailover(t *testing.T) {
 		h.startNextTerm()
 		old.readEvents()
 		requireCode(t, codes.Unavailable, <-old.result)
-		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 1}, {Sequence: 2}})
+		h.admitLines([]*pb.LogLine{{Sequence: 1}, {Sequence: 2}})
 		require.Len(t, h.lines, 1, "the log is as it was at the stop")
 		require.Equal(t, []string{"stopped 1.1"}, h.attachSession("ada", "a").readEvents())
 		after, err := h.server.GetSnapshot(t.Context(), "ada", &pb.BuildRequest{})
@@ -330,7 +329,7 @@ func TestStopSurvivesFailover(t *testing.T) {
 func TestHigherTermDeposesServer(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
 		h.pauseBuild()
-		h.server.HandleFrame("node-0", &pb.NodeFrame{Term: 2})
+		h.runLocked(func() { h.server.HandleFrameLocked("node-0", &pb.NodeFrame{Term: 2}) })
 		requireCode(t, codes.Unavailable, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{}))
 		h.requireGates(epoch.GateClosed)
 	})
@@ -343,7 +342,7 @@ func TestUnknownStateFormatIsRefused(t *testing.T) {
 		h.modifyState(func() { h.record.DebugState, _ = (&pb.DebugState{FormatVersion: 2}).MarshalVT() })
 		h.startNextTerm()
 		require.ErrorContains(t, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{}), "format version 2")
-		require.Contains(t, h.server.GetState().WaitingReason, "format version 2")
+		require.Contains(t, h.getState().WaitingReason, "format version 2")
 		h.requireGates(epoch.GateClosed)
 	})
 }
@@ -352,11 +351,12 @@ func TestEndReachesSessionsAfterServerCloses(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
 		a := h.attachSession("ada", "a")
 		h.pauseBuild()
-		h.server.AdmitLogs([]*pb.LogLine{{Sequence: 1}})
-		h.server.PrepareEnd()
+		h.admitLines([]*pb.LogLine{{Sequence: 1}})
+		h.runLocked(h.server.PrepareEndLocked)
+		h.saveLines()
 		_, err := h.server.Pause(t.Context(), "ada", &pb.SessionRequest{})
 		requireCode(t, codes.FailedPrecondition, err)
-		h.server.FinishSessions(&pb.BuildStatus{})
+		h.runLocked(func() { h.server.FinishSessionsLocked(&pb.BuildStatus{}) })
 		h.cancel()
 		require.Equal(t, []string{"running 0", "stopped 1.1", "lines to 1", "ended"}, a.readEvents())
 		require.NoError(t, <-a.result)

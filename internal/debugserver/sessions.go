@@ -51,12 +51,12 @@ func (s *Server) Attach(ctx context.Context, user string, request *pb.AttachRequ
 func (s *Server) Detach(ctx context.Context, user string, request *pb.DetachRequest) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.waitForTakeoverLocked(ctx); err != nil {
+	if err := s.WaitForTakeoverLocked(ctx); err != nil {
 		return err
 	}
 	session, err := s.findSessionLocked(user, request.Session)
 	if status.Code(err) == codes.NotFound {
-		return s.saveLocked(ctx)
+		return s.waitForSaveLocked(ctx, s.requestSaveLocked())
 	} else if err != nil {
 		return err
 	}
@@ -65,14 +65,14 @@ func (s *Server) Detach(ctx context.Context, user string, request *pb.DetachRequ
 	}
 	s.log.Info("debug session detached", "user", user, "stay_stopped", request.StayStopped)
 	s.removeSessionLocked(session)
-	return s.saveLocked(ctx)
+	return s.waitForSaveLocked(ctx, s.requestSaveLocked())
 }
 
 // Start lets main start, if the build waits for this session.
 func (s *Server) Start(ctx context.Context, user string, request *pb.SessionRequest) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.waitForTakeoverLocked(ctx); err != nil {
+	if err := s.WaitForTakeoverLocked(ctx); err != nil {
 		return err
 	}
 	if _, err := s.findSessionLocked(user, request.Session); err != nil {
@@ -84,7 +84,7 @@ func (s *Server) Start(ctx context.Context, user string, request *pb.SessionRequ
 	s.machine.StartBuild(time.Now())
 	s.flushLocked()
 	s.host.HandleStateChange()
-	return s.saveLocked(ctx)
+	return s.waitForSaveLocked(ctx, s.requestSaveLocked())
 }
 
 func (s *Server) openStream(ctx context.Context, user string, request *pb.AttachRequest) (*session, *eventStream, error) {
@@ -93,7 +93,7 @@ func (s *Server) openStream(ctx context.Context, user string, request *pb.Attach
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.waitForTakeoverLocked(ctx); err != nil {
+	if err := s.WaitForTakeoverLocked(ctx); err != nil {
 		return nil, nil, err
 	}
 	session, err := s.findSessionLocked(user, request.Session)
@@ -104,7 +104,7 @@ func (s *Server) openStream(ctx context.Context, user string, request *pb.Attach
 		return nil, nil, err
 	}
 	// A successor keeps a build stopped only for a session that it knows, so none sees a stop before it is saved.
-	if err := s.waitUntilLocked(ctx, func() bool { return s.isSavedLocked(session.savedVersion) }); err != nil {
+	if err := s.waitForSaveLocked(ctx, session.savedVersion); err != nil {
 		return nil, nil, err
 	}
 	if s.sessions[request.Session] != session {

@@ -10,7 +10,7 @@ import (
 )
 
 // newPausedFixture pauses two nodes. The thread table has for shard 1 only what tableThreads points to.
-func newPausedFixture(t *testing.T, tableThreads *[]*pb.ThreadInfo, emptyState *pb.PassiveState) *fixture {
+func newPausedFixture(t *testing.T, tableThreads *[]*pb.ThreadInfo) *fixture {
 	f := newFixture(t, 2)
 	listThreads := f.config.ListThreads
 	f.config.ListThreads = func(shard uint32) []*pb.ThreadInfo {
@@ -19,7 +19,6 @@ func newPausedFixture(t *testing.T, tableThreads *[]*pb.ThreadInfo, emptyState *
 		}
 		return listThreads(shard)
 	}
-	f.config.GetEmptyState = func(uint32) *pb.PassiveState { return emptyState }
 	f.config.EpochLimit = 0
 	f.startCoordinator()
 	f.pauseBuild()
@@ -33,35 +32,24 @@ func (f *fixture) confirmSender(sentCounts ...uint64) {
 	f.sendReport(0, report)
 }
 
-// The event of an acknowledged spawn is lost with its sender's generation, session or coordinator, and the receiver is slow.
-func TestStopIsCompleteOnlyIfUnreportedShardIsProvablyEmpty(t *testing.T) {
-	for name, test := range map[string]struct {
-		emptyState *pb.PassiveState
-		sentCount  uint64
-		isComplete bool
-	}{
-		"never used":                     {nil, 0, true},
-		"first envelope":                 {nil, 1, false},
-		"empty after the last envelope":  {&pb.PassiveState{Accepted: 3, Sent: []uint64{4, 1}}, 2, true},
-		"empty before the last envelope": {&pb.PassiveState{Accepted: 3, Sent: []uint64{4, 1}}, 3, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newPausedFixture(t, new([]*pb.ThreadInfo), test.emptyState)
-			f.confirmSender(0, test.sentCount)
-			f.advanceTime(epoch.StopTimeout)
-			require.Equal(t, test.isComplete, f.requireStop(1, 1, "s").Complete)
+// The thread table can lack a spawn, and a shard without threads can run a regeneration.
+func TestStopIsIncompleteBesideUnreportedShardWithoutKnownThreads(t *testing.T) {
+	for _, sentCount := range []uint64{0, 1} {
+		f := newPausedFixture(t, new([]*pb.ThreadInfo))
+		f.confirmSender(0, sentCount)
+		f.advanceTime(epoch.StopTimeout)
+		require.False(t, f.requireStop(1, 1, "s").Complete)
 
-			f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
-			f.applyTopology()
-			require.Equal(t, test.isComplete, f.requireStop(1, 1, "s").Complete)
-		})
+		f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+		f.applyTopology()
+		require.False(t, f.requireStop(1, 1, "s").Complete)
 	}
 }
 
 // Both nodes miss the deadline. The first then spawns on the second, and confirms.
 func TestRefreshListsThreadThatLateNodeSpawnedOnUnconfirmedNode(t *testing.T) {
 	var tableThreads []*pb.ThreadInfo
-	f := newPausedFixture(t, &tableThreads, nil)
+	f := newPausedFixture(t, &tableThreads)
 	f.advanceTime(epoch.StopTimeout)
 	f.requireStop(1, 1, "?")
 

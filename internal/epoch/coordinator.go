@@ -6,7 +6,7 @@
 //
 //   - A thread is shown as stopped only if its node confirmed that in this term and incarnation, is
 //     in contact, and has not been directed to run since.
-//   - A revision is immutable. Another follows only if a node falls silent or loses a shard, or on refresh.
+//   - A revision is immutable. Another follows only if a thread is newly unreachable or lost, or on refresh.
 //   - A hit is consumed when the epoch that published it ends, so it is visible in exactly one epoch.
 //   - Directives are absolute, so repeating the present one repairs any loss.
 //   - The build clock does not advance during an epoch and never runs backwards.
@@ -14,7 +14,6 @@
 package epoch
 
 import (
-	"slices"
 	"time"
 
 	"allstop/internal/pb"
@@ -26,9 +25,11 @@ const (
 	// TakeoverTimeout bounds a successor's wait for answers to its probe, and then for reports,
 	// which follow each node's whole state.
 	TakeoverTimeout = time.Second
-	// ListingTimeout bounds a stop that waits for a live node to send its state to a successor.
-	ListingTimeout      = 3 * time.Second
-	listingPollInterval = 10 * time.Millisecond
+	// ListingTimeout, from the start of a successor's term, bounds the wait of its stops for the thread lists
+	// of all shards. It covers the verdict on a node that failed with the predecessor, and the recovery of its shards.
+	ListingTimeout = 4500 * time.Millisecond
+	// RequesterTimeout bounds a stop whose only hit is on a node that has not reported.
+	RequesterTimeout = 3 * time.Second
 	// ReservationSize is the number of epochs that one Raft write reserves.
 	ReservationSize = 1000
 )
@@ -64,11 +65,8 @@ type Config struct {
 	// MaxStopDuration is the time after which a stop ends by itself; 0 for no limit.
 	MaxStopDuration time.Duration
 	// ListThreads returns the threads last known to be alive in a shard, or in transit from it.
+	// A revision displays them for a shard without a report. No decision depends on them.
 	ListThreads func(shard uint32) []*pb.ThreadInfo
-	// HasThreadList reports whether a shard has sent its whole state in this term.
-	HasThreadList func(shard uint32) bool
-	// GetEmptyState returns the last passive state without threads that a shard has sent in this term, or nil.
-	GetEmptyState func(shard uint32) *pb.PassiveState
 }
 
 // NodeDirective is a directive to send.
@@ -94,6 +92,9 @@ type Coordinator struct {
 	members       []*member // sorted by name
 	membersByName map[string]*member
 	shards        []shardEntry
+	// unlistedShards holds the shards of earlier terms that have not sent their state in this one.
+	unlistedShards  map[uint32]bool
+	listingDeadline time.Time
 	// consumedHits outlives membership, since a node keeps its hits if it leaves and returns.
 	consumedHits map[nodeRun]uint64
 	sequence     uint64
@@ -119,8 +120,9 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	state := config.State
 	c := &Coordinator{
 		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
-		consumedHits: map[nodeRun]uint64{},
-		started:      state.Started, heldBy: state.HeldBy,
+		consumedHits:   map[nodeRun]uint64{},
+		unlistedShards: map[uint32]bool{}, listingDeadline: now.Add(ListingTimeout),
+		started: state.Started, heldBy: state.HeldBy,
 		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,
 		endedEpoch: state.ResumedEpoch, resumedEpoch: state.ResumedEpoch,
 	}
@@ -157,7 +159,9 @@ func (c *Coordinator) GetDeadline() time.Time {
 	switch {
 	case c.phase == PhaseProbing:
 		return c.takeover.deadline
-	case c.phase == PhaseStopping && !c.stop.overdue && len(c.shards) > 0:
+	case c.phase == PhaseStopping && c.stop.overdue:
+		return c.stop.extendedDeadline
+	case c.phase == PhaseStopping && len(c.shards) > 0:
 		return c.stop.deadline
 	case c.phase == PhaseStopped && c.config.MaxStopDuration > 0:
 		return c.GetStopTime().Add(c.config.MaxStopDuration)
@@ -210,34 +214,6 @@ func (c *Coordinator) StartBuild(now time.Time) {
 // EndBuild makes the coordinator ignore all later events. The nodes stay as they are.
 func (c *Coordinator) EndBuild() {
 	c.phase, c.takeover, c.stop, c.step = PhaseEnded, nil, nil, nil
-}
-
-// SetBreakpoints replaces the breakpoints. When the last session has gone, the build resumes unless it is held.
-func (c *Coordinator) SetBreakpoints(breakpoints *pb.BreakpointSet, now time.Time) {
-	if c.phase == PhaseEnded || breakpoints.EqualVT(c.breakpoints) {
-		return
-	}
-	c.breakpoints = breakpoints
-	for _, m := range c.members {
-		m.invalidateBreakpoints()
-	}
-	if !c.isDebugged() && (c.stop != nil || c.step != nil) {
-		c.resumeAll(now)
-		return
-	}
-	// A stopped node gets them with the directive that lets it run.
-	for _, m := range c.members {
-		if m.mayRun() {
-			c.sendDirective(m, now)
-		}
-	}
-}
-
-// AreBreakpointsApplied reports whether no reachable node can run without the present breakpoints.
-func (c *Coordinator) AreBreakpointsApplied() bool {
-	return c.phase != PhaseProbing && !slices.ContainsFunc(c.members, func(m *member) bool {
-		return m.isAlive() && (m.mayRun() && !m.hasBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE)
-	})
 }
 
 // isDebugged reports whether anybody would resume a stop.

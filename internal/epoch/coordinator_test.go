@@ -21,6 +21,8 @@ type fixture struct {
 	shards     []*pb.Shard
 	nodes      []*pb.NodeStatus
 	directives map[string]*pb.Directive
+	// silentShards do not send their state to a successor until sendShardState.
+	silentShards map[uint32]bool
 	// directedNodes and events are the effects of the last call of collectEffects.
 	directedNodes []string
 	events        []*pb.DebugEvent
@@ -29,13 +31,16 @@ type fixture struct {
 func getNodeName(index int) string { return fmt.Sprintf("node-%d", index) }
 
 func newFixture(t testing.TB, nodeCount int) *fixture {
-	f := &fixture{t: t, now: time.Unix(1000, 0), directives: map[string]*pb.Directive{}}
+	f := &fixture{t: t, now: time.Unix(1000, 0), directives: map[string]*pb.Directive{}, silentShards: map[uint32]bool{}}
 	f.config = epoch.Config{
 		Term: 1, State: &pb.EpochState{Started: true}, MaxStopDuration: time.Hour,
-		Breakpoints:   &pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: 1}}},
-		HasThreadList: func(uint32) bool { return true },
-		GetEmptyState: func(uint32) *pb.PassiveState { return nil },
-		ListThreads:   func(shard uint32) []*pb.ThreadInfo { return []*pb.ThreadInfo{{Id: shard + 1}} },
+		Breakpoints: &pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: 1}}},
+		ListThreads: func(shard uint32) []*pb.ThreadInfo {
+			if f.silentShards[shard] {
+				return nil
+			}
+			return []*pb.ThreadInfo{{Id: shard + 1}}
+		},
 	}
 	for range nodeCount {
 		f.addNode()
@@ -62,9 +67,20 @@ func (f *fixture) startCoordinator() {
 func (f *fixture) failOver(state *pb.EpochState, statuses ...*pb.GateStatus) {
 	f.config.Term, f.config.State = f.config.Term+1, state
 	f.startCoordinator()
+	for _, shard := range f.shards {
+		if !f.silentShards[shard.Id] {
+			f.sendShardState(shard.Id)
+		}
+	}
 	for index, status := range statuses {
 		f.answerProbe(index, status)
 	}
+}
+
+func (f *fixture) sendShardState(shard uint32) {
+	delete(f.silentShards, shard)
+	f.HandleShardState(shard, f.now)
+	f.collectEffects()
 }
 
 func (f *fixture) answerProbe(node int, status *pb.GateStatus) {
@@ -465,50 +481,69 @@ func TestSuccessorNeverResumesNodeThatItHasNotProbed(t *testing.T) {
 	f.requireStop(epoch.ReservationSize+1, 1, "ss")
 }
 
-func TestSuccessorDoesNotClaimCompleteStopBesideUnknownShard(t *testing.T) {
-	f := newFixture(t, 2)
-	f.config.ListThreads = func(uint32) []*pb.ThreadInfo { return nil }
-	f.config.HasThreadList = func(shard uint32) bool { return shard == 0 }
-	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
-	f.failOver(f.ExportState()(), newStoppedStatus())
-	f.confirmNodes(0)
-	require.False(t, f.requireStop(epoch.ReservationSize+1, 1, "s").Complete)
+// The second node has failed together with the coordinator, and its shard is recovered on the first.
+func TestSuccessorListsThreadsOfNodeThatFailedWithPredecessor(t *testing.T) {
+	for _, isRecoveryLate := range []bool{false, true} {
+		f := newFixture(t, 2)
+		f.silentShards[1], f.nodes[1].Health = true, pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+		f.failOver(f.ExportState()(), newStoppedStatus())
+		f.confirmNodes(0)
+		f.advanceTime(epoch.ListingTimeout - 1)
+		require.Empty(t, f.events)
+		expectedRevision := uint32(1)
+		if isRecoveryLate {
+			f.advanceTime(1)
+			require.False(t, f.requireStop(epoch.ReservationSize+1, 1, "s").Complete)
+			require.Contains(t, f.events[1].GetNotice(), "threads on node-1 may be missing")
+			expectedRevision = 2
+		}
+		f.shards[1].Current = &pb.LogConfiguration{Generation: 2, Owner: f.nodes[0].Record.Peer}
+		f.applyTopology()
+		f.sendShardState(1)
+		require.False(t, f.requireStop(epoch.ReservationSize+1, expectedRevision, "sl").Complete)
+	}
 }
 
 // Both nodes answer the probe, but the state and the report of the second are late.
 func TestSuccessorWaitsForThreadsOfLiveNode(t *testing.T) {
 	for _, stateArrives := range []bool{true, false} {
 		f := newFixture(t, 2)
-		hasState, listThreads := false, f.config.ListThreads
-		f.config.HasThreadList = func(shard uint32) bool { return shard == 0 || hasState }
-		f.config.ListThreads = func(shard uint32) []*pb.ThreadInfo {
-			if !f.config.HasThreadList(shard) {
-				return nil
-			}
-			return listThreads(shard)
-		}
+		f.silentShards[1] = true
 		f.failOver(f.ExportState()(), newStoppedStatus(), newStoppedStatus())
 		f.confirmNodes(0)
 		f.advanceTime(2 * epoch.TakeoverTimeout)
 		require.Empty(t, f.events)
 
-		hasState = stateArrives
-		delay, states := epoch.StopTimeout, "s?"
-		if !stateArrives {
-			delay, states = epoch.ListingTimeout, "s"
+		states := "s"
+		if stateArrives {
+			states = "s?"
+			f.sendShardState(1)
+		} else {
+			f.advanceTime(epoch.ListingTimeout - 2*epoch.TakeoverTimeout)
 		}
-		f.advanceTime(delay)
 		require.False(t, f.requireStop(epoch.ReservationSize+1, 1, states).Complete)
 	}
 }
 
 func TestSuccessorWaitsForStateThatReportHasOvertaken(t *testing.T) {
-	f, hasState := newFixture(t, 1), false
-	f.config.HasThreadList = func(uint32) bool { return hasState }
+	f := newFixture(t, 1)
+	f.silentShards[0] = true
 	f.failOver(f.ExportState()(), newStoppedStatus())
 	f.confirmNodes(0)
 	require.Empty(t, f.events)
-	hasState = true
-	f.advanceTime(epoch.StopTimeout)
+	f.sendShardState(0)
 	require.True(t, f.requireStop(epoch.ReservationSize+1, 1, "s").Complete)
+}
+
+func TestWaitForRequesterHasDeadline(t *testing.T) {
+	f := newFixture(t, 2)
+	f.requestStop(1)
+	f.confirmNodes(0)
+	f.advanceTime(epoch.StopTimeout)
+	f.advanceTime(epoch.RequesterTimeout - epoch.StopTimeout)
+	require.Empty(t, f.requireStop(1, 1, "s?").Hits)
+	require.Contains(t, f.events[1].GetNotice(), "node-1 caused this stop")
+	f.sendReport(1, f.newReport(1, newHit(1, 2)))
+	f.RefreshStop()
+	require.Len(t, f.requireStop(1, 2, "ss").Hits, 1)
 }

@@ -30,6 +30,8 @@ type member struct {
 	// Each directive carries the breakpoints until the node acknowledges one from breakpointSequence on.
 	hasBreakpoints     bool
 	breakpointSequence uint64
+	// isAnnouncedSlow is set once the sessions know that the node has not acknowledged the breakpoints.
+	isAnnouncedSlow bool
 
 	// unprobed is set while the node may be in a stop that an earlier term published.
 	unprobed bool
@@ -68,8 +70,6 @@ type shardOwnership struct {
 type shardEntry struct {
 	shardOwnership
 	generation uint32
-	// inherited is set if the shard may have had threads in an earlier term, until its state is seen to have arrived.
-	inherited bool
 }
 
 // SetTopology makes the owners of shards the members, with the health and incarnation in nodes.
@@ -145,7 +145,10 @@ func (c *Coordinator) updateOwnership(shards []*pb.Shard) {
 			if shard.Active != nil && getNodeRun(shard.Active.Owner) == ownership.owner {
 				ownership.firstGeneration = shard.Active.Generation
 			}
-			c.shards = append(c.shards, shardEntry{shardOwnership: ownership, inherited: inherited && shard.Active != nil})
+			c.shards = append(c.shards, shardEntry{shardOwnership: ownership})
+			if inherited && shard.Active != nil {
+				c.unlistedShards[uint32(index)] = true
+			}
 		case c.shards[index].owner != ownership.owner:
 			c.shards[index].shardOwnership = ownership
 		}

@@ -21,8 +21,6 @@ type view struct {
 	// nodes is parallel to Snapshot.Nodes, and ownerships to Shards.
 	nodes      []viewNode
 	ownerships []shardOwnership
-	// unlistedShards holds the shards whose KnownThreads may be incomplete.
-	unlistedShards []int
 	// hitCursors covers every hit in the nodes' reports, stale ones included.
 	hitCursors []*pb.HitCursor
 }
@@ -116,7 +114,7 @@ func (c *Coordinator) announceLateReport(m *member) {
 	}
 }
 
-// reviseSilentShards publishes a revision if a node has fallen silent or lost a shard.
+// reviseSilentShards publishes a revision if a node has fallen silent or lost a shard, or if the threads of such a shard have become known.
 func (c *Coordinator) reviseSilentShards() {
 	if c.phase != PhaseStopped {
 		return
@@ -133,7 +131,8 @@ func (c *Coordinator) reviseSilentShards() {
 		}
 	}
 	for shard, ownership := range previous.ownerships {
-		changed = changed || ownership != c.shards[shard].shardOwnership && previous.Shards[shard].State != stateLost
+		changed = changed || ownership != c.shards[shard].shardOwnership && previous.Shards[shard].State != stateLost ||
+			c.isNewlyListed(uint32(shard), previous.Shards[shard])
 	}
 	if changed {
 		c.publishRevision(c.reviseView(nodes))
@@ -162,13 +161,7 @@ func (c *Coordinator) buildView() *view {
 			v.nodes = append(v.nodes, viewNode{nodeRun: entry.owner, state: stateLost})
 		}
 		shards[id] = c.describeShard(uint32(id), index, v.nodes[index])
-		if shards[id].Report == nil {
-			// The test precedes the listing, because the state can arrive between the two.
-			if c.isUnlisted(id) {
-				v.unlistedShards = append(v.unlistedShards, id)
-			}
-			shards[id].KnownThreads = c.config.ListThreads(uint32(id))
-		}
+		c.listKnownThreads(uint32(id), &shards[id])
 	}
 	c.mergeView(v, shards, nil)
 	return v
@@ -177,7 +170,7 @@ func (c *Coordinator) buildView() *view {
 // reviseView merges the published view again, with nodes in place of its own. Shards that have moved are lost.
 func (c *Coordinator) reviseView(nodes []viewNode) *view {
 	previous := c.stop.view
-	v := &view{ownerships: previous.ownerships, unlistedShards: previous.unlistedShards, nodes: nodes}
+	v := &view{ownerships: previous.ownerships, nodes: nodes}
 	shards := slices.Clone(previous.Shards)
 	hasNewReport := !slices.EqualFunc(nodes, previous.nodes, func(a, b viewNode) bool { return a.report == b.report })
 	for id, old := range previous.Shards {
@@ -189,9 +182,9 @@ func (c *Coordinator) reviseView(nodes []viewNode) *view {
 		default:
 			shards[id] = c.describeShard(uint32(id), old.Node, node)
 		}
-		if hasNewReport && shards[id].Report == nil {
-			// A late node may have spawned on the shard since the last listing.
-			shards[id].KnownThreads = c.config.ListThreads(uint32(id))
+		// A late node may have spawned on the shard since the last listing.
+		if hasNewReport || c.isNewlyListed(uint32(id), shards[id]) {
+			c.listKnownThreads(uint32(id), &shards[id])
 		}
 	}
 	last := previous.ListThreads().Snapshot
@@ -200,6 +193,28 @@ func (c *Coordinator) reviseView(nodes []viewNode) *view {
 	next.Epoch, next.Revision, next.PausedBy = last.Epoch, last.Revision+1, last.PausedBy
 	next.ClockNs, next.Timing, next.StepCancelled = last.ClockNs, last.Timing, last.StepCancelled
 	return v
+}
+
+// listKnownThreads takes the threads of a shard without a report from the thread table.
+func (c *Coordinator) listKnownThreads(id uint32, shard *snapshot.Shard) {
+	if shard.Report == nil {
+		shard.KnownThreads, shard.IsUnlisted = c.config.ListThreads(id), c.unlistedShards[id]
+	}
+}
+
+// isNewlyListed reports whether the thread table has learned the threads of an unreachable or lost shard since they were listed.
+func (c *Coordinator) isNewlyListed(id uint32, shard snapshot.Shard) bool {
+	return shard.IsUnlisted && shard.State > stateUnconfirmed && !c.unlistedShards[id]
+}
+
+func (v *view) listUnlistedNodes() (names []string) {
+	for _, shard := range v.Shards {
+		if shard.IsUnlisted && shard.State != stateStopped {
+			names = append(names, v.nodes[shard.Node].name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // describeShard takes a shard that its owner does not report as lost, unless it is new and so merely not open yet.
@@ -237,46 +252,6 @@ func (c *Coordinator) mergeView(v *view, shards []snapshot.Shard, publishedHits 
 	}
 	v.Revision = snapshot.NewRevision(shards, hits)
 	v.Snapshot.Build, v.Snapshot.Nodes, v.Snapshot.RunDigest = c.config.Build, nodes, v.computeRunDigest()
-	for _, id := range v.unlistedShards {
-		if shards[id].Report == nil && shards[id].State != stateStopped {
-			v.Snapshot.Complete = false
-		}
-	}
-	v.Snapshot.Complete = v.Snapshot.Complete && c.areUnreportedShardsEmpty(shards)
-}
-
-// areUnreportedShardsEmpty reports whether the link counters prove that no shard that has neither stopped nor
-// reported has a thread. The thread table cannot: the event of a spawn is lost if its sender changes generation,
-// session or coordinator, and the sender's state omits a spawn once it is acknowledged. An empty shard gains a
-// thread only from an envelope, so the first to gain one has been sent more than its empty state has accepted.
-func (c *Coordinator) areUnreportedShardsEmpty(shards []snapshot.Shard) bool {
-	var unreportedIDs []int
-	for id, shard := range shards {
-		if shard.Report == nil && shard.State != stateStopped {
-			if len(shard.KnownThreads) > 0 {
-				return false
-			}
-			unreportedIDs = append(unreportedIDs, id)
-		}
-	}
-	if len(unreportedIDs) == 0 {
-		return true
-	}
-	balances := make([]uint64, len(shards))
-	for id, shard := range shards {
-		var sentCounts []uint64
-		if shard.Report != nil {
-			sentCounts = shard.Report.Sent
-		} else {
-			state := c.config.GetEmptyState(uint32(id))
-			sentCounts = state.GetSent()
-			balances[id] -= state.GetAccepted()
-		}
-		for toShard, count := range sentCounts[:min(len(sentCounts), len(shards))] {
-			balances[toShard] += count
-		}
-	}
-	return !slices.ContainsFunc(unreportedIDs, func(id int) bool { return balances[id] != 0 })
 }
 
 // dropCancelledStep keeps a hit that is current for another reason from appearing to complete a step.

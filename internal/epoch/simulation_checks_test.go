@@ -125,7 +125,7 @@ func (s *simulation) checkNumbering(c *simulatedCoordinator, shown *pb.Snapshot)
 	}
 }
 
-// checkHits: a coordinator shows each hit in one epoch, and publishes no stop without a cause.
+// checkHits: a coordinator shows each hit in one epoch, and publishes no stop without a cause, unless the node with the cause is overdue.
 func (s *simulation) checkHits(c *simulatedCoordinator, shown *pb.Snapshot) {
 	if c.observation.hitEpochs == nil {
 		c.observation.hitEpochs = map[int64]uint64{}
@@ -145,7 +145,8 @@ func (s *simulation) checkHits(c *simulatedCoordinator, shown *pb.Snapshot) {
 	if shown.StepCancelled {
 		s.coverage["cancelled step"]++
 	}
-	if len(shown.Hits) == 0 && shown.PausedBy == "" && !shown.StepCancelled && c.term == 1 {
+	isRequesterOverdue := !shown.Complete && s.now.Sub(c.GetStopTime()) >= epoch.RequesterTimeout
+	if len(shown.Hits) == 0 && shown.PausedBy == "" && !shown.StepCancelled && c.term == 1 && !isRequesterOverdue {
 		s.failTest("epoch %d has no cause", shown.Epoch)
 	}
 }

@@ -301,8 +301,6 @@ func (s *simulation) startCoordinator() {
 	}
 	c.Coordinator = epoch.NewCoordinator(epoch.Config{
 		Term: c.term, EpochLimit: s.savedEpochLimit, State: s.savedState, Breakpoints: c.breakpoints,
-		HasThreadList: func(uint32) bool { return true },
-		GetEmptyState: func(uint32) *pb.PassiveState { return nil },
 		ListThreads: func(shard uint32) (infos []*pb.ThreadInfo) {
 			for _, thread := range s.shards[shard].threads {
 				infos = append(infos, thread.info)
@@ -313,6 +311,9 @@ func (s *simulation) startCoordinator() {
 	s.coordinators = append(s.coordinators, c)
 	s.scheduleEvent(epoch.TakeoverTimeout, func() { s.applyEvent(c, func() { c.HandleTimeout(s.now) }) })
 	s.setTopology(c)
+	for shard := range uint32(len(s.shards)) {
+		s.applyEvent(c, func() { c.HandleShardState(shard, s.now) })
+	}
 }
 
 func (s *simulation) getHealth(c *simulatedCoordinator, node string) pb.NodeHealth {

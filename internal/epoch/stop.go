@@ -14,8 +14,11 @@ type stop struct {
 	// epoch is the number in directives. It differs from the snapshot's only if an earlier term's revision stands.
 	epoch    uint64
 	openTime time.Time
+	// deadline ends the wait for reports, and overdue is set once it has passed.
 	deadline time.Time
 	overdue  bool
+	// extendedDeadline is zero unless the stop waits beyond that for thread lists or for its requester.
+	extendedDeadline time.Time
 	// clock is the estimate from before the stop, which bounds the reported clocks that count.
 	clock buildClock
 
@@ -127,16 +130,20 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	if c.phase != PhaseStopping || !s.overdue && (len(c.shards) == 0 || c.isAnyMemberAwaited()) {
 		return
 	}
-	if now.Sub(s.openTime) < ListingTimeout && c.isShardStateAwaited() {
-		s.deadline, s.overdue = now.Add(listingPollInterval), false
+	s.extendedDeadline = time.Time{}
+	if !c.AreAllShardsListed() && now.Before(c.listingDeadline) {
+		s.extendedDeadline = c.listingDeadline
 		return
 	}
 	v := c.buildView()
-	if len(v.Snapshot.Hits) == 0 && !c.isStopRequired() {
-		// The hit of a slow requester is not stale, and resuming would repeat this stop without end.
-		if m := s.requester; m == nil || !m.awaited || c.membersByName[m.name] != m {
-			c.abandonStop(v, now)
-		}
+	lacksCause := len(v.Snapshot.Hits) == 0 && !c.isStopRequired()
+	if m := s.requester; lacksCause && (m == nil || !m.awaited || c.membersByName[m.name] != m) {
+		c.abandonStop(v, now)
+		return
+	}
+	// The hit of a slow requester is not stale, and resuming would repeat this stop without end.
+	if deadline := s.openTime.Add(RequesterTimeout); lacksCause && now.Before(deadline) {
+		s.extendedDeadline = deadline
 		return
 	}
 	if s.epoch > c.epochLimit {
@@ -156,6 +163,12 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	c.publishView(v, shown)
 	if v.Snapshot.StepCancelled {
 		c.emitNotice("This stop cancelled the step in progress.")
+	}
+	if lacksCause {
+		c.emitNotice("A thread on %s caused this stop, but that node has not confirmed it within %v.", s.requester.name, RequesterTimeout)
+	}
+	if names := v.listUnlistedNodes(); len(names) > 0 {
+		c.emitNotice("The threads on %s may be missing from this stop until the new coordinator has learned of them.", formatNodeNames(names))
 	}
 }
 

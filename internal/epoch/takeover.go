@@ -38,7 +38,7 @@ func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now t
 		return
 	}
 	if m.breakpointSequence != 0 && status.Sequence >= m.breakpointSequence {
-		m.hasBreakpoints = true
+		c.confirmBreakpoints(m)
 	}
 	if !m.unprobed || m.mode != pb.Mode_MODE_PROBE || status.Sequence < m.modeSequence {
 		return
@@ -55,28 +55,17 @@ func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now t
 	}
 }
 
-// isUnlisted reports whether the thread table may lack threads of the shard. Neither a node's answer to the probe
-// nor its report proves the opposite, since both can overtake the shard's state.
-func (c *Coordinator) isUnlisted(shard int) bool {
-	entry := &c.shards[shard]
-	entry.inherited = entry.inherited && !c.config.HasThreadList(uint32(shard))
-	return entry.inherited
+// HandleShardState notes that the shard has sent its whole state, with its threads and its unsaved log lines.
+func (c *Coordinator) HandleShardState(shard uint32, now time.Time) {
+	if c.unlistedShards[shard] {
+		delete(c.unlistedShards, shard)
+		c.publishIfReady(now)
+		c.reviseSilentShards()
+	}
 }
 
-// isShardStateAwaited reports whether a live node is about to send the state of a shard. That names its threads, and
-// repeats log lines that clients may have read, which a published stop would hold back.
-func (c *Coordinator) isShardStateAwaited() bool {
-	for shard := range c.shards {
-		if !c.isUnlisted(shard) {
-			continue
-		}
-		// A node that has reported without the shard is still recovering it.
-		if m := c.findOwner(uint32(shard)); m != nil && (m.report == nil && m.awaited || m.report != nil && m.report.FindShard(uint32(shard)) != nil) {
-			return true
-		}
-	}
-	return false
-}
+// AreAllShardsListed reports whether every shard of the earlier terms has sent its whole state in this one.
+func (c *Coordinator) AreAllShardsListed() bool { return len(c.unlistedShards) == 0 }
 
 // IsTakingOver reports whether the coordinator has yet to establish the state that its predecessor left.
 func (c *Coordinator) IsTakingOver() bool {

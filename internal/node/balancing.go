@@ -67,8 +67,6 @@ func (b *build) sendSlotStatus() {
 		for _, waiting := range balancer.waiting {
 			if t := waiting.thread; t.host.shard.CanMove(t.image) {
 				status.MovableCounts[t.host.id]++
-			} else {
-				status.AwaitsLogSave = true
 			}
 		}
 	}

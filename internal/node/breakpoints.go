@@ -35,6 +35,6 @@ func (t *thread) WriteLogpoint(breakpointID uint32, text string) {
 	defer t.build.unlock()
 	if t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{}) {
 		output := &pb.LogpointOutput{BreakpointId: breakpointID, Thread: t.getID(), Text: text}
-		t.build.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_LogpointOutput{LogpointOutput: output}})
+		t.host.releaseOutput(func() { t.build.sendEvents(&pb.BuildEvents{LogpointOutput: output}) })
 	}
 }

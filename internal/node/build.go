@@ -41,9 +41,9 @@ type build struct {
 	// whole state: changes mean nothing on any other.
 	session, eventSession *membership.Session
 	eventSequence         uint64
-	// sentEventSequence is that of the last events sent on eventSession, or 0.
-	sentEventSequence uint64
-	fatalError        string
+	// logpointSequence is that of the last events with a logpoint output that were sent on eventSession, or 0.
+	logpointSequence uint64
+	fatalError       string
 
 	source      *pb.Program
 	program     *interpreter.Program
@@ -219,7 +219,10 @@ func (b *build) sendFrame(frame *pb.NodeFrame) {
 func (b *build) sendEvents(events *pb.BuildEvents) {
 	if b.session == b.eventSession {
 		b.eventSequence++
-		events.Sequence, b.sentEventSequence = b.eventSequence, b.eventSequence
+		events.Sequence = b.eventSequence
+		if events.LogpointOutput != nil {
+			b.logpointSequence = events.Sequence
+		}
 		b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Events{Events: events}})
 	}
 }
@@ -239,7 +242,7 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 		return
 	}
 	if assignment.Program != nil {
-		b.eventSession, b.sentEventSequence = b.session, 0
+		b.eventSession, b.logpointSequence = b.session, 0
 		if b.source == nil {
 			b.source = assignment.Program
 			go b.loadProgram()

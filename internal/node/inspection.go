@@ -14,8 +14,16 @@ import (
 // messagePageSize is the encoded size at which a page of messages ends, unless the coordinator asks for less.
 const messagePageSize = 256 << 10
 
-// answerRequest serves a debugger's request from the stopped state.
+// answerRequest serves a debugger's request from the stopped state, once recovery would restore that state.
 func (b *build) answerRequest(request *pb.NodeRequest) {
+	if request.GetRestartThread() == 0 && b.checkStopped(request.RunCount) == "" {
+		for _, host := range b.shards {
+			if host.reported && !host.isCommitted() {
+				host.runAfterCommit(func() { b.answerRequest(request) })
+				return
+			}
+		}
+	}
 	response := &pb.NodeResponse{Id: request.Id}
 	switch kind := request.Kind.(type) {
 	case *pb.NodeRequest_RestartThread:

@@ -25,7 +25,7 @@ func (b *build) sendPartialReport(pending *pendingReport) {
 func (b *build) sendReport(pending *pendingReport) {
 	report := b.gate.participant.NewReport(b.clock.readNs())
 	if b.session == b.eventSession {
-		report.EventSequence = b.sentEventSequence
+		report.LogpointSequence = b.logpointSequence
 	}
 	b.sortedMessages = nil
 	for _, host := range b.shards {

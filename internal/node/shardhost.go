@@ -30,6 +30,7 @@ type shardHost struct {
 	ready, active, running, closed bool
 	// reported is set if the shard was in the node's last report.
 	reported bool
+	commits  commitTracker
 
 	threads map[uint32]*thread
 	// joiners maps a thread id to the threads that wait for its result.
@@ -62,6 +63,7 @@ func (h *shardHost) AppendRecord(record *pb.Record) uint64 {
 	if record.GetAcknowledge() == nil {
 		h.changeCount++
 	}
+	h.commits.appendedCount++
 	return h.writer.AppendEntry(record)
 }
 
@@ -92,10 +94,6 @@ func (h *shardHost) wakeThrottledThreads() {
 		t.throttled = false
 		t.wakeIfRunnable()
 	}
-}
-
-func (h *shardHost) hasUnreleasedLines() bool {
-	return h.running && h.shard.HasUnreleasedLines()
 }
 
 func (h *shardHost) resendState() {

@@ -143,6 +143,7 @@ func (h *shardHost) openLog(configuration *pb.LogConfiguration, snapshot []byte)
 		h.obsoleteLogs = append(h.obsoleteLogs, h.configuration)
 	}
 	h.configuration, h.ready, h.active = configuration, false, false
+	h.commits.snapshotCount, h.commits.backedUpCount = h.commits.appendedCount, h.commits.appendedCount
 	runIfCurrent := func(function func()) {
 		h.build.runLocked(func() {
 			if !h.closed && h.configuration == configuration {
@@ -165,6 +166,8 @@ func (h *shardHost) reportReady() {
 
 func (h *shardHost) handleCommit(index uint64) {
 	h.shard.CommitRecords(index)
+	h.commits.backedUpCount = max(h.commits.backedUpCount, h.commits.snapshotCount+index)
+	h.runCommitWaiters()
 	if h.writer.ShouldCompact() {
 		h.writer.CompactLog(h.shard.EncodeSnapshot())
 	}
@@ -191,6 +194,7 @@ func (h *shardHost) activateLog() {
 	}
 	h.changeCount++
 	h.shard.ActivateLog()
+	h.runCommitWaiters()
 	// The backlog ended with the previous log, and no commit of this one may follow.
 	h.wakeThrottledThreads()
 }

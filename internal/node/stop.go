@@ -24,8 +24,6 @@ const (
 	drainTickInterval = 5 * time.Millisecond
 	drainTickCount    = 10
 	maxDrainTickCount = 24
-	// logCommitTimeout bounds the wait for log lines from before the cut to be committed.
-	logCommitTimeout = 30 * time.Millisecond
 	// reportTimeout is when a node reports what has stopped, and names the rest as unconfirmed.
 	reportTimeout = 170 * time.Millisecond
 )
@@ -54,6 +52,8 @@ func (t *thread) HandleTrap(trap interpreter.Trap) {
 		t.hit = hit
 		b.addHit(hit)
 		t.host.shard.RecordTrap(t.getID())
+		// A debugger asks for this thread's variables first, and the answer waits for the commit.
+		t.host.FlushLog()
 	}
 	t.waitUntil(activity, condition{})
 }
@@ -61,6 +61,12 @@ func (t *thread) HandleTrap(trap interpreter.Trap) {
 // addHit asks for an epoch and begins to stop without waiting for it.
 func (b *build) addHit(hit *pb.Hit) {
 	hit.TimeUnixNs = time.Now().UnixNano()
+	for _, host := range b.shards {
+		if host.running && hit.Text != "" {
+			// The report shows the text, which can quote any value.
+			host.releaseOutput(func() {})
+		}
+	}
 	request, releasedFunction := b.gate.participant.AddHit(hit, b.clock.readNs()), b.getReleasedFunction(hit)
 	if request != nil {
 		request.ReleasedFunction = releasedFunction
@@ -191,13 +197,11 @@ func (b *build) advanceStop() {
 	if g.frozen && report.freezeTime.IsZero() {
 		report.freezeTime = now
 	}
-	stopped := g.activeCount == 0 && g.frozen
 	deadline := report.receiveTime.Add(reportTimeout)
-	if stopped {
-		deadline = report.receiveTime.Add(logCommitTimeout)
-	}
 	switch {
-	case stopped && (!now.Before(deadline) || !slices.ContainsFunc(b.shards, (*shardHost).hasUnreleasedLines)):
+	case slices.ContainsFunc(b.shards, (*shardHost).hasHeldOutput):
+		// The commit calls advanceStop again. Without it, the coordinator shows the node as unconfirmed.
+	case g.activeCount == 0 && g.frozen:
 		g.pendingReport = nil
 		b.sendReport(report)
 	case now.Before(deadline):

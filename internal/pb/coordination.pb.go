@@ -39,7 +39,6 @@ type NodeFrame struct {
 	//	*NodeFrame_LeaseRequest
 	//	*NodeFrame_Response
 	//	*NodeFrame_HitCountRequest
-	//	*NodeFrame_LogpointOutput
 	//	*NodeFrame_Ended
 	//	*NodeFrame_SlotStatus
 	//	*NodeFrame_Spans
@@ -171,15 +170,6 @@ func (x *NodeFrame) GetHitCountRequest() *HitCountRequest {
 	return nil
 }
 
-func (x *NodeFrame) GetLogpointOutput() *LogpointOutput {
-	if x != nil {
-		if x, ok := x.Kind.(*NodeFrame_LogpointOutput); ok {
-			return x.LogpointOutput
-		}
-	}
-	return nil
-}
-
 func (x *NodeFrame) GetEnded() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*NodeFrame_Ended); ok {
@@ -243,10 +233,6 @@ type NodeFrame_HitCountRequest struct {
 	HitCountRequest *HitCountRequest `protobuf:"bytes,13,opt,name=hit_count_request,json=hitCountRequest,proto3,oneof"`
 }
 
-type NodeFrame_LogpointOutput struct {
-	LogpointOutput *LogpointOutput `protobuf:"bytes,14,opt,name=logpoint_output,json=logpointOutput,proto3,oneof"`
-}
-
 type NodeFrame_Ended struct {
 	// The node has killed the build's commands after an end frame.
 	Ended bool `protobuf:"varint,15,opt,name=ended,proto3,oneof"`
@@ -275,8 +261,6 @@ func (*NodeFrame_LeaseRequest) isNodeFrame_Kind() {}
 func (*NodeFrame_Response) isNodeFrame_Kind() {}
 
 func (*NodeFrame_HitCountRequest) isNodeFrame_Kind() {}
-
-func (*NodeFrame_LogpointOutput) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Ended) isNodeFrame_Kind() {}
 
@@ -778,8 +762,6 @@ type SlotStatus struct {
 	FreeSlots uint32                 `protobuf:"varint,1,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
 	// For each shard, the number of its threads that wait for a slot and can move.
 	MovableCounts map[uint32]uint32 `protobuf:"bytes,2,rep,name=movable_counts,json=movableCounts,proto3" json:"movable_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Set if further threads could move once their log lines are saved.
-	AwaitsLogSave bool `protobuf:"varint,3,opt,name=awaits_log_save,json=awaitsLogSave,proto3" json:"awaits_log_save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,13 +808,6 @@ func (x *SlotStatus) GetMovableCounts() map[uint32]uint32 {
 		return x.MovableCounts
 	}
 	return nil
-}
-
-func (x *SlotStatus) GetAwaitsLogSave() bool {
-	if x != nil {
-		return x.AwaitsLogSave
-	}
-	return false
 }
 
 // MoveOrder moves the movable thread of from_shard that is next in line for a slot, if there still is one.
@@ -948,9 +923,11 @@ type BuildEvents struct {
 	Sequence uint64         `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Shards   []*ShardEvents `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// If set, the build fails with this error, unless shards names a generation that has been replaced.
-	FatalError    string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError,proto3" json:"fatal_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FatalError string `protobuf:"bytes,3,opt,name=fatal_error,json=fatalError,proto3" json:"fatal_error,omitempty"`
+	// Sent once the event log has committed what precedes it.
+	LogpointOutput *LogpointOutput `protobuf:"bytes,4,opt,name=logpoint_output,json=logpointOutput,proto3" json:"logpoint_output,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BuildEvents) Reset() {
@@ -1002,6 +979,13 @@ func (x *BuildEvents) GetFatalError() string {
 		return x.FatalError
 	}
 	return ""
+}
+
+func (x *BuildEvents) GetLogpointOutput() *LogpointOutput {
+	if x != nil {
+		return x.LogpointOutput
+	}
+	return nil
 }
 
 // ShardEvents holds changes that the shard's event log has committed.
@@ -1361,7 +1345,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xe2\x05\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\x9b\x05\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x129\n" +
@@ -1374,8 +1358,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	" \x01(\v2\x17.allstop.v1.BuildEventsH\x00R\x06events\x12?\n" +
 	"\rlease_request\x18\v \x01(\v2\x18.allstop.v1.LeaseRequestH\x00R\fleaseRequest\x126\n" +
 	"\bresponse\x18\f \x01(\v2\x18.allstop.v1.NodeResponseH\x00R\bresponse\x12I\n" +
-	"\x11hit_count_request\x18\r \x01(\v2\x1b.allstop.v1.HitCountRequestH\x00R\x0fhitCountRequest\x12E\n" +
-	"\x0flogpoint_output\x18\x0e \x01(\v2\x1a.allstop.v1.LogpointOutputH\x00R\x0elogpointOutput\x12\x16\n" +
+	"\x11hit_count_request\x18\r \x01(\v2\x1b.allstop.v1.HitCountRequestH\x00R\x0fhitCountRequest\x12\x16\n" +
 	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
 	"slotStatus\x12-\n" +
@@ -1418,13 +1401,12 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x0ffirst_thread_id\x18\x02 \x01(\rR\rfirstThreadId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xe7\x01\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xbf\x01\n" +
 	"\n" +
 	"SlotStatus\x12\x1d\n" +
 	"\n" +
 	"free_slots\x18\x01 \x01(\rR\tfreeSlots\x12P\n" +
-	"\x0emovable_counts\x18\x02 \x03(\v2).allstop.v1.SlotStatus.MovableCountsEntryR\rmovableCounts\x12&\n" +
-	"\x0fawaits_log_save\x18\x03 \x01(\bR\rawaitsLogSave\x1a@\n" +
+	"\x0emovable_counts\x18\x02 \x03(\v2).allstop.v1.SlotStatus.MovableCountsEntryR\rmovableCounts\x1a@\n" +
 	"\x12MovableCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"E\n" +
@@ -1434,12 +1416,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\"T\n" +
 	"\x12LogAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
-	"\x10saved_line_count\x18\x02 \x01(\x04R\x0esavedLineCount\"{\n" +
+	"\x10saved_line_count\x18\x02 \x01(\x04R\x0esavedLineCount\"\xc0\x01\n" +
 	"\vBuildEvents\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
-	"fatalError\"\xb8\x04\n" +
+	"fatalError\x12C\n" +
+	"\x0flogpoint_output\x18\x04 \x01(\v2\x1a.allstop.v1.LogpointOutputR\x0elogpointOutput\"\xb8\x04\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -1508,13 +1491,13 @@ var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*Report)(nil),             // 19: allstop.v1.Report
 	(*NodeResponse)(nil),       // 20: allstop.v1.NodeResponse
 	(*HitCountRequest)(nil),    // 21: allstop.v1.HitCountRequest
-	(*LogpointOutput)(nil),     // 22: allstop.v1.LogpointOutput
-	(*SpanBatch)(nil),          // 23: allstop.v1.SpanBatch
-	(*Directive)(nil),          // 24: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 25: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 26: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 27: allstop.v1.Program
-	(*Shard)(nil),              // 28: allstop.v1.Shard
+	(*SpanBatch)(nil),          // 22: allstop.v1.SpanBatch
+	(*Directive)(nil),          // 23: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 24: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 25: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 26: allstop.v1.Program
+	(*Shard)(nil),              // 27: allstop.v1.Shard
+	(*LogpointOutput)(nil),     // 28: allstop.v1.LogpointOutput
 	(*ThreadInfo)(nil),         // 29: allstop.v1.ThreadInfo
 	(*LogLine)(nil),            // 30: allstop.v1.LogLine
 	(*Value)(nil),              // 31: allstop.v1.Value
@@ -1528,22 +1511,22 @@ var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	4,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
 	20, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
 	21, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	22, // 8: allstop.v1.NodeFrame.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	6,  // 9: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	23, // 10: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
-	24, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	3,  // 12: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	5,  // 13: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	25, // 14: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	26, // 15: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	8,  // 16: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	7,  // 17: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	2,  // 18: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	27, // 19: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	28, // 20: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	14, // 21: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	15, // 22: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	10, // 23: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	6,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	22, // 9: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
+	23, // 10: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	3,  // 11: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	5,  // 12: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	24, // 13: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	25, // 14: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	8,  // 15: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	7,  // 16: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	2,  // 17: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	26, // 18: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	27, // 19: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	14, // 20: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	15, // 21: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	10, // 22: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	28, // 23: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
 	29, // 24: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
 	29, // 25: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
 	13, // 26: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
@@ -1577,7 +1560,6 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_LeaseRequest)(nil),
 		(*NodeFrame_Response)(nil),
 		(*NodeFrame_HitCountRequest)(nil),
-		(*NodeFrame_LogpointOutput)(nil),
 		(*NodeFrame_Ended)(nil),
 		(*NodeFrame_SlotStatus)(nil),
 		(*NodeFrame_Spans)(nil),

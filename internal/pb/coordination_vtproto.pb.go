@@ -112,15 +112,6 @@ func (m *NodeFrame_HitCountRequest) CloneVT() isNodeFrame_Kind {
 	return r
 }
 
-func (m *NodeFrame_LogpointOutput) CloneVT() isNodeFrame_Kind {
-	if m == nil {
-		return (*NodeFrame_LogpointOutput)(nil)
-	}
-	r := new(NodeFrame_LogpointOutput)
-	r.LogpointOutput = m.LogpointOutput.CloneVT()
-	return r
-}
-
 func (m *NodeFrame_Ended) CloneVT() isNodeFrame_Kind {
 	if m == nil {
 		return (*NodeFrame_Ended)(nil)
@@ -358,7 +349,6 @@ func (m *SlotStatus) CloneVT() *SlotStatus {
 	}
 	r := new(SlotStatus)
 	r.FreeSlots = m.FreeSlots
-	r.AwaitsLogSave = m.AwaitsLogSave
 	if rhs := m.MovableCounts; rhs != nil {
 		tmpContainer := make(map[uint32]uint32, len(rhs))
 		for k, v := range rhs {
@@ -420,6 +410,7 @@ func (m *BuildEvents) CloneVT() *BuildEvents {
 	r := new(BuildEvents)
 	r.Sequence = m.Sequence
 	r.FatalError = m.FatalError
+	r.LogpointOutput = m.LogpointOutput.CloneVT()
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardEvents, len(rhs))
 		for k, v := range rhs {
@@ -792,31 +783,6 @@ func (this *NodeFrame_HitCountRequest) EqualVT(thatIface isNodeFrame_Kind) bool 
 		}
 		if q == nil {
 			q = &HitCountRequest{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *NodeFrame_LogpointOutput) EqualVT(thatIface isNodeFrame_Kind) bool {
-	that, ok := thatIface.(*NodeFrame_LogpointOutput)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.LogpointOutput, that.LogpointOutput; p != q {
-		if p == nil {
-			p = &LogpointOutput{}
-		}
-		if q == nil {
-			q = &LogpointOutput{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1313,9 +1279,6 @@ func (this *SlotStatus) EqualVT(that *SlotStatus) bool {
 			return false
 		}
 	}
-	if this.AwaitsLogSave != that.AwaitsLogSave {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1397,6 +1360,9 @@ func (this *BuildEvents) EqualVT(that *BuildEvents) bool {
 		}
 	}
 	if this.FatalError != that.FatalError {
+		return false
+	}
+	if !this.LogpointOutput.EqualVT(that.LogpointOutput) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1834,25 +1800,6 @@ func (m *NodeFrame_HitCountRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x6a
-	}
-	return len(dAtA) - i, nil
-}
-func (m *NodeFrame_LogpointOutput) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *NodeFrame_LogpointOutput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.LogpointOutput != nil {
-		size, err := m.LogpointOutput.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x72
 	}
 	return len(dAtA) - i, nil
 }
@@ -2435,16 +2382,6 @@ func (m *SlotStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AwaitsLogSave {
-		i--
-		if m.AwaitsLogSave {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.MovableCounts) > 0 {
 		for k := range m.MovableCounts {
 			v := m.MovableCounts[k]
@@ -2583,6 +2520,16 @@ func (m *BuildEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogpointOutput != nil {
+		size, err := m.LogpointOutput.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.FatalError) > 0 {
 		i -= len(m.FatalError)
@@ -3097,18 +3044,6 @@ func (m *NodeFrame_HitCountRequest) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *NodeFrame_LogpointOutput) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.LogpointOutput != nil {
-		l = m.LogpointOutput.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *NodeFrame_Ended) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3388,9 +3323,6 @@ func (m *SlotStatus) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
-	if m.AwaitsLogSave {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3444,6 +3376,10 @@ func (m *BuildEvents) SizeVT() (n int) {
 	}
 	l = len(m.FatalError)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LogpointOutput != nil {
+		l = m.LogpointOutput.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3987,47 +3923,6 @@ func (m *NodeFrame) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &NodeFrame_HitCountRequest{HitCountRequest: v}
-			}
-			iNdEx = postIndex
-		case 14:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogpointOutput", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*NodeFrame_LogpointOutput); ok {
-				if err := oneof.LogpointOutput.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &LogpointOutput{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &NodeFrame_LogpointOutput{LogpointOutput: v}
 			}
 			iNdEx = postIndex
 		case 15:
@@ -5461,26 +5356,6 @@ func (m *SlotStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MovableCounts[mapkey] = mapvalue
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsLogSave", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AwaitsLogSave = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5794,6 +5669,42 @@ func (m *BuildEvents) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FatalError = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogpointOutput", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LogpointOutput == nil {
+				m.LogpointOutput = &LogpointOutput{}
+			}
+			if err := m.LogpointOutput.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1049,8 +1049,10 @@ type ShardReport struct {
 	Sent           []uint64          `protobuf:"varint,4,rep,packed,name=sent,proto3" json:"sent,omitempty"`
 	Accepted       []uint64          `protobuf:"varint,5,rep,packed,name=accepted,proto3" json:"accepted,omitempty"`
 	Unacknowledged []*EnvelopeHeader `protobuf:"bytes,6,rep,name=unacknowledged,proto3" json:"unacknowledged,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of log lines that the shard has printed. The report counts once the coordinator has them all.
+	LineCount     uint64 `protobuf:"varint,7,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -1125,6 +1127,13 @@ func (x *ShardReport) GetUnacknowledged() []*EnvelopeHeader {
 	return nil
 }
 
+func (x *ShardReport) GetLineCount() uint64 {
+	if x != nil {
+		return x.LineCount
+	}
+	return 0
+}
+
 // Report is a node's state at the cut. A node whose report has an UNCONFIRMED thread sends a second
 // report once everything has stopped. A shard that the node has not yet opened or recovered is absent.
 type Report struct {
@@ -1136,8 +1145,8 @@ type Report struct {
 	// All unconsumed hits.
 	Hits   []*Hit         `protobuf:"bytes,5,rep,name=hits,proto3" json:"hits,omitempty"`
 	Shards []*ShardReport `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
-	// The last BuildEvents sent before this report, which the coordinator applies first.
-	EventSequence uint64 `protobuf:"varint,7,opt,name=event_sequence,json=eventSequence,proto3" json:"event_sequence,omitempty"`
+	// The sequence of the last BuildEvents with a logpoint output, which the coordinator applies first.
+	LogpointSequence uint64 `protobuf:"varint,7,opt,name=logpoint_sequence,json=logpointSequence,proto3" json:"logpoint_sequence,omitempty"`
 	// Durations from the receipt of the directive until the threads had parked, the commands had frozen and the report was sent.
 	ParkNs        int64 `protobuf:"varint,8,opt,name=park_ns,json=parkNs,proto3" json:"park_ns,omitempty"`
 	FreezeNs      int64 `protobuf:"varint,9,opt,name=freeze_ns,json=freezeNs,proto3" json:"freeze_ns,omitempty"`
@@ -1218,9 +1227,9 @@ func (x *Report) GetShards() []*ShardReport {
 	return nil
 }
 
-func (x *Report) GetEventSequence() uint64 {
+func (x *Report) GetLogpointSequence() uint64 {
 	if x != nil {
-		return x.EventSequence
+		return x.LogpointSequence
 	}
 	return 0
 }
@@ -1842,7 +1851,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\tto_thread\x18\x04 \x01(\rR\btoThread\x12)\n" +
 	"\x10message_sequence\x18\x05 \x01(\x04R\x0fmessageSequence\x12,\n" +
 	"\x05spawn\x18\x06 \x01(\v2\x16.allstop.v1.ThreadInfoR\x05spawn\x12#\n" +
-	"\rmailbox_count\x18\a \x01(\rR\fmailboxCount\"\xeb\x01\n" +
+	"\rmailbox_count\x18\a \x01(\rR\fmailboxCount\"\x8a\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -1851,15 +1860,17 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\athreads\x18\x03 \x03(\v2\x18.allstop.v1.ThreadReportR\athreads\x12\x12\n" +
 	"\x04sent\x18\x04 \x03(\x04R\x04sent\x12\x1a\n" +
 	"\baccepted\x18\x05 \x03(\x04R\baccepted\x12B\n" +
-	"\x0eunacknowledged\x18\x06 \x03(\v2\x1a.allstop.v1.EnvelopeHeaderR\x0eunacknowledged\"\xc0\x02\n" +
+	"\x0eunacknowledged\x18\x06 \x03(\v2\x1a.allstop.v1.EnvelopeHeaderR\x0eunacknowledged\x12\x1d\n" +
+	"\n" +
+	"line_count\x18\a \x01(\x04R\tlineCount\"\xc6\x02\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\trun_count\x18\x03 \x01(\x04R\brunCount\x12\x19\n" +
 	"\bclock_ns\x18\x04 \x01(\x03R\aclockNs\x12#\n" +
 	"\x04hits\x18\x05 \x03(\v2\x0f.allstop.v1.HitR\x04hits\x12/\n" +
-	"\x06shards\x18\x06 \x03(\v2\x17.allstop.v1.ShardReportR\x06shards\x12%\n" +
-	"\x0eevent_sequence\x18\a \x01(\x04R\reventSequence\x12\x17\n" +
+	"\x06shards\x18\x06 \x03(\v2\x17.allstop.v1.ShardReportR\x06shards\x12+\n" +
+	"\x11logpoint_sequence\x18\a \x01(\x04R\x10logpointSequence\x12\x17\n" +
 	"\apark_ns\x18\b \x01(\x03R\x06parkNs\x12\x1b\n" +
 	"\tfreeze_ns\x18\t \x01(\x03R\bfreezeNs\x12\x19\n" +
 	"\btotal_ns\x18\n" +

@@ -239,6 +239,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r := new(ShardReport)
 	r.Shard = m.Shard
 	r.Generation = m.Generation
+	r.LineCount = m.LineCount
 	if rhs := m.Threads; rhs != nil {
 		tmpContainer := make([]*ThreadReport, len(rhs))
 		for k, v := range rhs {
@@ -283,7 +284,7 @@ func (m *Report) CloneVT() *Report {
 	r.Epoch = m.Epoch
 	r.RunCount = m.RunCount
 	r.ClockNs = m.ClockNs
-	r.EventSequence = m.EventSequence
+	r.LogpointSequence = m.LogpointSequence
 	r.ParkNs = m.ParkNs
 	r.FreezeNs = m.FreezeNs
 	r.TotalNs = m.TotalNs
@@ -864,6 +865,9 @@ func (this *ShardReport) EqualVT(that *ShardReport) bool {
 			}
 		}
 	}
+	if this.LineCount != that.LineCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -926,7 +930,7 @@ func (this *Report) EqualVT(that *Report) bool {
 			}
 		}
 	}
-	if this.EventSequence != that.EventSequence {
+	if this.LogpointSequence != that.LogpointSequence {
 		return false
 	}
 	if this.ParkNs != that.ParkNs {
@@ -1897,6 +1901,11 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LineCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LineCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Unacknowledged) > 0 {
 		for iNdEx := len(m.Unacknowledged) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Unacknowledged[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2019,8 +2028,8 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.EventSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventSequence))
+	if m.LogpointSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogpointSequence))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -2826,6 +2835,9 @@ func (m *ShardReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LineCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LineCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2860,8 +2872,8 @@ func (m *Report) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.EventSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EventSequence))
+	if m.LogpointSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogpointSequence))
 	}
 	if m.ParkNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ParkNs))
@@ -5051,6 +5063,25 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineCount", wireType)
+			}
+			m.LineCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LineCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5248,9 +5279,9 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventSequence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LogpointSequence", wireType)
 			}
-			m.EventSequence = 0
+			m.LogpointSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5260,7 +5291,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EventSequence |= uint64(b&0x7F) << shift
+				m.LogpointSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

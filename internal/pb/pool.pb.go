@@ -703,7 +703,9 @@ type BuildRecord struct {
 	EpochLimit    uint64 `protobuf:"varint,12,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
 	// Synced artifacts, each an encoded LogSegment, in order.
 	LogSegments []*ArtifactRef `protobuf:"bytes,13,rep,name=log_segments,json=logSegments,proto3" json:"log_segments,omitempty"`
-	// For each shard, the number of its log lines that log_segments hold.
+	// The lines that follow those of log_segments.
+	LogTail *LogSegment `protobuf:"bytes,30,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
+	// For each shard, the number of its log lines that log_segments and log_tail hold.
 	SavedLineCounts map[uint32]uint64 `protobuf:"bytes,14,rep,name=saved_line_counts,json=savedLineCounts,proto3" json:"saved_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An encoded DebugState.
 	DebugState []byte `protobuf:"bytes,15,opt,name=debug_state,json=debugState,proto3" json:"debug_state,omitempty"`
@@ -834,6 +836,13 @@ func (x *BuildRecord) GetEpochLimit() uint64 {
 func (x *BuildRecord) GetLogSegments() []*ArtifactRef {
 	if x != nil {
 		return x.LogSegments
+	}
+	return nil
+}
+
+func (x *BuildRecord) GetLogTail() *LogSegment {
+	if x != nil {
+		return x.LogTail
 	}
 	return nil
 }
@@ -1102,9 +1111,11 @@ type BuildUpdate struct {
 	// Only raise the limits.
 	ThreadIdLimit uint32 `protobuf:"varint,4,opt,name=thread_id_limit,json=threadIdLimit,proto3" json:"thread_id_limit,omitempty"`
 	EpochLimit    uint64 `protobuf:"varint,5,opt,name=epoch_limit,json=epochLimit,proto3" json:"epoch_limit,omitempty"`
-	// Truncates log_segments to log_segment_index, then appends log_segment.
+	// Truncates log_segments to log_segment_index, then appends log_segment, which replaces the record's log_tail.
 	LogSegment      *ArtifactRef `protobuf:"bytes,6,opt,name=log_segment,json=logSegment,proto3" json:"log_segment,omitempty"`
 	LogSegmentIndex uint32       `protobuf:"varint,7,opt,name=log_segment_index,json=logSegmentIndex,proto3" json:"log_segment_index,omitempty"`
+	// Appended to the record's log_tail.
+	LogTail *LogSegment `protobuf:"bytes,30,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
 	// Merged into the record's map.
 	SavedLineCounts map[uint32]uint64 `protobuf:"bytes,8,rep,name=saved_line_counts,json=savedLineCounts,proto3" json:"saved_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	DebugState      []byte            `protobuf:"bytes,9,opt,name=debug_state,json=debugState,proto3,oneof" json:"debug_state,omitempty"`
@@ -1193,6 +1204,13 @@ func (x *BuildUpdate) GetLogSegmentIndex() uint32 {
 		return x.LogSegmentIndex
 	}
 	return 0
+}
+
+func (x *BuildUpdate) GetLogTail() *LogSegment {
+	if x != nil {
+		return x.LogTail
+	}
+	return nil
 }
 
 func (x *BuildUpdate) GetSavedLineCounts() map[uint32]uint64 {
@@ -1432,7 +1450,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x05owner\x18\x02 \x01(\v2\x10.allstop.v1.PeerR\x05owner\x12*\n" +
 	"\abackups\x18\x03 \x03(\v2\x10.allstop.v1.PeerR\abackups\x12#\n" +
-	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\x9f\x06\n" +
+	"\rfollows_crash\x18\x04 \x01(\bR\ffollowsCrash\"\xd2\x06\n" +
 	"\vBuildRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
@@ -1449,7 +1467,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x0fthread_id_limit\x18\v \x01(\rR\rthreadIdLimit\x12\x1f\n" +
 	"\vepoch_limit\x18\f \x01(\x04R\n" +
 	"epochLimit\x12:\n" +
-	"\flog_segments\x18\r \x03(\v2\x17.allstop.v1.ArtifactRefR\vlogSegments\x12X\n" +
+	"\flog_segments\x18\r \x03(\v2\x17.allstop.v1.ArtifactRefR\vlogSegments\x121\n" +
+	"\blog_tail\x18\x1e \x01(\v2\x16.allstop.v1.LogSegmentR\alogTail\x12X\n" +
 	"\x11saved_line_counts\x18\x0e \x03(\v2,.allstop.v1.BuildRecord.SavedLineCountsEntryR\x0fsavedLineCounts\x12\x1f\n" +
 	"\vdebug_state\x18\x0f \x01(\fR\n" +
 	"debugState\x12&\n" +
@@ -1474,7 +1493,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\rStoredOutcome\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\xfb\x04\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xae\x05\n" +
 	"\vBuildUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1484,7 +1503,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"epochLimit\x128\n" +
 	"\vlog_segment\x18\x06 \x01(\v2\x17.allstop.v1.ArtifactRefR\n" +
 	"logSegment\x12*\n" +
-	"\x11log_segment_index\x18\a \x01(\rR\x0flogSegmentIndex\x12X\n" +
+	"\x11log_segment_index\x18\a \x01(\rR\x0flogSegmentIndex\x121\n" +
+	"\blog_tail\x18\x1e \x01(\v2\x16.allstop.v1.LogSegmentR\alogTail\x12X\n" +
 	"\x11saved_line_counts\x18\b \x03(\v2,.allstop.v1.BuildUpdate.SavedLineCountsEntryR\x0fsavedLineCounts\x12$\n" +
 	"\vdebug_state\x18\t \x01(\fH\x00R\n" +
 	"debugState\x88\x01\x01\x12&\n" +
@@ -1587,24 +1607,26 @@ var file_allstop_v1_pool_proto_depIdxs = []int32{
 	11, // 14: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
 	8,  // 15: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
 	22, // 16: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	19, // 17: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
-	12, // 18: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	22, // 19: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	2,  // 20: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	23, // 21: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	22, // 22: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	23, // 23: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	8,  // 24: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	22, // 25: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	20, // 26: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	12, // 27: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	22, // 28: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	15, // 29: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	16, // 17: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
+	19, // 18: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	12, // 19: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
+	22, // 20: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	2,  // 21: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	23, // 22: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	22, // 23: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	23, // 24: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	8,  // 25: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	22, // 26: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	16, // 27: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	20, // 28: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	12, // 29: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	22, // 30: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	15, // 31: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }

@@ -191,6 +191,7 @@ func (m *BuildRecord) CloneVT() *BuildRecord {
 	r.Term = m.Term
 	r.ThreadIdLimit = m.ThreadIdLimit
 	r.EpochLimit = m.EpochLimit
+	r.LogTail = m.LogTail.CloneVT()
 	r.End = m.End.CloneVT()
 	r.Queued = m.Queued
 	if rhs := m.SharedWith; rhs != nil {
@@ -314,6 +315,7 @@ func (m *BuildUpdate) CloneVT() *BuildUpdate {
 	r.EpochLimit = m.EpochLimit
 	r.LogSegment = m.LogSegment.CloneVT()
 	r.LogSegmentIndex = m.LogSegmentIndex
+	r.LogTail = m.LogTail.CloneVT()
 	r.End = m.End.CloneVT()
 	r.TraceSegment = m.TraceSegment.CloneVT()
 	r.TraceSegmentIndex = m.TraceSegmentIndex
@@ -740,6 +742,9 @@ func (this *BuildRecord) EqualVT(that *BuildRecord) bool {
 			}
 		}
 	}
+	if !this.LogTail.EqualVT(that.LogTail) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -900,6 +905,9 @@ func (this *BuildUpdate) EqualVT(that *BuildUpdate) bool {
 		return false
 	}
 	if this.TraceSegmentIndex != that.TraceSegmentIndex {
+		return false
+	}
+	if !this.LogTail.EqualVT(that.LogTail) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1477,6 +1485,18 @@ func (m *BuildRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogTail != nil {
+		size, err := m.LogTail.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.TraceSegments) > 0 {
 		for iNdEx := len(m.TraceSegments) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.TraceSegments[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1853,6 +1873,18 @@ func (m *BuildUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogTail != nil {
+		size, err := m.LogTail.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.TraceSegmentIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TraceSegmentIndex))
@@ -2334,6 +2366,10 @@ func (m *BuildRecord) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LogTail != nil {
+		l = m.LogTail.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2466,6 +2502,10 @@ func (m *BuildUpdate) SizeVT() (n int) {
 	}
 	if m.TraceSegmentIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TraceSegmentIndex))
+	}
+	if m.LogTail != nil {
+		l = m.LogTail.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4418,6 +4458,42 @@ func (m *BuildRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LogTail == nil {
+				m.LogTail = &LogSegment{}
+			}
+			if err := m.LogTail.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5348,6 +5424,42 @@ func (m *BuildUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LogTail == nil {
+				m.LogTail = &LogSegment{}
+			}
+			if err := m.LogTail.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -155,6 +155,12 @@ func (s *State) updateBuild(update *pb.BuildUpdate, timeUnixMs int64) (*pb.Build
 	if record.TraceSegments, err = appendSegment(record.TraceSegments, update.TraceSegmentIndex, update.TraceSegment); err != nil {
 		return nil, err
 	}
+	if update.LogSegment != nil {
+		record.LogTail = nil
+	}
+	if update.LogTail != nil {
+		record.LogTail = extendLogTail(record, update.LogTail)
+	}
 	if len(update.SavedLineCounts) > 0 {
 		counts := map[uint32]uint64{}
 		maps.Copy(counts, record.SavedLineCounts)
@@ -181,6 +187,12 @@ func appendSegment(segments []*pb.ArtifactRef, index uint32, segment *pb.Artifac
 		return nil, fmt.Errorf("%w: segment index %d exceeds the segment count %d", ErrConflict, index, len(segments))
 	}
 	return append(segments[:index:index], segment), nil
+}
+
+// extendLogTail returns the record's tail followed by those lines of added that it has not saved, so that a repeated update has no effect.
+func extendLogTail(record *pb.BuildRecord, added *pb.LogSegment) *pb.LogSegment {
+	newLines := slices.DeleteFunc(added.Lines, func(line *pb.LogLine) bool { return line.Sequence <= record.SavedLineCounts[line.Shard] })
+	return &pb.LogSegment{FormatVersion: added.FormatVersion, Lines: slices.Concat(record.LogTail.GetLines(), newLines)}
 }
 
 // mergeShards returns a table in which each of changed has replaced or extended table.

@@ -13,11 +13,6 @@ type pendingEvent struct {
 	events *pb.ShardEvents
 }
 
-// HasUnreleasedLines reports whether log lines wait for a commit.
-func (s *Shard) HasUnreleasedLines() bool {
-	return s.active && slices.ContainsFunc(s.pendingEvents, func(pending pendingEvent) bool { return len(pending.events.Lines) > 0 })
-}
-
 // ResendState sends the coordinator all that it must know about the shard, in place of the pending changes.
 func (s *Shard) ResendState() {
 	events := &pb.ShardEvents{

@@ -5,7 +5,7 @@ import "allstop/internal/pb"
 // NewReport returns the counters and unacknowledged envelopes of the shard; the node adds its threads.
 func (s *Shard) NewReport() *pb.ShardReport {
 	links := s.state.links
-	report := &pb.ShardReport{Shard: s.state.id, Sent: make([]uint64, len(links)), Accepted: make([]uint64, len(links))}
+	report := &pb.ShardReport{Shard: s.state.id, LineCount: s.state.lineCount, Sent: make([]uint64, len(links)), Accepted: make([]uint64, len(links))}
 	for id, link := range links {
 		report.Sent[id], report.Accepted[id] = getSentCount(link), link.Accepted
 		for index, envelope := range link.Outbox {

@@ -19,6 +19,16 @@ type Shard struct {
 	Report *ShardReport
 	// KnownThreads comes from the thread table, for a shard without a report.
 	KnownThreads []*pb.ThreadInfo
+	// IsUnlisted is set if the thread table has had no list from the shard since the coordinator changed.
+	IsUnlisted bool
+}
+
+// isComplete is the one definition of a complete stop: every shard has reported, and every thread in those reports is stopped.
+// A node that reports before it has opened a new shard thereby reports that shard as empty.
+func isComplete(shards []Shard) bool {
+	return !slices.ContainsFunc(shards, func(shard Shard) bool {
+		return shard.State != stateStopped || shard.Report != nil && shard.Report.hasUnstoppedThread
+	})
 }
 
 // isFrozen reports whether the shard's report describes its present state.
@@ -41,11 +51,11 @@ type Revision struct {
 	holdsMessages []bool
 }
 
-// NewRevision retains shards and hits, and fills the snapshot's cut. ListThreads fills its threads, stacks
+// NewRevision retains shards and hits, and fills the snapshot's cut and completeness. ListThreads fills its threads, stacks
 // and focus; the caller fills the rest.
 func NewRevision(shards []Shard, hits []*pb.Hit) *Revision {
 	slices.SortFunc(hits, func(a, b *pb.Hit) int { return cmp.Or(cmp.Compare(a.Thread, b.Thread), cmp.Compare(a.Id, b.Id)) })
-	r := &Revision{Snapshot: &pb.Snapshot{Complete: true, Hits: hits}, Shards: shards}
+	r := &Revision{Snapshot: &pb.Snapshot{Complete: isComplete(shards), Hits: hits}, Shards: shards}
 	r.inFlight = r.listInFlight()
 	r.Violations = checkCut(shards, r.countInFlight())
 	for _, violation := range r.Violations[:min(len(r.Violations), maxViolationCount)] {

@@ -11,12 +11,12 @@ import (
 // the cut is consistent, and a hit gives the focus. The reports must list the thread of every hit.
 func (r *Revision) NewSummary() *pb.Snapshot {
 	full := r.Snapshot
-	if len(full.Hits) == 0 || len(r.Violations) > 0 || slices.ContainsFunc(full.Hits, hasEndedThread) ||
-		slices.ContainsFunc(r.Shards, func(shard Shard) bool { return !shard.isFrozen() || shard.Report.hasUnstoppedThread }) {
+	if !full.Complete || len(full.Hits) == 0 || len(r.Violations) > 0 || slices.ContainsFunc(full.Hits, hasEndedThread) ||
+		slices.ContainsFunc(r.Shards, func(shard Shard) bool { return !shard.isFrozen() }) {
 		return nil
 	}
 	return &pb.Snapshot{
-		IsSummary: true, Build: full.Build, Epoch: full.Epoch, Revision: full.Revision, Complete: true,
+		IsSummary: true, Build: full.Build, Epoch: full.Epoch, Revision: full.Revision, Complete: full.Complete,
 		Hits: slices.Clone(full.Hits), FocusThread: chooseFocusAmongHits(full.Hits, func(uint32) bool { return true }),
 		PausedBy: full.PausedBy, StepCancelled: full.StepCancelled, InFlightCount: full.InFlightCount, Timing: full.Timing, ClockNs: full.ClockNs,
 		RunDigest: full.RunDigest,

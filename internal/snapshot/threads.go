@@ -22,7 +22,7 @@ type listedThread struct {
 	info   pb.ThreadInfo
 }
 
-// mergeThreads fills the snapshot's threads, stacks and completeness.
+// mergeThreads fills the snapshot's threads and stacks.
 func (r *Revision) mergeThreads() {
 	unreported, stackIndexes := r.collectSources(), r.internStacks()
 	snapshot, storage := r.Snapshot, make([]listedThread, len(r.sources))
@@ -39,7 +39,6 @@ func (r *Revision) mergeThreads() {
 		} else if thread.Info = unreported[source.index]; shard.State == stateStopped {
 			thread.Activity, thread.Attempt = pb.Activity_ACTIVITY_QUEUED, 1
 		}
-		snapshot.Complete = snapshot.Complete && thread.State == stateStopped
 	}
 }
 

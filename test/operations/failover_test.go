@@ -15,7 +15,7 @@ import (
 	"allstop/test/harness"
 )
 
-// startSuccessorBeforeNodes returns a build whose log is not saved, with a new coordinator that has
+// startSuccessorBeforeNodes returns a build with a new coordinator that has
 // heard from no node because all are paused, and the log that its predecessor has served.
 func startSuccessorBeforeNodes(t *testing.T) (p *pool, build, log string) {
 	p = startPool(t, poolOptions{nodeCount: 3})
@@ -66,10 +66,10 @@ func TestLogKeepsItsLinesAcrossAFailover(t *testing.T) {
 	}
 }
 
-func TestLogThatCannotBeRecoveredIsReportedAsIncomplete(t *testing.T) {
+func TestSuccessorServesTheWholeLogWithoutAnyNode(t *testing.T) {
 	t.Parallel()
-	p, build, _ := startSuccessorBeforeNodes(t)
-	requireRefusal(t, p.runAs("operator", "logs", build), 3, "the log may lack lines")
+	p, build, log := startSuccessorBeforeNodes(t)
+	require.Equal(t, log, p.runClient("logs", build))
 }
 
 func TestControllerThatCannotReachNodesListsOnlyDeadOnesAsDead(t *testing.T) {

@@ -1,0 +1,74 @@
+package epoch
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"allstop/internal/pb"
+)
+
+// SetBreakpoints replaces the breakpoints. When the last session has gone, the build resumes unless it is held.
+func (c *Coordinator) SetBreakpoints(breakpoints *pb.BreakpointSet, now time.Time) {
+	if c.phase == PhaseEnded || breakpoints.EqualVT(c.breakpoints) {
+		return
+	}
+	c.breakpoints = breakpoints
+	for _, m := range c.members {
+		m.invalidateBreakpoints()
+	}
+	if !c.isDebugged() && (c.stop != nil || c.step != nil) {
+		c.resumeAll(now)
+		return
+	}
+	// A stopped node gets them with the directive that lets it run.
+	for _, m := range c.members {
+		if m.mayRun() {
+			c.sendDirective(m, now)
+		}
+	}
+}
+
+// mayMissBreakpoints reports whether the node's threads can run without the present breakpoints.
+func (m *member) mayMissBreakpoints() bool {
+	return m.mayRun() && !m.hasBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE
+}
+
+// AreBreakpointsApplied reports whether every node will honour the present breakpoints, except those that
+// are not worth a wait: the silent ones, and those that AnnounceMissingBreakpoints has named.
+func (c *Coordinator) AreBreakpointsApplied() bool {
+	return c.phase != PhaseProbing && !slices.ContainsFunc(c.members, func(m *member) bool {
+		return m.isAlive() && !m.isAnnouncedSlow && m.mayMissBreakpoints()
+	})
+}
+
+// AnnounceMissingBreakpoints tells the sessions which nodes can run without the present breakpoints.
+// Another notice follows when all of them have confirmed.
+func (c *Coordinator) AnnounceMissingBreakpoints() {
+	var names []string
+	for _, m := range c.members {
+		if m.mayMissBreakpoints() && !m.isAnnouncedSlow {
+			m.isAnnouncedSlow, names = true, append(names, m.name)
+		}
+	}
+	if len(names) > 0 {
+		c.emitNotice("The breakpoints are not confirmed on %s. Threads there can pass them until they are.", formatNodeNames(names))
+	}
+}
+
+func (c *Coordinator) confirmBreakpoints(m *member) {
+	wasAnnounced := m.isAnnouncedSlow
+	m.hasBreakpoints, m.isAnnouncedSlow = true, false
+	if wasAnnounced && !slices.ContainsFunc(c.members, func(other *member) bool { return other.isAnnouncedSlow }) {
+		c.emitNotice("The breakpoints are now confirmed on all nodes.")
+	}
+}
+
+func formatNodeNames(names []string) string {
+	const maxNameCount = 10
+	if len(names) > maxNameCount {
+		return fmt.Sprintf("%s and %d other nodes", strings.Join(names[:maxNameCount], ", "), len(names)-maxNameCount)
+	}
+	return strings.Join(names, ", ")
+}
