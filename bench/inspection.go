@@ -69,7 +69,7 @@ func checkSnapshot(snapshot dapclient.Snapshot, stopped dapclient.Stopped, threa
 			return fmt.Errorf("thread %d has pending_count %d and %d messages", thread.ID, thread.PendingCount, pendingCounts[thread.ID])
 		}
 	}
-	if isComplete != snapshot.Complete || snapshot.Revision == stopped.Revision && hitCount != stopped.HitCount {
+	if snapshot.Complete && !isComplete || snapshot.Revision == stopped.Revision && hitCount != stopped.HitCount {
 		return fmt.Errorf("snapshot says complete=%t and has %d hits; its threads say %t and the event %d", snapshot.Complete, hitCount, isComplete, stopped.HitCount)
 	}
 	return nil

@@ -85,6 +85,8 @@ type Coordinator struct {
 	trace             *trace.Collector
 	// pendingEnd is how the build is going to end, and end is set once Raft has recorded that.
 	pendingEnd, end *pb.BuildEnd
+	// awaitedShards holds the shards whose last log lines an ending build waits for.
+	awaitedShards map[uint32]bool
 	// abandonLog cancels the saving of the last log lines.
 	abandonLog context.CancelFunc
 	// changed closes, and is replaced, when a watcher has something new to send.
@@ -98,6 +100,7 @@ func New(config Config) *Coordinator {
 		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), endDecided: make(chan struct{}),
 		logFlushSignal:   wakeup.NewSignal(),
 		members:          map[string]*member{},
+		awaitedShards:    map[uint32]bool{},
 		readyGenerations: map[uint32]uint32{},
 		recoveryErrors:   map[uint32]recoveryError{},
 		threads:          newThreadTable(),

@@ -14,8 +14,8 @@ import (
 const (
 	// maxListedFailures bounds the uncollected failures that a build's error gives as its cause.
 	maxListedFailures = 3
-	// shardStateTimeout bounds the wait of a successor for the unsaved log lines of the shards. An ending build recovers no shard.
-	shardStateTimeout = 2 * time.Second
+	// lastLinesTimeout bounds the wait for live nodes to send the log lines of a build that has not succeeded.
+	lastLinesTimeout = 2 * time.Second
 	// failedLogTimeout bounds the wait for nodes to store the last log lines of a build that has
 	// not succeeded, which may be for lack of nodes.
 	failedLogTimeout = 8 * time.Second
@@ -93,15 +93,7 @@ func (c *Coordinator) failBuild(reason string) {
 // finishBuild records pendingEnd in Raft before the nodes drop their state, since a successor would
 // otherwise find a build with neither an end nor shards.
 func (c *Coordinator) finishBuild() {
-	stateContext, cancel := context.WithTimeout(c.done, shardStateTimeout)
-	defer cancel()
-	c.mu.Lock()
-	c.debug.PrepareEndLocked()
-	if err := c.debug.WaitForShardStatesLocked(stateContext); err != nil {
-		slog.Warn("a build ends before all shards have resent their log lines", "build", c.record.Id, "error", err)
-	}
-	c.mu.Unlock()
-
+	c.collectLastLines()
 	waitForTraceUpdate := c.startLastTraceWrite()
 	logContext, abandonLog := context.WithCancel(c.done)
 	defer abandonLog()
@@ -134,6 +126,31 @@ func (c *Coordinator) finishBuild() {
 	c.notifyWatchersLocked()
 	c.debug.FinishSessionsLocked(c.getStatusLocked())
 	c.mu.Unlock()
+}
+
+// collectLastLines takes the lines that are still on their way when a build fails or is killed. A build
+// that succeeds has none, since each shard's passive state follows its lines.
+func (c *Coordinator) collectLastLines() {
+	nodes := newNodeIndex(c.pool.ListNodes())
+	c.mu.Lock()
+	c.debug.PrepareEndLocked()
+	if c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
+		for _, record := range c.shards {
+			if owner := record.Current.GetOwner(); !nodes.isSilent(owner) && record.Current.Generation == record.Active.Generation {
+				c.awaitedShards[record.Id] = true
+			}
+		}
+		// A node answers an assignment that has the program with the whole state of its shards.
+		for name := range c.members {
+			c.sendFrame(name, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Program: c.record.Program}}})
+		}
+	}
+	c.mu.Unlock()
+	ctx, cancel := context.WithTimeout(c.done, lastLinesTimeout)
+	defer cancel()
+	if !c.waitUntil(ctx, func() bool { return len(c.awaitedShards) == 0 }) {
+		slog.Warn("a build ends before all live nodes have sent their log lines", "build", c.record.Id)
+	}
 }
 
 // endMembers has the nodes kill the build's commands. A node that is out of contact does so when

@@ -84,7 +84,7 @@ func (c *Coordinator) applyEventsLocked(node string, m *member, events *pb.Build
 		c.debug.AdmitLogpointOutputLocked(events.LogpointOutput)
 	}
 	for _, shardEvents := range events.Shards {
-		// A build that is ending takes only a whole state, which has the lines that a session may have had in an earlier term.
+		// A build that is ending takes only a whole state, which has all unsaved lines (collectLastLines).
 		if c.pendingEnd == nil || shardEvents.Full {
 			c.applyShardEventsLocked(node, shardEvents)
 		}
@@ -118,6 +118,10 @@ func (c *Coordinator) applyShardEventsLocked(node string, events *pb.ShardEvents
 		if events.Full {
 			c.acknowledgeLinesLocked(events.Shard)
 			c.debug.HandleShardStateLocked(events.Shard)
+		}
+		if events.Full && c.awaitedShards[events.Shard] {
+			delete(c.awaitedShards, events.Shard)
+			c.notifyWatchersLocked()
 		}
 	}
 }

@@ -170,10 +170,7 @@ func (s *Server) HandleReportLocked(node string, report *snapshot.Report) {
 
 // HandleShardStateLocked notes that the thread table has the whole state of the shard, and that its lines have been admitted.
 func (s *Server) HandleShardStateLocked(shard uint32) {
-	s.applyEventLocked(func(now time.Time) {
-		s.machine.HandleShardState(shard, now)
-		s.signalChangeLocked()
-	})
+	s.applyEventLocked(func(now time.Time) { s.machine.HandleShardState(shard, now) })
 }
 
 // HandleFrameLocked takes ownership of a frame other than a report.

@@ -65,11 +65,6 @@ func (s *Server) WaitForTakeoverLocked(ctx context.Context) error {
 	return s.waitUntilLocked(ctx, "the new coordinator to learn whether the build is stopped", func() bool { return !s.machine.IsTakingOver() })
 }
 
-// WaitForShardStatesLocked waits until every shard of the earlier terms has sent its threads and unsaved log lines.
-func (s *Server) WaitForShardStatesLocked(ctx context.Context) error {
-	return s.waitUntilLocked(ctx, "the nodes to send their state to the new coordinator", s.machine.AreAllShardsListed)
-}
-
 // waitForStopLocked waits while a stop is on its way to publication, or its hold to Raft: a
 // successor would not keep a stop that no user is known to hold.
 func (s *Server) waitForStopLocked(ctx context.Context) error {

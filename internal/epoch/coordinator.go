@@ -25,7 +25,7 @@ const (
 	// TakeoverTimeout bounds a successor's wait for answers to its probe, and then for reports,
 	// which follow each node's whole state.
 	TakeoverTimeout = time.Second
-	// ListingTimeout, from the start of a successor's term, bounds the wait of its stops for the thread lists
+	// ListingTimeout bounds, from the start of a successor's term, the wait of its stops for the thread lists
 	// of all shards. It covers the verdict on a node that failed with the predecessor, and the recovery of its shards.
 	ListingTimeout = 4500 * time.Millisecond
 	// RequesterTimeout bounds a stop whose only hit is on a node that has not reported.

@@ -131,7 +131,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		return
 	}
 	s.extendedDeadline = time.Time{}
-	if !c.AreAllShardsListed() && now.Before(c.listingDeadline) {
+	if len(c.unlistedShards) > 0 && now.Before(c.listingDeadline) {
 		s.extendedDeadline = c.listingDeadline
 		return
 	}

@@ -64,9 +64,6 @@ func (c *Coordinator) HandleShardState(shard uint32, now time.Time) {
 	}
 }
 
-// AreAllShardsListed reports whether every shard of the earlier terms has sent its whole state in this one.
-func (c *Coordinator) AreAllShardsListed() bool { return len(c.unlistedShards) == 0 }
-
 // IsTakingOver reports whether the coordinator has yet to establish the state that its predecessor left.
 func (c *Coordinator) IsTakingOver() bool {
 	return c.phase == PhaseProbing || c.phase == PhaseStopping && c.stop.inherited

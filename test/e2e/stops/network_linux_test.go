@@ -123,3 +123,25 @@ def main():
 	require.Len(t, snapshot.Threads, threadCount)
 	require.Contains(t, []string{"unreachable", "lost"}, e2e.FindThread(t, snapshot, "main").State)
 }
+
+// The last line is printed 100 ms before main fails, and takes 300 ms to the coordinator.
+func TestFailedBuildKeepsLinesThatWereOnTheirWay(t *testing.T) {
+	t.Parallel()
+	pool := harness.StartNetworkPool(t, nil, [][]string{{"--label", "name=node-0"}, {"--label", "name=node-1"}, nil})
+	build := pool.Client.SubmitProgram(`
+def work(deadline):
+    print("node:", get_node().name)
+    sleep_until_ms(deadline)
+    print("last line")
+def main():
+    deadline = get_time_ms() + 1500
+    spawn_thread(work, deadline, labels = {"name": "node-1" if get_node().name == "node-0" else "node-0"})
+    sleep_until_ms(deadline + 100)
+    fail("expected")
+`)
+	_, node, _ := strings.Cut(strings.Split(pool.Client.WaitForLog(build, "node:"), "\n")[0], "node: ")
+	pool.Network.SetConditions(node, "controller-*", testnet.Conditions{RoundTrip: 600 * time.Millisecond})
+	e2e.RequireFailure(t, pool.Client.WaitForBuild(build), "expected")
+	pool.Network.HealFaults()
+	require.Contains(t, pool.Client.RunAllstop("logs", build).RequireSuccess(t), "last line")
+}
