@@ -24,6 +24,14 @@ const (
 	attachLabel   = "   attach"
 	editLabel     = "   setBreakpoints"
 	resumeLabel   = "   continue"
+	// These divide a stop on the coordinator's clock, and on that of the node that reported last.
+	broadcastLabel    = "   open to stop broadcast"
+	medianReportLabel = "   open to median report"
+	lastReportLabel   = "   open to last report"
+	publicationLabel  = "   open to snapshot published"
+	parkLabel         = "   last node: threads parked"
+	freezeLabel       = "   last node: commands frozen"
+	reportLabel       = "   last node: report sent"
 	// listedCount is the number of nodes, errors or builds that the output names in one list.
 	listedCount = 8
 )
@@ -67,6 +75,13 @@ func (f *poolFigures) recordSample(label string, duration time.Duration) {
 func (f *poolFigures) recordStop(label string, stopped dapclient.Stopped, latency time.Duration) {
 	f.recordSample(label, latency)
 	f.recordSample(stopLabel, latency)
+	timing := stopped.Timing
+	for label, durationNs := range map[string]int64{
+		broadcastLabel: timing.BroadcastNs, medianReportLabel: timing.MedianReportNs, lastReportLabel: timing.LastReportNs, publicationLabel: timing.PublishNs,
+		parkLabel: timing.SlowestParkNs, freezeLabel: timing.SlowestFreezeNs, reportLabel: timing.SlowestTotalNs,
+	} {
+		f.recordSample(label, time.Duration(durationNs))
+	}
 	f.updateFigures(func() {
 		if stopped.Complete {
 			f.completeStops.addSample(latency)
@@ -157,7 +172,10 @@ func (f *poolFigures) printFigures(builds []*poolBuild, duration, elapsed time.D
 	fmt.Printf("%d of %d builds had the right result, after %.0f s\n", f.rightCount, len(builds), elapsed.Seconds())
 	fmt.Printf("1  %d stops: %d incomplete, %d missing; with those as misses p50 %s, p99 %s, max %s; %d further stops were not requested\n", f.countStops(),
 		f.incompleteCount, f.missingCount, f.formatStopQuantile(0.5), f.formatStopQuantile(0.99), f.formatStopQuantile(1), f.unrequestedCount)
-	for _, label := range []string{stopLabel, pauseLabel, continueLabel, hitLabel, listedLabel, listingLabel, attachLabel, editLabel, resumeLabel} {
+	for _, label := range []string{
+		stopLabel, pauseLabel, continueLabel, hitLabel, broadcastLabel, medianReportLabel, lastReportLabel, publicationLabel, parkLabel, freezeLabel, reportLabel,
+		listedLabel, listingLabel, attachLabel, editLabel, resumeLabel,
+	} {
 		f.samples[label].printRow(label)
 	}
 	offeredRate := 0

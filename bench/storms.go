@@ -249,14 +249,14 @@ func (r *stormRun) checkResult(ctx context.Context) error {
 func (r *stormRun) listStopRows() []row {
 	return []row{
 		{"   first hit to epoch open (two clocks)", r.hitToOpen},
-		{"   open to stop broadcast", r.broadcasts},
-		{"   open to median report", r.medianReports},
-		{"   open to last report", r.lastReports},
-		{"   open to snapshot published", r.publications},
+		{broadcastLabel, r.broadcasts},
+		{medianReportLabel, r.medianReports},
+		{lastReportLabel, r.lastReports},
+		{publicationLabel, r.publications},
 		{"   open to stopped event (two clocks)", r.deliveries},
-		{"   last node: threads parked", r.slowestParks},
-		{"   last node: commands frozen", r.slowestFreezes},
-		{"   last node: report sent", r.slowestTotals},
+		{parkLabel, r.slowestParks},
+		{freezeLabel, r.slowestFreezes},
+		{reportLabel, r.slowestTotals},
 		{"1  first hit to stopped (two clocks)", r.hitToStopped},
 		{"1  continue to stopped (one clock)", r.continueToStopped},
 	}
