@@ -86,7 +86,9 @@ type Program struct {
 	Functions []*Function       `protobuf:"bytes,3,rep,name=functions,proto3" json:"functions,omitempty"`
 	Params    map[string]string `protobuf:"bytes,4,rep,name=params,proto3" json:"params,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The encoded WorkspaceManifest.
-	Workspace     *ArtifactRef `protobuf:"bytes,5,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Workspace *ArtifactRef `protobuf:"bytes,5,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// Set if the program runs the edges of a Ninja file.
+	TargetMap     *TargetMap `protobuf:"bytes,6,opt,name=target_map,json=targetMap,proto3" json:"target_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,216 @@ func (x *Program) GetWorkspace() *ArtifactRef {
 	return nil
 }
 
+func (x *Program) GetTargetMap() *TargetMap {
+	if x != nil {
+		return x.TargetMap
+	}
+	return nil
+}
+
+// TargetMap lets a debugger show a program's threads as the targets of another build language.
+type TargetMap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The absolute directory that the files of targets and rules are relative to.
+	Directory string `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Target i is the function len(functions) - len(targets) + i of the program, which has its name, file and line.
+	Targets       []*Target `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
+	Rules         []*Rule   `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TargetMap) Reset() {
+	*x = TargetMap{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TargetMap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TargetMap) ProtoMessage() {}
+
+func (x *TargetMap) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TargetMap.ProtoReflect.Descriptor instead.
+func (*TargetMap) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TargetMap) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *TargetMap) GetTargets() []*Target {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *TargetMap) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+type Target struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last line of the statement.
+	EndLine uint32 `protobuf:"varint,1,opt,name=end_line,json=endLine,proto3" json:"end_line,omitempty"`
+	// One more than the index of the target that needs this one, which is lower than this one's; 0 if the user asked for it.
+	Parent uint32 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	// One more than an index into TargetMap.rules; 0 for a target without a command in this build.
+	Rule uint32 `protobuf:"varint,3,opt,name=rule,proto3" json:"rule,omitempty"`
+	// The outputs beside the one that names the target.
+	OtherOutputs  []string `protobuf:"bytes,4,rep,name=other_outputs,json=otherOutputs,proto3" json:"other_outputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Target) Reset() {
+	*x = Target{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Target) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Target) ProtoMessage() {}
+
+func (x *Target) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Target.ProtoReflect.Descriptor instead.
+func (*Target) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Target) GetEndLine() uint32 {
+	if x != nil {
+		return x.EndLine
+	}
+	return 0
+}
+
+func (x *Target) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Target) GetRule() uint32 {
+	if x != nil {
+		return x.Rule
+	}
+	return 0
+}
+
+func (x *Target) GetOtherOutputs() []string {
+	if x != nil {
+		return x.OtherOutputs
+	}
+	return nil
+}
+
+type Rule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	File          string                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Line          uint32                 `protobuf:"varint,3,opt,name=line,proto3" json:"line,omitempty"`
+	EndLine       uint32                 `protobuf:"varint,4,opt,name=end_line,json=endLine,proto3" json:"end_line,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rule) Reset() {
+	*x = Rule{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rule) ProtoMessage() {}
+
+func (x *Rule) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rule.ProtoReflect.Descriptor instead.
+func (*Rule) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Rule) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Rule) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+func (x *Rule) GetLine() uint32 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *Rule) GetEndLine() uint32 {
+	if x != nil {
+		return x.EndLine
+	}
+	return 0
+}
+
 type Module struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -166,7 +378,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[1]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +390,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[1]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +403,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Module) GetPath() string {
@@ -219,7 +431,7 @@ type Function struct {
 
 func (x *Function) Reset() {
 	*x = Function{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[2]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +443,7 @@ func (x *Function) String() string {
 func (*Function) ProtoMessage() {}
 
 func (x *Function) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[2]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +456,7 @@ func (x *Function) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Function.ProtoReflect.Descriptor instead.
 func (*Function) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Function) GetName() string {
@@ -280,7 +492,7 @@ type WorkspaceManifest struct {
 
 func (x *WorkspaceManifest) Reset() {
 	*x = WorkspaceManifest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[3]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +504,7 @@ func (x *WorkspaceManifest) String() string {
 func (*WorkspaceManifest) ProtoMessage() {}
 
 func (x *WorkspaceManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[3]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +517,7 @@ func (x *WorkspaceManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceManifest.ProtoReflect.Descriptor instead.
 func (*WorkspaceManifest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkspaceManifest) GetFormatVersion() uint32 {
@@ -332,7 +544,7 @@ type WorkspaceFile struct {
 
 func (x *WorkspaceFile) Reset() {
 	*x = WorkspaceFile{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[4]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +556,7 @@ func (x *WorkspaceFile) String() string {
 func (*WorkspaceFile) ProtoMessage() {}
 
 func (x *WorkspaceFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[4]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +569,7 @@ func (x *WorkspaceFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceFile.ProtoReflect.Descriptor instead.
 func (*WorkspaceFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkspaceFile) GetPath() string {
@@ -385,7 +597,7 @@ type ThreadRef struct {
 
 func (x *ThreadRef) Reset() {
 	*x = ThreadRef{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[5]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +609,7 @@ func (x *ThreadRef) String() string {
 func (*ThreadRef) ProtoMessage() {}
 
 func (x *ThreadRef) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[5]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +622,7 @@ func (x *ThreadRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadRef.ProtoReflect.Descriptor instead.
 func (*ThreadRef) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ThreadRef) GetId() uint32 {
@@ -445,7 +657,7 @@ type ArtifactRef struct {
 
 func (x *ArtifactRef) Reset() {
 	*x = ArtifactRef{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[6]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +669,7 @@ func (x *ArtifactRef) String() string {
 func (*ArtifactRef) ProtoMessage() {}
 
 func (x *ArtifactRef) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[6]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +682,7 @@ func (x *ArtifactRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactRef.ProtoReflect.Descriptor instead.
 func (*ArtifactRef) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArtifactRef) GetDigest() []byte {
@@ -527,7 +739,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[7]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +751,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[7]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +764,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Value) GetData() []byte {
@@ -582,7 +794,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[8]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +806,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[8]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +819,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetFunction() uint32 {
@@ -655,7 +867,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[9]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +879,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[9]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +892,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -1002,7 +1214,7 @@ type SpawnRequest struct {
 
 func (x *SpawnRequest) Reset() {
 	*x = SpawnRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[10]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1226,7 @@ func (x *SpawnRequest) String() string {
 func (*SpawnRequest) ProtoMessage() {}
 
 func (x *SpawnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[10]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1239,7 @@ func (x *SpawnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnRequest.ProtoReflect.Descriptor instead.
 func (*SpawnRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SpawnRequest) GetEntry() *Entry {
@@ -1067,7 +1279,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[11]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1291,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[11]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1304,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JoinRequest) GetThread() *ThreadRef {
@@ -1111,7 +1323,7 @@ type WaitAnyRequest struct {
 
 func (x *WaitAnyRequest) Reset() {
 	*x = WaitAnyRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[12]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1335,7 @@ func (x *WaitAnyRequest) String() string {
 func (*WaitAnyRequest) ProtoMessage() {}
 
 func (x *WaitAnyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[12]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1348,7 @@ func (x *WaitAnyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitAnyRequest.ProtoReflect.Descriptor instead.
 func (*WaitAnyRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WaitAnyRequest) GetThreads() []*ThreadRef {
@@ -1156,7 +1368,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[13]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1380,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[13]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1393,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SendRequest) GetTo() *ThreadRef {
@@ -1208,7 +1420,7 @@ type ReceiveRequest struct {
 
 func (x *ReceiveRequest) Reset() {
 	*x = ReceiveRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1432,7 @@ func (x *ReceiveRequest) String() string {
 func (*ReceiveRequest) ProtoMessage() {}
 
 func (x *ReceiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1445,7 @@ func (x *ReceiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveRequest.ProtoReflect.Descriptor instead.
 func (*ReceiveRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReceiveRequest) GetTimeoutNs() int64 {
@@ -1260,7 +1472,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1484,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1497,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommandRequest) GetArgv() []string {
@@ -1340,7 +1552,7 @@ type CommandFile struct {
 
 func (x *CommandFile) Reset() {
 	*x = CommandFile{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1564,7 @@ func (x *CommandFile) String() string {
 func (*CommandFile) ProtoMessage() {}
 
 func (x *CommandFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1577,7 @@ func (x *CommandFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandFile.ProtoReflect.Descriptor instead.
 func (*CommandFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommandFile) GetPath() string {
@@ -1381,6 +1593,131 @@ func (x *CommandFile) GetArtifact() *ArtifactRef {
 	}
 	return nil
 }
+
+// TreeEntry is the state of one absolute path in a view.
+type TreeEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*TreeEntry_File
+	//	*TreeEntry_Link
+	//	*TreeEntry_Directory
+	//	*TreeEntry_Deleted
+	Kind          isTreeEntry_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeEntry) Reset() {
+	*x = TreeEntry{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeEntry) ProtoMessage() {}
+
+func (x *TreeEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeEntry.ProtoReflect.Descriptor instead.
+func (*TreeEntry) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TreeEntry) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *TreeEntry) GetKind() isTreeEntry_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *TreeEntry) GetFile() *ArtifactRef {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeEntry_File); ok {
+			return x.File
+		}
+	}
+	return nil
+}
+
+func (x *TreeEntry) GetLink() string {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeEntry_Link); ok {
+			return x.Link
+		}
+	}
+	return ""
+}
+
+func (x *TreeEntry) GetDirectory() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeEntry_Directory); ok {
+			return x.Directory
+		}
+	}
+	return false
+}
+
+func (x *TreeEntry) GetDeleted() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeEntry_Deleted); ok {
+			return x.Deleted
+		}
+	}
+	return false
+}
+
+type isTreeEntry_Kind interface {
+	isTreeEntry_Kind()
+}
+
+type TreeEntry_File struct {
+	File *ArtifactRef `protobuf:"bytes,2,opt,name=file,proto3,oneof"`
+}
+
+type TreeEntry_Link struct {
+	// The target of a symbolic link.
+	Link string `protobuf:"bytes,3,opt,name=link,proto3,oneof"`
+}
+
+type TreeEntry_Directory struct {
+	Directory bool `protobuf:"varint,4,opt,name=directory,proto3,oneof"`
+}
+
+type TreeEntry_Deleted struct {
+	// Hides the path and everything below it.
+	Deleted bool `protobuf:"varint,5,opt,name=deleted,proto3,oneof"`
+}
+
+func (*TreeEntry_File) isTreeEntry_Kind() {}
+
+func (*TreeEntry_Link) isTreeEntry_Kind() {}
+
+func (*TreeEntry_Directory) isTreeEntry_Kind() {}
+
+func (*TreeEntry_Deleted) isTreeEntry_Kind() {}
 
 type CommandResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1398,7 +1735,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1747,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1760,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommandResult) GetExitCode() int32 {
@@ -1490,7 +1827,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1839,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1852,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetError() string {
@@ -1610,7 +1947,7 @@ type BreakpointSet struct {
 
 func (x *BreakpointSet) Reset() {
 	*x = BreakpointSet{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1959,7 @@ func (x *BreakpointSet) String() string {
 func (*BreakpointSet) ProtoMessage() {}
 
 func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1972,7 @@ func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakpointSet.ProtoReflect.Descriptor instead.
 func (*BreakpointSet) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BreakpointSet) GetAttached() bool {
@@ -1685,7 +2022,7 @@ type Breakpoint struct {
 
 func (x *Breakpoint) Reset() {
 	*x = Breakpoint{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +2034,7 @@ func (x *Breakpoint) String() string {
 func (*Breakpoint) ProtoMessage() {}
 
 func (x *Breakpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +2047,7 @@ func (x *Breakpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breakpoint.ProtoReflect.Descriptor instead.
 func (*Breakpoint) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Breakpoint) GetId() uint32 {
@@ -1787,7 +2124,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2136,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2149,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Query) GetThread() uint32 {
@@ -1966,7 +2303,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2315,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2328,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *QueryResult) GetError() string {
@@ -2032,7 +2369,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2381,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2394,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Variable) GetName() string {
@@ -2107,16 +2444,32 @@ var File_allstop_v1_interpreter_proto protoreflect.FileDescriptor
 const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"\x1callstop/v1/interpreter.proto\x12\n" +
-	"allstop.v1\"\xb3\x02\n" +
+	"allstop.v1\"\xe9\x02\n" +
 	"\aProgram\x12\x1b\n" +
 	"\tmain_file\x18\x01 \x01(\tR\bmainFile\x12,\n" +
 	"\amodules\x18\x02 \x03(\v2\x12.allstop.v1.ModuleR\amodules\x122\n" +
 	"\tfunctions\x18\x03 \x03(\v2\x14.allstop.v1.FunctionR\tfunctions\x127\n" +
 	"\x06params\x18\x04 \x03(\v2\x1f.allstop.v1.Program.ParamsEntryR\x06params\x125\n" +
-	"\tworkspace\x18\x05 \x01(\v2\x17.allstop.v1.ArtifactRefR\tworkspace\x1a9\n" +
+	"\tworkspace\x18\x05 \x01(\v2\x17.allstop.v1.ArtifactRefR\tworkspace\x124\n" +
+	"\n" +
+	"target_map\x18\x06 \x01(\v2\x15.allstop.v1.TargetMapR\ttargetMap\x1a9\n" +
 	"\vParamsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x7f\n" +
+	"\tTargetMap\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12,\n" +
+	"\atargets\x18\x02 \x03(\v2\x12.allstop.v1.TargetR\atargets\x12&\n" +
+	"\x05rules\x18\x03 \x03(\v2\x10.allstop.v1.RuleR\x05rules\"t\n" +
+	"\x06Target\x12\x19\n" +
+	"\bend_line\x18\x01 \x01(\rR\aendLine\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\rR\x06parent\x12\x12\n" +
+	"\x04rule\x18\x03 \x01(\rR\x04rule\x12#\n" +
+	"\rother_outputs\x18\x04 \x03(\tR\fotherOutputs\"]\n" +
+	"\x04Rule\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\tR\x04file\x12\x12\n" +
+	"\x04line\x18\x03 \x01(\rR\x04line\x12\x19\n" +
+	"\bend_line\x18\x04 \x01(\rR\aendLine\"4\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\"F\n" +
@@ -2199,7 +2552,14 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"timeout_ns\x18\x06 \x01(\x03R\ttimeoutNs\"V\n" +
 	"\vCommandFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x123\n" +
-	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xc0\x01\n" +
+	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xa8\x01\n" +
+	"\tTreeEntry\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
+	"\x04file\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefH\x00R\x04file\x12\x14\n" +
+	"\x04link\x18\x03 \x01(\tH\x00R\x04link\x12\x1e\n" +
+	"\tdirectory\x18\x04 \x01(\bH\x00R\tdirectory\x12\x1a\n" +
+	"\adeleted\x18\x05 \x01(\bH\x00R\adeletedB\x06\n" +
+	"\x04kind\"\xc0\x01\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +
 	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\x12\x16\n" +
@@ -2288,80 +2648,88 @@ func file_allstop_v1_interpreter_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_interpreter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(StepKind)(0),             // 0: allstop.v1.StepKind
 	(*Program)(nil),           // 1: allstop.v1.Program
-	(*Module)(nil),            // 2: allstop.v1.Module
-	(*Function)(nil),          // 3: allstop.v1.Function
-	(*WorkspaceManifest)(nil), // 4: allstop.v1.WorkspaceManifest
-	(*WorkspaceFile)(nil),     // 5: allstop.v1.WorkspaceFile
-	(*ThreadRef)(nil),         // 6: allstop.v1.ThreadRef
-	(*ArtifactRef)(nil),       // 7: allstop.v1.ArtifactRef
-	(*Value)(nil),             // 8: allstop.v1.Value
-	(*Entry)(nil),             // 9: allstop.v1.Entry
-	(*Request)(nil),           // 10: allstop.v1.Request
-	(*SpawnRequest)(nil),      // 11: allstop.v1.SpawnRequest
-	(*JoinRequest)(nil),       // 12: allstop.v1.JoinRequest
-	(*WaitAnyRequest)(nil),    // 13: allstop.v1.WaitAnyRequest
-	(*SendRequest)(nil),       // 14: allstop.v1.SendRequest
-	(*ReceiveRequest)(nil),    // 15: allstop.v1.ReceiveRequest
-	(*CommandRequest)(nil),    // 16: allstop.v1.CommandRequest
-	(*CommandFile)(nil),       // 17: allstop.v1.CommandFile
-	(*CommandResult)(nil),     // 18: allstop.v1.CommandResult
-	(*Outcome)(nil),           // 19: allstop.v1.Outcome
-	(*BreakpointSet)(nil),     // 20: allstop.v1.BreakpointSet
-	(*Breakpoint)(nil),        // 21: allstop.v1.Breakpoint
-	(*Query)(nil),             // 22: allstop.v1.Query
-	(*QueryResult)(nil),       // 23: allstop.v1.QueryResult
-	(*Variable)(nil),          // 24: allstop.v1.Variable
-	nil,                       // 25: allstop.v1.Program.ParamsEntry
-	nil,                       // 26: allstop.v1.SpawnRequest.LabelsEntry
-	nil,                       // 27: allstop.v1.Outcome.NodeLabelsEntry
+	(*TargetMap)(nil),         // 2: allstop.v1.TargetMap
+	(*Target)(nil),            // 3: allstop.v1.Target
+	(*Rule)(nil),              // 4: allstop.v1.Rule
+	(*Module)(nil),            // 5: allstop.v1.Module
+	(*Function)(nil),          // 6: allstop.v1.Function
+	(*WorkspaceManifest)(nil), // 7: allstop.v1.WorkspaceManifest
+	(*WorkspaceFile)(nil),     // 8: allstop.v1.WorkspaceFile
+	(*ThreadRef)(nil),         // 9: allstop.v1.ThreadRef
+	(*ArtifactRef)(nil),       // 10: allstop.v1.ArtifactRef
+	(*Value)(nil),             // 11: allstop.v1.Value
+	(*Entry)(nil),             // 12: allstop.v1.Entry
+	(*Request)(nil),           // 13: allstop.v1.Request
+	(*SpawnRequest)(nil),      // 14: allstop.v1.SpawnRequest
+	(*JoinRequest)(nil),       // 15: allstop.v1.JoinRequest
+	(*WaitAnyRequest)(nil),    // 16: allstop.v1.WaitAnyRequest
+	(*SendRequest)(nil),       // 17: allstop.v1.SendRequest
+	(*ReceiveRequest)(nil),    // 18: allstop.v1.ReceiveRequest
+	(*CommandRequest)(nil),    // 19: allstop.v1.CommandRequest
+	(*CommandFile)(nil),       // 20: allstop.v1.CommandFile
+	(*TreeEntry)(nil),         // 21: allstop.v1.TreeEntry
+	(*CommandResult)(nil),     // 22: allstop.v1.CommandResult
+	(*Outcome)(nil),           // 23: allstop.v1.Outcome
+	(*BreakpointSet)(nil),     // 24: allstop.v1.BreakpointSet
+	(*Breakpoint)(nil),        // 25: allstop.v1.Breakpoint
+	(*Query)(nil),             // 26: allstop.v1.Query
+	(*QueryResult)(nil),       // 27: allstop.v1.QueryResult
+	(*Variable)(nil),          // 28: allstop.v1.Variable
+	nil,                       // 29: allstop.v1.Program.ParamsEntry
+	nil,                       // 30: allstop.v1.SpawnRequest.LabelsEntry
+	nil,                       // 31: allstop.v1.Outcome.NodeLabelsEntry
 }
 var file_allstop_v1_interpreter_proto_depIdxs = []int32{
-	2,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
-	3,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
-	25, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
-	7,  // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
-	5,  // 4: allstop.v1.WorkspaceManifest.files:type_name -> allstop.v1.WorkspaceFile
-	7,  // 5: allstop.v1.WorkspaceFile.artifact:type_name -> allstop.v1.ArtifactRef
-	6,  // 6: allstop.v1.ArtifactRef.producer:type_name -> allstop.v1.ThreadRef
-	7,  // 7: allstop.v1.Value.artifacts:type_name -> allstop.v1.ArtifactRef
-	8,  // 8: allstop.v1.Entry.arguments:type_name -> allstop.v1.Value
-	11, // 9: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
-	12, // 10: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
-	13, // 11: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
-	6,  // 12: allstop.v1.Request.cancel:type_name -> allstop.v1.ThreadRef
-	14, // 13: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
-	15, // 14: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
-	16, // 15: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
-	7,  // 16: allstop.v1.Request.flush_artifact:type_name -> allstop.v1.ArtifactRef
-	7,  // 17: allstop.v1.Request.sync_artifact:type_name -> allstop.v1.ArtifactRef
-	7,  // 18: allstop.v1.Request.read_artifact:type_name -> allstop.v1.ArtifactRef
-	9,  // 19: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
-	9,  // 20: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	26, // 21: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
-	6,  // 22: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
-	6,  // 23: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
-	6,  // 24: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
-	8,  // 25: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
-	17, // 26: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
-	7,  // 27: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
-	17, // 28: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
-	8,  // 29: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
-	6,  // 30: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
-	7,  // 31: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
-	18, // 32: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	27, // 33: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
-	21, // 34: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	24, // 35: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	24, // 36: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	5,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
+	6,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
+	29, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
+	10, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
+	2,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
+	3,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
+	4,  // 6: allstop.v1.TargetMap.rules:type_name -> allstop.v1.Rule
+	8,  // 7: allstop.v1.WorkspaceManifest.files:type_name -> allstop.v1.WorkspaceFile
+	10, // 8: allstop.v1.WorkspaceFile.artifact:type_name -> allstop.v1.ArtifactRef
+	9,  // 9: allstop.v1.ArtifactRef.producer:type_name -> allstop.v1.ThreadRef
+	10, // 10: allstop.v1.Value.artifacts:type_name -> allstop.v1.ArtifactRef
+	11, // 11: allstop.v1.Entry.arguments:type_name -> allstop.v1.Value
+	14, // 12: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
+	15, // 13: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
+	16, // 14: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
+	9,  // 15: allstop.v1.Request.cancel:type_name -> allstop.v1.ThreadRef
+	17, // 16: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
+	18, // 17: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
+	19, // 18: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
+	10, // 19: allstop.v1.Request.flush_artifact:type_name -> allstop.v1.ArtifactRef
+	10, // 20: allstop.v1.Request.sync_artifact:type_name -> allstop.v1.ArtifactRef
+	10, // 21: allstop.v1.Request.read_artifact:type_name -> allstop.v1.ArtifactRef
+	12, // 22: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
+	12, // 23: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
+	30, // 24: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	9,  // 25: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
+	9,  // 26: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
+	9,  // 27: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
+	11, // 28: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
+	20, // 29: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
+	10, // 30: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
+	10, // 31: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
+	20, // 32: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
+	11, // 33: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
+	9,  // 34: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
+	10, // 35: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
+	22, // 36: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
+	31, // 37: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	25, // 38: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
+	28, // 39: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	28, // 40: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }
@@ -2369,7 +2737,7 @@ func file_allstop_v1_interpreter_proto_init() {
 	if File_allstop_v1_interpreter_proto != nil {
 		return
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[9].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[12].OneofWrappers = []any{
 		(*Request_Spawn)(nil),
 		(*Request_Join)(nil),
 		(*Request_WaitAny)(nil),
@@ -2390,7 +2758,13 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*Request_RecordNumber)(nil),
 		(*Request_SleepUntilNs)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[21].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[20].OneofWrappers = []any{
+		(*TreeEntry_File)(nil),
+		(*TreeEntry_Link)(nil),
+		(*TreeEntry_Directory)(nil),
+		(*TreeEntry_Deleted)(nil),
+	}
+	file_allstop_v1_interpreter_proto_msgTypes[25].OneofWrappers = []any{
 		(*Query_Locals)(nil),
 		(*Query_Globals)(nil),
 		(*Query_Expression)(nil),
@@ -2404,7 +2778,7 @@ func file_allstop_v1_interpreter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_interpreter_proto_rawDesc), len(file_allstop_v1_interpreter_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
