@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -64,7 +63,7 @@ inspect and resume on all machines at once.`,
 		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())
 	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(),
 		app.newProfileCommand(), app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())
-	root.AddCommand(app.newVersionCommand())
+	root.AddCommand(app.newVersionCommand(), app.newWatchdogCommand())
 	return root
 }
 
@@ -107,11 +106,11 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 
 type runFunction = func(command *cobra.Command, arguments []string) error
 
-// wrapRun adapts run to cobra. The first SIGINT or SIGTERM ends its context, and a second ends the process.
+// wrapRun adapts run to cobra. The first SIGINT, SIGTERM or SIGHUP ends its context, and a second ends the process.
 func (app *application) wrapRun(run func(ctx context.Context, arguments []string) error) runFunction {
 	return func(command *cobra.Command, arguments []string) error {
 		app.hasStarted = true
-		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+		ctx, stop := signal.NotifyContext(command.Context(), append(listTerminationSignals(), os.Interrupt)...)
 		defer stop()
 		context.AfterFunc(ctx, stop)
 		err := run(ctx, arguments)
@@ -130,6 +129,7 @@ func (app *application) wrapPoolRun(run func(ctx context.Context, pool *client.C
 			return err
 		}
 		defer pool.Close()
+		pool.AnnounceWaits(app.printNotice)
 		return run(ctx, pool, arguments)
 	})
 }
@@ -161,10 +161,12 @@ func (app *application) getConfigPath() string {
 	return os.Getenv(client.ConfigVariable)
 }
 
+var errNoConfig = newUsageError("no client configuration: pass --config FILE or set %s\n"+
+	"`allstop cluster up --directory DIR --nodes 8` starts a local cluster and writes DIR/client.json", client.ConfigVariable)
+
 func openClient(configPath string) (*client.Client, error) {
 	if configPath == "" {
-		return nil, newUsageError("no client configuration: pass --config FILE or set %s\n"+
-			"`allstop cluster up --directory DIR --nodes 8` starts a local cluster and writes DIR/client.json", client.ConfigVariable)
+		return nil, errNoConfig
 	}
 	config, err := client.LoadConfig(configPath)
 	if err != nil {

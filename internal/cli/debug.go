@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"syscall"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
@@ -42,7 +41,7 @@ the debugger quits, the exit code is that of run.
 			}
 			app.hasStarted = true
 			// SIGINT belongs to the debugger, so only SIGTERM and the loss of the terminal end it.
-			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGTERM, syscall.SIGHUP)
+			ctx, stop := signal.NotifyContext(command.Context(), listTerminationSignals()...)
 			defer stop()
 			if attachedBuild != "" {
 				return app.attachDebugger(ctx, attachedBuild)
@@ -61,11 +60,14 @@ func (app *application) attachDebugger(ctx context.Context, buildID string) erro
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	pool, err := openClient(app.getConfigPath())
+	if app.getConfigPath() == "" {
+		return errNoConfig
+	}
+	pool, closePool, err := app.openPool(ctx, 0)
 	if err != nil {
 		return err
 	}
-	defer pool.Close()
+	defer closePool()
 	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
 		session, err := debugger.AttachToBuild(ctx, pool, build, handle)
 		// An error with a status code, such as that of an unreachable pool, has its exit code already.
@@ -91,6 +93,7 @@ func (app *application) launchDebugger(ctx context.Context, file string, flags *
 		return err
 	}
 	defer closePool()
+	submission.Options.CancelOnSessionExpiry = true
 	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
 		return debugger.LaunchBuild(ctx, pool, submission, handle, app.printNotice)
 	})

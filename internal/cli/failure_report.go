@@ -60,7 +60,11 @@ func (app *application) runWithFailureReport(ctx context.Context, pool *client.C
 	}
 	var pages []failurePage
 	var recorder sync.WaitGroup
-	recorder.Go(func() { pages = app.recordFailures(recordCtx, session, stops) })
+	recorder.Go(func() {
+		pages = app.recordFailures(recordCtx, session, stops)
+		// The build still ends with this command after the session has detached.
+		pool.SetCleanup(client.Cleanup{Build: session.GetBuild()})
+	})
 	status, err := app.superviseBuild(ctx, pool, session.GetBuild())
 	stopRecording()
 	recorder.Wait()

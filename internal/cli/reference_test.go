@@ -43,6 +43,9 @@ func TestReferenceIsCurrent(t *testing.T) {
 	var index, sections strings.Builder
 	index.WriteString(strings.ReplaceAll(referenceIntroduction, "'", "`") + "| Command | Purpose |\n|---|---|\n")
 	for _, command := range (&application{}).newRootCommand().Commands() {
+		if command.Hidden {
+			continue
+		}
 		fmt.Fprintf(&index, "| [`%s`](#%[1]s) | %s |\n", command.Name(), command.Short)
 		writeSection(&sections, command, "##")
 	}

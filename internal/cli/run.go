@@ -29,7 +29,8 @@ func (app *application) newRunCommand() *cobra.Command {
 		Long: `Run the build program FILE, show its progress and log, and print its result.
 
 Without a client configuration, run starts a temporary local cluster and removes it afterwards.
-Ctrl-C kills the build and its commands.
+The build and its commands end with this command: after Ctrl-C, a closed terminal or pipe, or any
+signal that kills it. Ctrl-Z leaves the build running. --detach lets the build outlive the command.
 
 With --json, the output is {"build", "state", "result", "error"}. state is running, stopped,
 succeeded, failed or cancelled. An artifact in result is {"digest", "size"}.`,
@@ -84,7 +85,7 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 	if flags.reportPath != "" {
 		return app.runWithFailureReport(ctx, pool, submission, flags)
 	}
-	status, err := app.submitBuild(ctx, pool, build)
+	status, err := pool.SubmitBuild(ctx, build)
 	if err != nil {
 		return err
 	}

@@ -9,8 +9,8 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/limits"
-	"allstop/internal/localcluster"
 	"allstop/internal/pb"
+	"allstop/internal/watchdog"
 )
 
 const (
@@ -58,18 +58,19 @@ func validateNodeCount(nodeCount int) error {
 }
 
 // openPool connects to the configured pool or, without a configuration, to a new temporary cluster
-// of nodeCount nodes. closePool closes the client and removes that cluster.
+// of nodeCount nodes. Until closePool, a watchdog cleans up if this process dies.
 func (app *application) openPool(ctx context.Context, nodeCount int) (pool *client.Client, closePool func(), err error) {
-	configPath, stopCluster := app.getConfigPath(), func() {}
-	if configPath == "" {
+	var watched *watchdog.Pool
+	if configPath := app.getConfigPath(); configPath != "" {
+		watched, err = watchdog.ConnectPool(configPath)
+		err = withExitCode(exitUsage, err)
+	} else {
 		fmt.Fprintf(app.Stderr, "Starting a temporary cluster of %d nodes.\n", nodeCount)
-		if configPath, stopCluster, err = localcluster.StartTemporary(ctx, nodeCount); err != nil {
-			return nil, nil, fmt.Errorf("start a temporary cluster: %w", err)
-		}
+		watched, err = watchdog.StartTemporaryPool(ctx, nodeCount)
 	}
-	if pool, err = openClient(configPath); err != nil {
-		stopCluster()
+	if err != nil {
 		return nil, nil, err
 	}
-	return pool, func() { pool.Close(); stopCluster() }, nil
+	watched.AnnounceWaits(app.printNotice)
+	return watched.Client, watched.ReleasePool, nil
 }

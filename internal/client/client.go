@@ -23,6 +23,8 @@ type Client struct {
 	dialer *transport.Dialer
 	router *router
 	user   identity.Identity
+	// observeCleanup is nil until ObserveCleanups.
+	observeCleanup func(Cleanup)
 }
 
 // New returns a client for config. It connects on first use.
@@ -35,11 +37,15 @@ func New(config *Config) (*Client, error) {
 	connect := func(address string) (grpc.ClientConnInterface, error) {
 		return dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
 	}
-	return &Client{dialer: dialer, router: newRouter(config.Controllers, connect, defaultTimeouts), user: credentials.GetIdentity()}, nil
+	return &Client{dialer: dialer, router: newRouter(config.Controllers, connect, dialer.CountTraffic()), user: credentials.GetIdentity()}, nil
 }
 
 // Close closes all connections.
 func (c *Client) Close() { c.dialer.Close() }
+
+// AnnounceWaits passes announce a line with the reason whenever a call takes long because of the pool or
+// the network. It must precede the first call.
+func (c *Client) AnnounceWaits(announce func(text string)) { c.router.announceWait = announce }
 
 // GetIdentity returns the identity in the client's credentials.
 func (c *Client) GetIdentity() identity.Identity { return c.user }
@@ -49,13 +55,19 @@ type Call = func(ctx context.Context, connection grpc.ClientConnInterface) error
 
 // CallPool runs call against a live controller, again after each failover.
 func (c *Client) CallPool(ctx context.Context, call Call) error {
-	return c.router.routeCall(ctx, noBuild, call)
+	return c.router.routeRequest(ctx, request{build: noBuild, call: call})
 }
 
 // CallBuild runs call against the coordinator of build, again after each failover. For a build that
 // has ended it chooses any live controller.
 func (c *Client) CallBuild(ctx context.Context, build uint64, call Call) error {
-	return c.router.routeCall(ctx, build, call)
+	return c.router.routeRequest(ctx, request{build: build, call: call})
+}
+
+// callTransfer is CallPool for a call that moves artifacts, and therefore needs a controller that reaches
+// the nodes. description names the transfer in messages.
+func (c *Client) callTransfer(ctx context.Context, description string, call Call) error {
+	return c.router.routeRequest(ctx, request{build: noBuild, transfer: description, call: call})
 }
 
 // CallMethod is CallPool for one unary method, given as a method expression of the client that newService returns.
@@ -154,7 +166,7 @@ func selectNewLines(lines []*pb.LogLine, lineCounts map[uint32]uint64) []*pb.Log
 
 // DownloadArtifact verifies the synced artifact with the digest of ref and atomically writes it to path.
 func (c *Client) DownloadArtifact(ctx context.Context, ref *pb.ArtifactRef, path string) error {
-	return c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+	return c.callTransfer(ctx, "the download of "+path, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		return artifact.DownloadFile(ctx, connection, ref, path)
 	})
 }

@@ -28,7 +28,7 @@ const noBuild = 0
 type timeouts struct {
 	// firstContact bounds retries while no controller has ever accepted a connection.
 	firstContact time.Duration
-	// failover bounds retries after the last sign of life of the chosen controller.
+	// failover bounds retries after the failure of a controller that was healthy.
 	failover time.Duration
 	// silence is the time after which a controller that has not answered a probe is abandoned.
 	silence time.Duration
@@ -38,44 +38,76 @@ type timeouts struct {
 	probeInterval time.Duration
 	// retryInterval separates attempts, and the hedged requests within one lookup.
 	retryInterval time.Duration
+	// stall bounds a transfer without progress on a controller that reports no problem. It allows for
+	// the verification and replication of the largest artifact.
+	stall time.Duration
+	// notice is the duration after which the user is told the reason for a wait, and noticeRepetition separates repetitions.
+	notice, noticeRepetition time.Duration
 }
 
 var defaultTimeouts = timeouts{
-	firstContact:  2 * time.Second,
-	failover:      30 * time.Second,
-	silence:       3 * time.Second,
-	overdue:       250 * time.Millisecond,
-	probeInterval: time.Second,
-	retryInterval: 100 * time.Millisecond,
+	firstContact:     2 * time.Second,
+	failover:         30 * time.Second,
+	silence:          3 * time.Second,
+	overdue:          250 * time.Millisecond,
+	probeInterval:    time.Second,
+	retryInterval:    100 * time.Millisecond,
+	stall:            5 * time.Minute,
+	notice:           2 * time.Second,
+	noticeRepetition: 10 * time.Second,
 }
-
-var errSilent = errors.New("controller is silent")
 
 // router chooses the controller for each call, and repeats the call when that controller fails.
 type router struct {
 	controllers []string
 	connect     func(address string) (grpc.ClientConnInterface, error)
-	timeouts    timeouts
+	getTraffic  func(address string) *transport.Traffic
+	// announceWait receives a line for the user with the reason for a long wait.
+	announceWait func(text string)
+	timeouts     timeouts
 	// hasContact is set once any controller has accepted a connection.
 	hasContact atomic.Bool
-	// routes maps a build id, or noBuild, to the address that last served it.
+	// routes maps a build id, or noBuild, to the route that last served it.
 	routes sync.Map
 }
 
-func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterface, error), timeouts timeouts) *router {
+// route names the controller that serves a build.
+type route struct {
+	address string
+	// hasBuildEnded is set if any controller could serve the build, from what the nodes have stored.
+	hasBuildEnded bool
+}
+
+// request is a call together with what the router must know about it.
+type request struct {
+	build uint64
+	// transfer describes a call that moves artifacts to or from the nodes. It is empty for any other.
+	transfer string
+	call     Call
+}
+
+func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterface, error), getTraffic func(string) *transport.Traffic) *router {
 	// A random order spreads the clients of a pool over its controllers.
 	shuffled := slices.Clone(controllers)
 	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	return &router{controllers: shuffled, connect: connect, timeouts: timeouts}
+	return &router{controllers: shuffled, connect: connect, getTraffic: getTraffic, announceWait: func(string) {}, timeouts: defaultTimeouts}
 }
 
-// routeCall runs call against the controller that serves build until the result is not UNAVAILABLE.
-func (r *router) routeCall(ctx context.Context, build uint64, call Call) error {
-	lastAliveTime := time.Now()
+// routeRequest runs the call against the controller that serves its build until the result is not
+// UNAVAILABLE. After a controller has failed the call, it tries all others before that one again.
+func (r *router) routeRequest(ctx context.Context, request request) error {
+	candidates := r.controllers
+	var outage time.Duration
+	isAnnounced := false
 	for {
-		address, err := r.findAddress(ctx, build)
+		startTime, current := time.Now(), &attempt{router: r, request: &request}
+		var err error
+		if current.route, err = r.findRoute(ctx, request.build, candidates); err != nil && len(candidates) < len(r.controllers) {
+			candidates = r.controllers
+			current.route, err = r.findRoute(ctx, request.build, candidates)
+		}
 		if err == nil {
-			err = r.callWithProbes(ctx, build, address, call, &lastAliveTime)
+			err = current.runCall(ctx)
 		}
 		switch {
 		case err == nil:
@@ -85,65 +117,27 @@ func (r *router) routeCall(ctx context.Context, build uint64, call Call) error {
 		case status.Code(err) != codes.Unavailable:
 			return &callError{err}
 		}
-		r.routes.Delete(build)
-		elapsed := time.Since(lastAliveTime)
-		if !r.hasContact.Load() && elapsed > r.timeouts.firstContact {
-			return &callError{fmt.Errorf("cannot connect to the cluster: %w", err)}
+		r.routes.Delete(request.build)
+		// The address of a running build's coordinator is the same whichever controller is asked.
+		if request.build == noBuild || current.route.hasBuildEnded {
+			candidates = slices.DeleteFunc(slices.Clone(candidates), func(address string) bool { return address == current.route.address })
 		}
-		if elapsed > r.timeouts.failover {
+		// An attempt takes longer than this bound only if the process was suspended, which is no outage.
+		outage += min(time.Since(startTime), r.timeouts.probeInterval+r.timeouts.silence) + r.timeouts.retryInterval
+		if current.wasHealthy.Load() {
+			outage, isAnnounced = 0, false
+		}
+		switch hasContact := r.hasContact.Load(); {
+		case !hasContact && outage > r.timeouts.firstContact:
+			return &callError{fmt.Errorf("cannot connect to the cluster: %w", err)}
+		case outage > r.timeouts.failover:
 			return &callError{fmt.Errorf("the cluster has been unavailable for %s: %w", r.timeouts.failover, err)}
+		case hasContact && outage > r.timeouts.notice && !isAnnounced:
+			isAnnounced = true
+			r.announceWait(fmt.Sprintf("Waiting up to %s for the cluster: %v", r.timeouts.failover, &callError{err}))
 		}
 		wakeup.SleepFor(ctx, r.timeouts.retryInterval)
 	}
-}
-
-// callWithProbes runs call, and cancels it if the controller stops answering: a paused process or a
-// partition closes no connection. Each answered probe advances lastAliveTime.
-func (r *router) callWithProbes(ctx context.Context, build uint64, address string, call Call, lastAliveTime *time.Time) error {
-	connection, err := r.connect(address)
-	if err != nil {
-		return err
-	}
-	callCtx, cancel := context.WithCancelCause(ctx)
-	var prober sync.WaitGroup
-	prober.Go(func() {
-		for wakeup.SleepFor(callCtx, r.timeouts.probeInterval) {
-			err := r.probeController(callCtx, build, address)
-			if errors.Is(err, errSilent) {
-				cancel(err)
-			} else if callCtx.Err() == nil && status.Code(err) != codes.Unavailable {
-				*lastAliveTime = time.Now()
-			}
-		}
-	})
-	err = call(callCtx, connection)
-	cancel(nil)
-	prober.Wait()
-	if cause := context.Cause(callCtx); err != nil && errors.Is(cause, errSilent) {
-		return status.Errorf(codes.Unavailable, "%s: %v", address, cause)
-	}
-	return err
-}
-
-// probeController returns errSilent if the controller at address does not answer in time or, while
-// its answer is overdue, the pool gives build to another controller.
-func (r *router) probeController(ctx context.Context, build uint64, address string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan error, 2)
-	go func() {
-		_, err := r.requestStatus(ctx, address, noBuild)
-		results <- err
-	}()
-	go func() {
-		for build != noBuild && wakeup.SleepFor(ctx, r.timeouts.overdue) {
-			if current, err := r.lookUpAddress(ctx, build); err == nil && current != address {
-				results <- fmt.Errorf("%w, and %s has replaced it", errSilent, current)
-				return
-			}
-		}
-	}()
-	return <-results
 }
 
 // requestStatus asks the controller at address for the status of build.
@@ -171,29 +165,29 @@ type lookupResult struct {
 	err     error
 }
 
-// findAddress returns the address that last served build, or else looks it up.
-func (r *router) findAddress(ctx context.Context, build uint64) (string, error) {
-	if address, found := r.routes.Load(build); found {
-		return address.(string), nil
+// findRoute returns the route that last served build, or else looks it up.
+func (r *router) findRoute(ctx context.Context, build uint64, candidates []string) (route, error) {
+	if known, found := r.routes.Load(build); found {
+		return known.(route), nil
 	}
-	address, err := r.lookUpAddress(ctx, build)
+	found, err := r.lookUpRoute(ctx, build, candidates)
 	if err == nil {
-		r.routes.Store(build, address)
+		r.routes.Store(build, found)
 	}
-	return address, err
+	return found, err
 }
 
-// lookUpAddress asks one controller which address serves build, and the next as soon as the
+// lookUpRoute asks the first of candidates which controller serves build, and the next as soon as the
 // previous has failed or has taken retryInterval.
-func (r *router) lookUpAddress(ctx context.Context, build uint64) (string, error) {
+func (r *router) lookUpRoute(ctx context.Context, build uint64, candidates []string) (route, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan lookupResult, len(r.controllers))
+	results := make(chan lookupResult, len(candidates))
 	var failures []string
-	for askedCount := 0; len(failures) < len(r.controllers); {
+	for askedCount := 0; len(failures) < len(candidates); {
 		var hedge <-chan time.Time
-		if askedCount < len(r.controllers) {
-			address := r.controllers[askedCount]
+		if askedCount < len(candidates) {
+			address := candidates[askedCount]
 			askedCount++
 			hedge = time.After(r.timeouts.retryInterval)
 			go func() {
@@ -205,7 +199,7 @@ func (r *router) lookUpAddress(ctx context.Context, build uint64) (string, error
 		case <-hedge:
 		case result := <-results:
 			if !errors.Is(result.err, errSilent) && status.Code(result.err) != codes.Unavailable {
-				return deriveAddress(build, result)
+				return deriveRoute(build, result)
 			}
 			failures = append(failures, fmt.Sprintf("\n  %s: %v", result.address, result.err))
 		}
@@ -214,23 +208,23 @@ func (r *router) lookUpAddress(ctx context.Context, build uint64) (string, error
 	// gRPC keeps only the text of the error of a dial.
 	isOutage := func(failure string) bool { return !strings.Contains(failure, transport.ErrRefused.Error()) }
 	if !slices.ContainsFunc(failures, isOutage) {
-		return "", status.Errorf(codes.PermissionDenied, "no controller accepts the connection:%s", strings.Join(failures, ""))
+		return route{}, status.Errorf(codes.PermissionDenied, "no controller accepts the connection:%s", strings.Join(failures, ""))
 	}
-	return "", status.Errorf(codes.Unavailable, "no controller is available:%s", strings.Join(failures, ""))
+	return route{}, status.Errorf(codes.Unavailable, "no controller is available:%s", strings.Join(failures, ""))
 }
 
-// deriveAddress returns the address that serves build, according to one controller's answer.
-func deriveAddress(build uint64, result lookupResult) (string, error) {
+// deriveRoute returns the route of build, according to one controller's answer.
+func deriveRoute(build uint64, result lookupResult) (route, error) {
 	switch {
 	case build == noBuild && status.Code(result.err) == codes.NotFound:
-		return result.address, nil
+		return route{address: result.address}, nil
 	case result.err != nil:
-		return "", result.err
+		return route{}, result.err
 	case result.status.End != nil:
-		return result.address, nil
+		return route{address: result.address, hasBuildEnded: true}, nil
 	case result.status.CoordinatorAddress == "":
-		return "", status.Errorf(codes.Unavailable, "build %s has no coordinator", FormatBuildID(build))
+		return route{}, status.Errorf(codes.Unavailable, "build %s has no coordinator", FormatBuildID(build))
 	default:
-		return result.status.CoordinatorAddress, nil
+		return route{address: result.status.CoordinatorAddress}, nil
 	}
 }

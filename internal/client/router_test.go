@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 const testBuild = 7
@@ -26,6 +27,7 @@ const (
 	modeDown
 	modeSilent
 	modeWithoutQuorum
+	modeWithoutNodes
 )
 
 // fakePool has the controllers "a", "b" and "c", of which "a" first coordinates testBuild.
@@ -33,6 +35,7 @@ type fakePool struct {
 	mu          sync.Mutex
 	modes       map[string]controllerMode
 	coordinator string
+	traffic     transport.Traffic
 	// streams holds the responses of each successive WatchBuild stream.
 	streams  [][]*pb.BuildProgress
 	requests []*pb.WatchBuildRequest
@@ -41,7 +44,9 @@ type fakePool struct {
 func newFakePool(modes map[string]controllerMode) (*fakePool, *Client) {
 	pool := &fakePool{modes: modes, coordinator: "a"}
 	connect := func(address string) (grpc.ClientConnInterface, error) { return fakeConnection{pool, address}, nil }
-	return pool, &Client{router: &router{controllers: []string{"a", "b", "c"}, connect: connect, timeouts: defaultTimeouts}}
+	router := newRouter(nil, connect, func(string) *transport.Traffic { return &pool.traffic })
+	router.controllers = []string{"a", "b", "c"}
+	return pool, &Client{router: router}
 }
 
 func (p *fakePool) updateAfter(delay time.Duration, update func()) {
@@ -84,8 +89,11 @@ func (c fakeConnection) Invoke(ctx context.Context, _ string, request, response 
 	return nil
 }
 
-// NewStream implements WatchBuild.
-func (c fakeConnection) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+// NewStream implements WatchController and WatchBuild.
+func (c fakeConnection) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	if method == pb.PoolService_WatchController_FullMethodName {
+		return &reportStream{ctx: ctx, connection: c}, nil
+	}
 	stream := &fakeStream{pool: c.pool, responses: c.pool.streams[0]}
 	c.pool.streams = c.pool.streams[1:]
 	return stream, nil

@@ -114,12 +114,24 @@ func resolveDirectory(directory string) (string, error) {
 // The final request ignores the end of ctx, so that no build starts without the caller learning its id.
 func (c *Client) SubmitBuild(ctx context.Context, build *PreparedBuild) (*pb.BuildStatus, error) {
 	request := &pb.SubmitBuildRequest{UploadId: rand.Text(), Program: build.Program, Options: build.Options}
-	err := c.CallPool(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+	err := c.callTransfer(ctx, "the upload of the workspace", func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 		build.Program.Workspace, err = build.snapshot.UploadFiles(ctx, connection, request.UploadId)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return CallMethod(context.WithoutCancel(ctx), c, pb.NewPoolServiceClient, pb.PoolServiceClient.SubmitBuild, request)
+	c.SetCleanup(Cleanup{Submission: request})
+	status, err := c.SendSubmission(context.WithoutCancel(ctx), request)
+	c.SetCleanup(Cleanup{Build: status.GetBuild()})
+	return status, err
+}
+
+// SendSubmission starts the build of an uploaded workspace. A repetition returns the same build.
+func (c *Client) SendSubmission(ctx context.Context, request *pb.SubmitBuildRequest) (status *pb.BuildStatus, err error) {
+	err = c.callTransfer(ctx, "the submission", func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		status, err = pb.NewPoolServiceClient(connection).SubmitBuild(ctx, request)
+		return err
+	})
+	return status, err
 }

@@ -17,6 +17,7 @@ import (
 type poolService struct {
 	pb.UnsafePoolServiceServer
 	controller *controller
+	verdict    nodeVerdict
 }
 
 func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRequest) (*pb.BuildStatus, error) {

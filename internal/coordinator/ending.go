@@ -2,18 +2,13 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 	"time"
 
 	"allstop/internal/pb"
 )
 
 const (
-	// maxListedFailures bounds the uncollected failures that a build's error gives as its cause.
-	maxListedFailures = 3
 	// lastLinesTimeout bounds the wait for live nodes to send the log lines of a build that has not succeeded.
 	lastLinesTimeout = 2 * time.Second
 	// failedLogTimeout bounds the wait for nodes to store the last log lines of a build that has
@@ -44,31 +39,6 @@ func (c *Coordinator) checkTerminationLocked(isStopped bool) {
 	}
 }
 
-func describeFailures(failures []*pb.ThreadResult) string {
-	var texts []string
-	for _, failure := range failures[:min(len(failures), maxListedFailures)] {
-		texts = append(texts, failure.Error)
-	}
-	return strings.Join(texts, "\n\n")
-}
-
-// describeOtherFailures returns a suffix for buildError with the count and the first of the failures
-// that it does not quote, such as those collected with check=False. One of them is often the root cause.
-func describeOtherFailures(buildError string, failures []*pb.ThreadResult) string {
-	others := slices.DeleteFunc(slices.Clone(failures), func(failure *pb.ThreadResult) bool {
-		// The first line names the thread, and join_thread quotes it unchanged.
-		firstLine, _, _ := strings.Cut(failure.Error, "\n")
-		return strings.Contains(buildError, firstLine)
-	})
-	switch len(others) {
-	case 0:
-		return ""
-	case 1:
-		return "\n\n1 other thread failed:\n" + others[0].Error
-	}
-	return fmt.Sprintf("\n\n%d other threads failed. The first:\n%s", len(others), others[0].Error)
-}
-
 // decideEndLocked sets pendingEnd, unless that is set already.
 func (c *Coordinator) decideEndLocked(pendingEnd *pb.BuildEnd) {
 	if c.pendingEnd == nil {
@@ -88,6 +58,10 @@ func (c *Coordinator) failBuild(reason string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
+}
+
+func (h debugHost) CancelBuild(reason string) {
+	h.c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: reason})
 }
 
 // finishBuild records pendingEnd in Raft before the nodes drop their state, since a successor would

@@ -52,6 +52,8 @@ type adapter struct {
 	commands    chan task
 	inspections chan task
 	workers     sync.WaitGroup
+	// commandMutex is held by the command that runs. It is taken before mutex.
+	commandMutex sync.Mutex
 	// closing receives the reason why the connection ends, once.
 	closing chan closeRequest
 
@@ -92,9 +94,9 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer, options
 	defer signal.Stop(brokenPipes)
 
 	a.ctx, a.cancelTasks = context.WithCancel(ctx)
-	a.workers.Go(func() { a.runTasks(a.commands) })
+	a.workers.Go(a.runCommands)
 	for range inspectionConcurrency {
-		a.workers.Go(func() { a.runTasks(a.inspections) })
+		a.workers.Go(a.runInspections)
 	}
 	go a.readRequests()
 
@@ -175,14 +177,27 @@ func enqueueTask(queue chan<- task, request *request, run func(ctx context.Conte
 	}
 }
 
-// runTasks returns once shutDown has closed queue.
-func (a *adapter) runTasks(queue <-chan task) {
-	for task := range queue {
-		var body any
-		err := errDisconnected
-		if a.ctx.Err() == nil {
-			body, err = task.run(a.ctx)
-		}
-		a.updateState(func() { a.sendResponse(task.request, body, err) })
+// runCommands returns once shutDown has closed the queue.
+func (a *adapter) runCommands() {
+	for task := range a.commands {
+		a.commandMutex.Lock()
+		a.runTask(task)
+		a.commandMutex.Unlock()
 	}
+}
+
+// runInspections returns once shutDown has closed the queue.
+func (a *adapter) runInspections() {
+	for task := range a.inspections {
+		a.runTask(task)
+	}
+}
+
+func (a *adapter) runTask(task task) {
+	var body any
+	err := errDisconnected
+	if a.ctx.Err() == nil {
+		body, err = task.run(a.ctx)
+	}
+	a.updateState(func() { a.sendResponse(task.request, body, err) })
 }

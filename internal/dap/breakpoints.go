@@ -26,8 +26,8 @@ type breakpoint struct {
 	group breakpointGroup
 	// requested has no file; the source map supplies it.
 	requested *pb.Breakpoint
-	// resolved is nil for an unverified breakpoint.
-	resolved *pb.Breakpoint
+	// resolved is empty for an unverified breakpoint. It has one element for each module that the file is loaded as.
+	resolved []*pb.Breakpoint
 	// reply is what the client was last sent.
 	reply godap.Breakpoint
 }
@@ -137,7 +137,7 @@ func (a *adapter) replaceGroup(group breakpointGroup, requested []*pb.Breakpoint
 	if total := len(entries) + len(requested); total > limits.BreakpointCount {
 		return nil, fmt.Errorf("%d breakpoints exceed the limit of %d", total, limits.BreakpointCount)
 	}
-	replies := make([]godap.Breakpoint, len(requested))
+	replies, resolve := make([]godap.Breakpoint, len(requested)), a.newResolver(group, len(requested) > 0)
 	for index, specification := range requested {
 		isUnchanged := slices.ContainsFunc(replaced, func(old *breakpoint) bool {
 			specification.Id = old.requested.Id
@@ -148,7 +148,7 @@ func (a *adapter) replaceGroup(group breakpointGroup, requested []*pb.Breakpoint
 			specification.Id = table.lastID
 		}
 		entry := &breakpoint{group: group, requested: specification}
-		a.verifyBreakpoint(entry)
+		a.verifyBreakpoint(entry, resolve)
 		entries[specification.Id], replies[index] = entry, entry.reply
 	}
 	table.list = nil
@@ -160,45 +160,28 @@ func (a *adapter) replaceGroup(group breakpointGroup, requested []*pb.Breakpoint
 
 // verifyEarlyBreakpoints resolves the breakpoints that arrived before the build.
 func (a *adapter) verifyEarlyBreakpoints() {
+	resolvers := map[breakpointGroup]breakpointResolver{}
 	for _, entry := range a.breakpoints.list {
-		a.verifyBreakpoint(entry)
+		if resolvers[entry.group] == nil {
+			resolvers[entry.group] = a.newResolver(entry.group, true)
+		}
+		a.verifyBreakpoint(entry, resolvers[entry.group])
 		a.writer.writeEvent("breakpoint", godap.BreakpointEventBody{Reason: "changed", Breakpoint: entry.reply})
 	}
 }
 
 // verifyBreakpoint sets resolved and reply. An unverified reply keeps its line, or Helix would move the breakpoint.
-func (a *adapter) verifyBreakpoint(entry *breakpoint) {
+func (a *adapter) verifyBreakpoint(entry *breakpoint, resolve breakpointResolver) {
 	entry.reply = godap.Breakpoint{Id: int(entry.requested.Id), Line: max(a.editor.encodeLine(entry.requested.Line), 0)}
-	var err error
-	if entry.resolved, err = a.resolveBreakpoint(entry); err != nil {
+	result, err := resolve(entry.requested)
+	if entry.resolved = result.breakpoints; err != nil {
 		entry.reply.Message = err.Error()
 		return
 	}
-	entry.reply.Verified = true
-	if entry.resolved.Line > 0 {
-		entry.reply.Line = a.editor.encodeLine(entry.resolved.Line)
+	entry.reply.Verified, entry.reply.Message = true, result.message
+	if result.clientLine > 0 {
+		entry.reply.Line = a.editor.encodeLine(result.clientLine)
 	}
-	if entry.group.path != "" && a.sources.getSource(entry.resolved.File).SourceReference != 0 && !a.sources.isCopy(entry.group.path) {
-		entry.reply.Message = "this file differs from the submitted one, to which the line number refers"
-	}
-}
-
-func (a *adapter) resolveBreakpoint(entry *breakpoint) (*pb.Breakpoint, error) {
-	switch {
-	case a.session == nil:
-		return nil, errors.New("pending until the build is launched or attached")
-	case a.breakpoints.isDisabled:
-		return nil, errors.New("the build was launched without debugging")
-	case entry.group == breakpointGroup{}:
-		return a.session.ResolveBreakpoint(entry.requested)
-	}
-	module, err := a.sources.findModule(entry.group.path, entry.group.reference)
-	if err != nil {
-		return nil, err
-	}
-	located := entry.requested.CloneVT()
-	located.File = module.Path
-	return a.session.ResolveBreakpoint(located)
 }
 
 // installBreakpoints sends the table to the coordinator. A launched build needs it only from configurationDone on.
@@ -212,9 +195,7 @@ func (a *adapter) installBreakpoints(ctx context.Context) error {
 	}
 	breakpoints := debugger.Breakpoints{StopOnFailure: table.stopOnFailure && !table.isDisabled, StopOnEntry: table.stopOnEntry && !table.isDisabled}
 	for _, entry := range table.list {
-		if entry.resolved != nil {
-			breakpoints.List = append(breakpoints.List, entry.resolved)
-		}
+		breakpoints.List = append(breakpoints.List, entry.resolved...)
 	}
 	return session.SetBreakpoints(ctx, breakpoints)
 }

@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/watchdog"
 )
 
 const (
@@ -72,8 +73,8 @@ func (a *adapter) shutDown(reason closeRequest) error {
 	if state.session == nil {
 		return nil
 	}
+	defer state.pool.ReleasePool()
 	defer a.removeSourceCopies()
-	defer state.pool.releasePool()
 	defer state.session.Close()
 	if state.hasEnded {
 		return nil
@@ -85,7 +86,7 @@ func (a *adapter) shutDown(reason closeRequest) error {
 		shouldKill = *reason.arguments.TerminateDebuggee
 	}
 	// A temporary cluster ends with the adapter, and its build with it.
-	if shouldKill || state.pool.stopCluster != nil {
+	if shouldKill || state.pool.IsTemporary() {
 		return a.terminateBuild(ctx, state.pool, state.session)
 	}
 	return state.session.DetachFromBuild(ctx, reason.arguments.SuspendDebuggee)
@@ -98,6 +99,11 @@ func (a *adapter) removeSourceCopies() {
 }
 
 func (a *adapter) handleTerminate(request *request) (any, error) {
+	if a.cancelOpening != nil {
+		a.cancelOpening()
+		a.endSession("The session was ended before it had opened.")
+		return nil, nil
+	}
 	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
 		a.mutex.Lock()
 		pool := a.pool
@@ -109,20 +115,18 @@ func (a *adapter) handleTerminate(request *request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
+		if !session.IsLaunched() && a.editor.terminatesOnExit {
+			return nil, a.leaveBuild(ctx, session, "was not launched by this session")
+		}
 		return nil, a.terminateBuild(ctx, pool, session)
 	})
 }
 
 // terminateBuild kills the user's own build. It only detaches from another user's, because some
 // clients request termination whenever a session ends.
-func (a *adapter) terminateBuild(ctx context.Context, pool *poolConnection, session *debugger.Session) error {
+func (a *adapter) terminateBuild(ctx context.Context, pool *watchdog.Pool, session *debugger.Session) error {
 	if owner := session.GetInitialStatus().Owner; !session.IsLaunched() && owner != pool.GetIdentity().Name {
-		err := session.DetachFromBuild(ctx, false)
-		build := client.FormatBuildID(session.GetBuild())
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.endSession(fmt.Sprintf("Build %s belongs to %s, so it continues. `allstop kill %s` ends it.", build, owner, build))
-		return err
+		return a.leaveBuild(ctx, session, "belongs to "+owner)
 	}
 	status, err := session.KillBuild(ctx)
 	if err != nil {
@@ -132,6 +136,15 @@ func (a *adapter) terminateBuild(ctx context.Context, pool *poolConnection, sess
 	defer a.mutex.Unlock()
 	a.announceEnd(status)
 	return nil
+}
+
+// leaveBuild detaches instead of terminating the build, and tells the user the reason.
+func (a *adapter) leaveBuild(ctx context.Context, session *debugger.Session, reason string) error {
+	err := session.DetachFromBuild(ctx, false)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.endSession(fmt.Sprintf("Build %s %s, so it continues. `allstop kill %[1]s` ends it.", client.FormatBuildID(session.GetBuild()), reason))
+	return err
 }
 
 // endSession notifies the client that the session is over although the build may continue.

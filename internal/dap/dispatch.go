@@ -17,6 +17,7 @@ var (
 	errDisconnected = errors.New("the debug session has ended")
 	errNoBuild      = errors.New("there is no build; send launch or attach first")
 	errEnded        = errors.New("the build has ended")
+	errNoDebug      = errors.New("the build was launched without debugging")
 	errRunning      = errors.New("the build is running; pause it first")
 )
 
@@ -124,6 +125,15 @@ func (a *adapter) getStop() (*debugger.Stop, error) {
 
 func (a *adapter) writeOutput(category, text string) {
 	a.writer.writeEvent("output", godap.OutputEventBody{Category: category, Output: text})
+}
+
+// announceWait is writeConsole for a caller that does not hold the mutex.
+func (a *adapter) announceWait(text string) {
+	a.updateState(func() {
+		if !a.hasEnded {
+			a.writeConsole(text)
+		}
+	})
 }
 
 // writeConsole writes a message of the debugger, as opposed to output of the build.

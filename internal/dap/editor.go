@@ -29,15 +29,19 @@ type profile struct {
 	keepsThreadNames bool
 	// hasNarrowLabels is set if the description of a stop shares a row with the thread's name, and hides it.
 	hasNarrowLabels bool
+	// terminatesOnExit is set if the client sends terminate whenever the user leaves a session, also an attached one.
+	terminatesOnExit bool
+	// openingTimeout replaces defaultOpeningTimeout, unless it is 0.
+	openingTimeout time.Duration
 }
 
 // profiles is indexed by clientID.
 var profiles = map[string]profile{
 	"vscode": {isInteractive: true, pausesOnlyAllThreads: true, keepsThreadNames: true, hasNarrowLabels: true},
-	"zed":    {isInteractive: true, pausesOnlyAllThreads: true},
-	"dape":   {isInteractive: true, pausesOnlyAllThreads: true, needsRepeatedStop: true},
-	"neovim": {isInteractive: true, pausesOnlyAllThreads: true, needsRepeatedStop: true, cachesThreads: true},
-	"hx":     {isInteractive: true},
+	"zed":    {isInteractive: true, pausesOnlyAllThreads: true, terminatesOnExit: true},
+	"dape":   {isInteractive: true, pausesOnlyAllThreads: true, needsRepeatedStop: true, terminatesOnExit: true},
+	"neovim": {isInteractive: true, pausesOnlyAllThreads: true, needsRepeatedStop: true, cachesThreads: true, openingTimeout: 3 * time.Second},
+	"hx":     {isInteractive: true, terminatesOnExit: true},
 }
 
 // editor is what the initialize request reports about the client.
@@ -69,6 +73,7 @@ var capabilities = godap.Capabilities{
 	SupportsHitConditionalBreakpoints: true,
 	SupportsLogPoints:                 true,
 	SupportsEvaluateForHovers:         true,
+	SupportsClipboardContext:          true,
 	SupportsCompletionsRequest:        true,
 	CompletionTriggerCharacters:       []string{".", commandPrefix},
 	SupportsExceptionInfoRequest:      true,

@@ -1,15 +1,22 @@
 package dap
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 	"unicode/utf16"
 
 	godap "github.com/google/go-dap"
 
 	"allstop/internal/debugger"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
 )
+
+// referencePrefix and a variablesReference name a value that no expression does, such as a pending message.
+const referencePrefix = commandPrefix + "value "
 
 // getEvaluationFrame returns the focused thread's innermost frame if the request names none.
 func (a *adapter) getEvaluationFrame(id int) (frameKey, error) {
@@ -29,16 +36,19 @@ func (a *adapter) getEvaluationFrame(id int) (frameKey, error) {
 
 func (a *adapter) handleEvaluate(request *request, arguments godap.EvaluateArguments) (any, error) {
 	expression := strings.TrimSpace(arguments.Expression)
-	if line, isCommand := strings.CutPrefix(expression, commandPrefix); isCommand {
+	line, isCommand := strings.CutPrefix(expression, commandPrefix)
+	if isCommand && !strings.HasPrefix(expression, referencePrefix) {
 		return a.runConsoleCommand(request, arguments, line)
 	}
-	frame, err := a.getEvaluationFrame(arguments.FrameId)
+	key, err := a.findEvaluatedValue(expression, arguments.FrameId)
 	if err != nil {
 		return nil, err
 	}
-	selector := debugger.Selector{Scope: debugger.ScopeExpression, Thread: frame.thread, Frame: frame.index, Expression: expression}
 	return a.enqueueInspection(request, func(ctx context.Context, stop *debugger.Stop) (any, error) {
-		result, err := stop.InspectValue(ctx, selector, 0, 0)
+		value, err := fetchValue(ctx, cmp.Or(key.revision, stop), key.selector, arguments.Context)
+		if key.revision != nil && debugger.IsRevisionReplaced(err) {
+			return nil, fmt.Errorf("%s belongs to an earlier revision", expression)
+		}
 		if err != nil {
 			if name, _, _ := strings.Cut(expression, " "); arguments.Context == "repl" && isConsoleCommand(name) {
 				err = fmt.Errorf("%w; the console command is %s%s", err, commandPrefix, expression)
@@ -46,13 +56,35 @@ func (a *adapter) handleEvaluate(request *request, arguments godap.EvaluateArgum
 			return nil, err
 		}
 		return a.respondWithinEpoch(request, stop, func() any {
-			variable := a.describeVariable(variableKey{selector: selector}, result.Variable)
+			variable := a.describeVariable(key, value)
 			return godap.EvaluateResponseBody{
 				Result: variable.Value, Type: variable.Type, VariablesReference: variable.VariablesReference,
 				NamedVariables: variable.NamedVariables, IndexedVariables: variable.IndexedVariables,
 			}
 		})
 	})
+}
+
+func (a *adapter) findEvaluatedValue(expression string, frameID int) (variableKey, error) {
+	if text, isReference := strings.CutPrefix(expression, referencePrefix); isReference {
+		reference, _ := strconv.Atoi(text) // No value has the reference 0.
+		return a.getVariable(reference)
+	}
+	frame, err := a.getEvaluationFrame(frameID)
+	return variableKey{selector: debugger.Selector{Scope: debugger.ScopeExpression, Thread: frame.thread, Frame: frame.index, Expression: expression}}, err
+}
+
+// fetchValue abbreviates a long value only for a watch or hover, which can be expanded and is fetched at every stop.
+func fetchValue(ctx context.Context, stop *debugger.Stop, selector debugger.Selector, evaluationContext string) (*pb.Variable, error) {
+	if evaluationContext == "watch" || evaluationContext == "hover" {
+		result, err := stop.InspectValue(ctx, selector, 0, 0)
+		return result.GetVariable(), err
+	}
+	value, err := stop.InspectWholeValue(ctx, selector)
+	if value.GetAbbreviated() && evaluationContext == "clipboard" {
+		return nil, fmt.Errorf("the value is too large to copy: the limits are %d MiB of text and %d levels; copy a slice or an element", limits.ValueSize>>20, limits.NestingDepth)
+	}
+	return value, err
 }
 
 func (a *adapter) handleCompletions(request *request, arguments godap.CompletionsArguments) (any, error) {

@@ -29,6 +29,8 @@ func (a *adapter) handlePause(request *request) (any, error) {
 		a.updateState(func() {
 			if session, err = a.getSession(); err == nil && !a.isStarted {
 				err = errors.New("pause came before configurationDone")
+			} else if err == nil && a.breakpoints.isDisabled {
+				err = errNoDebug
 			}
 			a.sendResponse(request, nil, err)
 		})

@@ -9,8 +9,8 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
-	"allstop/internal/localcluster"
 	"allstop/internal/pb"
+	"allstop/internal/watchdog"
 )
 
 const defaultNodeCount = 8
@@ -27,9 +27,11 @@ type lifecycle struct {
 	// hasEnded is set once the terminated event is sent.
 	hasEnded  bool
 	isClosing bool
+	// cancelOpening is set while a launch or attach request opens the session.
+	cancelOpening context.CancelFunc
 
 	// The following are set together, by a successful launch or attach.
-	pool    *poolConnection
+	pool    *watchdog.Pool
 	session *debugger.Session
 	sources *sourceMap
 }
@@ -44,7 +46,7 @@ type buildArguments struct {
 }
 
 func (b buildArguments) resolvePath(path string) string {
-	if path == "" || isAbsolutePath(path) {
+	if path == "" || debugger.IsAbsolutePath(path) {
 		return path
 	}
 	return filepath.Join(b.Cwd, path)
@@ -52,57 +54,17 @@ func (b buildArguments) resolvePath(path string) string {
 
 type launchArguments struct {
 	buildArguments
-	Program     string            `json:"program"`
-	Params      map[string]string `json:"params"`
-	Nodes       int               `json:"nodes"`
-	MaxNodes    uint32            `json:"maxNodes"`
-	StopOnEntry bool              `json:"stopOnEntry"`
-	NoDebug     bool              `json:"noDebug"`
+	Program     string     `json:"program"`
+	Params      parameters `json:"params"`
+	Nodes       int        `json:"nodes"`
+	MaxNodes    uint32     `json:"maxNodes"`
+	StopOnEntry bool       `json:"stopOnEntry"`
+	NoDebug     bool       `json:"noDebug"`
 }
 
 type attachArguments struct {
 	buildArguments
-	Build string `json:"build"`
-}
-
-// poolConnection is a client together with the temporary cluster that it may own.
-type poolConnection struct {
-	*client.Client
-	// stopCluster is nil unless the cluster is temporary.
-	stopCluster func()
-}
-
-func connectPool(configPath string) (*poolConnection, error) {
-	config, err := client.LoadConfig(configPath)
-	if err != nil {
-		return nil, err
-	}
-	poolClient, err := client.New(config)
-	if err != nil {
-		return nil, err
-	}
-	return &poolConnection{Client: poolClient}, nil
-}
-
-func startTemporaryPool(ctx context.Context, nodeCount int) (*poolConnection, error) {
-	configPath, stopCluster, err := localcluster.StartTemporary(ctx, nodeCount)
-	if err != nil {
-		return nil, fmt.Errorf("start a temporary cluster: %w", err)
-	}
-	pool, err := connectPool(configPath)
-	if err != nil {
-		stopCluster()
-		return nil, err
-	}
-	pool.stopCluster = stopCluster
-	return pool, nil
-}
-
-func (p *poolConnection) releasePool() {
-	p.Close()
-	if p.stopCluster != nil {
-		p.stopCluster()
-	}
+	Build scalar `json:"build"`
 }
 
 func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any, error) {
@@ -111,14 +73,15 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 	}
 	submission := client.Submission{
 		File: arguments.resolvePath(arguments.Program), Workspace: arguments.resolvePath(arguments.Workspace), Params: arguments.Params,
-		Options: &pb.BuildOptions{MaxNodes: arguments.MaxNodes},
+		Options: &pb.BuildOptions{MaxNodes: arguments.MaxNodes, NoDebug: arguments.NoDebug, CancelOnSessionExpiry: true},
 	}
-	return a.requestBuild(request, arguments.buildArguments, func(ctx context.Context, configPath string, handle func(debugger.Event)) (*poolConnection, *debugger.Session, error) {
+	return a.requestBuild(request, arguments.buildArguments, func(ctx context.Context, configPath string, handle func(debugger.Event)) (*watchdog.Pool, *debugger.Session, error) {
 		pool, err := a.preparePool(ctx, configPath, cmp.Or(arguments.Nodes, defaultNodeCount), submission)
 		if err != nil {
 			return nil, nil, err
 		}
-		session, err := debugger.LaunchBuild(ctx, pool, submission, handle, func(text string) { a.updateState(func() { a.writeConsole(text) }) })
+		pool.AnnounceWaits(a.announceWait)
+		session, err := debugger.LaunchBuild(ctx, pool, submission, handle, a.announceWait)
 		if err == nil {
 			a.mutex.Lock()
 			a.breakpoints.stopOnEntry, a.breakpoints.isDisabled = arguments.StopOnEntry, arguments.NoDebug
@@ -129,79 +92,33 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 }
 
 // preparePool starts a temporary cluster if there is no configuration, but not for a program that does not compile.
-func (a *adapter) preparePool(ctx context.Context, configPath string, nodeCount int, submission client.Submission) (*poolConnection, error) {
+func (a *adapter) preparePool(ctx context.Context, configPath string, nodeCount int, submission client.Submission) (*watchdog.Pool, error) {
 	if configPath != "" {
-		return connectPool(configPath)
+		return watchdog.ConnectPool(configPath)
 	}
 	if _, err := client.PrepareBuild(ctx, submission); err != nil {
 		return nil, err
 	}
-	a.updateState(func() {
-		a.writeConsole("Starting a temporary cluster of " + debugger.FormatCount(nodeCount, "node") + ".")
-	})
-	return startTemporaryPool(ctx, nodeCount)
+	a.announceWait("Starting a temporary cluster of " + debugger.FormatCount(nodeCount, "node") + ".")
+	return watchdog.StartTemporaryPool(ctx, nodeCount)
 }
 
 func (a *adapter) handleAttach(request *request, arguments attachArguments) (any, error) {
-	build, err := client.ParseBuildID(arguments.Build)
+	build, err := client.ParseBuildID(string(arguments.Build))
 	if err != nil {
 		return nil, fmt.Errorf("argument build of attach: %w", err)
 	}
-	return a.requestBuild(request, arguments.buildArguments, func(ctx context.Context, configPath string, handle func(debugger.Event)) (*poolConnection, *debugger.Session, error) {
+	return a.requestBuild(request, arguments.buildArguments, func(ctx context.Context, configPath string, handle func(debugger.Event)) (*watchdog.Pool, *debugger.Session, error) {
 		if configPath == "" {
 			return nil, nil, fmt.Errorf("attach needs a client configuration; set the argument config or %s", client.ConfigVariable)
 		}
-		pool, err := connectPool(configPath)
+		pool, err := watchdog.ConnectPool(configPath)
 		if err != nil {
 			return nil, nil, err
 		}
+		pool.AnnounceWaits(a.announceWait)
 		session, err := debugger.AttachToBuild(ctx, pool, build, handle)
 		return pool, session, err
-	})
-}
-
-// sessionOpener may return a pool together with an error; the caller releases it.
-type sessionOpener func(ctx context.Context, configPath string, handle func(debugger.Event)) (*poolConnection, *debugger.Session, error)
-
-// requestBuild opens the connection's one session. After a failure the client may try again.
-func (a *adapter) requestBuild(request *request, arguments buildArguments, open sessionOpener) (any, error) {
-	if a.isBuildRequested {
-		return nil, errors.New("this debug session already has a build")
-	}
-	filter, err := debugger.ParseFilter(arguments.ThreadFilter)
-	if err != nil {
-		return nil, fmt.Errorf("argument threadFilter: %w", err)
-	}
-	a.isBuildRequested, a.threadFilter = true, filter
-	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
-		// Events wait until the adapter knows their session.
-		adopted := make(chan struct{})
-		defer close(adopted)
-		pool, session, err := open(ctx, cmp.Or(arguments.resolvePath(arguments.Config), a.options.ConfigPath), func(event debugger.Event) {
-			<-adopted
-			a.handleEvent(event)
-		})
-		if err != nil {
-			if pool != nil {
-				pool.releasePool()
-			}
-			a.mutex.Lock()
-			defer a.mutex.Unlock()
-			a.isBuildRequested = false
-			return nil, err
-		}
-		a.mutex.Lock()
-		a.pool, a.session = pool, session
-		if !a.editor.cachesThreads {
-			session.AcceptSummaries()
-		}
-		a.sources = newSourceMap(session.GetProgram(), cmp.Or(session.GetWorkspace(), arguments.resolvePath(arguments.Workspace)))
-		a.writer.writeEvent("allstop/build", client.NewBuildSummary(session.GetInitialStatus()))
-		a.writeConsole(fmt.Sprintf("Debugging build %s. Enter %shelp in the debug console for whole-build reports.", client.FormatBuildID(session.GetBuild()), commandPrefix))
-		a.verifyEarlyBreakpoints()
-		a.requestConfiguration()
-		a.mutex.Unlock()
-		return nil, a.startIfReady(ctx, request)
 	})
 }
 

@@ -87,10 +87,10 @@ func TestStopIsAnnouncedWhileRaftDelaysTheAnswerToStart(t *testing.T) {
 	require.NoError(t, err)
 	defer cancel()
 	defer session.Close()
-	a.session, a.sources = session, newSourceMap(session.GetProgram(), "")
+	a.session, a.sources = session, newSourceMap(session.NewCheckout(""), nil)
 	a.readRequest()
 	close(a.commands)
-	go a.runTasks(a.commands)
+	go a.runCommands()
 
 	connection := &testConnection{t: t, output: bufio.NewReader(output)}
 	var sequence []string

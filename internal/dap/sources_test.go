@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/debugger"
 	"allstop/internal/pb"
 )
 
@@ -24,9 +25,13 @@ func writeCheckout(t *testing.T) string {
 	return directory
 }
 
+func newTestMap(directory string) *sourceMap {
+	return newSourceMap(debugger.NewCheckout(testProgram, directory, false), func(prefix string) (string, error) { return os.MkdirTemp("", prefix) })
+}
+
 func expectModule(t *testing.T, sources *sourceMap, clientPath, expected string) {
 	t.Helper()
-	module, err := sources.findModule(clientPath, 0)
+	module, _, err := sources.findModule(clientPath, 0)
 	require.NoError(t, err)
 	require.Equal(t, expected, module.Path)
 }
@@ -34,7 +39,7 @@ func expectModule(t *testing.T, sources *sourceMap, clientPath, expected string)
 func TestFramesUseClientSpellingOfSymlinkedCheckout(t *testing.T) {
 	checkout, link := writeCheckout(t), filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(checkout, link))
-	sources := newSourceMap(testProgram, checkout)
+	sources := newTestMap(checkout)
 	expectModule(t, sources, filepath.Join(link, "lib", "build.star"), "lib/build.star")
 	require.Equal(t, filepath.Join(link, "build.star"), sources.getSource("build.star").Path)
 	require.Zero(t, sources.getSource("build.star").SourceReference)
@@ -42,13 +47,13 @@ func TestFramesUseClientSpellingOfSymlinkedCheckout(t *testing.T) {
 
 func TestWorkspaceIsInferredFromFirstBreakpoint(t *testing.T) {
 	checkout := writeCheckout(t)
-	sources := newSourceMap(testProgram, "")
+	sources := newTestMap("")
 	expectModule(t, sources, filepath.Join(checkout, "lib", "build.star"), "lib/build.star")
 	require.Equal(t, filepath.Join(checkout, "build.star"), sources.getSource("build.star").Path)
 }
 
 func TestWindowsPathsMatchInAnySpelling(t *testing.T) {
-	sources := newSourceMap(testProgram, `c:\work\app`)
+	sources := newTestMap(`c:\work\app`)
 	expectModule(t, sources, `C:\work\app\lib\build.star`, "lib/build.star")
 	expectModule(t, sources, `c:/work/app/build.star`, "build.star")
 }
@@ -56,23 +61,23 @@ func TestWindowsPathsMatchInAnySpelling(t *testing.T) {
 func TestFileOfAnotherProjectIsUnknown(t *testing.T) {
 	otherFile := filepath.Join(t.TempDir(), "build.star")
 	require.NoError(t, os.WriteFile(otherFile, []byte("other\n"), 0o600))
-	_, err := newSourceMap(testProgram, writeCheckout(t)).findModule(otherFile, 0)
+	_, _, err := newTestMap(writeCheckout(t)).findModule(otherFile, 0)
 	require.ErrorContains(t, err, "not part of this build")
 }
 
 func TestEditedFileIsServedAsSubmitted(t *testing.T) {
 	checkout := writeCheckout(t)
-	sources := newSourceMap(testProgram, checkout)
+	sources := newTestMap(checkout)
 	require.NoError(t, os.WriteFile(filepath.Join(checkout, "build.star"), []byte("main\r\n"), 0o600))
 	require.Zero(t, sources.getSource("build.star").SourceReference, "line endings are no edit")
 
 	require.NoError(t, os.WriteFile(filepath.Join(checkout, "build.star"), []byte("edit\n"), 0o600))
 	sources.forgetSources()
 	source := sources.getSource("build.star")
-	module, err := sources.findModule("", source.SourceReference)
+	module, _, err := sources.findModule("", source.SourceReference)
 	require.NoError(t, err)
 	require.Equal(t, "build.star", module.Path)
-	require.True(t, hasContent(source.Path, module.Source))
+	require.True(t, hasContent(source.Path, module))
 	expectModule(t, sources, source.Path, "build.star")
 
 	sources.removeCopies()

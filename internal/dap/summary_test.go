@@ -25,7 +25,7 @@ func newSummarizedAdapter(t *testing.T, commands ...string) (*adapter, *testConn
 		reader: newRequestReader(strings.NewReader(requests.String())), writer: newMessageWriter(responses), editor: &editor{},
 		commands: make(chan task, 1), closing: make(chan closeRequest, 1),
 	}
-	a.session, a.sources, a.isStarted = &debugger.Session{}, newSourceMap(&pb.Program{}, ""), true
+	a.session, a.sources, a.isStarted = &debugger.Session{}, newSourceMap(debugger.NewCheckout(&pb.Program{}, "", true), nil), true
 	connection := &testConnection{t: t, output: bufio.NewReader(output)}
 	summary := &pb.Snapshot{IsSummary: true, Epoch: 1, Revision: 1, Complete: true, FocusThread: 2, Hits: []*pb.Hit{{Thread: 2}}}
 	go a.handleEvent(debugger.Event{Kind: debugger.EventStopped, Stop: debugger.NewStop(nil, &pb.Program{}, summary)})

@@ -72,13 +72,21 @@ type variablesArguments struct {
 	Count              uint32 `json:"count"`
 }
 
-func (a *adapter) handleVariables(request *request, arguments variablesArguments) (any, error) {
+func (a *adapter) getVariable(reference int) (variableKey, error) {
 	if _, err := a.getStop(); err != nil {
-		return nil, err
+		return variableKey{}, err
 	}
-	key, found := a.variables.getKey(arguments.VariablesReference)
+	key, found := a.variables.getKey(reference)
 	if !found {
-		return nil, fmt.Errorf("variablesReference %d is unknown or belongs to an earlier stop", arguments.VariablesReference)
+		return key, fmt.Errorf("variablesReference %d is unknown or belongs to an earlier stop", reference)
+	}
+	return key, nil
+}
+
+func (a *adapter) handleVariables(request *request, arguments variablesArguments) (any, error) {
+	key, err := a.getVariable(arguments.VariablesReference)
+	if err != nil {
+		return nil, err
 	}
 	return a.enqueueInspection(request, func(ctx context.Context, stop *debugger.Stop) (any, error) {
 		parent := key
@@ -175,6 +183,10 @@ func (a *adapter) describeVariable(key variableKey, value *pb.Variable) godap.Va
 		return variable
 	}
 	variable.VariablesReference = a.variables.getID(key)
+	// An editor copies a value by evaluating this name, and without one copies the text that it shows.
+	if value.Abbreviated && variable.EvaluateName == "" {
+		variable.EvaluateName = fmt.Sprint(referencePrefix, variable.VariablesReference)
+	}
 	if value.Indexed {
 		variable.IndexedVariables = int(value.ChildCount)
 	} else {

@@ -83,6 +83,12 @@ func RestartThread(ctx context.Context, caller Caller, build uint64, thread uint
 	return err
 }
 
+// DetachSession removes a session, which may be that of a process that has died.
+func DetachSession(ctx context.Context, caller Caller, request *pb.DetachRequest) error {
+	_, err := callMethod(ctx, caller, request.Build, pb.DebugServiceClient.Detach, request)
+	return err
+}
+
 // unaryMethod is a method expression of pb.DebugServiceClient.
 type unaryMethod[Request, Response any] = func(pb.DebugServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 

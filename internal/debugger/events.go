@@ -20,7 +20,7 @@ const (
 	// reconnectTimeout equals the time for which a coordinator keeps a vanished session.
 	reconnectTimeout = 5 * time.Minute
 	reconnectDelay   = 250 * time.Millisecond
-	// abandonTimeout bounds the attempt to kill a build whose launch has failed.
+	// abandonTimeout bounds the attempt to release a build whose session has failed to open.
 	abandonTimeout = time.Second
 )
 

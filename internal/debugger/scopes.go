@@ -43,7 +43,7 @@ func (s *Stop) queryTree(node treeNode, query *pb.Query) *pb.QueryResult {
 		node = node.getChild(int(path[0]))
 	}
 	if node.content != nil {
-		return interpreter.QueryValue(node.content, s.program.Functions, &pb.Query{Path: path, Start: query.Start, Count: query.Count})
+		return interpreter.QueryValue(node.content, s.program.Functions, &pb.Query{Path: path, Start: query.Start, Count: query.Count, WholeText: query.WholeText})
 	}
 	result := &pb.QueryResult{Variable: s.describeNode(node)}
 	for index := int(query.Start); index < node.childCount && len(result.Children) < int(query.Count); index++ {

@@ -15,6 +15,7 @@ import (
 type Pool interface {
 	Caller
 	SubmitBuild(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
+	SetCleanup(cleanup client.Cleanup)
 	GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
 	KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
 	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
@@ -65,7 +66,7 @@ func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, h
 		announceWait(fmt.Sprintf("Build %s is %s. It starts when another ends.", client.FormatBuildID(session.GetBuild()), session.status.WaitingReason))
 	}
 	if err := session.openStream(ctx, handle); err != nil {
-		session.killAbandonedBuild(ctx)
+		session.AbandonBuild(ctx)
 		return nil, err
 	}
 	return session, nil
@@ -85,17 +86,26 @@ func AttachToBuild(ctx context.Context, pool Pool, build uint64, handle func(Eve
 	if session.program, err = fetchProgram(ctx, pool, build); err != nil {
 		return nil, err
 	}
+	pool.SetCleanup(client.Cleanup{Detach: &pb.DetachRequest{Build: build, Session: session.id}})
 	if err := session.openStream(ctx, handle); err != nil {
+		if ctx.Err() != nil {
+			session.AbandonBuild(ctx)
+		}
 		return nil, err
 	}
 	return session, nil
 }
 
-// killAbandonedBuild ends a launched build that no debugger will start, also if ctx has ended.
-func (s *Session) killAbandonedBuild(ctx context.Context) {
+// AbandonBuild closes a session that has not started, also if ctx has ended. It kills a launched build,
+// and detaches from any other. If that fails, the session expires.
+func (s *Session) AbandonBuild(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
 	defer cancel()
-	_, _ = s.KillBuild(ctx) // The launch error is the one to report.
+	if s.Close(); s.IsLaunched() {
+		_, _ = s.KillBuild(ctx)
+	} else {
+		_ = s.DetachFromBuild(ctx, false)
+	}
 }
 
 // GetBuild returns the id of the build.
@@ -106,9 +116,6 @@ func (s *Session) GetInitialStatus() *pb.BuildStatus { return s.status }
 
 // GetProgram returns the submitted program, with its sources.
 func (s *Session) GetProgram() *pb.Program { return s.program }
-
-// GetWorkspace returns the absolute workspace directory of a launched build, and "" for an attached one.
-func (s *Session) GetWorkspace() string { return s.workspace }
 
 // IsLaunched reports whether this session submitted the build.
 func (s *Session) IsLaunched() bool { return s.workspace != "" }
@@ -211,8 +218,8 @@ func (s *Session) KillBuild(ctx context.Context) (*pb.BuildStatus, error) {
 func (s *Session) DetachFromBuild(ctx context.Context, stayStopped bool) error {
 	s.Close()
 	request := &pb.DetachRequest{Build: s.GetBuild(), Session: s.id, StayStopped: stayStopped}
-	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Detach, request)
-	return err
+	s.pool.SetCleanup(client.Cleanup{Detach: request})
+	return DetachSession(ctx, s.pool, request)
 }
 
 // Close ends the events without telling the coordinator, which suffices once the build has ended.

@@ -61,6 +61,8 @@ func (p *fakePool) KillBuild(context.Context, uint64) (*pb.BuildStatus, error) {
 	return nil, errors.ErrUnsupported
 }
 
+func (p *fakePool) SetCleanup(client.Cleanup) {}
+
 func (p *fakePool) GetBuild(_ context.Context, build uint64) (*pb.BuildStatus, error) {
 	return &pb.BuildStatus{Build: build, End: p.end.Load()}, nil
 }
@@ -273,7 +275,7 @@ func TestRefusedQueryMovesOnToTheRevisionThatExplainsIt(t *testing.T) {
 	pool.newest = newPartialSnapshot()
 	pool.newest.Revision = 2
 	err := NewStop(pool, testProgram, newSnapshot(newReceiver(4))).InspectNewestRevision(t.Context(), func(stop *Stop) error {
-		_, err := stop.EvaluateExpression(t.Context(), 4, 0, "x")
+		_, err := stop.InspectValue(t.Context(), Selector{Scope: ScopeExpression, Thread: 4, Expression: "x"}, 0, 0)
 		return err
 	})
 	require.ErrorContains(t, err, "unreachable: node node-0 sends no heartbeat")

@@ -241,7 +241,7 @@ func TestBuildScopeIsAnsweredLocally(t *testing.T) {
 
 	_, err = stop.InspectValue(t.Context(), root.SelectChild(99), 0, 10)
 	require.ErrorContains(t, err, "out of range")
-	_, err = stop.EvaluateExpression(t.Context(), 4, 0, "x")
+	_, err = stop.InspectValue(t.Context(), Selector{Scope: ScopeExpression, Thread: 4, Expression: "x"}, 0, 0)
 	require.ErrorContains(t, err, "unreachable: node node-0")
 }
 

@@ -79,9 +79,13 @@ func (s *Stop) InspectValue(ctx context.Context, selector Selector, start, count
 	return result, nil
 }
 
-// EvaluateExpression returns the value of an expression in a frame of a stopped thread.
-func (s *Stop) EvaluateExpression(ctx context.Context, thread, frame uint32, expression string) (*pb.Variable, error) {
-	result, err := s.InspectValue(ctx, Selector{Scope: ScopeExpression, Thread: thread, Frame: frame, Expression: expression}, 0, 0)
+// InspectWholeValue returns the selected value with a repr that is abbreviated only beyond limits.ValueSize.
+// It is not cached.
+func (s *Stop) InspectWholeValue(ctx context.Context, selector Selector) (*pb.Variable, error) {
+	result, err := s.runQuery(ctx, selector, &pb.Query{Thread: selector.Thread, Frame: selector.Frame, Path: selector.decodePath(), WholeText: true})
+	if result.GetError() != "" {
+		return nil, errors.New(result.Error)
+	}
 	return result.GetVariable(), err
 }
 

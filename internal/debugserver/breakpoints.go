@@ -138,8 +138,9 @@ func (s *Server) indexBreakpointsLocked() {
 }
 
 func (s *Server) mergeBreakpointsLocked() *pb.BreakpointSet {
-	merged := &pb.BreakpointSet{Attached: len(s.sessions) > 0}
-	for _, session := range s.sessions {
+	merged := &pb.BreakpointSet{}
+	for id, session := range s.sessions {
+		merged.Attached = merged.Attached || id != s.launchSession || !s.options.GetNoDebug()
 		merged.StopOnFailure = merged.StopOnFailure || session.saved.StopOnFailure
 		merged.StopOnEntry = merged.StopOnEntry || session.saved.StopOnEntry
 		merged.Breakpoints = append(merged.Breakpoints, session.saved.Breakpoints...)

@@ -40,6 +40,8 @@ type Host interface {
 	FlushLines() []*pb.LogLine
 	// HandleStateChange signals that GetStateLocked has changed. It never blocks.
 	HandleStateChange()
+	// CancelBuild ends the build as cancelled, for the given reason. It never blocks.
+	CancelBuild(reason string)
 }
 
 // Config describes one term of one build.
@@ -92,6 +94,7 @@ type Server struct {
 
 	sessions         map[string]*session
 	launchSession    string // the session that main waits for
+	options          *pb.BuildOptions
 	breakpoints      map[uint32]*activeBreakpoint
 	lastBreakpointID uint32
 	hitCountAnswers  map[string]*answerHistory
@@ -109,7 +112,7 @@ func New(config Config) *Server {
 		host: config.Host, mutex: config.Mutex, term: record.Term, log: slog.With("build", record.Id, "term", record.Term),
 		observeEvent: config.ObserveEvent, recordStopExpiry: config.RecordStopExpiry,
 		closed: make(chan struct{}), changed: make(chan struct{}),
-		sessions: map[string]*session{}, launchSession: record.Options.GetDebugSession(),
+		sessions: map[string]*session{}, launchSession: record.Options.GetDebugSession(), options: record.Options,
 		hitCountAnswers: map[string]*answerHistory{}, inspectionSlots: map[string]chan struct{}{},
 		requests: newRequestTable(), saver: saver{wake: wakeup.NewSignal(), epochLimit: record.EpochLimit},
 	}

@@ -2,6 +2,7 @@ package debugserver
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -152,13 +153,23 @@ func (s *Server) scheduleExpiryLocked(session *session) {
 	timer = time.AfterFunc(vanishedSessionTimeout, func() {
 		s.applyEvent(func(time.Time) {
 			if session.expiry == timer {
-				s.log.Info("debug session expired", "user", session.saved.User)
-				s.removeSessionLocked(session)
-				s.requestSaveLocked()
+				s.expireSessionLocked(session)
 			}
 		})
 	})
 	session.expiry = timer
+}
+
+// expireSessionLocked cancels a launched build that no other session has taken over, instead of letting it run unattended.
+func (s *Server) expireSessionLocked(session *session) {
+	s.log.Info("debug session expired", "user", session.saved.User)
+	hasOtherDebugger := slices.ContainsFunc(slices.Collect(maps.Keys(s.sessions)), func(id string) bool { return s.sessions[id].stream != nil })
+	if session.saved.Id == s.launchSession && s.options.GetCancelOnSessionExpiry() && !hasOtherDebugger {
+		s.host.CancelBuild(fmt.Sprintf("the debugger that launched the build has had no connection for %v", vanishedSessionTimeout))
+		return
+	}
+	s.removeSessionLocked(session)
+	s.requestSaveLocked()
 }
 
 func (s *Server) removeSessionLocked(session *session) {

@@ -26,7 +26,7 @@ func TestMain(m *testing.M) {
 		err = runFakeDaemon(role)
 	case "owner":
 		var configPath string
-		if configPath, _, err = StartTemporary(context.Background(), 3); err == nil {
+		if configPath, _, err = StartTemporary(context.Background(), 3, func(string) {}); err == nil {
 			fmt.Println(configPath)
 			time.Sleep(testTimeout)
 		}

@@ -203,7 +203,7 @@ func TestTemporaryClusterDiesWithOwner(t *testing.T) {
 	directory := filepath.Dir(strings.TrimSpace(line))
 
 	runTemporaryCluster := func() {
-		configPath, stop, err := StartTemporary(t.Context(), 3)
+		configPath, stop, err := StartTemporary(t.Context(), 3, func(string) {})
 		require.NoError(t, err)
 		members := getMembers(t, filepath.Dir(configPath))
 		require.Len(t, members, 4)

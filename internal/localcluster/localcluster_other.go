@@ -20,6 +20,9 @@ func GetStatus(string) (*Status, error) { return nil, errUnsupported }
 func StopCluster(context.Context, string) error { return errUnsupported }
 
 // StartTemporary fails on this system.
-func StartTemporary(context.Context, int) (configPath string, stop func(), err error) {
+func StartTemporary(context.Context, int, func(string)) (configPath string, stop func(), err error) {
 	return "", nil, errUnsupported
 }
+
+// RemoveTemporary fails on this system.
+func RemoveTemporary(context.Context, string) error { return errUnsupported }

@@ -17,13 +17,15 @@ import (
 const temporaryPrefix = "allstop-temporary-cluster-"
 
 // StartTemporary starts a cluster of one controller and nodeCount nodes, whose members die with this
-// process. stop ends it and removes its data, and may be called more than once.
-func StartTemporary(ctx context.Context, nodeCount int) (configPath string, stop func(), err error) {
+// process. stop ends it and removes its data, and may be called more than once. recordDirectory
+// receives the argument for RemoveTemporary before any member starts.
+func StartTemporary(ctx context.Context, nodeCount int, recordDirectory func(string)) (configPath string, stop func(), err error) {
 	removeAbandonedClusters()
 	directory, err := os.MkdirTemp("", temporaryPrefix)
 	if err != nil {
 		return "", nil, fmt.Errorf("create cluster directory: %w", err)
 	}
+	recordDirectory(directory)
 	// The lock is held until stop, and shows removeAbandonedClusters that the cluster has an owner.
 	lock, err := lockDirectory(ctx, directory)
 	if err != nil {
@@ -40,6 +42,17 @@ func StartTemporary(ctx context.Context, nodeCount int) (configPath string, stop
 	return getConfigPath(directory), stop, nil
 }
 
+// RemoveTemporary removes the temporary cluster in directory once its owner has exited.
+func RemoveTemporary(ctx context.Context, directory string) error {
+	lock, err := lockDirectory(ctx, directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	removeCluster(directory)
+	return nil
+}
+
 // removeCluster kills the members and removes directory, whose lock the caller holds.
 func removeCluster(directory string) {
 	c, err := loadCluster(directory)
@@ -54,7 +67,8 @@ func removeCluster(directory string) {
 	}
 }
 
-// removeAbandonedClusters removes this user's temporary clusters whose owner died without calling stop.
+// removeAbandonedClusters removes this user's temporary clusters whose owner died together with its
+// watchdog, as in a power loss.
 func removeAbandonedClusters() {
 	// If the directory is unusable, the creation of the new cluster reports it.
 	entries, _ := os.ReadDir(os.TempDir())

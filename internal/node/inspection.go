@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"strconv"
-	"strings"
 
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
@@ -121,37 +119,3 @@ func (t *thread) answerQuery(query *pb.Query, response *pb.NodeResponse) {
 	}
 }
 
-func (t *thread) queryCommand(query *pb.Query) *pb.QueryResult {
-	var fields []*pb.Variable
-	if run := t.command; run != nil {
-		var stdout, stderr []byte
-		switch {
-		case run.result != nil:
-			stdout, stderr = run.result.Stdout, run.result.Stderr
-		case run.started != nil:
-			stdout, stderr = run.started.ReadOutput()
-		}
-		arguments := make([]string, len(run.request.Argv))
-		for index, argument := range run.request.Argv {
-			arguments[index] = strconv.Quote(argument)
-		}
-		fields = []*pb.Variable{
-			{Name: "argv", Type: "list", Value: "[" + strings.Join(arguments, ", ") + "]"},
-			{Name: "node", Type: "string", Value: strconv.Quote(t.build.node.record.Peer.Name)},
-			{Name: "stdout", Type: "string", Value: quoteOutput(stdout)},
-			{Name: "stderr", Type: "string", Value: quoteOutput(stderr)},
-		}
-	}
-	start := min(int(query.Start), len(fields))
-	end := min(start+int(query.Count), len(fields))
-	return &pb.QueryResult{Variable: &pb.Variable{ChildCount: uint32(len(fields))}, Children: fields[start:end]}
-}
-
-// quoteOutput returns the end of a command's output as a string literal.
-func quoteOutput(output []byte) string {
-	const maxOutputSize = 16 << 10
-	if len(output) > maxOutputSize {
-		return "..." + strconv.Quote(string(output[len(output)-maxOutputSize:]))
-	}
-	return strconv.Quote(string(output))
-}

@@ -2116,8 +2116,10 @@ type Query struct {
 	Root isQuery_Root `protobuf_oneof:"root"`
 	Path []uint32     `protobuf:"varint,9,rep,packed,name=path,proto3" json:"path,omitempty"`
 	// The range of children to return. count 0 returns none.
-	Start         uint32 `protobuf:"varint,10,opt,name=start,proto3" json:"start,omitempty"`
-	Count         uint32 `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
+	Start uint32 `protobuf:"varint,10,opt,name=start,proto3" json:"start,omitempty"`
+	Count uint32 `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
+	// If set, the repr of the named value is abbreviated only beyond the size limit of a value.
+	WholeText     bool `protobuf:"varint,12,opt,name=whole_text,json=wholeText,proto3" json:"whole_text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2248,6 +2250,13 @@ func (x *Query) GetCount() uint32 {
 	return 0
 }
 
+func (x *Query) GetWholeText() bool {
+	if x != nil {
+		return x.WholeText
+	}
+	return false
+}
+
 type isQuery_Root interface {
 	isQuery_Root()
 }
@@ -2362,7 +2371,9 @@ type Variable struct {
 	// Set if the children are elements rather than named fields.
 	Indexed bool `protobuf:"varint,5,opt,name=indexed,proto3" json:"indexed,omitempty"`
 	// An expression that evaluates to this value, if there is one.
-	Expression    string `protobuf:"bytes,6,opt,name=expression,proto3" json:"expression,omitempty"`
+	Expression string `protobuf:"bytes,6,opt,name=expression,proto3" json:"expression,omitempty"`
+	// Set if value is only a part of the repr. The children then hold the rest.
+	Abbreviated   bool `protobuf:"varint,7,opt,name=abbreviated,proto3" json:"abbreviated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2437,6 +2448,13 @@ func (x *Variable) GetExpression() string {
 		return x.Expression
 	}
 	return ""
+}
+
+func (x *Variable) GetAbbreviated() bool {
+	if x != nil {
+		return x.Abbreviated
+	}
+	return false
 }
 
 var File_allstop_v1_interpreter_proto protoreflect.FileDescriptor
@@ -2598,7 +2616,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\tcondition\x18\x05 \x01(\tR\tcondition\x12#\n" +
 	"\rhit_condition\x18\x06 \x01(\tR\fhitCondition\x12\x1f\n" +
 	"\vlog_message\x18\a \x01(\tR\n" +
-	"logMessage\"\xaf\x02\n" +
+	"logMessage\"\xce\x02\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12\x14\n" +
 	"\x05frame\x18\x02 \x01(\rR\x05frame\x12\x18\n" +
@@ -2613,12 +2631,14 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x04path\x18\t \x03(\rR\x04path\x12\x14\n" +
 	"\x05start\x18\n" +
 	" \x01(\rR\x05start\x12\x14\n" +
-	"\x05count\x18\v \x01(\rR\x05countB\x06\n" +
+	"\x05count\x18\v \x01(\rR\x05count\x12\x1d\n" +
+	"\n" +
+	"whole_text\x18\f \x01(\bR\twholeTextB\x06\n" +
 	"\x04root\"\x87\x01\n" +
 	"\vQueryResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x120\n" +
 	"\bvariable\x18\x02 \x01(\v2\x14.allstop.v1.VariableR\bvariable\x120\n" +
-	"\bchildren\x18\x03 \x03(\v2\x14.allstop.v1.VariableR\bchildren\"\xa3\x01\n" +
+	"\bchildren\x18\x03 \x03(\v2\x14.allstop.v1.VariableR\bchildren\"\xc5\x01\n" +
 	"\bVariable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x12\n" +
@@ -2628,7 +2648,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\aindexed\x18\x05 \x01(\bR\aindexed\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x06 \x01(\tR\n" +
-	"expression*^\n" +
+	"expression\x12 \n" +
+	"\vabbreviated\x18\a \x01(\bR\vabbreviated*^\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTEP_KIND_OVER\x10\x01\x12\x10\n" +

@@ -852,6 +852,7 @@ func (m *Query) CloneVT() *Query {
 	r.Frame = m.Frame
 	r.Start = m.Start
 	r.Count = m.Count
+	r.WholeText = m.WholeText
 	if m.Root != nil {
 		r.Root = m.Root.(interface{ CloneVT() isQuery_Root }).CloneVT()
 	}
@@ -961,6 +962,7 @@ func (m *Variable) CloneVT() *Variable {
 	r.ChildCount = m.ChildCount
 	r.Indexed = m.Indexed
 	r.Expression = m.Expression
+	r.Abbreviated = m.Abbreviated
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2359,6 +2361,9 @@ func (this *Query) EqualVT(that *Query) bool {
 	if this.Count != that.Count {
 		return false
 	}
+	if this.WholeText != that.WholeText {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2532,6 +2537,9 @@ func (this *Variable) EqualVT(that *Variable) bool {
 		return false
 	}
 	if this.Expression != that.Expression {
+		return false
+	}
+	if this.Abbreviated != that.Abbreviated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4528,6 +4536,16 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.WholeText {
+		i--
+		if m.WholeText {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Count != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
 		i--
@@ -4758,6 +4776,16 @@ func (m *Variable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Abbreviated {
+		i--
+		if m.Abbreviated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Expression) > 0 {
 		i -= len(m.Expression)
@@ -5685,6 +5713,9 @@ func (m *Query) SizeVT() (n int) {
 	if m.Count != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
 	}
+	if m.WholeText {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5796,6 +5827,9 @@ func (m *Variable) SizeVT() (n int) {
 	l = len(m.Expression)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Abbreviated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10880,6 +10914,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeText", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WholeText = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11251,6 +11305,26 @@ func (m *Variable) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Expression = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abbreviated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abbreviated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

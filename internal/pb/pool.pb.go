@@ -887,7 +887,11 @@ type BuildOptions struct {
 	// If set, main starts only once this debug session has set its breakpoints and called Start.
 	DebugSession string `protobuf:"bytes,1,opt,name=debug_session,json=debugSession,proto3" json:"debug_session,omitempty"`
 	// The largest number of nodes to spread threads over; 0 for the default.
-	MaxNodes      uint32 `protobuf:"varint,2,opt,name=max_nodes,json=maxNodes,proto3" json:"max_nodes,omitempty"`
+	MaxNodes uint32 `protobuf:"varint,2,opt,name=max_nodes,json=maxNodes,proto3" json:"max_nodes,omitempty"`
+	// If set, the build is cancelled when debug_session expires.
+	CancelOnSessionExpiry bool `protobuf:"varint,3,opt,name=cancel_on_session_expiry,json=cancelOnSessionExpiry,proto3" json:"cancel_on_session_expiry,omitempty"`
+	// If set, debug_session only observes the build: it does not count as an attached debugger.
+	NoDebug       bool `protobuf:"varint,4,opt,name=no_debug,json=noDebug,proto3" json:"no_debug,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +938,20 @@ func (x *BuildOptions) GetMaxNodes() uint32 {
 		return x.MaxNodes
 	}
 	return 0
+}
+
+func (x *BuildOptions) GetCancelOnSessionExpiry() bool {
+	if x != nil {
+		return x.CancelOnSessionExpiry
+	}
+	return false
+}
+
+func (x *BuildOptions) GetNoDebug() bool {
+	if x != nil {
+		return x.NoDebug
+	}
+	return false
 }
 
 type BuildEnd struct {
@@ -1477,10 +1495,12 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x0etrace_segments\x18\x12 \x03(\v2\x17.allstop.v1.ArtifactRefR\rtraceSegments\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"P\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x01\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
-	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\"\xe9\x02\n" +
+	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x127\n" +
+	"\x18cancel_on_session_expiry\x18\x03 \x01(\bR\x15cancelOnSessionExpiry\x12\x19\n" +
+	"\bno_debug\x18\x04 \x01(\bR\anoDebug\"\xe9\x02\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +

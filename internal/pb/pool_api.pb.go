@@ -393,6 +393,61 @@ func (x *ControllerStatus) GetBuildCount() uint32 {
 	return 0
 }
 
+// ControllerReport tells whether the controller can store and fetch artifacts.
+type ControllerReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset while the controller has no recent verdict.
+	Checked bool `protobuf:"varint,1,opt,name=checked,proto3" json:"checked,omitempty"`
+	// Why it cannot; empty if it can.
+	NodeProblem   string `protobuf:"bytes,2,opt,name=node_problem,json=nodeProblem,proto3" json:"node_problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerReport) Reset() {
+	*x = ControllerReport{}
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerReport) ProtoMessage() {}
+
+func (x *ControllerReport) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerReport.ProtoReflect.Descriptor instead.
+func (*ControllerReport) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ControllerReport) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
+func (x *ControllerReport) GetNodeProblem() string {
+	if x != nil {
+		return x.NodeProblem
+	}
+	return ""
+}
+
 type ShareBuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -404,7 +459,7 @@ type ShareBuildRequest struct {
 
 func (x *ShareBuildRequest) Reset() {
 	*x = ShareBuildRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +471,7 @@ func (x *ShareBuildRequest) String() string {
 func (*ShareBuildRequest) ProtoMessage() {}
 
 func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +484,7 @@ func (x *ShareBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildRequest.ProtoReflect.Descriptor instead.
 func (*ShareBuildRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShareBuildRequest) GetBuild() uint64 {
@@ -462,7 +517,7 @@ type ShareBuildResponse struct {
 
 func (x *ShareBuildResponse) Reset() {
 	*x = ShareBuildResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +529,7 @@ func (x *ShareBuildResponse) String() string {
 func (*ShareBuildResponse) ProtoMessage() {}
 
 func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +542,7 @@ func (x *ShareBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBuildResponse.ProtoReflect.Descriptor instead.
 func (*ShareBuildResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShareBuildResponse) GetSharedWith() []string {
@@ -512,7 +567,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +579,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +592,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuditRecord) GetTimeUnixMs() int64 {
@@ -584,7 +639,7 @@ type AuditRecordList struct {
 
 func (x *AuditRecordList) Reset() {
 	*x = AuditRecordList{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +651,7 @@ func (x *AuditRecordList) String() string {
 func (*AuditRecordList) ProtoMessage() {}
 
 func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +664,7 @@ func (x *AuditRecordList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecordList.ProtoReflect.Descriptor instead.
 func (*AuditRecordList) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditRecordList) GetRecords() []*AuditRecord {
@@ -630,7 +685,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +697,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +710,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -684,7 +739,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +751,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +764,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainNodeResponse) GetBuilds() []uint64 {
@@ -735,7 +790,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +802,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +815,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -780,7 +835,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +847,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[14]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +860,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -831,7 +886,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +898,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_api_proto_msgTypes[15]
+	mi := &file_allstop_v1_pool_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +911,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_pool_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -893,7 +948,10 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x18\n" +
 	"\alearner\x18\x05 \x01(\bR\alearner\x12\x1f\n" +
 	"\vbuild_count\x18\x06 \x01(\rR\n" +
-	"buildCount\"o\n" +
+	"buildCount\"O\n" +
+	"\x10ControllerReport\x12\x18\n" +
+	"\achecked\x18\x01 \x01(\bR\achecked\x12!\n" +
+	"\fnode_problem\x18\x02 \x01(\tR\vnodeProblem\"o\n" +
 	"\x11ShareBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x1f\n" +
 	"\vadded_users\x18\x02 \x03(\tR\n" +
@@ -923,14 +981,15 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"-\n" +
 	"\x17RemoveControllerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name2\xdc\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xa2\x04\n" +
 	"\vPoolService\x12F\n" +
 	"\vSubmitBuild\x12\x1e.allstop.v1.SubmitBuildRequest\x1a\x17.allstop.v1.BuildStatus\x12=\n" +
 	"\bGetBuild\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.BuildStatus\x126\n" +
 	"\n" +
 	"ListBuilds\x12\x11.allstop.v1.Empty\x1a\x15.allstop.v1.BuildList\x124\n" +
 	"\tListNodes\x12\x11.allstop.v1.Empty\x1a\x14.allstop.v1.NodeList\x12@\n" +
-	"\x0fListControllers\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.ControllerList\x12K\n" +
+	"\x0fListControllers\x12\x11.allstop.v1.Empty\x1a\x1a.allstop.v1.ControllerList\x12D\n" +
+	"\x0fWatchController\x12\x11.allstop.v1.Empty\x1a\x1c.allstop.v1.ControllerReport0\x01\x12K\n" +
 	"\n" +
 	"ShareBuild\x12\x1d.allstop.v1.ShareBuildRequest\x1a\x1e.allstop.v1.ShareBuildResponse\x12I\n" +
 	"\x10ListAuditRecords\x12\x18.allstop.v1.BuildRequest\x1a\x1b.allstop.v1.AuditRecordList2\x84\x03\n" +
@@ -957,7 +1016,7 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*NodeSessionList)(nil),          // 0: allstop.v1.NodeSessionList
 	(*CoordinatedBuildsRequest)(nil), // 1: allstop.v1.CoordinatedBuildsRequest
@@ -966,60 +1025,63 @@ var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*NodeList)(nil),                 // 4: allstop.v1.NodeList
 	(*ControllerList)(nil),           // 5: allstop.v1.ControllerList
 	(*ControllerStatus)(nil),         // 6: allstop.v1.ControllerStatus
-	(*ShareBuildRequest)(nil),        // 7: allstop.v1.ShareBuildRequest
-	(*ShareBuildResponse)(nil),       // 8: allstop.v1.ShareBuildResponse
-	(*AuditRecord)(nil),              // 9: allstop.v1.AuditRecord
-	(*AuditRecordList)(nil),          // 10: allstop.v1.AuditRecordList
-	(*DrainNodeRequest)(nil),         // 11: allstop.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 12: allstop.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 13: allstop.v1.RemoveNodeRequest
-	(*AddControllerRequest)(nil),     // 14: allstop.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 15: allstop.v1.RemoveControllerRequest
-	(*Program)(nil),                  // 16: allstop.v1.Program
-	(*BuildOptions)(nil),             // 17: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),              // 18: allstop.v1.BuildStatus
-	(*NodeStatus)(nil),               // 19: allstop.v1.NodeStatus
-	(*BuildRequest)(nil),             // 20: allstop.v1.BuildRequest
-	(*Empty)(nil),                    // 21: allstop.v1.Empty
-	(*Revocation)(nil),               // 22: allstop.v1.Revocation
+	(*ControllerReport)(nil),         // 7: allstop.v1.ControllerReport
+	(*ShareBuildRequest)(nil),        // 8: allstop.v1.ShareBuildRequest
+	(*ShareBuildResponse)(nil),       // 9: allstop.v1.ShareBuildResponse
+	(*AuditRecord)(nil),              // 10: allstop.v1.AuditRecord
+	(*AuditRecordList)(nil),          // 11: allstop.v1.AuditRecordList
+	(*DrainNodeRequest)(nil),         // 12: allstop.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 13: allstop.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 14: allstop.v1.RemoveNodeRequest
+	(*AddControllerRequest)(nil),     // 15: allstop.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 16: allstop.v1.RemoveControllerRequest
+	(*Program)(nil),                  // 17: allstop.v1.Program
+	(*BuildOptions)(nil),             // 18: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 19: allstop.v1.BuildStatus
+	(*NodeStatus)(nil),               // 20: allstop.v1.NodeStatus
+	(*BuildRequest)(nil),             // 21: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 22: allstop.v1.Empty
+	(*Revocation)(nil),               // 23: allstop.v1.Revocation
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	16, // 0: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	17, // 1: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	18, // 2: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	19, // 3: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	17, // 0: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	18, // 1: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	19, // 2: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	20, // 3: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
 	6,  // 4: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
-	9,  // 5: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	10, // 5: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
 	2,  // 6: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	20, // 7: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	21, // 8: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	21, // 9: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	21, // 10: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	7,  // 11: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	20, // 12: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	11, // 13: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	13, // 14: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	22, // 15: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	14, // 16: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	15, // 17: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	1,  // 18: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	21, // 19: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	18, // 20: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	18, // 21: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	3,  // 22: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	4,  // 23: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	5,  // 24: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	8,  // 25: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	10, // 26: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	12, // 27: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	21, // 28: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	21, // 29: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	5,  // 30: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	5,  // 31: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	3,  // 32: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	0,  // 33: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	20, // [20:34] is the sub-list for method output_type
-	6,  // [6:20] is the sub-list for method input_type
+	21, // 7: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	22, // 8: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	22, // 9: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	22, // 10: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	22, // 11: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
+	8,  // 12: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	21, // 13: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	12, // 14: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	14, // 15: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	23, // 16: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	15, // 17: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	16, // 18: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	1,  // 19: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	22, // 20: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	19, // 21: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	19, // 22: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	3,  // 23: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	4,  // 24: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	5,  // 25: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	7,  // 26: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	9,  // 27: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	11, // 28: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	13, // 29: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	22, // 30: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	22, // 31: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	5,  // 32: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	5,  // 33: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	3,  // 34: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	0,  // 35: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	21, // [21:36] is the sub-list for method output_type
+	6,  // [6:21] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1040,7 +1102,7 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -26,6 +26,7 @@ const (
 	PoolService_ListBuilds_FullMethodName       = "/allstop.v1.PoolService/ListBuilds"
 	PoolService_ListNodes_FullMethodName        = "/allstop.v1.PoolService/ListNodes"
 	PoolService_ListControllers_FullMethodName  = "/allstop.v1.PoolService/ListControllers"
+	PoolService_WatchController_FullMethodName  = "/allstop.v1.PoolService/WatchController"
 	PoolService_ShareBuild_FullMethodName       = "/allstop.v1.PoolService/ShareBuild"
 	PoolService_ListAuditRecords_FullMethodName = "/allstop.v1.PoolService/ListAuditRecords"
 )
@@ -42,6 +43,8 @@ type PoolServiceClient interface {
 	ListBuilds(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*BuildList, error)
 	ListNodes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeList, error)
 	ListControllers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ControllerList, error)
+	// Sends a report twice a second, until the client cancels the call.
+	WatchController(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ControllerReport], error)
 	// For the build's owner and administrators.
 	ShareBuild(ctx context.Context, in *ShareBuildRequest, opts ...grpc.CallOption) (*ShareBuildResponse, error)
 	// Oldest first. Only administrators may list the records of all builds, with build 0.
@@ -106,6 +109,25 @@ func (c *poolServiceClient) ListControllers(ctx context.Context, in *Empty, opts
 	return out, nil
 }
 
+func (c *poolServiceClient) WatchController(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ControllerReport], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &PoolService_ServiceDesc.Streams[0], PoolService_WatchController_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Empty, ControllerReport]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type PoolService_WatchControllerClient = grpc.ServerStreamingClient[ControllerReport]
+
 func (c *poolServiceClient) ShareBuild(ctx context.Context, in *ShareBuildRequest, opts ...grpc.CallOption) (*ShareBuildResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ShareBuildResponse)
@@ -138,6 +160,8 @@ type PoolServiceServer interface {
 	ListBuilds(context.Context, *Empty) (*BuildList, error)
 	ListNodes(context.Context, *Empty) (*NodeList, error)
 	ListControllers(context.Context, *Empty) (*ControllerList, error)
+	// Sends a report twice a second, until the client cancels the call.
+	WatchController(*Empty, grpc.ServerStreamingServer[ControllerReport]) error
 	// For the build's owner and administrators.
 	ShareBuild(context.Context, *ShareBuildRequest) (*ShareBuildResponse, error)
 	// Oldest first. Only administrators may list the records of all builds, with build 0.
@@ -166,6 +190,9 @@ func (UnimplementedPoolServiceServer) ListNodes(context.Context, *Empty) (*NodeL
 }
 func (UnimplementedPoolServiceServer) ListControllers(context.Context, *Empty) (*ControllerList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListControllers not implemented")
+}
+func (UnimplementedPoolServiceServer) WatchController(*Empty, grpc.ServerStreamingServer[ControllerReport]) error {
+	return status.Error(codes.Unimplemented, "method WatchController not implemented")
 }
 func (UnimplementedPoolServiceServer) ShareBuild(context.Context, *ShareBuildRequest) (*ShareBuildResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ShareBuild not implemented")
@@ -284,6 +311,17 @@ func _PoolService_ListControllers_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PoolService_WatchController_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Empty)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(PoolServiceServer).WatchController(m, &grpc.GenericServerStream[Empty, ControllerReport]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type PoolService_WatchControllerServer = grpc.ServerStreamingServer[ControllerReport]
+
 func _PoolService_ShareBuild_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ShareBuildRequest)
 	if err := dec(in); err != nil {
@@ -356,7 +394,13 @@ var PoolService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _PoolService_ListAuditRecords_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WatchController",
+			Handler:       _PoolService_WatchController_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "allstop/v1/pool_api.proto",
 }
 

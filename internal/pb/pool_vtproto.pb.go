@@ -250,6 +250,8 @@ func (m *BuildOptions) CloneVT() *BuildOptions {
 	r := new(BuildOptions)
 	r.DebugSession = m.DebugSession
 	r.MaxNodes = m.MaxNodes
+	r.CancelOnSessionExpiry = m.CancelOnSessionExpiry
+	r.NoDebug = m.NoDebug
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -765,6 +767,12 @@ func (this *BuildOptions) EqualVT(that *BuildOptions) bool {
 		return false
 	}
 	if this.MaxNodes != that.MaxNodes {
+		return false
+	}
+	if this.CancelOnSessionExpiry != that.CancelOnSessionExpiry {
+		return false
+	}
+	if this.NoDebug != that.NoDebug {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1689,6 +1697,26 @@ func (m *BuildOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoDebug {
+		i--
+		if m.NoDebug {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.CancelOnSessionExpiry {
+		i--
+		if m.CancelOnSessionExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.MaxNodes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxNodes))
 		i--
@@ -2386,6 +2414,12 @@ func (m *BuildOptions) SizeVT() (n int) {
 	}
 	if m.MaxNodes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxNodes))
+	}
+	if m.CancelOnSessionExpiry {
+		n += 2
+	}
+	if m.NoDebug {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4596,6 +4630,46 @@ func (m *BuildOptions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelOnSessionExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CancelOnSessionExpiry = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoDebug", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoDebug = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

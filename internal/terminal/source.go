@@ -35,7 +35,7 @@ func (s *shell) parseLocation(text string) (debugger.Frame, error) {
 		frame, err := s.getSelectedFrame()
 		return debugger.Frame{File: frame.File, Line: frame.Line}, err
 	}
-	return resolveLocation(s.session.GetProgram(), s.getCurrentFile(), text)
+	return resolveLocation(s.session.GetProgram(), s.session.NewCheckout(""), s.getCurrentFile(), text)
 }
 
 // getCurrentFile returns the file last shown, to which a bare line number refers.
@@ -44,11 +44,11 @@ func (s *shell) getCurrentFile() string {
 }
 
 // resolveLocation sets Function in its result only if text names a function.
-func resolveLocation(program *pb.Program, currentFile, text string) (debugger.Frame, error) {
+func resolveLocation(program *pb.Program, checkout *debugger.Checkout, currentFile, text string) (debugger.Frame, error) {
 	file, lineText := currentFile, text
 	if index := strings.LastIndexByte(text, ':'); index >= 0 {
 		var err error
-		if file, err = findModule(program, text[:index]); err != nil {
+		if file, err = findModule(program, checkout, text[:index]); err != nil {
 			return debugger.Frame{}, err
 		}
 		lineText = text[index+1:]
@@ -64,19 +64,16 @@ func resolveLocation(program *pb.Program, currentFile, text string) (debugger.Fr
 	return debugger.Frame{}, fmt.Errorf("no location %q in the program, expected FILE:LINE, LINE or FUNCTION", text)
 }
 
-// findModule returns the module that name equals, uniquely abbreviates, or else extends with directories.
-func findModule(program *pb.Program, name string) (string, error) {
+// findModule returns the module that name equals, or uniquely abbreviates, or else that of the local file name.
+func findModule(program *pb.Program, checkout *debugger.Checkout, name string) (string, error) {
 	name = path.Clean(filepath.ToSlash(name))
 	var abbreviated, paths []string
-	var extended string
 	for _, module := range program.Modules {
 		switch {
 		case module.Path == name:
 			return name, nil
 		case strings.HasSuffix(module.Path, "/"+name):
 			abbreviated = append(abbreviated, module.Path)
-		case strings.HasSuffix(name, "/"+module.Path) && len(module.Path) > len(extended):
-			extended = module.Path
 		}
 		paths = append(paths, module.Path)
 	}
@@ -85,11 +82,13 @@ func findModule(program *pb.Program, name string) (string, error) {
 		return "", fmt.Errorf("ambiguous file %q: %s", name, strings.Join(abbreviated, ", "))
 	case len(abbreviated) == 1:
 		return abbreviated[0], nil
-	case extended != "":
-		return extended, nil
-	default:
-		return "", fmt.Errorf("no file %q in the program, expected one of %s", name, strings.Join(paths, ", "))
 	}
+	if absolute, err := filepath.Abs(name); err == nil {
+		if module, err := checkout.FindModule(absolute); err == nil {
+			return module.Path, nil
+		}
+	}
+	return "", fmt.Errorf("no file %q in the program, expected one of %s", name, strings.Join(paths, ", "))
 }
 
 func (s *shell) listSource(_ context.Context, locationText string) error {

@@ -36,12 +36,12 @@ func TestResolveLocation(t *testing.T) {
 		"/home/me/b/rules.star:3": {File: "b/rules.star", Line: 3},
 		"link":                    {Function: "link", File: "lib/cc.star", Line: 4},
 	} {
-		location, err := resolveLocation(program, "build.star", text)
+		location, err := resolveLocation(program, debugger.NewCheckout(program, "", false), "build.star", text)
 		require.NoError(t, err)
 		require.Equal(t, expected, location)
 	}
-	for text, expected := range map[string]string{"rules.star:1": "ambiguous file", "c.star:1": "no file", "0": "no location", "compile": "no location"} {
-		_, err := resolveLocation(program, "build.star", text)
+	for text, expected := range map[string]string{"rules.star:1": "ambiguous file", "c.star:1": "no file", "vendor/lib/cc.star:1": "no file", "0": "no location", "compile": "no location"} {
+		_, err := resolveLocation(program, debugger.NewCheckout(program, "", false), "build.star", text)
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -116,7 +116,7 @@ func (s *shell) evaluateExpression(ctx context.Context, expression string) (stri
 	}
 	var variable *pb.Variable
 	err := s.inspectStop(ctx, func() (err error) {
-		variable, err = s.stop.EvaluateExpression(ctx, s.thread, uint32(s.frameIndex), expression)
+		variable, err = s.stop.InspectWholeValue(ctx, debugger.Selector{Scope: debugger.ScopeExpression, Thread: s.thread, Frame: uint32(s.frameIndex), Expression: expression})
 		return err
 	})
 	return variable.GetValue(), err

@@ -124,18 +124,6 @@ func TestDetachReleasesBuildInEveryState(t *testing.T) {
 	}
 }
 
-func TestKilledAdapterLeavesStopForItsReturn(t *testing.T) {
-	cluster := startCluster(t)
-	e, _ := launchProgram(t, cluster, "def main():\n    return 7 # end\n", "end")
-	build, stopped := e.getBuildID(), e.waitForStop()
-	require.NoError(t, e.GetProcess().Kill())
-	e.finish()
-
-	successor := attachEditor(t, cluster, "", build)
-	require.Equal(t, stopped.Epoch, successor.waitForStop().Epoch)
-	successor.expectResult("7")
-}
-
 // bazelbuild/bazel issue 13387.
 func TestFailingInspectionFailsAlone(t *testing.T) {
 	e, _ := launchProgram(t, startCluster(t), `

@@ -35,16 +35,19 @@ func FormatValue(v starlark.Value, sizeLimit int, meter Meter) (string, error) {
 }
 
 // abbreviateValue returns the Starlark repr of v, or about sizeLimit bytes of it and an ellipsis.
-func abbreviateValue(v starlark.Value, sizeLimit int) string {
+func abbreviateValue(v starlark.Value, sizeLimit int) (text string, isAbbreviated bool) {
 	text, err := FormatValue(v, sizeLimit, nil)
 	if err != nil {
 		text += "..."
 	}
-	return strings.ToValidUTF8(text, "")
+	return strings.ToValidUTF8(text, ""), err != nil
 }
 
 // SummarizeValue abbreviates v for an error message.
-func SummarizeValue(v starlark.Value) string { return abbreviateValue(v, 120) }
+func SummarizeValue(v starlark.Value) string {
+	text, _ := abbreviateValue(v, 120)
+	return text
+}
 
 func (f *formatter) writeText(text string) error {
 	if remainingSize := max(f.sizeLimit-f.text.Len(), 0); len(text) > remainingSize {

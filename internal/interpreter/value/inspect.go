@@ -5,9 +5,11 @@ import (
 	"iter"
 	"math"
 	"strings"
+	"unicode/utf8"
 
 	"go.starlark.net/starlark"
 
+	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
@@ -16,6 +18,10 @@ const (
 	childTextSize = 1 << 10
 	// rootTextSize bounds the repr of the value that a query names.
 	rootTextSize = 64 << 10
+	// textPartSize is the approximate size of the children of a string, bytes or int that is abbreviated as a child.
+	textPartSize = 1 << 10
+	// keyTextSize bounds the repr of a dict key in the name of its entry.
+	keyTextSize = 200
 	// pageSize bounds the children in one result.
 	pageSize = 10_000
 )
@@ -25,9 +31,11 @@ type Variable struct {
 	Name string
 	// Expression evaluates to Value; it is empty if there is no such expression.
 	Expression string
-	// Value is nil for a scope, which has Members instead.
+	// Value is nil for a scope. Members, unless nil, replace the children of Value.
 	Value   starlark.Value
 	Members []Variable
+	// isPart is set for a part of a long text, which is never abbreviated.
+	isPart bool
 }
 
 // InspectVariable answers the path, start and count of query, beginning at root.
@@ -41,7 +49,11 @@ func InspectVariable(root Variable, query *pb.Query) *pb.QueryResult {
 			break
 		}
 	}
-	result := &pb.QueryResult{Variable: root.describeVariable(rootTextSize)}
+	textSize := rootTextSize
+	if query.GetWholeText() {
+		textSize = limits.ValueSize
+	}
+	result := &pb.QueryResult{Variable: root.describeVariable(textSize)}
 	count := int(min(query.GetCount(), pageSize))
 	for child := range root.listChildren(int(query.GetStart())) {
 		if len(result.Children) == count {
@@ -60,17 +72,77 @@ func (v Variable) describeVariable(textSize int) *pb.Variable {
 		ChildCount: uint32(min(count, math.MaxInt32)),
 		Indexed:    isIndexed,
 	}
+	if v.isPart {
+		textSize = math.MaxInt
+	}
 	if v.Value != nil {
-		description.Value, description.Type = abbreviateValue(v.Value, textSize), v.Value.Type()
+		description.Type = v.Value.Type()
+		description.Value, description.Abbreviated = abbreviateValue(v.Value, textSize)
 	}
 	return description
 }
 
+// getLongText returns the text that the children of v divide, or "" if v is no string, bytes or int that is abbreviated as a child.
+func (v Variable) getLongText() string {
+	var text string
+	switch scalar := v.Value.(type) {
+	case starlark.String:
+		text = string(scalar)
+	case starlark.Bytes:
+		text = string(scalar)
+	case starlark.Int:
+		text = scalar.String()
+	default:
+		return ""
+	}
+	if _, isAbbreviated := abbreviateValue(v.Value, childTextSize); !isAbbreviated || v.isPart {
+		return ""
+	}
+	return text
+}
+
+// newTextPart returns the child with this index of a long text. No part divides a character.
+func (v Variable) newTextPart(text string, index int) Variable {
+	findBoundary := func(offset int) int {
+		for limit := offset + utf8.UTFMax - 1; offset > 0 && offset < min(limit, len(text)) && !utf8.RuneStart(text[offset]); {
+			offset++
+		}
+		return min(offset, len(text))
+	}
+	start, end := findBoundary(index*textPartSize), findBoundary((index+1)*textPartSize)
+	name := fmt.Sprintf("[%d:%d]", start, end)
+	part := v.newChild(name, name, starlark.String(text[start:end]))
+	switch v.Value.(type) {
+	case starlark.Bytes:
+		part.Value = starlark.Bytes(text[start:end])
+	case starlark.Int:
+		part.Expression = ""
+	}
+	part.isPart = true
+	return part
+}
+
+// newEntry returns the child with this index of a dict. If key is too long for a name, the child has the
+// key and the element as its members.
+func (v Variable) newEntry(index int, key, element starlark.Value) Variable {
+	name, isAbbreviated := abbreviateValue(key, keyTextSize)
+	entry := v.newChild(name, formatSubscript(key), element)
+	if isAbbreviated {
+		entry.Name = "value"
+		entry = Variable{Name: fmt.Sprintf("%s #%d", name, index), Expression: entry.Expression, Value: element, Members: []Variable{{Name: "key", Value: key}, entry}}
+	}
+	return entry
+}
+
 func (v Variable) countChildren() (count int, isIndexed bool) {
-	switch container := v.Value.(type) {
-	case nil:
+	if v.Value == nil || v.Members != nil {
 		return len(v.Members), false
-	case starlark.String, starlark.Bytes, Thread:
+	}
+	switch container := v.Value.(type) {
+	case starlark.String, starlark.Bytes, starlark.Int:
+		count = (len(v.getLongText()) + textPartSize - 1) / textPartSize
+		return count, count > 0
+	case Thread:
 		return 0, false
 	case starlark.Sequence:
 		return container.Len(), true
@@ -86,9 +158,15 @@ func (v Variable) listChildren(start int) iter.Seq[Variable] {
 		if start >= count {
 			return
 		}
-		switch container := v.Value.(type) {
-		case nil:
+		if v.Members != nil {
 			for index := start; index < count && yield(v.Members[index]); {
+				index++
+			}
+			return
+		}
+		switch container := v.Value.(type) {
+		case starlark.String, starlark.Bytes, starlark.Int:
+			for text, index := v.getLongText(), start; index < count && yield(v.newTextPart(text, index)); {
 				index++
 			}
 		case starlark.Indexable:
@@ -101,7 +179,7 @@ func (v Variable) listChildren(start int) iter.Seq[Variable] {
 		case *starlark.Dict:
 			index := 0
 			for key, element := range container.Entries() {
-				if index++; index > start && !yield(v.newChild(SummarizeValue(key), formatSubscript(key), element)) {
+				if index++; index > start && !yield(v.newEntry(index-1, key, element)) {
 					return
 				}
 			}
