@@ -47,10 +47,12 @@ func listDirections(name string, selectHosts func(roles) (member, peers string))
 
 func TestBuildsEndBesidePartialPartition(t *testing.T) {
 	partitions := slices.Concat(
+		listDirections("node without nodes", func(roles) (string, string) { return "node-1", "node-*" }),
 		listDirections("node without the coordinator", func(r roles) (string, string) { return "node-1", r.coordinator }),
 		listDirections("node with only the coordinator", func(r roles) (string, string) { return "node-1", "controller-* !" + r.coordinator }),
 		listDirections("coordinator without controllers", func(r roles) (string, string) { return r.coordinator, "controller-*" }),
 		[]partition{
+			{"node that cannot be dialled", blockDials, func(roles) (string, string) { return "node-1", "*" }},
 			{"coordinator that cannot be dialled", blockDials, func(r roles) (string, string) { return r.coordinator, "*" }},
 			{"leader without controllers", cutBothWays, func(r roles) (string, string) { return r.leader, "controller-*" }},
 		})
