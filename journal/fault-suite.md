@@ -182,7 +182,7 @@ forms a grid, had none on 88ea784. Neither explains the stop above.
 
 ## Not covered
 
-- Power loss, partitions and slow disks need other machines and the external mode, which checks P3 only in part.
+- Power loss and slow disks need other machines and the external mode, which checks P3 only in part. Partitions are in [network-faults.md](network-faults.md).
 - Damage that keeps a file's modification time.
 - A full disk, which needs a mount. `test/operations/full_disk_test.go` fills a node's and a controller's tmpfs under load instead, and found no defect.
 - Publishing during a stop is probed only coarsely: the suite tries to download an output four steps ahead of a stopped task.
