@@ -5,8 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"os/user"
-	"path/filepath"
-	"slices"
 	"strconv"
 	"syscall"
 )
@@ -43,61 +41,6 @@ func lookUpAccount(name string) (*account, error) {
 		return nil, fmt.Errorf("command user %q requires an agent that runs as root, not as uid %d", name, agentID)
 	}
 	return &account{Uid: ids[0], Gid: ids[1], Groups: ids[2:]}, nil
-}
-
-// grantSearch lets the account reach the children of directory, without listing it. It changes the modes
-// of directory and its parent, which belong to the agent, and only checks the other ancestors.
-func (a *account) grantSearch(directory string) error {
-	directory, err := filepath.EvalSymlinks(directory)
-	if err != nil {
-		return err
-	}
-	for path, depth := directory, 0; path != "/"; path, depth = filepath.Dir(path), depth+1 {
-		info, err := os.Stat(path)
-		if err != nil {
-			return err
-		}
-		if a.canSearch(info) {
-			continue
-		}
-		if depth > 1 {
-			return fmt.Errorf("the command user (uid %d) cannot reach %s, because %s has mode %s; "+
-				"choose another data directory, or run chmod o+x %[3]s", a.Uid, directory, path, info.Mode())
-		}
-		if err := os.Chmod(path, info.Mode()|0o011); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (a *account) canSearch(info fs.FileInfo) bool {
-	owner := info.Sys().(*syscall.Stat_t)
-	switch {
-	case owner.Uid == a.Uid:
-		return info.Mode()&0o100 != 0
-	case owner.Gid == a.Gid || slices.Contains(a.Groups, owner.Gid):
-		return info.Mode()&0o010 != 0
-	default:
-		return info.Mode()&0o001 != 0
-	}
-}
-
-// transferDirectory gives the account the content of directory. The directory becomes searchable last,
-// so no other command can redirect the walk with a link.
-func (a *account) transferDirectory(directory commandDirectory) error {
-	for _, child := range directory.listChildren() {
-		err := filepath.WalkDir(child, func(path string, _ fs.DirEntry, err error) error {
-			if err != nil {
-				return err
-			}
-			return os.Lchown(path, int(a.Uid), int(a.Gid))
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return os.Chmod(string(directory), 0o711)
 }
 
 // checkOwner refuses a file of another user. Where fs.protected_hardlinks is off, a command can link a

@@ -85,7 +85,7 @@ func BenchmarkRun(b *testing.B) {
 			group := newTestRunner(b, Config{Freezer: freezer, Slots: 1}).NewGroup("build")
 			for b.Loop() {
 				command := newTestCommand(b, group)
-				require.NoError(b, command.StartProcess(b.Context(), []string{"/bin/true"}, nil))
+				require.NoError(b, command.StartProcess(b.Context(), Process{Argv: []string{"/bin/true"}}))
 				<-command.Done()
 				command.Close()
 			}

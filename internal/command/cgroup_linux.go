@@ -117,15 +117,7 @@ func (c cgroup) getFilePath(name string) string {
 }
 
 func (c cgroup) writeFile(name, value string) error {
-	descriptor, err := unix.Open(c.getFilePath(name), unix.O_WRONLY|unix.O_CLOEXEC, 0)
-	if err == nil {
-		_, err = unix.Write(descriptor, []byte(value))
-		unix.Close(descriptor)
-	}
-	if err != nil {
-		return &os.PathError{Op: "write", Path: c.getFilePath(name), Err: err}
-	}
-	return nil
+	return writeKernelFile(c.getFilePath(name), value)
 }
 
 // removeTree kills the processes of the cgroup, and removes it with any cgroups that they created.

@@ -3,22 +3,47 @@ package command
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
-	"slices"
-	"strings"
 	"sync"
 
 	"allstop/internal/wakeup"
 )
 
-// defaultPath is the PATH of a command unless its env sets another.
-const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+// Process describes what a command runs.
+type Process struct {
+	// Argv[0] resolves in the working directory if it has a slash, and otherwise in PATH.
+	Argv []string
+	// Env holds NAME=value entries, which override the defaults of PATH, HOME and TMPDIR.
+	Env []string
+	// MemoryLimit bounds the bytes of all processes together. It is 0 for no limit.
+	MemoryLimit int64
+	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
+	HandlePrepared func()
+}
+
+// KilledExitCode is the exit code after SIGKILL.
+const KilledExitCode = 137
+
+// Exit describes the end of a command.
+type Exit struct {
+	// Code is the exit code of the first process, or 128 plus the number of the signal that ended it.
+	// It is -1 if the command never ran.
+	Code int
+	// IsOutOfMemory is set if the command was killed at its memory limit, or by the kernel for lack of memory.
+	IsOutOfMemory bool
+	// Survivors describes the processes that were killed and have not exited, and is usually empty. They run no user code.
+	Survivors string
+}
 
 // Command is one run of a native command. All methods are safe for concurrent use.
 type Command struct {
-	group     *Group
-	directory commandDirectory
+	group *Group
+	// directoryMutex guards the creation of the directory against Close. directory is empty before that.
+	directoryMutex  sync.Mutex
+	directory       commandDirectory
+	unlockDirectory func()
 	// freezeRequested notifies controlTree that Group.freeze may have been set.
 	freezeRequested wakeup.Signal
 	killed          chan struct{}
@@ -29,10 +54,24 @@ type Command struct {
 	isStarted, isKilled bool
 	slots               *slotRequest
 	tree                processTree
-	exitCode            int
+	exit                Exit
 }
 
-// GetDirectory returns the working directory of the command. The caller puts inputs there before StartProcess.
+// CreateDirectory must precede GetDirectory and StartProcess. If commands are not isolated, the path derives from
+// the result of getKey, which must be equal for the runs of one command and different for those of others.
+func (c *Command) CreateDirectory(getKey func() []byte) (err error) {
+	c.directoryMutex.Lock()
+	defer c.directoryMutex.Unlock()
+	if wakeup.IsClosed(c.killed) {
+		return ErrKilled
+	}
+	if c.directory, c.unlockDirectory, err = c.group.runner.platform.createDirectory(getKey); err != nil {
+		return fmt.Errorf("create the directory of a command of %s: %w", c.group.name, err)
+	}
+	return nil
+}
+
+// GetDirectory returns the agent's path of the command's working directory. The caller puts inputs there before StartProcess.
 func (c *Command) GetDirectory() string {
 	return c.directory.getWorkPath()
 }
@@ -78,25 +117,24 @@ func (c *Command) releaseSlotsLocked() {
 	}
 }
 
-// StartProcess runs argv, after waiting while the group is frozen; ctx bounds that wait only. env holds
-// NAME=value entries, which override the defaults of PATH, HOME and TMPDIR. An argv[0] with a slash
-// resolves in the working directory, and any other in PATH. If StartProcess fails, Done closes.
-func (c *Command) StartProcess(ctx context.Context, argv, env []string) error {
+// StartProcess runs process, after waiting while the group is frozen; ctx bounds that wait only.
+// If StartProcess fails, Done closes.
+func (c *Command) StartProcess(ctx context.Context, process Process) error {
 	if err := c.markStarted(); err != nil {
 		return err
 	}
-	tree, err := c.startTree(ctx, argv, env)
+	tree, err := c.startTree(ctx, process)
 	if err != nil {
-		c.recordExit(-1)
+		c.recordExit(Exit{Code: -1})
 		return err
 	}
 	c.group.runner.mutex.Lock()
 	c.tree = tree
 	c.group.runner.mutex.Unlock()
 	go func() {
-		exitCode := c.controlTree(tree)
+		exit := c.controlTree(tree)
 		tree.releaseResources()
-		c.recordExit(exitCode)
+		c.recordExit(exit)
 	}()
 	return nil
 }
@@ -114,16 +152,19 @@ func (c *Command) markStarted() error {
 	return nil
 }
 
-func (c *Command) startTree(ctx context.Context, argv, env []string) (processTree, error) {
-	if len(argv) == 0 || argv[0] == "" {
+func (c *Command) startTree(ctx context.Context, process Process) (processTree, error) {
+	if len(process.Argv) == 0 || process.Argv[0] == "" {
 		return nil, errors.New("argv is empty, expected a program name")
 	}
-	tree, err := c.group.runner.platform.prepareTree(c.directory)
+	tree, err := c.group.runner.platform.prepareTree(c.directory, process)
 	if err != nil {
 		return nil, err
 	}
+	if process.HandlePrepared != nil {
+		process.HandlePrepared()
+	}
 	if err = c.group.admitCommand(ctx, c); err == nil {
-		err = tree.startProcess(argv, c.buildEnvironment(env))
+		err = tree.startProcess(c.killed)
 	}
 	if err != nil {
 		tree.releaseResources()
@@ -132,40 +173,27 @@ func (c *Command) startTree(ctx context.Context, argv, env []string) (processTre
 	return tree, nil
 }
 
-func (c *Command) buildEnvironment(env []string) []string {
-	environment := slices.Clone(env)
-	addDefault := func(prefix, value string) {
-		if !slices.ContainsFunc(env, func(entry string) bool { return strings.HasPrefix(entry, prefix) }) {
-			environment = append(environment, prefix+value)
-		}
-	}
-	addDefault("PATH=", defaultPath)
-	addDefault("HOME=", c.directory.getHomePath())
-	addDefault("TMPDIR=", c.directory.getTemporaryPath())
-	return environment
-}
-
-// controlTree applies the group's freezes and KillProcesses to tree until it has exited, and returns the exit code.
-func (c *Command) controlTree(tree processTree) int {
+// controlTree applies the group's freezes and KillProcesses to tree until it has exited.
+func (c *Command) controlTree(tree processTree) Exit {
 	for {
 		select {
-		case exitCode := <-tree.getExit():
-			return exitCode
+		case exit := <-tree.getExit():
+			return exit
 		case <-c.killed:
 			tree.killProcesses()
 			return <-tree.getExit()
 		case <-c.freezeRequested:
 			if request := c.group.getFreezeRequest(); request != nil {
-				if exitCode, hasExited := c.holdFrozen(tree, request); hasExited {
-					return exitCode
+				if exit, hasExited := c.holdFrozen(tree, request); hasExited {
+					return exit
 				}
 			}
 		}
 	}
 }
 
-// holdFrozen keeps tree frozen until request is thawed or tree has exited.
-func (c *Command) holdFrozen(tree processTree, request *freezeRequest) (exitCode int, hasExited bool) {
+// holdFrozen keeps tree frozen until request is thawed, or tree has exited or been killed.
+func (c *Command) holdFrozen(tree processTree, request *freezeRequest) (exit Exit, hasExited bool) {
 	defer tree.thawProcesses()
 	tree.freezeProcesses(request.thawed, c.killed, func() {
 		c.group.runner.mutex.Lock()
@@ -174,30 +202,32 @@ func (c *Command) holdFrozen(tree processTree, request *freezeRequest) (exitCode
 	})
 	select {
 	case <-request.thawed:
-		return 0, false
-	case exitCode := <-tree.getExit():
-		return exitCode, true
+	case exit = <-tree.getExit():
+		hasExited = true
 	case <-c.killed:
-		tree.killProcesses()
-		return <-tree.getExit(), true
+		tree.killFrozenProcesses()
 	}
+	return exit, hasExited
 }
 
-func (c *Command) recordExit(exitCode int) {
+func (c *Command) recordExit(exit Exit) {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
-	c.recordExitLocked(exitCode)
+	c.recordExitLocked(exit)
 }
 
-func (c *Command) recordExitLocked(exitCode int) {
-	c.exitCode = exitCode
+func (c *Command) recordExitLocked(exit Exit) {
+	c.exit = exit
+	if exit.Survivors != "" {
+		c.group.survivors = append(c.group.survivors, exit.Survivors)
+	}
 	c.releaseSlotsLocked()
 	delete(c.group.running, c)
 	close(c.done)
 	c.group.confirmFreezeLocked(c.group.freeze, c)
 }
 
-// Done returns a channel that closes once the command has no process and no slot, and never will again.
+// Done returns a channel that closes once the command has no slot and no process that can run, and never will again.
 func (c *Command) Done() <-chan struct{} {
 	return c.done
 }
@@ -212,16 +242,15 @@ func (c *Command) KillProcesses() {
 	c.isKilled = true
 	close(c.killed)
 	if !c.isStarted {
-		c.recordExitLocked(-1)
+		c.recordExitLocked(Exit{Code: -1})
 	}
 }
 
-// GetExitCode returns the exit code of the first process, or 128 plus the number of the signal that
-// ended it. It returns -1 before Done closes, and if the command never ran.
-func (c *Command) GetExitCode() int {
+// GetExit returns the end of the command, with the code -1 before Done closes.
+func (c *Command) GetExit() Exit {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
-	return c.exitCode
+	return c.exit
 }
 
 // ReadOutput returns a copy of the output so far, which is constant while the group is confirmed frozen.
@@ -247,11 +276,21 @@ func (c *Command) Close() {
 	c.closeOnce.Do(func() {
 		c.KillProcesses()
 		<-c.done
-		if err := removeTree(string(c.directory)); err != nil {
-			slog.Warn("cannot remove the directory of a command", "group", c.group.name, "error", err)
-		}
+		c.removeDirectory()
 		c.group.runner.mutex.Lock()
 		defer c.group.runner.mutex.Unlock()
 		delete(c.group.commands, c)
 	})
+}
+
+func (c *Command) removeDirectory() {
+	c.directoryMutex.Lock()
+	defer c.directoryMutex.Unlock()
+	if c.directory == "" {
+		return
+	}
+	defer c.unlockDirectory()
+	if err := removeTree(string(c.directory)); err != nil {
+		slog.Warn("cannot remove the directory of a command", "group", c.group.name, "error", err)
+	}
 }

@@ -31,7 +31,7 @@ func TestExitCodeAndOutput(t *testing.T) {
 		stdout, stderr := command.ReadOutput()
 		require.Equal(t, "out\n", string(stdout))
 		require.Equal(t, "err\n", string(stderr))
-		require.Equal(t, expectedCode, command.GetExitCode())
+		require.Equal(t, expectedCode, command.GetExit().Code)
 	}
 }
 
@@ -39,9 +39,9 @@ func TestEnvironmentIsFixed(t *testing.T) {
 	group := newTestGroup(t)
 	command := newTestCommand(t, group)
 	longEntry := "LONG=\xff" + strings.Repeat("x", 100_000)
-	require.NoError(t, command.StartProcess(t.Context(), []string{"env"}, []string{longEntry, "TMPDIR=/elsewhere"}))
+	require.NoError(t, command.StartProcess(t.Context(), Process{Argv: []string{"env"}, Env: []string{longEntry, "TMPDIR=/elsewhere"}}))
 	require.ElementsMatch(t,
-		[]string{longEntry, "TMPDIR=/elsewhere", "PATH=" + defaultPath, "HOME=" + command.directory.getHomePath()},
+		[]string{longEntry, "TMPDIR=/elsewhere", "PATH=" + defaultPath, "HOME=/allstop/home"},
 		strings.Fields(waitForSuccess(t, command)))
 
 	for range 2 {
@@ -71,14 +71,16 @@ func TestProgramResolution(t *testing.T) {
 		{"tool", "PATH=.", ""},
 		{"tool", "A=1", `start "tool": executable not found in PATH /usr/local/sbin`},
 		{"./missing", "A=1", "no such file"},
+		{"./crlf", "A=1", `the script exists, but not its interpreter "/bin/sh\r"`},
 		{"/dev/null", "A=1", "permission denied"},
 		{"./tool", "A=\x00", "invalid argument"},
 		{"", "A=1", "argv is empty"},
 	} {
 		command := newTestCommand(t, group)
 		require.NoError(t, os.WriteFile(filepath.Join(command.GetDirectory(), "tool"), []byte("#!/bin/sh\necho tool"), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(command.GetDirectory(), "crlf"), []byte("#!/bin/sh\r\necho tool"), 0o755))
 		require.NoError(t, command.AcquireSlots(t.Context(), 2, 0))
-		err := command.StartProcess(t.Context(), []string{test.program}, []string{test.env})
+		err := command.StartProcess(t.Context(), Process{Argv: []string{test.program}, Env: []string{test.env}})
 		if test.expectedError == "" {
 			require.NoError(t, err)
 			require.Equal(t, "tool\n", waitForSuccess(t, command))
@@ -99,7 +101,7 @@ func TestStartRetriesBusyExecutable(t *testing.T) {
 	_, err = writer.WriteString("#!/bin/sh\necho tool")
 	require.NoError(t, err)
 	time.AfterFunc(50*time.Millisecond, func() { writer.Close() })
-	require.NoError(t, command.StartProcess(t.Context(), []string{"./tool"}, nil))
+	require.NoError(t, command.StartProcess(t.Context(), Process{Argv: []string{"./tool"}}))
 	require.Equal(t, "tool\n", waitForSuccess(t, command))
 }
 
@@ -171,11 +173,7 @@ func TestCommandUserCannotReadAgentFiles(t *testing.T) {
 	runForFreezers(t, func(t *testing.T, runner *Runner) {
 		dataDirectory := t.TempDir()
 		config := Config{Directory: filepath.Join(dataDirectory, "commands"), Freezer: runner.GetFreezer(), Slots: 1, User: "nobody"}
-		require.NoError(t, os.Chmod(filepath.Dir(dataDirectory), 0o700))
-		_, err := NewRunner(config)
-		require.ErrorContains(t, err, "chmod o+x")
 		require.NoError(t, os.Chmod(filepath.Dir(dataDirectory), 0o711))
-		require.NoError(t, os.Chmod(dataDirectory, 0o700))
 		keyPath := filepath.Join(dataDirectory, "key")
 		require.NoError(t, os.WriteFile(keyPath, []byte("secret"), 0o600))
 
@@ -184,10 +182,10 @@ func TestCommandUserCannotReadAgentFiles(t *testing.T) {
 		require.NoError(t, os.Mkdir(filepath.Join(command.GetDirectory(), "src"), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(command.GetDirectory(), "src/input"), []byte("input\n"), 0o400))
 		script := `set -e; id -un >/dev/stdout; cat src/input; touch src/output "$HOME/a" "$TMPDIR/a"; cat "$KEY" || echo denied`
-		require.NoError(t, command.StartProcess(t.Context(), []string{"sh", "-c", script}, []string{"KEY=" + keyPath}))
+		require.NoError(t, command.StartProcess(t.Context(), Process{Argv: []string{"sh", "-c", script}, Env: []string{"KEY=" + keyPath}}))
 		require.Equal(t, "nobody\ninput\ndenied\n", waitForSuccess(t, command))
 		require.NoError(t, os.Link(keyPath, filepath.Join(command.GetDirectory(), "link")))
-		_, err = command.OpenOutput("link")
+		_, err := command.OpenOutput("link")
 		require.ErrorContains(t, err, "belongs to uid 0")
 		requireNoProgress(t, group, startScript(t, group, "while :; do env printf x; done"), 20)
 	})

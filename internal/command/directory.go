@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -14,6 +16,15 @@ import (
 
 // staleRemovalTimeout bounds the wait for the supervisors of an earlier agent to kill their commands.
 const staleRemovalTimeout = 5 * time.Second
+
+// The paths that an isolated command sees.
+const (
+	sandboxPath          = "/allstop"
+	sandboxTemporaryPath = "/tmp"
+)
+
+// defaultPath is the PATH of a command unless its env sets another.
+const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
 // commandDirectory is the path of the directory that holds a command's working, home and temporary
 // directories. It always belongs to the agent.
@@ -24,13 +35,19 @@ func createCommandDirectory(parent string) (commandDirectory, error) {
 	if err != nil {
 		return "", err
 	}
-	directory := commandDirectory(path)
-	for _, child := range directory.listChildren() {
-		if err := os.Mkdir(child, 0o700); err != nil {
-			return "", errors.Join(err, os.RemoveAll(path))
+	if err := commandDirectory(path).createChildren(); err != nil {
+		return "", errors.Join(err, os.RemoveAll(path))
+	}
+	return commandDirectory(path), nil
+}
+
+func (d commandDirectory) createChildren() error {
+	for _, child := range d.listChildren() {
+		if err := os.Mkdir(child, 0o755); err != nil {
+			return err
 		}
 	}
-	return directory, nil
+	return nil
 }
 
 func (d commandDirectory) getWorkPath() string      { return filepath.Join(string(d), "work") }
@@ -39,6 +56,32 @@ func (d commandDirectory) getTemporaryPath() string { return filepath.Join(strin
 
 func (d commandDirectory) listChildren() []string {
 	return []string{d.getWorkPath(), d.getHomePath(), d.getTemporaryPath()}
+}
+
+// directoryView holds the paths under which a command sees its directories.
+type directoryView struct {
+	workPath, homePath, temporaryPath string
+}
+
+func (d commandDirectory) getView(isIsolated bool) directoryView {
+	if isIsolated {
+		d = sandboxPath
+		return directoryView{d.getWorkPath(), d.getHomePath(), sandboxTemporaryPath}
+	}
+	return directoryView{d.getWorkPath(), d.getHomePath(), d.getTemporaryPath()}
+}
+
+func (v directoryView) buildEnvironment(env []string) []string {
+	environment := slices.Clone(env)
+	addDefault := func(prefix, value string) {
+		if !slices.ContainsFunc(env, func(entry string) bool { return strings.HasPrefix(entry, prefix) }) {
+			environment = append(environment, prefix+value)
+		}
+	}
+	addDefault("PATH=", defaultPath)
+	addDefault("HOME=", v.homePath)
+	addDefault("TMPDIR=", v.temporaryPath)
+	return environment
 }
 
 // openOutput opens the regular file at path, if checkOutput accepts it.
@@ -63,6 +106,8 @@ func (d commandDirectory) openOutput(path string, checkOutput func(fs.FileInfo) 
 	info, err := file.Stat()
 	switch {
 	case err != nil:
+	case info.IsDir():
+		err = errors.New("it is a directory, expected a regular file")
 	case !info.Mode().IsRegular():
 		err = fmt.Errorf("mode is %s, expected a regular file", info.Mode())
 	case info.Size() > limits.ArtifactSize:

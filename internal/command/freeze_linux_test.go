@@ -66,7 +66,7 @@ func TestStartWaitsForThaw(t *testing.T) {
 	require.True(t, wakeup.IsClosed(group.FreezeCommands()), "a group without processes confirms at once")
 	startInBackground := func(ctx context.Context) (*Command, <-chan error) {
 		command, result := newTestCommand(t, group), make(chan error, 1)
-		go func() { result <- command.StartProcess(ctx, []string{"touch", "started"}, nil) }()
+		go func() { result <- command.StartProcess(ctx, Process{Argv: []string{"touch", "started"}}) }()
 		return command, result
 	}
 	ctx, cancel := context.WithCancel(t.Context())

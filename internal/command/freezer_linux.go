@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/wakeup"
 )
 
 // freezer stops and continues the descendants of one supervisor.
@@ -48,9 +50,13 @@ func (f *cgroupFreezer) thawProcesses() error {
 	return f.cgroup.writeFile("cgroup.freeze", "0")
 }
 
-// signalFreezer uses SIGSTOP and SIGCONT.
+// signalFreezer needs no cgroup. It holds each thread with ptrace. One that cannot be traced, because it has a
+// tracer or the host forbids it, gets SIGSTOP and SIGCONT, which its process and its parent can observe.
 type signalFreezer struct {
 	supervisorPID int
+	// tracer is nil unless a freeze is under way. previousRelease closes once the previous one has let go.
+	tracer          *tracer
+	previousRelease <-chan struct{}
 	// signalled holds the processes to continue, parents first. A process that had stopped itself is not
 	// among them. The handles are immune to the reuse of pids during a long freeze.
 	signalled     []*os.Process
@@ -60,13 +66,20 @@ type signalFreezer struct {
 // advanceFreeze confirms only if two consecutive listings are equal and show every thread stopped,
 // because one listing can miss a process whose parent exits meanwhile.
 func (f *signalFreezer) advanceFreeze() (bool, []int, error) {
+	if f.tracer == nil {
+		// Threads that the previous tracer still holds look stopped, but are about to run.
+		if f.previousRelease != nil && !wakeup.IsClosed(f.previousRelease) {
+			return false, nil, nil
+		}
+		f.tracer = startTracer()
+	}
 	var previous []threadStatus
 	for listingCount := 0; ; listingCount++ {
 		threads, err := listDescendantThreads(f.supervisorPID)
 		if err != nil {
 			return false, nil, err
 		}
-		if tids, err := f.stopThreads(threads); err != nil || len(tids) > 0 {
+		if isSettled, tids, err := f.stopThreads(threads); err != nil || !isSettled {
 			return false, tids, err
 		}
 		if listingCount > 0 && slices.Equal(threads, previous) {
@@ -76,37 +89,56 @@ func (f *signalFreezer) advanceFreeze() (bool, []int, error) {
 	}
 }
 
-// stopThreads signals each running thread, because a signal to its process might go to a thread that
-// cannot take it, such as one in vfork. It returns no tids only if no thread is running.
+// stopThreads asks each thread to stop. isSettled is true if none can run; tids are those that will stop before they do.
 //
-// A process is signalled only once its ancestors have stopped. A parent inside waitpid with WUNTRACED, such
+// A process gets SIGSTOP only once its ancestors have stopped. A parent inside waitpid with WUNTRACED, such
 // as a shell with job control, would otherwise learn of the stop and act on it after the thaw.
-func (f *signalFreezer) stopThreads(threads []threadStatus) (tids []int, err error) {
+func (f *signalFreezer) stopThreads(threads []threadStatus) (isSettled bool, tids []int, err error) {
+	reapThreads(threads)
+	threads = slices.DeleteFunc(slices.Clone(threads), func(thread threadStatus) bool {
+		return thread.state == stateStopped || thread.state == stateExited
+	})
+	var targetTIDs []int
+	for _, thread := range threads {
+		targetTIDs = append(targetTIDs, thread.tid)
+	}
+	// A refusal counts only if the thread is still there in a later listing, because an exiting thread is refused too.
+	earlierOutcomes := f.tracer.interruptThreads(nil)
+	outcomes := f.tracer.interruptThreads(targetTIDs)
+	isSettled = true
 	blocksChildren := map[int]bool{}
 	for _, thread := range threads {
 		isDeferred := blocksChildren[thread.parentPID]
-		if isDeferred || thread.state == stateRunning {
-			blocksChildren[thread.pid] = true
-		}
-		if isDeferred || thread.state == stateStopped {
-			continue
-		}
-		if !f.signalledPIDs[thread.pid] {
-			process, err := os.FindProcess(thread.pid)
-			if err != nil {
-				return nil, err
+		blocksChildren[thread.pid] = blocksChildren[thread.pid] || isDeferred || thread.mayRun()
+		isAsked := outcomes[thread.tid]
+		if _, wasTried := earlierOutcomes[thread.tid]; wasTried && !isAsked && !isDeferred {
+			if err := f.signalThread(thread); err != nil {
+				return false, nil, err
 			}
-			f.signalled = append(f.signalled, process)
-			f.signalledPIDs[thread.pid] = true
+			isAsked = true
 		}
-		if err := unix.Tgkill(thread.pid, thread.tid, unix.SIGSTOP); err != nil && !isProcessGone(err) {
-			return nil, os.NewSyscallError("tgkill", err)
-		}
-		if thread.state == stateRunning {
+		isSettled = isSettled && isAsked && !thread.mayRun()
+		if isAsked && thread.mayRun() {
 			tids = append(tids, thread.tid)
 		}
 	}
-	return tids, nil
+	return isSettled, tids, nil
+}
+
+// signalThread addresses the thread, because a signal to its process might go to one that cannot take it, such as one in vfork.
+func (f *signalFreezer) signalThread(thread threadStatus) error {
+	if !f.signalledPIDs[thread.pid] {
+		process, err := os.FindProcess(thread.pid)
+		if err != nil {
+			return err
+		}
+		f.signalled = append(f.signalled, process)
+		f.signalledPIDs[thread.pid] = true
+	}
+	if err := unix.Tgkill(thread.pid, thread.tid, unix.SIGSTOP); err != nil && !isProcessGone(err) {
+		return os.NewSyscallError("tgkill", err)
+	}
+	return nil
 }
 
 // thawProcesses continues children first, so that a parent with job control does not find them stopped.
@@ -120,5 +152,9 @@ func (f *signalFreezer) thawProcesses() error {
 	}
 	f.signalled = nil
 	clear(f.signalledPIDs)
+	if f.tracer != nil {
+		go f.tracer.releaseThreads(f.supervisorPID)
+		f.tracer, f.previousRelease = nil, f.tracer.released
+	}
 	return failure
 }

@@ -2,8 +2,8 @@ package command
 
 import (
 	"context"
-	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"allstop/internal/wakeup"
@@ -22,6 +22,8 @@ type Group struct {
 	// freeze is nil unless the group is frozen.
 	freeze *freezeRequest
 	closed bool
+	// survivors collects Exit.Survivors of the commands.
+	survivors []string
 }
 
 // freezeRequest lasts from a FreezeCommands to the next ThawCommands.
@@ -105,19 +107,21 @@ func (g *Group) Close() {
 	delete(g.runner.groups, g)
 }
 
-// NewCommand creates a command with a fresh directory. The caller must close it.
+// ListSurvivors describes the processes that were killed and had not exited when their command ended.
+func (g *Group) ListSurvivors() []string {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	return slices.Clone(g.survivors)
+}
+
+// NewCommand creates a command, which takes no disk space yet. The caller must close it.
 func (g *Group) NewCommand() (*Command, error) {
-	directory, err := createCommandDirectory(g.runner.directory)
-	if err != nil {
-		return nil, fmt.Errorf("create the directory of a command of %s: %w", g.name, err)
-	}
 	command := &Command{
 		group:           g,
-		directory:       directory,
 		freezeRequested: wakeup.NewSignal(),
 		killed:          make(chan struct{}),
 		done:            make(chan struct{}),
-		exitCode:        -1,
+		exit:            Exit{Code: -1},
 	}
 	g.runner.mutex.Lock()
 	closed := g.closed

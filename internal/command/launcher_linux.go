@@ -1,11 +1,11 @@
 package command
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,84 +18,60 @@ import (
 // was writing an input: the child holds the descriptor until it calls exec.
 const busyExecutableTimeout = 2 * time.Second
 
-// launcher forks commands in a supervisor. It does so on a thread of its own, whose low priority and
-// no_new_privs flag commands inherit, while the rest of the supervisor stays responsive.
-type launcher struct {
-	operations chan func()
-	// cgroupDirectory is nil with the signal freezer.
-	cgroupDirectory *os.File
-}
-
-func newLauncher(commandCgroup cgroup) (*launcher, error) {
-	// Commands inherit the highest score. The kernel would otherwise kill the largest process, which is
-	// the agent if many small commands exhaust the memory.
-	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil {
-		return nil, err
-	}
-	l := &launcher{operations: make(chan func())}
-	if commandCgroup != "" {
-		var err error
-		if l.cgroupDirectory, err = os.Open(string(commandCgroup)); err != nil {
-			return nil, err
-		}
-	}
-	go func() {
-		runtime.LockOSThread()
-		for operation := range l.operations {
-			operation()
-		}
-	}()
-	return l, l.runOnThread(func() error {
-		// A setuid program could be neither stopped nor killed by an unprivileged agent.
-		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-			return fmt.Errorf("set no_new_privs: %w", err)
-		}
-		return lowerPriority(unix.Gettid())
-	})
-}
-
-func (l *launcher) runOnThread(operation func() error) error {
-	result := make(chan error, 1)
-	l.operations <- func() { result <- operation() }
-	return <-result
-}
-
-// startProcess returns the pid of the first process. It closes outputs, which are stdout and stderr.
-func (l *launcher) startProcess(request *startRequest, outputs []*os.File) (pid int, err error) {
+// startProcess returns the pid of the first process. It runs on the job's launcher thread.
+func (j *job) startProcess() (pid int, err error) {
+	request := j.request
 	attributes := &syscall.ProcAttr{
-		Dir:   request.Directory,
+		Dir:   request.WorkPath,
 		Env:   request.Env,
-		Files: []uintptr{os.Stdin.Fd()},
-		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL},
+		Files: []uintptr{os.Stdin.Fd(), j.outputs[0].Fd(), j.outputs[1].Fd()},
+		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL, Credential: (*syscall.Credential)(request.Account)},
 	}
-	for _, output := range outputs {
-		defer output.Close()
-		attributes.Files = append(attributes.Files, output.Fd())
-	}
-	if l.cgroupDirectory != nil {
-		attributes.Sys.UseCgroupFD, attributes.Sys.CgroupFD = true, int(l.cgroupDirectory.Fd())
-	}
-	if request.Account != nil {
-		attributes.Sys.Credential = (*syscall.Credential)(request.Account)
+	if j.cgroupDirectory != nil {
+		attributes.Sys.UseCgroupFD, attributes.Sys.CgroupFD = true, int(j.cgroupDirectory.Fd())
 	}
 	path, err := resolveProgram(request)
 	if err != nil {
 		return 0, err
 	}
-	err = retryWhile(unix.ETXTBSY, busyExecutableTimeout, func() error {
-		return l.runOnThread(func() (err error) {
-			pid, err = syscall.ForkExec(path, request.Argv, attributes)
-			return err
-		})
+	if err := lowerPriority(unix.Gettid()); err != nil {
+		return 0, err
+	}
+	err = retryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {
+		if j.IsIsolated {
+			resetProcessIDs()
+		}
+		pid, err = syscall.ForkExec(path, request.Argv, attributes)
+		return err
 	})
-	if errors.Is(err, unix.E2BIG) {
+	switch {
+	case errors.Is(err, unix.E2BIG):
 		err = fmt.Errorf("%w: %s", err, describeArgumentSizes(request))
+	case errors.Is(err, unix.ENOENT):
+		err = fmt.Errorf("%w%s", err, describeInterpreter(path, request.WorkPath))
 	}
 	return pid, err
 }
 
+// describeInterpreter explains ENOENT for a program that exists, and otherwise returns "".
+func describeInterpreter(path, workPath string) string {
+	if !filepath.IsAbs(path) {
+		path = workPath + "/" + path
+	}
+	program, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer program.Close()
+	line, _ := bufio.NewReader(program).ReadSlice('\n')
+	if interpreter, isScript := strings.CutPrefix(string(line), "#!"); isScript {
+		return fmt.Sprintf(": the script exists, but not its interpreter %.200q", strings.Trim(interpreter, " \n"))
+	}
+	return ": the program exists, but not its dynamic linker"
+}
+
 // describeArgumentSizes compares the arguments and environment of request with the limits of execve(2).
-func describeArgumentSizes(request *startRequest) string {
+func describeArgumentSizes(request *prepareRequest) string {
 	const pointerSize, maxTotalSize = 8, 6 << 20
 	var longestSize, totalSize int
 	for _, text := range slices.Concat(request.Argv, request.Env) {
@@ -109,7 +85,7 @@ func describeArgumentSizes(request *startRequest) string {
 }
 
 // resolveProgram finds request.Argv[0] as execvp would in the command's directory and environment.
-func resolveProgram(request *startRequest) (string, error) {
+func resolveProgram(request *prepareRequest) (string, error) {
 	name := request.Argv[0]
 	if strings.Contains(name, "/") {
 		return name, nil
@@ -122,7 +98,7 @@ func resolveProgram(request *startRequest) (string, error) {
 	}
 	for _, directory := range filepath.SplitList(searchPath) {
 		if !filepath.IsAbs(directory) {
-			directory = filepath.Join(request.Directory, directory)
+			directory = filepath.Join(request.WorkPath, directory)
 		}
 		path := filepath.Join(directory, name)
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {

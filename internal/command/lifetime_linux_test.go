@@ -16,7 +16,7 @@ import (
 
 func startTree(t *testing.T, group *Group) (*Command, []int) {
 	command := startScript(t, group, treeScript)
-	return command, waitForTree(t, func() string { return readStdout(command) })
+	return command, waitForTree(t, getSupervisorPID(command), func() string { return readStdout(command) })
 }
 
 func TestDescendantsDieWithFirstProcess(t *testing.T) {
@@ -39,7 +39,7 @@ func TestKillEndsOnlyItsTree(t *testing.T) {
 			}
 			command.KillProcesses()
 			waitForClose(t, command.Done(), "the kill")
-			require.Equal(t, 137, command.GetExitCode())
+			require.Equal(t, 137, command.GetExit().Code)
 			requireExited(t, pids)
 			group.ThawCommands()
 		}
@@ -87,9 +87,9 @@ func runAgent(directory, freezer string, shouldFreeze bool) {
 		panic(err)
 	}
 	group := runner.NewGroup("build")
-	command, err := group.NewCommand()
+	command, err := createCommand(group)
 	if err == nil {
-		err = command.StartProcess(context.Background(), []string{"sh", "-c", treeScript}, nil)
+		err = command.StartProcess(context.Background(), Process{Argv: []string{"sh", "-c", treeScript}})
 	}
 	if err != nil {
 		panic(err)
@@ -115,7 +115,7 @@ func TestCommandsDieWithAgent(t *testing.T) {
 			agent.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 			require.NoError(t, agent.Start())
 			require.NoError(t, log.Close())
-			pids := waitForTree(t, func() string {
+			pids := waitForTree(t, agent.Process.Pid, func() string {
 				content, _ := os.ReadFile(log.Name())
 				return string(content)
 			})
@@ -133,16 +133,13 @@ func TestCommandsDieWithAgent(t *testing.T) {
 func TestSupervisorDeathFailsOnlyItsCommand(t *testing.T) {
 	runForFreezers(t, func(t *testing.T, runner *Runner) {
 		group := runner.NewGroup("build")
-		command := startScript(t, group, "sleep 600 & echo $$ $!; wait")
-		waitUntil(t, "the pids", func() bool { return readStdout(command) != "" })
-		pids, err := parseIntegers(strings.Fields(readStdout(command)))
-		require.NoError(t, err)
+		command, pids := startTree(t, group)
 		require.NoError(t, syscall.Kill(getSupervisorPID(command), syscall.SIGKILL))
 		waitForClose(t, command.Done(), "the failure")
 		_, stderr := command.ReadOutput()
 		require.Contains(t, string(stderr), "supervisor")
-		require.Equal(t, 137, command.GetExitCode())
-		waitUntil(t, "the exit of the tree", func() bool { return hasExited(pids[0]) && hasExited(pids[1]) })
+		require.Equal(t, 137, command.GetExit().Code)
+		requireExited(t, pids)
 		require.Empty(t, listCgroups(t, runner))
 
 		// The death of an idle supervisor fails nothing.

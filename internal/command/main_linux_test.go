@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -28,6 +29,10 @@ func TestMain(m *testing.M) {
 		runSpawner()
 	case "agent":
 		runAgent(os.Args[1], os.Args[2], os.Args[3] == "frozen")
+	case "allocator":
+		runAllocator(os.Args[1])
+	case "executor":
+		runExecutor()
 	}
 	os.Exit(m.Run())
 }
@@ -77,25 +82,33 @@ func newTestRunner(t testing.TB, config Config) *Runner {
 }
 
 func newTestCommand(t testing.TB, group *Group) *Command {
-	command, err := group.NewCommand()
+	command, err := createCommand(group)
 	require.NoError(t, err)
 	return command
 }
 
+func createCommand(group *Group) (*Command, error) {
+	command, err := group.NewCommand()
+	if err != nil {
+		return nil, err
+	}
+	return command, command.CreateDirectory(func() []byte { return []byte(group.name) })
+}
+
 func startScript(t testing.TB, group *Group, script string, env ...string) *Command {
 	command := newTestCommand(t, group)
-	require.NoError(t, command.StartProcess(t.Context(), []string{"sh", "-c", script}, env))
+	require.NoError(t, command.StartProcess(t.Context(), Process{Argv: []string{"sh", "-c", script}, Env: env}))
 	return command
 }
 
 // runScript is for goroutines other than the test's own.
 func runScript(group *Group, script string) error {
-	command, err := group.NewCommand()
+	command, err := createCommand(group)
 	if err != nil {
 		return err
 	}
 	defer command.Close()
-	err = command.StartProcess(context.Background(), []string{"sh", "-c", script}, nil)
+	err = command.StartProcess(context.Background(), Process{Argv: []string{"sh", "-c", script}})
 	<-command.Done()
 	return err
 }
@@ -124,11 +137,11 @@ func waitForSuccess(t testing.TB, command *Command) string {
 	t.Helper()
 	waitForClose(t, command.Done(), "the exit of the command")
 	stdout, stderr := command.ReadOutput()
-	require.Zero(t, command.GetExitCode(), "stderr: %s", stderr)
+	require.Zero(t, command.GetExit().Code, "stderr: %s", stderr)
 	return string(stdout)
 }
 
-// treeScript starts a background child, a setsid child and a double-forked one. Each prints its pid.
+// treeScript starts a background child, a setsid child and a double-forked one. Each prints a line.
 const treeScript = `
 	sh -c 'echo $$; exec sleep 600' &
 	setsid sh -c 'echo $$; exec sleep 600' &
@@ -136,11 +149,29 @@ const treeScript = `
 	echo $$
 	until [ -e exit ]; do sleep 0.01; done`
 
-// waitForTree returns the pids that treeScript prints.
-func waitForTree(t testing.TB, readOutput func() string) []int {
-	waitUntil(t, "four pids", func() bool { return strings.Count(readOutput(), "\n") == 4 })
-	pids, err := parseIntegers(strings.Fields(readOutput()))
-	require.NoError(t, err)
+// waitForTree returns the host's pids of the descendants of rootPID, once treeScript has printed its lines.
+func waitForTree(t testing.TB, rootPID int, readOutput func() string) []int {
+	waitUntil(t, "four lines", func() bool { return strings.Count(readOutput(), "\n") == 4 })
+	var pids []int
+	// A process has no command line during execve.
+	waitUntil(t, "four processes", func() bool {
+		pids = nil
+		threads, _ := listDescendantThreads(rootPID)
+		for _, thread := range threads {
+			arguments, _ := os.ReadFile(thread.getPath() + "cmdline")
+			if string(arguments) == "sleep\x00600\x00" {
+				pids = append(pids, thread.pid, thread.parentPID)
+			}
+		}
+		return len(pids) == 6
+	})
+	// The parents are the first process, twice, and the supervisor, which has adopted the double-forked child.
+	pids = slices.Compact(slices.Sorted(slices.Values(pids)))
+	pids = slices.DeleteFunc(pids, func(pid int) bool {
+		arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		return strings.HasPrefix(string(arguments), supervisorName)
+	})
+	require.Len(t, pids, 4)
 	return pids
 }
 

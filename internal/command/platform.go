@@ -5,8 +5,10 @@ import "io/fs"
 // platform is the operating system's part of a Runner.
 type platform interface {
 	getFreezer() string
+	// createDirectory implements Command.CreateDirectory. unlock must follow the removal of directory.
+	createDirectory(getKey func() []byte) (directory commandDirectory, unlock func(), err error)
 	// prepareTree does the slow part of a start, which a freeze need not wait for.
-	prepareTree(directory commandDirectory) (processTree, error)
+	prepareTree(directory commandDirectory, process Process) (processTree, error)
 	// checkOutput refuses a file that a command cannot have written.
 	checkOutput(info fs.FileInfo) error
 	// close requires that every processTree was released.
@@ -16,15 +18,17 @@ type platform interface {
 // processTree is the first process of a command and all its descendants. Only readOutput is safe for
 // concurrent use.
 type processTree interface {
-	// startProcess returns once the first process has executed argv[0].
-	startProcess(argv, env []string) error
-	// getExit returns the channel that delivers the exit code once every process has exited.
-	getExit() <-chan int
+	// startProcess returns once the first process has executed its program, or has been killed because killed closed.
+	startProcess(killed <-chan struct{}) error
+	// getExit returns the channel that delivers the exit once no process can run any more.
+	getExit() <-chan Exit
 	// freezeProcesses calls confirm once the kernel has confirmed that no process runs. It may return without
 	// doing so once thawed or killed has closed, or the tree has exited. A call of thawProcesses must follow.
 	freezeProcesses(thawed, killed <-chan struct{}, confirm func())
 	thawProcesses()
 	killProcesses()
+	// killFrozenProcesses is killProcesses for a frozen tree, whose exit may need the thaw that follows.
+	killFrozenProcesses()
 	readOutput() (stdout, stderr []byte)
 	// releaseResources requires that the tree is thawed, and has exited or was never started.
 	releaseResources()

@@ -1,9 +1,12 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +21,11 @@ type linuxPlatform struct {
 	cgroups *cgroupFactory
 	// account is nil if commands run as the agent's user.
 	account *account
+	// sandbox is nil if commands are not isolated.
+	sandbox *sandbox
+	// directory holds the directories of isolated commands, and stableDirectories those of others.
+	directory         string
+	stableDirectories stableDirectories
 	// supervisors counts the supervisors that have not been closed.
 	supervisors sync.WaitGroup
 
@@ -35,15 +43,10 @@ func newPlatform(config Config) (platform, error) {
 	if err := checkProcChildren(); err != nil {
 		return nil, err
 	}
-	p := &linuxPlatform{}
+	p := &linuxPlatform{directory: config.Directory}
 	var err error
 	if p.account, err = lookUpAccount(config.User); err != nil {
 		return nil, err
-	}
-	if p.account != nil {
-		if err := p.account.grantSearch(config.Directory); err != nil {
-			return nil, err
-		}
 	}
 	switch config.Freezer {
 	case FreezerSignal:
@@ -58,7 +61,82 @@ func newPlatform(config Config) (platform, error) {
 	default:
 		return nil, fmt.Errorf("freezer is %q, expected %q, %q or %q", config.Freezer, FreezerAuto, FreezerCgroup, FreezerSignal)
 	}
+	if p.sandbox, err = newSandbox(config, p.account); err != nil {
+		return nil, err
+	}
+	if err := p.checkIsolation(); err != nil {
+		if config.Isolation == IsolationRequired {
+			return nil, fmt.Errorf("cannot isolate commands: %w; give the agent CAP_SYS_ADMIN and CAP_SETPCAP as root, or allow it "+
+				"user namespaces, or pass --isolation %s to let commands see each other and the node's files", err, IsolationOptional)
+		}
+		slog.Warn("commands are not isolated, because namespaces are unavailable", "reason", err)
+		p.sandbox = nil
+		if p.stableDirectories, err = openStableDirectories(); err != nil {
+			return nil, fmt.Errorf("prepare the directory of commands: %w", err)
+		}
+	}
 	return p, nil
+}
+
+func newSandbox(config Config, commandAccount *account) (*sandbox, error) {
+	s := &sandbox{}
+	for _, path := range append([]string{config.Directory}, config.HiddenPaths...) {
+		path, err := resolvePath(path)
+		if err != nil {
+			return nil, err
+		}
+		s.HiddenPaths = append(s.HiddenPaths, path)
+	}
+	// Parents come first, and leave nothing to hide below them.
+	slices.Sort(s.HiddenPaths)
+	if config.CredentialsFile == "" {
+		return s, nil
+	}
+	path, err := resolvePath(config.CredentialsFile)
+	if commandAccount == nil && os.Geteuid() != 0 {
+		s.ReplaceableFile = path
+	} else {
+		// The file's mode keeps its successors from another account, and nothing keeps them from commands of root.
+		s.HiddenPaths = append(s.HiddenPaths, path)
+	}
+	return s, err
+}
+
+func resolvePath(path string) (string, error) {
+	resolved, err := filepath.Abs(path)
+	if err == nil {
+		resolved, err = filepath.EvalSymlinks(resolved)
+	}
+	if err != nil {
+		return "", fmt.Errorf("resolve hidden path %s: %w", path, err)
+	}
+	return resolved, nil
+}
+
+// checkIsolation builds one whole sandbox, because hosts refuse different steps of it.
+func (p *linuxPlatform) checkIsolation() error {
+	directory, err := createCommandDirectory(p.directory)
+	if err != nil {
+		return err
+	}
+	tree, err := p.prepareTree(directory, Process{Argv: []string{"sandbox"}})
+	if err == nil {
+		tree.releaseResources()
+		p.close()
+	}
+	return errors.Join(err, removeTree(string(directory)))
+}
+
+func (p *linuxPlatform) createDirectory(getKey func() []byte) (directory commandDirectory, unlock func(), err error) {
+	if !p.isIsolated() {
+		return p.stableDirectories.createDirectory(getKey())
+	}
+	directory, err = createCommandDirectory(p.directory)
+	return directory, func() {}, err
+}
+
+func (p *linuxPlatform) isIsolated() bool {
+	return p.sandbox != nil
 }
 
 func (p *linuxPlatform) getFreezer() string {
@@ -82,7 +160,7 @@ func (p *linuxPlatform) acquireSupervisor() (*supervisor, error) {
 		}
 		p.closeSupervisor(s)
 	}
-	s, err := startSupervisor(p.cgroups)
+	s, err := startSupervisor(p.cgroups, p.sandbox)
 	if err != nil {
 		return nil, fmt.Errorf("start a command supervisor: %w", err)
 	}
@@ -120,6 +198,12 @@ func (p *linuxPlatform) releaseSupervisor(s *supervisor) {
 
 func (p *linuxPlatform) closeSupervisor(s *supervisor) {
 	s.close()
+	p.supervisors.Done()
+}
+
+// abandonSupervisor is closeSupervisor for one whose descendants may never exit. Nothing waits for it.
+func (p *linuxPlatform) abandonSupervisor(s *supervisor) {
+	go s.close()
 	p.supervisors.Done()
 }
 

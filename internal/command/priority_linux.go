@@ -49,43 +49,54 @@ func lowerPriority(tid int) error {
 // priorityBoost moves threads that must stop to the front of the run queue. It does nothing unless the
 // agent has CAP_SYS_NICE or an RLIMIT_NICE of 40. The zero value is ready for one freeze.
 type priorityBoost struct {
-	raisedTIDs map[int]bool
+	// originalNices maps each raised thread to the nice value that it had.
+	originalNices map[int]int
 }
 
 func (b *priorityBoost) isActive() bool {
-	return len(b.raisedTIDs) > 0
+	return len(b.originalNices) > 0
 }
 
 func (b *priorityBoost) raisePriorities(tids []int) {
-	if b.raisedTIDs == nil {
-		b.raisedTIDs = make(map[int]bool, len(tids))
+	if b.originalNices == nil {
+		b.originalNices = make(map[int]int, len(tids))
 	}
 	for _, tid := range tids {
-		if b.raisedTIDs[tid] {
+		// A thread that already has boostNice has been raised, or has inherited it.
+		nice := readNice(tid)
+		if nice == boostNice {
 			continue
 		}
 		if err := unix.Setpriority(unix.PRIO_PROCESS, tid, boostNice); err == nil {
-			b.raisedTIDs[tid] = true
+			b.originalNices[tid] = nice
 		} else if !isProcessGone(err) {
 			return
 		}
 	}
 }
 
-// restorePriorities also covers descendants of supervisorPID that have inherited the boost.
+// restorePriorities also covers descendants of supervisorPID that have inherited the boost from a fork that was under way.
 func (b *priorityBoost) restorePriorities(supervisorPID int) {
 	if !b.isActive() {
 		return
 	}
 	// A failed listing leaves the threads that were raised directly.
 	threads, _ := listDescendantThreads(supervisorPID)
+	processNices := map[int]int{supervisorPID: getCommandNice()}
 	for _, thread := range threads {
-		b.raisedTIDs[thread.tid] = true
+		if _, isKnown := processNices[thread.pid]; !isKnown {
+			processNices[thread.pid] = processNices[thread.parentPID]
+		}
+		if nice, isRaised := b.originalNices[thread.tid]; isRaised {
+			processNices[thread.pid] = nice
+		} else {
+			b.originalNices[thread.tid] = processNices[thread.pid]
+		}
 	}
-	for tid := range b.raisedTIDs {
+	for tid, nice := range b.originalNices {
 		if readNice(tid) == boostNice {
 			// An agent that could raise the priority fails to lower it only if the thread has exited.
-			_ = lowerPriority(tid)
+			_ = unix.Setpriority(unix.PRIO_PROCESS, tid, nice)
 		}
 	}
 }

@@ -16,16 +16,29 @@ type threadState int
 
 const (
 	stateRunning threadState = iota
+	// stateUninterruptible: the thread takes no signal until the kernel has finished an operation.
+	stateUninterruptible
 	// stateInVfork: the thread cannot take a signal, or run, before its child calls exec or exits.
 	stateInVfork
-	// stateStopped: the thread cannot run before a SIGCONT.
+	// stateStopped: the thread cannot run before a SIGCONT, or before its tracer lets it.
 	stateStopped
+	stateExited
 )
 
 // threadStatus is what /proc reports about one thread.
 type threadStatus struct {
 	pid, tid, parentPID int
 	state               threadState
+}
+
+// mayRun is true if the thread can run user code without the help of another.
+func (t threadStatus) mayRun() bool {
+	return t.state == stateRunning || t.state == stateUninterruptible
+}
+
+// getPath returns the thread's /proc directory, with a final slash.
+func (t threadStatus) getPath() string {
+	return fmt.Sprintf("/proc/%d/task/%d/", t.pid, t.tid)
 }
 
 // checkProcChildren reports whether the kernel lists the children of a thread.
@@ -50,8 +63,8 @@ func listDescendantThreads(rootPID int) ([]threadStatus, error) {
 			threads = append(threads, threadStatus{pid: pid, tid: pid, parentPID: parentPID})
 		}
 		for _, tid := range tids {
-			path := fmt.Sprintf("/proc/%d/task/%d/", pid, tid)
 			thread := threadStatus{pid: pid, tid: tid, parentPID: parentPID}
+			path := thread.getPath()
 			var children []int
 			// The state is read first: the children of a thread that is already stopped are complete.
 			if pid != rootPID {
@@ -104,12 +117,15 @@ func readThreadState(path string) (threadState, error) {
 		return stateRunning, fmt.Errorf("%sstat has no state: %q", path, stat)
 	}
 	switch stat[stateIndex] {
-	case 'T', 't', 'Z', 'X':
+	case 'T', 't':
 		return stateStopped, nil
+	case 'Z', 'X':
+		return stateExited, nil
 	case 'D':
 		if isWaitingForVfork(path) {
 			return stateInVfork, nil
 		}
+		return stateUninterruptible, nil
 	}
 	return stateRunning, nil
 }
@@ -138,6 +154,18 @@ func parseIntegers(fields []string) ([]int, error) {
 	return integers, nil
 }
 
+func writeKernelFile(path, value string) error {
+	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		_, err = unix.Write(descriptor, []byte(value))
+		unix.Close(descriptor)
+	}
+	if err != nil {
+		return &os.PathError{Op: "write", Path: path, Err: err}
+	}
+	return nil
+}
+
 // readKernelFile is os.ReadFile without the system calls that register a file with the poller.
 func readKernelFile(path string) ([]byte, error) {
 	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
@@ -147,7 +175,7 @@ func readKernelFile(path string) ([]byte, error) {
 	defer unix.Close(descriptor)
 	var content []byte
 	for {
-		content = slices.Grow(content, 512)
+		content = slices.Grow(content, max(512, len(content)))
 		size, err := unix.Read(descriptor, content[len(content):cap(content)])
 		if err != nil {
 			return nil, &os.PathError{Op: "read", Path: path, Err: err}

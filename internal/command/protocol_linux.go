@@ -6,37 +6,56 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
-// The agent and a supervisor run the same executable, so their protocol has no version. The supervisor
-// sends an empty supervisorReply when it is ready. A startRequest gets one once the program is executing
-// or cannot be, and in the first case another when every process has exited.
+// The agent and a supervisor run the same executable, so their protocol has no version. The agent sends a
+// supervisorConfig, and then for each command a request to prepare it and one to start it. Each gets a
+// supervisorReply. If the reply to the start does not have HasEnded, a second one follows that has.
 
-// supervisorRequest starts a command, or kills the running one if Start is nil.
-type supervisorRequest struct {
-	Start *startRequest
+type supervisorConfig struct {
+	// Cgroup is empty with the signal freezer.
+	Cgroup     cgroup
+	IsIsolated bool
+	Sandbox    sandbox
 }
 
-// startRequest is accompanied by the descriptors of stdout and stderr.
-type startRequest struct {
+// supervisorRequest prepares a command or starts it. The zero value kills or discards it.
+type supervisorRequest struct {
+	Prepare *prepareRequest
+	Start   bool
+}
+
+// prepareRequest is accompanied by the descriptors of stdout and stderr.
+type prepareRequest struct {
 	Argv, Env []string
-	Directory string
-	Account   *account
+	Directory commandDirectory
+	// WorkPath is the working directory, as the command sees it.
+	WorkPath    string
+	Account     *account
+	MemoryLimit int64
 }
 
 type supervisorReply struct {
-	StartError string
-	PID        int
-	// ExitCode accompanies StartError if that is a ProgramError.
-	ExitCode int
+	// Error is accompanied by Exit.Code if it is a ProgramError.
+	Error string
+	// PID is that of the first process, in the supervisor's PID namespace.
+	PID      int
+	HasEnded bool
+	Exit     Exit
+	// HasSurvivors is set if killed processes have not exited.
+	HasSurvivors bool
+	// IsUnusable is set if the supervisor must not run another command.
+	IsUnusable bool
 }
 
-// messageSocket exchanges gob messages and descriptors over a Unix stream socket. One goroutine may
-// send while another receives.
+// messageSocket exchanges gob messages and descriptors over a Unix stream socket. Any goroutines may
+// send while one receives.
 type messageSocket struct {
 	connection *net.UnixConn
+	sendMutex  sync.Mutex
 	sendBuffer bytes.Buffer
 	encoder    *gob.Encoder
 	decoder    *gob.Decoder
@@ -63,6 +82,8 @@ func newMessageSocket(file *os.File) (*messageSocket, error) {
 }
 
 func (s *messageSocket) sendMessage(message any, files ...*os.File) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
 	s.sendBuffer.Reset()
 	if err := s.encoder.Encode(message); err != nil {
 		return err

@@ -6,10 +6,11 @@
 //     of the group as stopped, and no command of the group starts until Group.ThawCommands.
 //   - No descendant outlives the first process of its command, KillProcesses, Close or the agent, even if it has
 //     called setsid, is frozen, or the agent receives SIGKILL.
-//   - A command inherits no environment variable, descriptor or terminal, and runs at low priority.
+//   - A command inherits no environment variable, descriptor, terminal, umask or signal state, and runs at low priority.
+//   - An isolated command sees the same paths on every node, and no process or file of the agent or of another command.
 //   - Runner.mutex is never held during a system call, so FreezeCommands and ThawCommands never block.
 //
-// Each running command has a supervisor: a helper process that is the subreaper of the tree, and kills
+// Each running command has a supervisor: a helper process that builds its sandbox, watches its memory, and kills
 // it when the agent's socket closes. Supervisors are reused, and an idle Runner has none.
 package command
 
@@ -27,8 +28,16 @@ const (
 	FreezerAuto = "auto"
 	// FreezerCgroup is the cgroup v2 freezer, which commands cannot observe.
 	FreezerCgroup = "cgroup"
-	// FreezerSignal sends SIGSTOP to every descendant, and needs no privilege.
+	// FreezerSignal stops every descendant with ptrace, or else with SIGSTOP, and needs no privilege.
 	FreezerSignal = "signal"
+)
+
+// Values of Config.Isolation.
+const (
+	// IsolationRequired makes NewRunner fail on a host that cannot isolate commands.
+	IsolationRequired = "required"
+	// IsolationOptional runs commands without namespaces on such a host.
+	IsolationOptional = "optional"
 )
 
 // ErrKilled is returned by operations on a command that was killed, or whose group or runner was closed.
@@ -51,9 +60,14 @@ type Config struct {
 	Freezer string
 	// Slots is the number of CPU slots, at least 1.
 	Slots int
-	// User is the account that commands run as; empty for the agent's own. Another account requires
-	// root, and makes Directory and its parent searchable by all users.
+	// User is the account that commands run as; empty for the agent's own. Another account requires root.
 	User string
+	// Isolation is IsolationRequired or IsolationOptional (also if empty).
+	Isolation string
+	// HiddenPaths are existing files and directories that commands cannot see, beside Directory and CredentialsFile.
+	HiddenPaths []string
+	// CredentialsFile stays hidden if it is replaced, unless commands run as root. It may be empty.
+	CredentialsFile string
 }
 
 // Runner runs the commands of one agent. All methods are safe for concurrent use.

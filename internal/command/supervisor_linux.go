@@ -20,8 +20,8 @@ type supervisor struct {
 	freezer freezer
 }
 
-// startSupervisor uses the signal freezer if cgroups is nil.
-func startSupervisor(cgroups *cgroupFactory) (*supervisor, error) {
+// startSupervisor uses the signal freezer if cgroups is nil, and no namespaces if view is nil.
+func startSupervisor(cgroups *cgroupFactory, view *sandbox) (*supervisor, error) {
 	s := &supervisor{}
 	if cgroups != nil {
 		var err error
@@ -29,7 +29,7 @@ func startSupervisor(cgroups *cgroupFactory) (*supervisor, error) {
 			return nil, err
 		}
 	}
-	if err := s.startProcess(); err != nil {
+	if err := s.startProcess(view != nil); err != nil {
 		return nil, errors.Join(err, s.destroyCgroup())
 	}
 	if cgroups != nil {
@@ -37,15 +37,47 @@ func startSupervisor(cgroups *cgroupFactory) (*supervisor, error) {
 	} else {
 		s.freezer = &signalFreezer{supervisorPID: s.process.Process.Pid, signalledPIDs: map[int]bool{}}
 	}
+	config := supervisorConfig{Cgroup: s.cgroup, IsIsolated: view != nil}
+	if view != nil {
+		config.Sandbox = *view
+	}
 	// Initialization takes milliseconds, which must not fall into a start that a freeze waits for.
-	if err := s.socket.receiveMessage(&supervisorReply{}); err != nil {
+	if err := s.exchangeMessages(config); err != nil {
 		s.close()
-		return nil, fmt.Errorf("supervisor ended with %s: %w", s.process.ProcessState, err)
+		return nil, err
 	}
 	return s, nil
 }
 
-func (s *supervisor) startProcess() error {
+// exchangeMessages sends request, and returns the error of its reply.
+func (s *supervisor) exchangeMessages(request any, files ...*os.File) error {
+	var reply supervisorReply
+	err := s.socket.sendMessage(request, files...)
+	if err == nil {
+		err = s.socket.receiveMessage(&reply)
+	}
+	if err != nil {
+		return fmt.Errorf("lost the supervisor: %w", err)
+	}
+	if reply.Error != "" {
+		return errors.New(reply.Error)
+	}
+	return nil
+}
+
+// requestNamespaces makes the process of attributes the init of a PID namespace, with mounts of its own. Without root, it
+// needs a user namespace for that. There it keeps its ids, and has the capabilities to build and to measure a sandbox.
+func requestNamespaces(attributes *syscall.SysProcAttr) {
+	attributes.Cloneflags = unix.CLONE_NEWPID | unix.CLONE_NEWNS
+	if uid, gid := os.Geteuid(), os.Getegid(); uid != 0 {
+		attributes.Cloneflags |= unix.CLONE_NEWUSER
+		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}}
+		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}}
+		attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SETPCAP, unix.CAP_SYS_PTRACE}
+	}
+}
+
+func (s *supervisor) startProcess(isIsolated bool) error {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("socketpair", err)
@@ -58,13 +90,16 @@ func (s *supervisor) startProcess() error {
 	s.process = &exec.Cmd{
 		// This path stays valid when an upgrade replaces the executable.
 		Path:       "/proc/self/exe",
-		Args:       []string{supervisorName, string(s.cgroup)},
+		Args:       []string{supervisorName},
 		Env:        []string{"GOMAXPROCS=2"},
 		Dir:        "/",
 		Stderr:     os.Stderr,
 		ExtraFiles: []*os.File{supervisorEnd},
 		// The supervisor must survive a signal to the agent's process group.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+	if isIsolated {
+		requestNamespaces(s.process.SysProcAttr)
 	}
 	if err := s.process.Start(); err != nil {
 		s.socket.connection.Close()

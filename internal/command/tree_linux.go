@@ -1,9 +1,12 @@
 package command
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"slices"
 	"time"
 
 	"allstop/internal/wakeup"
@@ -24,23 +27,27 @@ const (
 type supervisedTree struct {
 	platform       *linuxPlatform
 	directory      commandDirectory
+	program        string
 	supervisor     *supervisor
 	stdout, stderr *outputPipe
-	exit           chan int
-	// isSupervisorBroken is set before startProcess fails or exit delivers.
-	isSupervisorBroken bool
+	exit           chan Exit
+	// isSupervisorBroken and hasSurvivors are set before startProcess fails or exit delivers.
+	isSupervisorBroken, hasSurvivors bool
 }
 
-func (p *linuxPlatform) prepareTree(directory commandDirectory) (processTree, error) {
-	tree := &supervisedTree{platform: p, directory: directory, exit: make(chan int, 1)}
-	if err := tree.acquireResources(); err != nil {
+func (p *linuxPlatform) prepareTree(directory commandDirectory, process Process) (processTree, error) {
+	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], exit: make(chan Exit, 1)}
+	if err := tree.acquireResources(process); err != nil {
 		tree.releaseResources()
 		return nil, err
 	}
 	return tree, nil
 }
 
-func (t *supervisedTree) acquireResources() (err error) {
+func (t *supervisedTree) acquireResources(process Process) (err error) {
+	if err := normalizeDirectory(t.directory, t.platform.account); err != nil {
+		return fmt.Errorf("set the modes and times of the command's files: %w", err)
+	}
 	if t.stdout, err = newOutputPipe(); err != nil {
 		return err
 	}
@@ -49,53 +56,98 @@ func (t *supervisedTree) acquireResources() (err error) {
 	}
 	if account := t.platform.account; account != nil {
 		// Only the owner of a pipe can open it as /dev/stdout.
-		err := errors.Join(account.transferDirectory(t.directory),
-			t.stdout.writer.Chown(int(account.Uid), int(account.Gid)),
+		err := errors.Join(t.stdout.writer.Chown(int(account.Uid), int(account.Gid)),
 			t.stderr.writer.Chown(int(account.Uid), int(account.Gid)))
 		if err != nil {
-			return fmt.Errorf("give the command's files to uid %d: %w", account.Uid, err)
+			return fmt.Errorf("give the command's pipes to uid %d: %w", account.Uid, err)
 		}
 	}
-	t.supervisor, err = t.platform.acquireSupervisor()
-	return err
-}
-
-func (t *supervisedTree) startProcess(argv, env []string) error {
-	request := &startRequest{Argv: argv, Env: env, Directory: t.directory.getWorkPath(), Account: t.platform.account}
-	var reply supervisorReply
-	err := t.supervisor.socket.sendMessage(supervisorRequest{Start: request}, t.stdout.writer, t.stderr.writer)
-	if err == nil {
-		err = t.supervisor.socket.receiveMessage(&reply)
-	}
-	if err != nil {
-		t.isSupervisorBroken = true
-		return fmt.Errorf("start %q: lost the supervisor: %w", argv[0], err)
-	}
-	if reply.StartError != "" {
-		err := fmt.Errorf("start %q: %s", argv[0], reply.StartError)
-		if reply.ExitCode != 0 {
-			return ProgramError{err, reply.ExitCode}
-		}
+	if t.supervisor, err = t.platform.acquireSupervisor(); err != nil {
 		return err
 	}
-	go t.receiveExit(reply.PID)
+	view := t.directory.getView(t.platform.isIsolated())
+	request := &prepareRequest{
+		Argv: process.Argv, Env: view.buildEnvironment(process.Env), Directory: t.directory, WorkPath: view.workPath,
+		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64),
+	}
+	if err := t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, t.stdout.writer, t.stderr.writer); err != nil {
+		t.isSupervisorBroken = true
+		return fmt.Errorf("prepare %q: %w", t.program, err)
+	}
 	return nil
 }
 
-func (t *supervisedTree) receiveExit(firstPID int) {
-	var reply supervisorReply
-	if err := t.supervisor.socket.receiveMessage(&reply); err != nil {
-		// Without its subreaper, only the process group and the cgroup identify the tree.
-		_ = unix.Kill(-firstPID, unix.SIGKILL)
-		t.isSupervisorBroken = true
-		t.stderr.appendNotice("the command was killed, because its supervisor process ended")
-		reply.ExitCode = signalExitBase + int(unix.SIGKILL)
+func (t *supervisedTree) startProcess(killed <-chan struct{}) error {
+	// If the supervisor is gone, receiveReplies notices.
+	_ = t.supervisor.socket.sendMessage(supervisorRequest{Start: true})
+	started := make(chan error, 1)
+	go t.receiveReplies(started)
+	select {
+	case err := <-started:
+		return err
+	case <-killed:
+		t.killProcesses()
+		return <-started
 	}
-	t.exit <- reply.ExitCode
 }
 
-func (t *supervisedTree) getExit() <-chan int {
+// receiveReplies delivers the outcome of the start to started, and unless that is an error, the exit to t.exit.
+func (t *supervisedTree) receiveReplies(started chan<- error) {
+	var reply supervisorReply
+	if err := t.supervisor.socket.receiveMessage(&reply); err != nil {
+		t.isSupervisorBroken = true
+		started <- fmt.Errorf("start %q: lost the supervisor: %w", t.program, err)
+		return
+	}
+	if reply.Error != "" {
+		t.isSupervisorBroken = reply.IsUnusable
+		err := fmt.Errorf("start %q: %s", t.program, reply.Error)
+		if reply.Exit.Code != 0 {
+			err = ProgramError{err, reply.Exit.Code}
+		}
+		started <- err
+		return
+	}
+	started <- nil
+	if firstPID := reply.PID; !reply.HasEnded && t.supervisor.socket.receiveMessage(&reply) != nil {
+		// A PID namespace ends with its init. Without one, only the process group and the cgroup identify the tree.
+		if !t.platform.isIsolated() {
+			_ = unix.Kill(-firstPID, unix.SIGKILL)
+		}
+		t.stderr.appendNotice("the command was killed, because its supervisor process ended")
+		reply = supervisorReply{Exit: Exit{Code: KilledExitCode}, IsUnusable: true}
+	}
+	t.isSupervisorBroken, t.hasSurvivors = reply.IsUnusable, reply.HasSurvivors
+	if reply.HasSurvivors {
+		reply.Exit.Survivors = t.describeSurvivors()
+		t.stderr.appendNotice(reply.Exit.Survivors)
+		slog.Warn("a killed command has not exited", "program", t.program, "reason", reply.Exit.Survivors)
+	}
+	t.exit <- reply.Exit
+}
+
+// describeSurvivors names the processes by their pids on the node.
+func (t *supervisedTree) describeSurvivors() string {
+	pids := []int{t.supervisor.process.Process.Pid}
+	threads, _ := listDescendantThreads(pids[0])
+	if threads = slices.DeleteFunc(threads, func(thread threadStatus) bool { return thread.state == stateExited }); len(threads) > 0 {
+		pids = nil
+	}
+	for _, thread := range threads {
+		pids = append(pids, thread.pid)
+	}
+	return fmt.Sprintf("the processes %v of %q were killed, but are in uninterruptible sleep (state D) and have not exited",
+		slices.Compact(pids), t.program)
+}
+
+func (t *supervisedTree) getExit() <-chan Exit {
 	return t.exit
+}
+
+func sleepBetweenPolls(elapsed time.Duration) {
+	// Go's timers have a resolution of a millisecond in an idle process.
+	interval := unix.NsecToTimespec(int64(min(max(elapsed/16, minimumPollInterval), maximumPollInterval)))
+	_ = unix.Nanosleep(&interval, nil)
 }
 
 // freezeProcesses retries after an error, such as a lack of descriptors; the group stays unconfirmed meanwhile.
@@ -115,9 +167,7 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 		}
 		boost.raisePriorities(tids)
 		elapsed := time.Since(startTime)
-		// Go's timers have a resolution of a millisecond in an idle process.
-		interval := unix.NsecToTimespec(int64(min(max(elapsed/16, minimumPollInterval), maximumPollInterval)))
-		_ = unix.Nanosleep(&interval, nil)
+		sleepBetweenPolls(elapsed)
 		isAbandoned := wakeup.IsClosed(thawed) && (!boost.isActive() || elapsed > boostCompletionTimeout)
 		if isAbandoned || wakeup.IsClosed(killed) || len(t.exit) > 0 {
 			return
@@ -132,8 +182,15 @@ func (t *supervisedTree) thawProcesses() {
 }
 
 func (t *supervisedTree) killProcesses() {
-	// If the supervisor is gone, receiveExit notices.
+	// If the supervisor is gone, receiveReplies notices.
 	_ = t.supervisor.socket.sendMessage(supervisorRequest{})
+}
+
+func (t *supervisedTree) killFrozenProcesses() {
+	t.killProcesses()
+	// The supervisor acts later, and no process must run between the thaw and its death.
+	threads, _ := listDescendantThreads(t.supervisor.process.Process.Pid)
+	killThreads(threads)
 }
 
 func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
@@ -141,9 +198,12 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 }
 
 func (t *supervisedTree) releaseResources() {
-	if t.isSupervisorBroken {
+	switch {
+	case t.hasSurvivors:
+		t.platform.abandonSupervisor(t.supervisor)
+	case t.isSupervisorBroken:
 		t.platform.closeSupervisor(t.supervisor)
-	} else if t.supervisor != nil {
+	case t.supervisor != nil:
 		t.platform.releaseSupervisor(t.supervisor)
 	}
 	for _, pipe := range []*outputPipe{t.stdout, t.stderr} {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"allstop/internal/artifact"
 	"allstop/internal/command"
 	"allstop/internal/pb"
 	"allstop/internal/trace"
@@ -57,55 +59,73 @@ func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	})
 }
 
-// executeCommand is called without the lock. The command holds no CPU slot while its inputs arrive.
+// executeCommand is called without the lock. The command holds no CPU slot while its inputs arrive in the node's
+// store, and takes no space of its own until it has one.
 func (b *build) executeCommand(ctx context.Context, run *commandRun) (*pb.CommandResult, error) {
-	request := run.request
+	for count := 1; ; count++ {
+		err := forEachInput(ctx, run.request, func(ctx context.Context, input *pb.CommandFile) error {
+			return b.useArtifact(ctx, input.Artifact, func(ref *pb.ArtifactRef) error { return b.node.artifacts.PrefetchArtifact(ctx, b.id, ref) })
+		})
+		if err != nil {
+			return nil, err
+		}
+		// A stored input may turn out to be corrupt. Its regeneration may need the slot, so the command begins again.
+		if result, err := b.executeInSlot(ctx, run); !errors.Is(err, artifact.ErrLost) || count == maxRegenerationCount {
+			return result, err
+		}
+	}
+}
+
+func forEachInput(ctx context.Context, request *pb.CommandRequest, use func(context.Context, *pb.CommandFile) error) error {
+	return forEachInParallel(ctx, request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
+		if err := use(ctx, input); err != nil {
+			return fmt.Errorf("input %q: %w", input.Path, err)
+		}
+		return nil
+	})
+}
+
+func (b *build) executeInSlot(ctx context.Context, run *commandRun) (*pb.CommandResult, error) {
 	process, err := b.commands.NewCommand()
 	if err != nil {
 		return nil, err
 	}
 	defer closeCommand(process)
-	for _, path := range request.Outputs {
-		if err := os.MkdirAll(filepath.Join(process.GetDirectory(), filepath.Dir(path)), 0o755); err != nil {
-			return nil, fmt.Errorf("output %q: %w", path, err)
-		}
+	slotCount := int(run.request.Cpus)
+	if err := b.acquireCPUSlots(ctx, run, process, slotCount); err != nil {
+		return nil, err
 	}
-	err = forEachInParallel(ctx, request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
-		path := filepath.Join(process.GetDirectory(), input.Path)
-		err := b.useArtifact(ctx, input.Artifact, func(ref *pb.ArtifactRef) error { return b.node.artifacts.CopyToFile(ctx, b.id, ref, path) })
-		if err != nil {
-			return fmt.Errorf("input %q: %w", input.Path, err)
+	if err := b.populateDirectory(ctx, run, process); err != nil {
+		return nil, err
+	}
+	result := &pb.CommandResult{Node: b.node.record.Peer.Name}
+	if err := b.runProcess(ctx, run, process, result); err != nil {
+		return nil, err
+	}
+	return result, b.storeOutputs(run, process, result)
+}
+
+func (b *build) populateDirectory(ctx context.Context, run *commandRun, process *command.Command) error {
+	request := run.request
+	err := process.CreateDirectory(func() []byte {
+		// A regeneration has the same key. The handles of the inputs also name nodes, which may differ.
+		key := fmt.Appendf(nil, "%d %d %q %q", b.id, run.producer.GetId(), request.Argv, request.Env)
+		for _, input := range request.Inputs {
+			key = append(key, input.Artifact.Digest...)
 		}
-		return nil
+		return key
 	})
 	if err != nil {
-		return nil, err
-	}
-	if err := b.acquireCPUSlots(ctx, run, process); err != nil {
-		return nil, err
-	}
-	if err := process.StartProcess(ctx, request.Argv, request.Env); err != nil {
-		if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {
-			return &pb.CommandResult{Node: b.node.record.Peer.Name, ExitCode: int32(failure.ExitCode), Stderr: fmt.Appendln(nil, err)}, nil
-		}
-		return nil, err
-	}
-	result := b.awaitCommand(ctx, run, process)
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
+		return err
 	}
 	for _, path := range request.Outputs {
-		ref, err := b.storeOutput(process, path)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
+		if err := os.MkdirAll(filepath.Join(process.GetDirectory(), filepath.Dir(path)), 0o755); err != nil {
+			return fmt.Errorf("output %q: %w", path, err)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("output %q: %w", path, err)
-		}
-		ref.Producer = run.producer
-		result.Outputs = append(result.Outputs, &pb.CommandFile{Path: path, Artifact: ref})
 	}
-	return result, nil
+	return forEachInput(ctx, request, func(ctx context.Context, input *pb.CommandFile) error {
+		return b.node.artifacts.CopyToFile(ctx, b.id, input.Artifact, filepath.Join(process.GetDirectory(), input.Path))
+	})
 }
 
 // closeCommand does not wait for the removal of the directory of a command that has ended.
@@ -118,13 +138,13 @@ func closeCommand(process *command.Command) {
 	}
 }
 
-func (b *build) acquireCPUSlots(ctx context.Context, run *commandRun, process *command.Command) error {
+func (b *build) acquireCPUSlots(ctx context.Context, run *commandRun, process *command.Command, slotCount int) error {
 	queuedCommandCount.Inc()
 	defer queuedCommandCount.Dec()
 	if run.staging != nil {
 		b.runLocked(func() { b.leaveStaging(run.staging) })
 	}
-	if err := process.AcquireSlots(ctx, int(run.request.Cpus), run.rank); err != nil {
+	if err := process.AcquireSlots(ctx, slotCount, run.rank); err != nil {
 		return err
 	}
 	b.runLocked(func() {
@@ -135,41 +155,71 @@ func (b *build) acquireCPUSlots(ctx context.Context, run *commandRun, process *c
 	return ctx.Err()
 }
 
-// awaitCommand waits until process has ended, and kills it when ctx ends or the build clock reaches its timeout.
-func (b *build) awaitCommand(ctx context.Context, run *commandRun, process *command.Command) *pb.CommandResult {
-	result := &pb.CommandResult{Node: b.node.record.Peer.Name}
+// runProcess starts process and fills in result once it has ended. It kills it when ctx ends or the build clock
+// reaches its timeout, also during a start that blocks.
+func (b *build) runProcess(ctx context.Context, run *commandRun, process *command.Command, result *pb.CommandResult) error {
+	request := run.request
 	var timeout *alarm
-	b.runLocked(func() {
-		run.started = process
+	startTimeout := func() {
 		if run.span != nil {
 			b.trace.EndSpan(run.span, "")
-			run.span = b.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, run.span.Thread, trace.DescribeCommand(run.request.Argv))
+			run.span = b.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, run.span.Thread, trace.DescribeCommand(request.Argv))
 		}
-		if run.request.TimeoutNs >= 0 {
-			timeout = b.clock.setAlarm(run.request.TimeoutNs, process.KillProcesses)
+		if request.TimeoutNs >= 0 {
+			timeout = b.clock.setAlarm(request.TimeoutNs, process.KillProcesses)
 		}
-	})
+	}
 	defer context.AfterFunc(ctx, process.KillProcesses)()
-	<-process.Done()
-	result.ExitCode = int32(process.GetExitCode())
-	result.Stdout, result.Stderr = process.ReadOutput()
+	err := process.StartProcess(ctx, command.Process{
+		Argv: request.Argv, Env: request.Env,
+		HandlePrepared: func() { b.runLocked(startTimeout) },
+	})
+	if err == nil {
+		b.runLocked(func() { run.started = process })
+		<-process.Done()
+		exit := process.GetExit()
+		result.ExitCode = int32(exit.Code)
+		result.Stdout, result.Stderr = process.ReadOutput()
+	} else if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {
+		result.ExitCode, result.Stderr, err = int32(failure.ExitCode), fmt.Appendln(nil, err), nil
+	}
 	b.runLocked(func() {
-		run.result = result
-		b.trace.EndSpan(run.span, fmt.Sprint("exit code ", result.ExitCode))
-		b.noteSlotChange()
 		if timeout != nil {
+			if errors.Is(err, command.ErrKilled) && timeout.hasFired() {
+				result.ExitCode, err = command.KilledExitCode, nil
+			}
 			result.TimedOut = timeout.hasFired() && result.ExitCode != 0
 			b.clock.cancelAlarm(timeout)
 		}
+		run.result = result
+		b.trace.EndSpan(run.span, fmt.Sprint("exit code ", result.ExitCode))
+		b.noteSlotChange()
 	})
-	return result
+	return cmp.Or(ctx.Err(), err)
 }
 
-func (b *build) storeOutput(process *command.Command, path string) (*pb.ArtifactRef, error) {
-	file, err := process.OpenOutput(path)
-	if err != nil {
-		return nil, err
+// storeOutputs treats an invalid output of a failed command as missing, because the failure is the cause to report.
+func (b *build) storeOutputs(run *commandRun, process *command.Command, result *pb.CommandResult) error {
+	for _, path := range run.request.Outputs {
+		file, err := process.OpenOutput(path)
+		if errors.Is(err, fs.ErrNotExist) || err != nil && result.ExitCode != 0 {
+			continue
+		}
+		var ref *pb.ArtifactRef
+		if err == nil {
+			ref, err = b.storeOutput(file)
+		}
+		if err != nil {
+			return fmt.Errorf("output %q: %w", path, err)
+		}
+		ref.Producer = run.producer
+		result.Outputs = append(result.Outputs, &pb.CommandFile{Path: path, Artifact: ref})
 	}
+	return nil
+}
+
+// storeOutput closes file.
+func (b *build) storeOutput(file *os.File) (*pb.ArtifactRef, error) {
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {

@@ -11,8 +11,7 @@ import (
 // lockDataDirectory creates directory and keeps a second agent out of it, which would delete this
 // one's event logs and commands at its start.
 func lockDataDirectory(directory string) (unlock func(), err error) {
-	// An unprivileged command must pass through the directory to reach its own.
-	if err := os.MkdirAll(directory, 0o711); err != nil {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock := flock.New(filepath.Join(directory, "lock"))

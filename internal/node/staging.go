@@ -11,8 +11,8 @@ import (
 // slow or lost hold up no other command.
 const stagingTimeout = 50 * time.Millisecond
 
-// stagingQueue lets as many commands as the node has CPU slots copy their inputs at once, by
-// ascending rank. A burst of commands would otherwise share the disk, become ready late and in random
+// stagingQueue lets as many commands as the node has CPU slots fetch their inputs at once, by
+// ascending rank. A burst of commands would otherwise share the network, become ready late and in random
 // order, and defeat a program that spawns its longest commands first. The build's lock guards it.
 type stagingQueue struct {
 	lastRank    uint64
@@ -25,7 +25,7 @@ type stagingQueue struct {
 type stagingRequest struct {
 	// rank is unique among the requests of a queue.
 	rank uint64
-	// admitted closes when the command may copy its inputs.
+	// admitted closes when the command may fetch its inputs.
 	admitted chan struct{}
 	timer    *time.Timer
 	hasLeft  bool

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
+	"allstop/test/e2e"
 	"allstop/test/harness"
 )
 
@@ -110,24 +111,23 @@ def main():
 }
 
 func TestInterruptRemovesTheTemporaryCluster(t *testing.T) {
-	pidPath, temporaryDirectory := filepath.Join(t.TempDir(), "pid"), t.TempDir()
+	path, temporaryDirectory := filepath.Join(t.TempDir(), "file"), t.TempDir()
 	program := harness.WriteProgram(t, `
 def main():
-    run_command(["sh", "-c", 'echo $$ $PPID > "$0.new"; mv "$0.new" "$0"; exec sleep 3600', get_param("path")])
+    run_command(["sh", "-c", 'touch "$0"; exec tail -f "$0"', get_param("path")])
 `)
-	command := harness.NewCommand(harness.NewContext(t), "run", program, "--nodes", "3", "--json", "--param", "path="+pidPath)
+	command := harness.NewCommand(harness.NewContext(t), "run", program, "--nodes", "3", "--json", "--param", "path="+path)
 	command.Env = append(command.Env, "TMPDIR="+temporaryDirectory)
 	// A terminal sends Ctrl-C to the whole foreground process group.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	stdout, stderr := startCommand(t, command)
-	harness.WaitUntil(t, "the command runs", func() bool { _, err := os.Stat(pidPath); return err == nil })
+	commandPID := strconv.Itoa(e2e.WaitForProcess(t, "tail", "-f", path))
+	parentPID := strings.Fields(readFile(t, "/proc/"+commandPID+"/stat"))[3]
 	require.NoError(t, syscall.Kill(-command.Process.Pid, syscall.SIGINT))
 
 	require.Equal(t, 1, waitForExitCode(command), stderr)
 	require.Equal(t, "cancelled", harness.DecodeJSON[dapclient.Build](t, stdout.String()).State)
-	commandPID, parentPID, _ := strings.Cut(strings.TrimSpace(readFile(t, pidPath)), " ")
 	require.NoDirExists(t, "/proc/"+commandPID)
-	require.NotEmpty(t, parentPID)
 	// The command's parent exits after the node, and is a zombie until init reaps it. The state is that
 	// of the main thread, so the thread count must show that no other thread runs.
 	if parentStatus, err := os.ReadFile("/proc/" + parentPID + "/status"); err == nil {

@@ -90,7 +90,7 @@ func (c loopbackSet) listMembers(ctx context.Context) ([]member, error) {
 // findOwner returns the name of the member whose data directory holds path, or "".
 func (c *localCluster) findOwner(path string) string {
 	for _, member := range c.members {
-		if strings.HasPrefix(path, member.DataDirectory+"/") {
+		if strings.Contains(path, "/data/"+member.Name+"/") {
 			return member.Name
 		}
 	}

@@ -80,8 +80,17 @@ func (p *pool) getPath(elements ...string) string {
 	return filepath.Join(append([]string{p.directory}, elements...)...)
 }
 
+// getCredentialsPath keeps a node's file out of the pool's directory, because commands cannot create files beside it.
+func (p *pool) getCredentialsPath(role, name string) string {
+	if role != "node" {
+		return p.getPath(name + ".credentials")
+	}
+	require.NoError(p.t, os.MkdirAll(p.getPath("nodes"), 0o700))
+	return p.getPath("nodes", name+".credentials")
+}
+
 func (p *pool) issueCredentials(role, name string, flags ...string) {
-	arguments := []string{"credentials", "issue", role, name, "--authority", p.getPath("authority"), "--output", p.getPath(name + ".credentials")}
+	arguments := []string{"credentials", "issue", role, name, "--authority", p.getPath("authority"), "--output", p.getCredentialsPath(role, name)}
 	harness.RunAllstop(p.t, append(arguments, flags...)...).RequireSuccess(p.t)
 }
 
@@ -261,7 +270,7 @@ func (d *daemon) startProcess(flags ...string) {
 	require.NoError(p.t, err)
 	defer log.Close()
 	d.command = exec.Command(d.binary, d.role, "--listen", d.address, "--metrics", d.metricsAddress, "--controllers", controllers,
-		"--credentials", p.getPath(d.name+".credentials"), "--data-directory", d.getDataPath())
+		"--credentials", p.getCredentialsPath(d.role, d.name), "--data-directory", d.getDataPath())
 	d.command.Args = append(append(d.command.Args, d.flags...), flags...)
 	d.command.Stdout, d.command.Stderr, d.command.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(p.t, d.command.Start())

@@ -109,10 +109,10 @@ func TestTimeoutLeavesNoOrphanForTheRetry(t *testing.T) {
 	// The first attempt leaves a writer in a session of its own. The second fails if that still runs.
 	build := p.submitProgram(`
 SCRIPT = """
-if [ -s $0/orphan ]; then
-    ! kill -0 $(cat $0/orphan) && echo clean >> out
+if [ -e $0/orphan ]; then
+    flock --nonblock $0/orphan echo clean >> out
 else
-    setsid sh -c 'echo $$ > $0/orphan; while :; do echo dirty >> out; sleep 0.01; done' $0 &
+    setsid flock $0/orphan sh -c 'while :; do echo dirty >> out; sleep 0.01; done' $0 &
     sleep 600
 fi
 """

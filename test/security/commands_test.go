@@ -34,7 +34,7 @@ func TestCommandsOfRootAgent(t *testing.T) {
 			"ls " + filepath.Join(p.getDataPath("default"), "logs"), fmt.Sprintf("cat /proc/%d/environ", pid), fmt.Sprint("kill -0 ", pid),
 		} {
 			stderr := evaluateOnNode[string](p, "default", fmt.Sprintf(`    return run_command(["sh", "-c", %q], check = False).stderr`, script))
-			require.Regexp(t, "Permission denied|not permitted", stderr, script)
+			require.Regexp(t, "No such (file|process)|Directory nonexistent|Permission denied", stderr, script)
 		}
 		require.Equal(t, "stored", readFile(t, object))
 	})
@@ -57,9 +57,6 @@ func TestCommandsOfRootAgent(t *testing.T) {
 	p.runSubtest("never fall back to root", func(t *testing.T, p *pool) {
 		arguments := p.listNodeArguments("refused", p.issueCredentials("node", "refused"))
 		requireRefusal(t, harness.RunAllstop(t, append(arguments, "--command-user", "no-such-user")...), exitPermission, "no-such-user")
-		parent := t.TempDir()
-		require.NoError(t, os.Chmod(parent, 0o700))
-		requireRefusal(t, harness.RunAllstop(t, append(arguments, "--data-directory", filepath.Join(parent, "data"))...), exitPermission, `chmod o\+x`)
 	})
 }
 

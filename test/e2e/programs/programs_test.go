@@ -216,7 +216,7 @@ func TestEndedBuildLeavesNoProcess(t *testing.T) {
 	cluster := harness.StartCluster(t, 3, "--slots", "2")
 	const source = e2e.WaitForFileFunction + `
 def work():
-    run_command(["sh", "-c", "setsid sh -c 'echo $$ > %s/pid; exec sleep 1000' & sleep 1000" % get_param("directory")])
+    run_command(["sh", "-c", "touch %s/file; setsid tail -f %s/file & sleep 1000" % (get_param("directory"), get_param("directory"))])
 def main():
     spawn_thread(work)
     wait_for_file(get_param("directory") + "/fail")
@@ -225,7 +225,7 @@ def main():
 	for _, ending := range []string{"failed", "cancelled"} {
 		directory := t.TempDir()
 		build := cluster.SubmitProgram(source, "directory="+directory)
-		pid := e2e.WaitForFile(t, filepath.Join(directory, "pid"))
+		pid := fmt.Sprint(e2e.WaitForProcess(t, "tail", "-f", filepath.Join(directory, "file")))
 		require.True(t, e2e.IsProcessAlive(pid))
 		if ending == "failed" {
 			e2e.CreateFile(t, filepath.Join(directory, "fail"))

@@ -4,13 +4,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"allstop/test/dapclient"
 	"allstop/test/e2e"
@@ -50,8 +50,8 @@ def main():
 	require.NotEqualValues(t, 1, s.RequireCompleteSnapshot(cluster).Revision)
 }
 
-// stalledStartProgram runs two threads on one node. The test stops the supervisor of the producer's command, which the
-// node's next command reuses. That one then neither starts nor confirms a freeze.
+// stalledStartProgram runs two threads on one node. The test takes a lease on the producer's program, which blocks
+// the next execve of it. That command then neither starts nor confirms a freeze.
 const stalledStartProgram = `
 def wait():
     if get_param("stalled") == "command":
@@ -59,10 +59,10 @@ def wait():
     receive_message()
 
 def produce(parent):
-    script = 'echo $PPID > "$0/supervisor"; echo content > output'
-    send_message(parent, run_command(["sh", "-c", script, get_param("directory")], outputs = ["output"]).outputs["output"])
+    argv = [get_param("directory") + "/program"]
+    send_message(parent, run_command(argv, outputs = ["output"]).outputs["output"])
     if receive_message() == "command":
-        run_command(["true"])
+        run_command(argv)
 
 def main():
     directory = get_param("directory")
@@ -98,15 +98,19 @@ func TestUnconfirmedRegenerationMakesStopIncomplete(t *testing.T) {
 	waitForStop(t, cluster, build, func(snapshot dapclient.Snapshot) bool { return !snapshot.Complete })
 }
 
-// startStalledProgram returns once the supervisor is stopped.
+// startStalledProgram returns once the program has a lease.
 func startStalledProgram(t *testing.T, stalled string) (cluster *harness.Cluster, build, directory string) {
 	cluster, directory = harness.StartCluster(t, 4, "--slots", "2"), t.TempDir()
+	path := filepath.Join(directory, "program")
+	// A child of this process could inherit a descriptor that writes the program, and so prevent its execution.
+	harness.RunCommand(t, exec.Command("sh", "-c", `printf '#!/bin/sh\necho content > output\n' > "$0"; chmod +x "$0"`, path)).RequireSuccess(t)
 	build = cluster.SubmitProgram(stalledStartProgram, "directory="+directory, "stalled="+stalled)
 	cluster.WaitForLog(build, "produced")
-	pid, err := strconv.Atoi(strings.TrimSpace(e2e.ReadFile(filepath.Join(directory, "supervisor"))))
+	program, err := os.Open(path)
 	require.NoError(t, err)
-	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
-	t.Cleanup(func() { require.NoError(t, syscall.Kill(pid, syscall.SIGCONT)) })
+	t.Cleanup(func() { require.NoError(t, program.Close()) })
+	_, err = unix.FcntlInt(program.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	require.NoError(t, err)
 	return cluster, build, directory
 }
 

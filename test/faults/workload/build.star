@@ -23,10 +23,11 @@ COMPILE_SCRIPT = '{ sha256sum < input; yes "$1" | head -c "$2"; } > output; sha2
 # The timestamps come from a descendant in a session of its own, which a stop must freeze too.
 TICK_SCRIPT = """
 exec 3<> <(:)
+while read -r _ _ _ host_directory mount_point _ && [ "$mount_point" != /allstop ]; do :; done < /proc/self/mountinfo
 for _ in {1..40}; do
     now=${EPOCHREALTIME/[.,]/}
     echo -n "$now "
-    [ -z "$TICK_FILE" ] || echo "$THREAD $now $PWD" >> "$TICK_FILE"
+    [ -z "$TICK_FILE" ] || echo "$THREAD $now $host_directory" >> "$TICK_FILE"
     read -t 0.02 -u 3
 done
 true

@@ -3,7 +3,7 @@
 # The command names its directory in the file `started`, and ends once the file `released` exists.
 PRODUCE_SCRIPT = """
 printf %s "$0" > output
-echo "$PWD/" > "$0/started.new" && mv "$0/started.new" "$0/started"
+grep ' /allstop ' /proc/self/mountinfo > "$0/started.new" && mv "$0/started.new" "$0/started"
 until [ -e "$0/released" ]; do sleep 0.01; done
 """
 

@@ -1,0 +1,188 @@
+package command
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// signalExitBase is added to a signal number to form an exit code, as shells do.
+	signalExitBase = 128
+	// killTimeout is how long a killed process may stay in uninterruptible sleep before its command ends without it.
+	killTimeout = time.Second
+)
+
+// job is one command, as its supervisor sees it.
+type job struct {
+	*helper
+	request *prepareRequest
+	// outputs are stdout and stderr.
+	outputs []*os.File
+	// started and killed close at the agent's request, and done after the last reply.
+	started, killed, done chan struct{}
+	// firstExit delivers the end of the first process, or the failure to create it.
+	firstExit chan supervisorReply
+	// hasProcess is set once the first process has executed its program.
+	hasProcess atomic.Bool
+	memory     memoryMonitor
+}
+
+func (h *helper) beginJob(request *prepareRequest, outputs []*os.File) *job {
+	j := &job{
+		helper: h, request: request, outputs: outputs, memory: memoryMonitor{limit: request.MemoryLimit},
+		started: make(chan struct{}), killed: make(chan struct{}), done: make(chan struct{}),
+		firstExit: make(chan supervisorReply, 1),
+	}
+	go j.superviseCommand()
+	return j
+}
+
+func (j *job) superviseCommand() {
+	defer close(j.done)
+	defer j.memory.close()
+	for _, output := range j.outputs {
+		defer output.Close()
+	}
+	launcher := j.launcher
+	defer j.startLauncher()
+	defer launcher.close()
+	err := <-j.launcherReady
+	if err == nil && j.IsIsolated {
+		err = <-launcher.submitOperation(j.mountView)
+	}
+	if err != nil {
+		j.sendReply(supervisorReply{Error: err.Error()})
+		return
+	}
+	j.sendReply(supervisorReply{})
+	select {
+	case <-j.started:
+	case <-j.killed:
+		// The agent expects a reply only if it has asked for the start, which then precedes the kill.
+		select {
+		case <-j.started:
+			j.sendReply(supervisorReply{HasEnded: true, Exit: Exit{Code: KilledExitCode}})
+		default:
+		}
+		return
+	}
+	var pid int
+	launched := launcher.submitOperation(func() (err error) {
+		pid, err = j.startProcess()
+		return err
+	})
+	go func() {
+		if err := <-launched; err != nil {
+			j.firstExit <- supervisorReply{Error: err.Error(), Exit: Exit{Code: getShellExitCode(err)}}
+			return
+		}
+		j.hasProcess.Store(true)
+		j.sendReply(supervisorReply{PID: pid})
+		j.firstExit <- supervisorReply{Exit: Exit{Code: reapUntilExit(pid)}}
+	}()
+	reply := j.awaitEnd()
+	reply.HasEnded = true
+	reply.IsUnusable = reply.HasSurvivors || j.limits.applyLimits() != nil
+	j.sendReply(reply)
+}
+
+func (j *job) mountView() error {
+	if err := j.Sandbox.mountView(j.request); err != nil {
+		return err
+	}
+	j.memory.watchSharedMemory(sharedMemoryPath)
+	return nil
+}
+
+// awaitEnd returns once the first process has exited, the agent has killed the command or it has exceeded
+// its memory limit, and no process can run any more.
+func (j *job) awaitEnd() supervisorReply {
+	j.memory.kernelKillCount = readKernelKillCount()
+	timer := time.NewTimer(j.memory.getInterval())
+	defer timer.Stop()
+	for {
+		select {
+		case reply := <-j.firstExit:
+			reply.Exit.IsOutOfMemory = reply.Exit.Code == KilledExitCode && j.memory.hasKernelKilled()
+			return j.killDescendants(&reply)
+		case <-j.killed:
+			return j.killDescendants(nil)
+		case <-timer.C:
+			if j.memory.isOverLimit() {
+				reply := j.killDescendants(nil)
+				// The first process may have outlived a killed child for long enough to report success.
+				reply.Exit.Code, reply.Exit.IsOutOfMemory = KilledExitCode, true
+				return reply
+			}
+			timer.Reset(j.memory.getInterval())
+		}
+	}
+}
+
+// killDescendants returns when this process has no child, which for a subreaper means no descendant, or when
+// one has resisted for killTimeout. reply is nil unless j.firstExit has delivered it.
+func (j *job) killDescendants(reply *supervisorReply) supervisorReply {
+	for startTime := time.Now(); reply == nil || hasChildren(); {
+		// The next iteration finds what a failed or outdated listing has missed.
+		threads, _ := listDescendantThreads(os.Getpid())
+		if os.Getpid() == 1 {
+			// In a PID namespace this reaches all other processes at once, however fast they fork.
+			_ = unix.Kill(-1, unix.SIGKILL)
+		} else {
+			killThreads(threads)
+		}
+		// Without a process, the launcher itself is blocked, for example in the search of PATH.
+		isBlocked := reply == nil && !j.hasProcess.Load() ||
+			slices.ContainsFunc(threads, func(thread threadStatus) bool { return thread.state == stateUninterruptible })
+		if elapsed := time.Since(startTime); isBlocked && elapsed > killTimeout {
+			if reply == nil {
+				reply = &supervisorReply{Exit: Exit{Code: KilledExitCode}}
+			}
+			reply.HasSurvivors = true
+			break
+		}
+		select {
+		case first := <-j.firstExit:
+			reply = &first
+		case <-time.After(time.Millisecond + time.Since(startTime)/16):
+		}
+	}
+	return *reply
+}
+
+func killThreads(threads []threadStatus) {
+	for _, thread := range threads {
+		_ = unix.Tgkill(thread.pid, thread.tid, unix.SIGKILL)
+	}
+}
+
+// hasChildren reaps the children that have exited, and reports whether any is left.
+func hasChildren() bool {
+	for {
+		if pid, err := unix.Wait4(-1, nil, unix.WNOHANG|unix.WALL, nil); pid <= 0 {
+			return !errors.Is(err, unix.ECHILD)
+		}
+	}
+}
+
+// reapUntilExit reaps children, adopted ones included, until firstPID exits, and returns its exit code.
+func reapUntilExit(firstPID int) int {
+	for {
+		// The only possible error is EINTR, because firstPID is a child.
+		var status unix.WaitStatus
+		if pid, _ := unix.Wait4(-1, &status, unix.WALL, nil); pid != firstPID {
+			continue
+		}
+		switch {
+		case status.Signaled():
+			return signalExitBase + int(status.Signal())
+		case status.Exited():
+			return status.ExitStatus()
+		}
+	}
+}

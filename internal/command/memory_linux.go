@@ -1,0 +1,116 @@
+package command
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxAllocationRate, in bytes a second, is about what two cores can fault in. The next sample is due when
+	// a command could have reached its limit at this rate.
+	maxAllocationRate = 4 << 30
+	minSampleInterval = 5 * time.Millisecond
+	maxSampleInterval = 250 * time.Millisecond
+	// sampleCostFactor keeps the sampling of a large process tree below a tenth of a core.
+	sampleCostFactor = 10
+)
+
+// memoryMonitor compares the memory of a supervisor's descendants with a limit. It counts what the kernel cannot
+// drop: anonymous, shared and swapped pages. It needs no cgroup, so a limit means the same on every node.
+type memoryMonitor struct {
+	limit, usage   int64
+	sampleDuration time.Duration
+	// sharedMemory is the command's own tmpfs, or nil.
+	sharedMemory *os.File
+	// kernelKillCount is the host's number of kills for lack of memory when the command began.
+	kernelKillCount int64
+}
+
+func readKernelKillCount() int64 {
+	content, _ := readKernelFile("/proc/vmstat")
+	return parseField(content, "oom_kill ")
+}
+
+// hasKernelKilled reports whether the kernel has killed any process for lack of memory since the command began.
+func (m *memoryMonitor) hasKernelKilled() bool {
+	return readKernelKillCount() > m.kernelKillCount
+}
+
+func (m *memoryMonitor) watchSharedMemory(path string) {
+	// A host may have no such directory.
+	m.sharedMemory, _ = openPath(path + "/.")
+}
+
+func (m *memoryMonitor) close() {
+	if m.sharedMemory != nil {
+		m.sharedMemory.Close()
+	}
+}
+
+func (m *memoryMonitor) getInterval() time.Duration {
+	fillTime := min(float64(m.limit-m.usage)/maxAllocationRate, maxSampleInterval.Seconds())
+	return max(time.Duration(fillTime*float64(time.Second)), minSampleInterval, sampleCostFactor*m.sampleDuration)
+}
+
+// isOverLimit takes a sample. The resident sizes are cheap to read, but count a page once for each process that
+// shares it. The proportional sizes are exact unless processes fork or exit meanwhile, so two readings must agree.
+func (m *memoryMonitor) isOverLimit() bool {
+	defer func(startTime time.Time) { m.sampleDuration = time.Since(startTime) }(time.Now())
+	for _, isProportional := range []bool{false, true, true} {
+		if m.usage = m.measureUsage(isProportional); m.usage <= m.limit {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *memoryMonitor) measureUsage(isProportional bool) int64 {
+	// A process that is missing from the listing has exited, or is in the next one.
+	threads, _ := listDescendantThreads(os.Getpid())
+	var privateSize, sharedSize int64
+	isCounted := map[int]bool{}
+	for _, thread := range threads {
+		if thread.state == stateExited || isCounted[thread.pid] || isProportional && sharesMemoryWithParent(thread) {
+			continue
+		}
+		isCounted[thread.pid] = true
+		private, shared := readProcessMemory(thread, isProportional)
+		privateSize, sharedSize = privateSize+private, sharedSize+shared
+	}
+	var fileSystem unix.Statfs_t
+	if m.sharedMemory != nil && unix.Fstatfs(int(m.sharedMemory.Fd()), &fileSystem) == nil {
+		// The processes may have mapped these very files.
+		sharedSize = max(sharedSize, int64(fileSystem.Blocks-fileSystem.Bfree)*fileSystem.Bsize)
+	}
+	return privateSize + sharedSize
+}
+
+// sharesMemoryWithParent is true between vfork and execve.
+func sharesMemoryWithParent(thread threadStatus) bool {
+	const compareAddressSpaces = 1 // KCMP_VM
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(thread.tid), uintptr(thread.parentPID), compareAddressSpaces, 0, 0, 0)
+	return errno == 0 && order == 0
+}
+
+// readProcessMemory returns bytes, and zeros for a process that has exited.
+func readProcessMemory(thread threadStatus, isProportional bool) (privateSize, sharedSize int64) {
+	if isProportional {
+		// The file is unreadable for a process that forbids tracing, and lacks these fields before Linux 5.3.
+		if content, _ := readKernelFile(thread.getPath() + "smaps_rollup"); bytes.Contains(content, []byte("Pss_Anon:")) {
+			return (parseField(content, "Pss_Anon:") + parseField(content, "SwapPss:")) << 10, parseField(content, "Pss_Shmem:") << 10
+		}
+	}
+	content, _ := readKernelFile(thread.getPath() + "status")
+	return (parseField(content, "RssAnon:") + parseField(content, "VmSwap:")) << 10, parseField(content, "RssShmem:") << 10
+}
+
+// parseField returns the number after name, which begins a line other than the first, or 0.
+func parseField(content []byte, name string) (value int64) {
+	_, rest, _ := bytes.Cut(content, []byte("\n"+name))
+	_, _ = fmt.Fscan(bytes.NewReader(rest), &value)
+	return value
+}
