@@ -95,7 +95,7 @@ func convertToStatus(err error) error {
 		code = codes.NotFound
 	case errors.Is(err, errInvalid), errors.Is(err, ErrCorrupt):
 		code = codes.InvalidArgument
-	case errors.Is(err, errUnreachable):
+	case errors.Is(err, ErrUnreachable):
 		code = codes.Unavailable
 	case errors.Is(err, errDisksRefused):
 		code = codes.ResourceExhausted

@@ -45,6 +45,7 @@ type Service struct {
 	groups   groupSequence
 	fetches  fetchTable
 	repairer *repairer
+	reads    *readServer
 	// checkPoolHealth is NodePool.CheckHealth.
 	checkPoolHealth func() error
 }
@@ -61,7 +62,8 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.remote.local = s
 	s.repairer = &repairer{service: s}
 	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})
-	config.Server.HandleStreams(memberRoles, newReadServer(s).serveCall)
+	s.reads = newReadServer(s)
+	config.Server.HandleStreams(memberRoles, s.reads.serveCall)
 	return s, nil
 }
 

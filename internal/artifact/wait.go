@@ -19,8 +19,8 @@ const (
 	controllerWaitTimeout = 20 * time.Second
 )
 
-// errUnreachable reports that nodes did not answer in time. It says nothing about the existence of the artifact.
-var errUnreachable = errors.New("nodes are unreachable")
+// ErrUnreachable reports that nodes did not answer in time. It says nothing about the existence of the artifact.
+var ErrUnreachable = errors.New("nodes are unreachable")
 
 // waitState times one operation's lack of progress.
 type waitState struct {
@@ -50,7 +50,7 @@ func (w *waitState) checkDeadline(r *Remote, operation string, silent []*member)
 		}
 	}
 	if w.getDuration() > timeout {
-		return fmt.Errorf("%w: %s made no progress for %v: %s", errUnreachable, operation, timeout, reason)
+		return fmt.Errorf("%w: %s made no progress for %v: %s", ErrUnreachable, operation, timeout, reason)
 	}
 	if !w.isReported {
 		w.isReported = true

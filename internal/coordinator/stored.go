@@ -2,8 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
+
+	"google.golang.org/grpc/codes"
 
 	"allstop/internal/artifact"
 	"allstop/internal/pb"
@@ -48,4 +51,12 @@ func readMessage(ctx context.Context, artifacts *artifact.Remote, build uint64, 
 		return fmt.Errorf("%s has format version %d, expected %d", formatName, version, expectedVersion)
 	}
 	return nil
+}
+
+// getReadErrorCode lets a client repeat a read that has only timed out.
+func getReadErrorCode(err error) codes.Code {
+	if errors.Is(err, artifact.ErrUnreachable) {
+		return codes.Unavailable
+	}
+	return codes.DataLoss
 }

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/artifact"
@@ -135,7 +134,7 @@ func SendSavedTrace(ctx context.Context, build uint64, segments []*pb.ArtifactRe
 			segment, err = trace.DecodeSegment(content)
 		}
 		if err != nil {
-			return status.Errorf(codes.DataLoss, "read part %d of the build's trace: %v", index+1, err)
+			return status.Errorf(getReadErrorCode(err), "read part %d of the build's trace: %v", index+1, err)
 		}
 		if err := send(segment); err != nil {
 			return err

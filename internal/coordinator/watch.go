@@ -5,7 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/artifact"
@@ -42,7 +41,7 @@ func (r *logReader) sendNewLines(ctx context.Context, log buildLog) error {
 		if lines == nil || r.segmentCount < len(log.segments)-1 {
 			segment := &pb.LogSegment{}
 			if err := readMessage(ctx, r.artifacts, r.build, log.segments[r.segmentCount], segment, "log segment", logFormatVersion); err != nil {
-				return status.Errorf(codes.DataLoss, "read part %d of the build's log: %v", r.segmentCount+1, err)
+				return status.Errorf(getReadErrorCode(err), "read part %d of the build's log: %v", r.segmentCount+1, err)
 			}
 			lines = segment.Lines
 		}
@@ -137,7 +136,7 @@ func WatchEndedBuild(ctx context.Context, record *pb.BuildRecord, artifacts *art
 	}
 	end, err := loadOutcome(ctx, artifacts, record.Id, record.End)
 	if err != nil {
-		return status.Errorf(codes.DataLoss, "read the build's result: %v", err)
+		return status.Errorf(getReadErrorCode(err), "read the build's result: %v", err)
 	}
 	return send(&pb.BuildProgress{Status: describeBuild(record, end)})
 }

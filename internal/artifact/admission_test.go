@@ -1,0 +1,84 @@
+package artifact
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/pb"
+)
+
+// occupyTransferSlots makes n queue all larger reads until release is called.
+func (n *testNode) occupyTransferSlots() (release func()) {
+	require.NoError(n.cluster.t, n.reads.transferSlots.Acquire(n.cluster.ctx, transferSlotCount))
+	return func() { n.reads.transferSlots.Release(transferSlotCount) }
+}
+
+// The test is not parallel, because a keepalive that is late counts as silence.
+func TestReadersOfBusyHolderWaitInTheirTreeAndAskNobodyElse(t *testing.T) {
+	c := startCluster(t, 3+fanOut)
+	holder := c.nodes[0]
+	large, small := holder.putContent(generateContent(1, 1<<20)), holder.putContent([]byte("small"))
+	release := holder.occupyTransferSlots()
+	result := requireBlocked(t, followTimeout+initialStallTimeout, func() error {
+		var group errgroup.Group
+		for _, n := range c.nodes[1:] {
+			group.Go(func() error { return n.FetchArtifact(c.ctx, testBuild, large) })
+			time.Sleep(20 * time.Millisecond)
+		}
+		return group.Wait()
+	})
+	c.nodes[1].requireContent(small, []byte("small"))
+	for _, n := range c.nodes[1:] {
+		require.False(t, n.remote.suspects.containsKey(holder.name))
+	}
+	for _, follower := range c.nodes[1+fanOut:] {
+		require.EqualValues(t, 2, follower.fetches.findTemporary(contentID{digest(large.GetDigest()), large.GetSize()}).queueDepth.Load())
+	}
+	release()
+	require.NoError(t, <-result)
+	require.Zero(t, c.tunnelCount.Load())
+}
+
+func TestStalledReadersDoNotBlockHolder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	ref, remote := c.nodes[0].putContent(generateContent(1, 16<<20)), c.newRemote()
+	var started sync.WaitGroup
+	for range transferSlotCount {
+		started.Add(1)
+		go func() {
+			request := &pb.ReadArtifactRequest{Digest: ref.GetDigest(), Size: ref.GetSize()}
+			_, _ = remote.callRead(c.ctx, route{target: remote.getView().members[0]}, request, testTimeout, func([]byte, uint32) error {
+				started.Done()
+				<-c.ctx.Done()
+				return c.ctx.Err()
+			})
+		}()
+	}
+	started.Wait()
+	require.NoError(t, c.nodes[1].FetchArtifact(c.ctx, testBuild, ref))
+}
+
+func TestReadsOfOneSourceAreBoundedAndShareOneTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	remote, request := c.nodes[1].remote, &pb.ReadArtifactRequest{Size: 1}
+	path := route{target: remote.getView().members[0]}
+	var release func(hasFailed bool)
+	for range maxReadCount {
+		var err error
+		release, err = remote.acquireReadSlot(context.Background(), path, request)
+		require.NoError(t, err)
+	}
+	result := requireBlocked(t, 500*time.Millisecond, func() error {
+		_, err := remote.acquireReadSlot(c.ctx, path, request)
+		return err
+	})
+	release(true)
+	require.ErrorIs(t, <-result, errRouteFailed)
+}
