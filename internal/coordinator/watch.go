@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/artifact"

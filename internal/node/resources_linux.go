@@ -57,12 +57,16 @@ func measureMemory() []resourceLevel {
 	machine := readText("/proc/meminfo")
 	levels := []resourceLevel{{findField(machine, "MemAvailable:") << 10, findField(machine, "MemTotal:") << 10}}
 	for _, cgroup := range listLimitedCgroups() {
-		statistics := readText(filepath.Join(cgroup.directory, "memory.stat"))
-		limit := cgroup.readNumber(cgroup.limitFile)
-		obtainable := limit + findField(statistics, cgroup.cacheKeys[0]) + findField(statistics, cgroup.cacheKeys[1])
-		levels = append(levels, resourceLevel{obtainable - min(obtainable, cgroup.readNumber(cgroup.usageFile)), limit})
+		levels = append(levels, cgroup.measureLevel())
 	}
 	return levels
+}
+
+func (c memoryCgroup) measureLevel() resourceLevel {
+	statistics := readText(filepath.Join(c.directory, "memory.stat"))
+	limit := c.readNumber(c.limitFile)
+	obtainable := limit + findField(statistics, c.cacheKeys[0]) + findField(statistics, c.cacheKeys[1])
+	return resourceLevel{obtainable - min(obtainable, c.readNumber(c.usageFile)), limit}
 }
 
 // readNumber returns 0 if the file is absent or holds "max".
