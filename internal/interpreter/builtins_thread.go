@@ -139,25 +139,6 @@ func joinThread(t *Thread, c call) (starlark.Value, error) {
 	return newRecord(starlark.StringDict{"value": result, "error": starlark.None}), nil
 }
 
-func waitAnyThread(t *Thread, c call) (starlark.Value, error) {
-	var threads starlark.Value
-	if err := c.unpackArguments("threads", &threads); err != nil {
-		return nil, err
-	}
-	if dict, isDict := threads.(*starlark.Dict); isDict {
-		threads = starlark.Tuple(dict.Keys())
-	}
-	refs, err := convertElements("threads", threads, convertThread)
-	if err != nil {
-		return nil, err
-	}
-	if len(refs) == 0 || len(refs) > limits.LiveThreadCount {
-		return nil, fmt.Errorf("threads has %d elements; expected 1 to %d", len(refs), limits.LiveThreadCount)
-	}
-	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_WaitAny{WaitAny: &pb.WaitAnyRequest{Threads: refs}}})
-	return value.NewThread(outcome.GetThread()), err
-}
-
 func cancelThread(t *Thread, c call) (starlark.Value, error) {
 	var thread value.Thread
 	if err := c.unpackArguments("thread", &thread); err != nil {

@@ -75,6 +75,9 @@ type Thread struct {
 	// isYieldDue makes the next statement yield, or the next poll inside a long statement.
 	isYieldDue bool
 
+	// awaitedThreads is the last argument of wait_any_thread, if that was a list or tuple.
+	awaitedThreads []value.Thread
+
 	// stepKind is a pb.StepKind. stepDepth is the depth of the call stack at which the step began.
 	stepKind  atomic.Int32
 	stepDepth int

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"allstop/internal/pb"
+	"allstop/internal/shard"
 )
 
 const (
@@ -38,7 +39,7 @@ func isPinning(request *pb.Request) bool {
 }
 
 func (b *build) addWaitingThread(t *thread) {
-	if t.host.shard.CanMoveAfterLogSave(t.image) && !t.pinned && len(t.image.History) <= maxMovableHistorySize {
+	if t.host.shard.CanMoveAfterLogSave(t.image) && !t.pinned && shard.GetHistorySize(t.image) <= maxMovableHistorySize {
 		index, _ := slices.BinarySearchFunc(b.balancer.waiting, t.command.rank,
 			func(waiting waitingThread, rank uint64) int { return cmp.Compare(waiting.run.rank, rank) })
 		b.balancer.waiting = slices.Insert(b.balancer.waiting, index, waitingThread{thread: t, run: t.command})

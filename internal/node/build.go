@@ -31,6 +31,7 @@ type build struct {
 	// builds share it equally whatever their numbers of threads.
 	interpreterSlots chan struct{}
 	writeSlots       chan struct{}
+	chunkSlots       chan struct{}
 	threadCount      atomic.Int64
 	regenerations    singleflight.Group
 
@@ -86,6 +87,7 @@ func newBuild(n *node, id uint64) *build {
 		id:               id,
 		commands:         n.runner.NewGroup(fmt.Sprintf("b-%d", id)),
 		interpreterSlots: make(chan struct{}, len(n.interpreterSlots.slots)),
+		chunkSlots:       make(chan struct{}, maxChunkReadCount),
 		writeSlots:       make(chan struct{}, maxWriteCount),
 		eventSequence:    firstSequence,
 		retainedStates:   map[uint32]retainedState{},
@@ -134,6 +136,7 @@ func (b *build) unlock() {
 		}
 	}
 	for _, host := range b.shards {
+		host.relieveCongestion()
 		if len(host.threads) == 0 {
 			host.reportPassive()
 		}

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"allstop/internal/limits"
 	"allstop/internal/pb"
@@ -11,12 +10,15 @@ import (
 )
 
 // interruptedOutcome answers a call of a thread whose interpreter has been aborted. Nothing records it.
-var interruptedOutcome = &pb.Outcome{Error: "the thread was interrupted"}
+var interruptedOutcome = &pb.Outcome{Error: errInterrupted.Error()}
 
 func (t *thread) CallBuiltin(request *pb.Request) *pb.Outcome {
 	t.build.mu.Lock()
 	defer t.build.unlock()
 	t.pinned = t.pinned || isPinning(request)
+	if waitAny := request.GetWaitAny(); waitAny != nil {
+		t.updateWaitSet(waitAny)
+	}
 	outcome, replayed := t.replayCall(request)
 	if !replayed {
 		outcome = t.performCall(request)
@@ -33,18 +35,10 @@ func (t *thread) CallBuiltin(request *pb.Request) *pb.Outcome {
 // performCall executes a builtin and records it. It returns nil if the thread is interrupted or rewound.
 func (t *thread) performCall(request *pb.Request) *pb.Outcome {
 	h, operation := t.host, shard.GetOperation(request)
-	if h.writer.GetBacklogSize() > maxLogBacklog && !t.waitForCapacity(func() bool { return h.writer.GetBacklogSize() <= maxLogBacklog }) {
+	if redo, isRead := t.findRedoStep(operation); !isRead {
 		return nil
-	}
-	if expected, matches := shard.MatchRedo(t.image, request); expected != nil {
-		if !t.passGate() {
-			return nil
-		}
-		if matches {
-			return h.shard.RecordRedo(t.getID(), operation)
-		}
-		divergence := t.describeDivergence(expected, t.describeCall(operation, request))
-		return h.shard.RecordCall(t.getID(), &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}})
+	} else if redo != nil {
+		return t.redoCall(request, redo)
 	}
 	call := &pb.CallRecord{Operation: operation}
 	if !t.verifyOutputs(shard.ListSentArtifacts(request)) || !t.prepareCall(request, call) || t.rewindToLostOutput() {
@@ -73,9 +67,9 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 		return t.placeChild(kind.Spawn, call)
 	case *pb.Request_Join:
 		call.Request = request
-		return t.waitForAny([]*pb.ThreadRef{kind.Join.Thread}) != nil
+		return t.waitToJoin(kind.Join.Thread, call)
 	case *pb.Request_WaitAny:
-		call.Outcome = &pb.Outcome{Thread: t.waitForAny(kind.WaitAny.Threads)}
+		call.Outcome = &pb.Outcome{Thread: t.waitForAny()}
 		return call.Outcome.Thread != nil
 	case *pb.Request_Cancel:
 		call.Request = request
@@ -114,7 +108,11 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 	case *pb.Request_SyncArtifact:
 		call.Request, call.Outcome = request, t.syncArtifacts([]*pb.ArtifactRef{kind.SyncArtifact})
 	case *pb.Request_SaveCheckpoint, *pb.Request_ContinueAs:
-		call.Request, call.Outcome = request, t.syncArtifacts(shard.ListArtifactsSinceCheckpoint(t.image))
+		artifacts, err := shard.ListArtifactsSinceCheckpoint(t.image, threadStore{t})
+		if t.checkStoreError(err) {
+			call.Request, call.Outcome = request, t.syncArtifacts(artifacts)
+			call.SyncedDigests = t.host.shard.ListRecipeDigests(artifacts)
+		}
 	}
 	return call.Outcome != nil
 }
@@ -123,18 +121,12 @@ func (t *thread) passGate() bool {
 	return t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
 }
 
-// waitForCapacity passes the gate once hasCapacity is true. The shard host signals the thread when that may have changed.
-func (t *thread) waitForCapacity(hasCapacity func() bool) bool {
-	return t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: func() bool {
-		if hasCapacity() {
-			return true
-		}
-		if !t.throttled {
-			t.throttled = true
-			t.host.throttled = append(t.host.throttled, t)
-		}
-		return false
-	}})
+// markThrottled makes the shard host signal the thread when there may be capacity again.
+func (t *thread) markThrottled() {
+	if !t.throttled {
+		t.throttled = true
+		t.host.throttled = append(t.host.throttled, t)
+	}
 }
 
 func (t *thread) sleepUntil(deadlineNs int64) bool {
@@ -146,45 +138,15 @@ func (t *thread) sleepUntil(deadlineNs int64) bool {
 	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.hasFired, needsBuild: true})
 }
 
-// waitForAny returns the first of threads to have ended, or nil if this thread is interrupted.
-func (t *thread) waitForAny(threads []*pb.ThreadRef) *pb.ThreadRef {
-	h := t.host
-	first := h.shard.FindFirstEnded(threads)
-	if first == nil {
-		if !t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{}) {
-			return nil
-		}
-		for _, other := range threads {
-			h.shard.WatchThread(other)
-			h.joiners[other.Id] = append(h.joiners[other.Id], t)
-		}
-		defer t.stopJoining(threads)
-	}
-	hasEnded := func() bool {
-		if first == nil {
-			first = h.shard.FindFirstEnded(threads)
-		}
-		return first != nil
-	}
-	if !t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{isMet: hasEnded, needsBuild: true, blocks: true, threads: threads}) {
-		return nil
-	}
-	return first
-}
-
-func (t *thread) stopJoining(threads []*pb.ThreadRef) {
-	joiners := t.host.joiners
-	for _, other := range threads {
-		if remaining := slices.DeleteFunc(joiners[other.Id], func(joiner *thread) bool { return joiner == t }); len(remaining) > 0 {
-			joiners[other.Id] = remaining
-		} else {
-			delete(joiners, other.Id)
-		}
-	}
-}
-
 func (t *thread) printLine(text []byte, call *pb.CallRecord) bool {
-	if !t.waitForCapacity(func() bool { return t.host.shard.GetUnsavedLogSize() < maxUnsavedLogSize }) {
+	hasCapacity := func() bool {
+		isFull := t.host.shard.GetUnsavedLogSize() >= maxUnsavedLogSize
+		if isFull {
+			t.markThrottled()
+		}
+		return !isFull
+	}
+	if !t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: hasCapacity}) {
 		return false
 	}
 	if size := t.image.LogSize + uint64(shard.GetLineSize(text)); size > limits.ThreadLogSize {

@@ -23,6 +23,9 @@ var (
 	queuedCommandCount = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "allstop_node_commands_queued", Help: "Commands that wait for CPU slots.",
 	})
+	spilledByteCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "allstop_node_spilled_bytes_total", Help: "Compressed histories, results and recipes that were moved to the artifact store.",
+	})
 	recoveredShardCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_shards_recovered_total", Help: "Shards that this node has restored from their event logs.",
 	})

@@ -14,6 +14,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/identity"
 	"allstop/internal/pb"
+	"allstop/internal/tieredlog"
 	"allstop/internal/transport"
 )
 
@@ -96,12 +97,12 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	}
 	ref, shardID := request.Artifact, request.Artifact.GetProducer().GetShard()
 	var host *shardHost
-	var recipe *pb.Request
+	var recipe *pb.LogEntryRef
 	b := n.findBuild(request.Build)
 	if b != nil {
 		b.runLocked(func() {
 			if host = b.findRunningShard(shardID); host != nil {
-				recipe = host.shard.GetRecipe(ref.GetDigest())
+				recipe = host.shard.FindRecipe(ref.GetDigest())
 			}
 		})
 	}
@@ -120,8 +121,14 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	return regenerated.(*pb.ArtifactRef), nil
 }
 
-// followRecipe runs a command in the build's group, so that it stops and resumes with the build. recipe may be nil.
-func (b *build) followRecipe(recipe *pb.Request, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
+// followRecipe runs a command in the build's group, so that it stops and resumes with the build. recipeRef may be nil.
+func (b *build) followRecipe(recipeRef *pb.LogEntryRef, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
+	recipe := &pb.Request{}
+	if recipeRef != nil {
+		if err := tieredlog.ReadReferencedEntry(recipeRef, segmentStore{b.ctx, b}, recipe); err != nil {
+			return nil, fmt.Errorf("read its recipe: %w", err)
+		}
+	}
 	if content, isWrite := recipe.GetKind().(*pb.Request_WriteArtifact); isWrite {
 		return b.node.artifacts.PutContent(b.id, bytes.NewReader(content.WriteArtifact), false)
 	}
@@ -130,7 +137,7 @@ func (b *build) followRecipe(recipe *pb.Request, ref *pb.ArtifactRef) (*pb.Artif
 	if b.node.artifacts.FetchArtifact(b.ctx, b.id, ref) == nil {
 		return &pb.ArtifactRef{Node: b.node.record.Peer.Name}, nil
 	}
-	if recipe == nil {
+	if recipeRef == nil {
 		return nil, errors.New("it has no recipe, because it had been synced")
 	}
 	result, err := b.executeCommand(b.ctx, &commandRun{request: recipe.GetCommand(), producer: ref.Producer})

@@ -10,23 +10,35 @@ import (
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
+	"allstop/internal/tieredlog"
 )
 
 // replay is the position of an interpreter in its thread's history.
 type replay struct {
 	// The steps from offset to end are still to be replayed.
 	offset, end uint64
+	// reader reads the history, and redoReader the redo steps. Each is nil once it is not needed.
+	reader, redoReader *tieredlog.Reader
 	// pastHit keeps breakpoints off until the next new call, because the thread had hit one after its last step.
 	pastHit bool
 }
 
 func (t *thread) beginReplay() {
-	t.replay = replay{end: uint64(len(t.image.History)), pastHit: t.image.Trapped}
+	t.replay = replay{end: shard.GetHistorySize(t.image), pastHit: t.image.Trapped}
+	if t.replay.end > 0 {
+		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t})
+	}
 	t.recovering = t.recovering && t.replay.end > 0
 }
 
 func (t *thread) IsReplaying() bool {
 	return t.replay.offset < t.replay.end || t.replay.pastHit
+}
+
+// isReplayingPast reports whether a restarted thread is on its way to its checkpoint. It then has a stack from
+// its past, which a stop must not show. Replay has no effects, so it goes on, and the stop waits for it.
+func (t *thread) isReplayingPast() bool {
+	return t.replay.offset < t.replay.end && !t.recovering && !t.isInterrupted()
 }
 
 // replayCall answers request from the history. replayed is false if the call is a new one.
@@ -37,7 +49,11 @@ func (t *thread) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed 
 		r.pastHit = false
 		return nil, false
 	}
-	step, nextOffset := shard.ReadStep(t.image.History, r.offset)
+	step := &pb.HistoryStep{}
+	nextOffset, err := r.reader.ReadEntry(r.offset, step)
+	if !t.checkStoreError(err) {
+		return nil, true
+	}
 	if operation := shard.GetOperation(request); operation != step.Operation {
 		return &pb.Outcome{Error: fmt.Sprintf("replay diverged: the thread called %s where its history has %s",
 			getBuiltinName(operation), getBuiltinName(step.Operation))}, true
@@ -54,7 +70,11 @@ func (t *thread) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed 
 			return nil, true
 		}
 		if availability.Lost {
-			t.host.shard.RewindThread(t.getID(), &pb.RewindRecord{Offset: r.offset})
+			rewind := t.planRewind(r.offset)
+			if rewind == nil {
+				return nil, true
+			}
+			t.host.shard.RewindThread(t.getID(), rewind)
 			t.replay, t.recovering = replay{}, false
 			return nil, false
 		}
@@ -63,9 +83,36 @@ func (t *thread) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed 
 		t.outputs.noteRecoveredStep(step)
 	}
 	if r.offset = nextOffset; r.offset == r.end {
-		t.recovering = false
+		t.recovering, r.reader = false, nil
 	}
 	return outcome, true
+}
+
+// findRedoStep is shard.FindRedoStep. isRead is false if the thread is interrupted.
+func (t *thread) findRedoStep(operation pb.Operation) (redo *pb.RedoRecord, isRead bool) {
+	r := &t.replay
+	if t.image.Redo == nil {
+		r.redoReader = nil
+		return nil, true
+	}
+	if r.redoReader == nil {
+		r.redoReader = tieredlog.NewReader(t.image.Redo.Steps, threadStore{t})
+	}
+	redo, err := shard.FindRedoStep(t.image, operation, r.redoReader)
+	return redo, t.checkStoreError(err)
+}
+
+// redoCall answers request as in an earlier attempt, or fails it if it differs from that attempt's call.
+func (t *thread) redoCall(request *pb.Request, redo *pb.RedoRecord) *pb.Outcome {
+	if !t.passGate() {
+		return nil
+	}
+	if shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.members[redo.Step.Outcome.Thread.Id] != nil) {
+		return t.host.shard.RecordRedo(t.getID(), redo)
+	}
+	operation := shard.GetOperation(request)
+	divergence := t.describeDivergence(redo.Step, t.describeCall(operation, request))
+	return t.host.shard.RecordCall(t.getID(), &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}})
 }
 
 func (t *thread) checkOutputs(outputs []*pb.CommandFile) *pb.Outcome {

@@ -63,9 +63,7 @@ func (t *thread) newReport() *pb.ThreadReport {
 	}
 	report.Frames, report.Blocked = t.getFrames(), t.blocked
 	if t.blocked {
-		for _, other := range t.condition.threads {
-			report.WaitsFor = append(report.WaitsFor, other.Id)
-		}
+		report.WaitsFor = t.condition.listThreadIDs()
 	}
 	return report
 }

@@ -68,13 +68,17 @@ func (t *thread) verifyOutputs(refs []*pb.ArtifactRef) bool {
 
 // rewindToLostOutput aborts the interpreter and truncates the history before the command whose output
 // the present call found lost. It returns false if there is no such command, or the output has left the thread.
+// It also returns true if the thread is interrupted.
 func (t *thread) rewindToLostOutput() bool {
 	o := &t.outputs
 	lost := o.lost
 	if o.lost = nil; lost == nil {
 		return false
 	}
-	offset, found := shard.FindPrivateOutput(t.image, lost)
+	offset, found, err := shard.FindPrivateOutput(t.image, lost, threadStore{t})
+	if !t.checkStoreError(err) {
+		return true
+	}
 	if !found || o.rewindCounts[offset] == maxRewindCount {
 		return false
 	}
@@ -82,7 +86,18 @@ func (t *thread) rewindToLostOutput() bool {
 		o.rewindCounts = map[uint64]int{}
 	}
 	o.rewindCounts[offset]++
-	t.host.shard.RewindThread(t.getID(), &pb.RewindRecord{Offset: offset})
-	t.interpreter.AbortExecution()
+	if rewind := t.planRewind(offset); rewind != nil {
+		t.host.shard.RewindThread(t.getID(), rewind)
+		t.interpreter.AbortExecution()
+	}
 	return true
+}
+
+// planRewind is shard.PlanRewind. It returns nil if the thread is interrupted.
+func (t *thread) planRewind(offset uint64) *pb.RewindRecord {
+	rewind, err := shard.PlanRewind(t.image, offset, threadStore{t})
+	if !t.checkStoreError(err) {
+		return nil
+	}
+	return rewind
 }

@@ -24,9 +24,10 @@ type condition struct {
 	isMet func() bool
 	// needsBuild is set if the condition cannot become true while the rest of the build is stopped.
 	needsBuild bool
-	// blocks is set if only another thread can make it true, and threads lists those that can, if known.
+	// blocks is set if only another thread can make it true, and threads or waitSet holds those that can, if known.
 	blocks  bool
 	threads []*pb.ThreadRef
+	waitSet *waitSet
 }
 
 func (t *thread) isInterrupted() bool {
@@ -122,7 +123,7 @@ func toCount(flag bool) int {
 }
 
 // waitUntil is the one way through the gate. It returns true, with the lock held throughout from
-// the last check, once awaited is met, the gate lets the thread run, and it has an interpreter slot.
+// the last check, once awaited is met, the gate lets the thread run, its shard is not congested, and it has an interpreter slot.
 // The thread then runs to its next statement, so a stop never falls between an effect and the
 // assignment of its result. It returns false if the thread is interrupted.
 func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
@@ -146,6 +147,11 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 			return false
 		case !t.hasSlot:
 			t.acquireSlot()
+		case t.host.isCongested():
+			t.host.wasCongested = true
+			t.markThrottled()
+			t.noteWait(t.host.shard.IsOutboxFull())
+			t.parkGoroutine()
 		default:
 			t.beginStep()
 			t.frames = t.frames[:0]
@@ -253,9 +259,7 @@ func (t *thread) YieldSlot() {
 	}
 	defer func() { t.hasWholeSlice = true }()
 	t.releaseSlot()
-	if t.replay.offset < t.replay.end && !t.recovering && !t.isInterrupted() {
-		// A restarted thread on its way to its checkpoint has a stack from its past, which a stop must
-		// not show. Replay has no effects, so it goes on, and the stop waits for it.
+	if t.isReplayingPast() {
 		return
 	}
 	t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})

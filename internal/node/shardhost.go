@@ -34,10 +34,12 @@ type shardHost struct {
 
 	threads map[uint32]*thread
 	// joiners maps a thread id to the threads that wait for its result.
-	joiners map[uint32][]*thread
-	// throttled lists the threads that wait for the event log or the coordinator to catch up.
-	throttled    []*thread
-	blockedCount int
+	joiners map[uint32][]joiner
+	// throttled lists the threads that wait for the coordinator to save log lines, or, if wasCongested is
+	// set, until isCongested is false.
+	throttled                []*thread
+	wasCongested, isSpilling bool
+	blockedCount             int
 	// changeCount rises whenever the shard's passive state may change. The other two are its
 	// values at the last tick and at the last report of that state.
 	changeCount, tickChangeCount, reportedChangeCount uint64
@@ -79,13 +81,6 @@ func (h *shardHost) SendEvents(events *pb.ShardEvents) {
 }
 
 func (h *shardHost) StartThread(image *pb.ThreadImage) { h.addThread(image, false) }
-
-func (h *shardHost) WakeJoiners(id uint32) {
-	for _, t := range h.joiners[id] {
-		t.wakeIfRunnable()
-	}
-	delete(h.joiners, id)
-}
 
 func (h *shardHost) wakeThrottledThreads() {
 	throttled := h.throttled

@@ -68,7 +68,7 @@ func (b *build) applyShard(record *pb.Shard) {
 func (b *build) openShard(record *pb.Shard) *shardHost {
 	host := &shardHost{
 		build: b, id: record.Id, configuration: record.Current,
-		threads: map[uint32]*thread{}, joiners: map[uint32][]*thread{},
+		threads: map[uint32]*thread{}, joiners: map[uint32][]joiner{},
 	}
 	b.shards = append(b.shards, host)
 	isNew := record.Active.Generation == 1 && b.node.record.Peer.EqualVT(record.Active.Owner) && !b.openedShards[record.Id]
@@ -171,7 +171,6 @@ func (h *shardHost) handleCommit(index uint64) {
 	if h.writer.ShouldCompact() {
 		h.writer.CompactLog(h.shard.EncodeSnapshot())
 	}
-	h.wakeThrottledThreads()
 }
 
 func (h *shardHost) activateLog() {

@@ -54,6 +54,8 @@ type thread struct {
 	pinned bool
 	// recovering is set until a recovered thread has replayed its history.
 	recovering bool
+	// waitSet is nil until the present run of the interpreter calls wait_any_thread.
+	waitSet *waitSet
 	// replay and outputs belong to the thread's goroutine.
 	replay  replay
 	outputs outputState
@@ -174,7 +176,7 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 
 func (t *thread) runInterpreter() interpreter.Exit {
 	b := t.build
-	isFirstRun := t.interpreter == nil && len(t.image.History) == 0 && !t.image.Trapped
+	isFirstRun := t.interpreter == nil && shard.GetHistorySize(t.image) == 0 && !t.image.Trapped
 	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
 	t.outputs.lost, t.timeReadingNs = nil, 0
 	t.beginReplay()
@@ -182,12 +184,15 @@ func (t *thread) runInterpreter() interpreter.Exit {
 	b.unlock()
 	exit := t.interpreter.RunEntry()
 	b.mu.Lock()
-	t.frames = t.frames[:0]
+	t.frames, t.replay = t.frames[:0], replay{}
+	t.clearWaitSet()
 	if t.closed || exit.Aborted || exit.Continued || exit.Error != "" {
 		return exit
 	}
-	if expected := shard.GetNextRedoStep(t.image); expected != nil {
-		return interpreter.Exit{Error: t.describeDivergence(expected, "ended")}
+	if redo, isRead := t.findRedoStep(pb.Operation_OPERATION_UNSPECIFIED); !isRead {
+		return interpreter.Exit{Aborted: true}
+	} else if redo != nil {
+		return interpreter.Exit{Error: t.describeDivergence(redo.Step, "ended")}
 	}
 	artifacts := exit.Value.GetArtifacts()
 	if !t.verifyOutputs(artifacts) {
@@ -206,7 +211,12 @@ func (t *thread) runInterpreter() interpreter.Exit {
 
 func (t *thread) restartAttempt(usesRetry bool) {
 	t.restartRequested, t.move = false, nil
-	t.host.shard.RewindThread(t.getID(), &pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: usesRetry})
+	rewind := t.planRewind(t.image.CheckpointOffset)
+	if rewind == nil {
+		return
+	}
+	rewind.NewAttempt, rewind.UsesRetry = true, usesRetry
+	t.host.shard.RewindThread(t.getID(), rewind)
 	if !t.hasSlot {
 		t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
 	}

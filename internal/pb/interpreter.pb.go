@@ -1315,8 +1315,11 @@ func (x *JoinRequest) GetThread() *ThreadRef {
 }
 
 type WaitAnyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Threads       []*ThreadRef           `protobuf:"bytes,1,rep,name=threads,proto3" json:"threads,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Threads []*ThreadRef           `protobuf:"bytes,1,rep,name=threads,proto3" json:"threads,omitempty"`
+	// If set, the argument is that of the previous request of this run, plus threads, minus removed_ids.
+	IsChange      bool     `protobuf:"varint,2,opt,name=is_change,json=isChange,proto3" json:"is_change,omitempty"`
+	RemovedIds    []uint32 `protobuf:"varint,3,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1357,20 @@ func (*WaitAnyRequest) Descriptor() ([]byte, []int) {
 func (x *WaitAnyRequest) GetThreads() []*ThreadRef {
 	if x != nil {
 		return x.Threads
+	}
+	return nil
+}
+
+func (x *WaitAnyRequest) GetIsChange() bool {
+	if x != nil {
+		return x.IsChange
+	}
+	return false
+}
+
+func (x *WaitAnyRequest) GetRemovedIds() []uint32 {
+	if x != nil {
+		return x.RemovedIds
 	}
 	return nil
 }
@@ -2551,9 +2568,12 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
 	"\vJoinRequest\x12-\n" +
-	"\x06thread\x18\x01 \x01(\v2\x15.allstop.v1.ThreadRefR\x06thread\"A\n" +
+	"\x06thread\x18\x01 \x01(\v2\x15.allstop.v1.ThreadRefR\x06thread\"\x7f\n" +
 	"\x0eWaitAnyRequest\x12/\n" +
-	"\athreads\x18\x01 \x03(\v2\x15.allstop.v1.ThreadRefR\athreads\"]\n" +
+	"\athreads\x18\x01 \x03(\v2\x15.allstop.v1.ThreadRefR\athreads\x12\x1b\n" +
+	"\tis_change\x18\x02 \x01(\bR\bisChange\x12\x1f\n" +
+	"\vremoved_ids\x18\x03 \x03(\rR\n" +
+	"removedIds\"]\n" +
 	"\vSendRequest\x12%\n" +
 	"\x02to\x18\x01 \x01(\v2\x15.allstop.v1.ThreadRefR\x02to\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\"/\n" +

@@ -121,6 +121,63 @@ func (Operation) EnumDescriptor() ([]byte, []int) {
 	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{0}
 }
 
+type SpillRecord_Log int32
+
+const (
+	SpillRecord_LOG_UNSPECIFIED SpillRecord_Log = 0
+	// Of the record's thread.
+	SpillRecord_LOG_HISTORY SpillRecord_Log = 1
+	SpillRecord_LOG_REDO    SpillRecord_Log = 2
+	// Of the shard.
+	SpillRecord_LOG_RESULTS SpillRecord_Log = 3
+	SpillRecord_LOG_RECIPES SpillRecord_Log = 4
+)
+
+// Enum value maps for SpillRecord_Log.
+var (
+	SpillRecord_Log_name = map[int32]string{
+		0: "LOG_UNSPECIFIED",
+		1: "LOG_HISTORY",
+		2: "LOG_REDO",
+		3: "LOG_RESULTS",
+		4: "LOG_RECIPES",
+	}
+	SpillRecord_Log_value = map[string]int32{
+		"LOG_UNSPECIFIED": 0,
+		"LOG_HISTORY":     1,
+		"LOG_REDO":        2,
+		"LOG_RESULTS":     3,
+		"LOG_RECIPES":     4,
+	}
+)
+
+func (x SpillRecord_Log) Enum() *SpillRecord_Log {
+	p := new(SpillRecord_Log)
+	*p = x
+	return p
+}
+
+func (x SpillRecord_Log) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SpillRecord_Log) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_shard_proto_enumTypes[1].Descriptor()
+}
+
+func (SpillRecord_Log) Type() protoreflect.EnumType {
+	return &file_allstop_v1_shard_proto_enumTypes[1]
+}
+
+func (x SpillRecord_Log) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SpillRecord_Log.Descriptor instead.
+func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13, 0}
+}
+
 type RegenerateRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Build    uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -381,7 +438,7 @@ func (x *Envelope) GetWatch() uint32 {
 	return 0
 }
 
-func (x *Envelope) GetResult() *ThreadResult {
+func (x *Envelope) GetResult() *ResultEntry {
 	if x != nil {
 		if x, ok := x.Kind.(*Envelope_Result); ok {
 			return x.Result
@@ -427,7 +484,7 @@ type Envelope_Watch struct {
 }
 
 type Envelope_Result struct {
-	Result *ThreadResult `protobuf:"bytes,5,opt,name=result,proto3,oneof"`
+	Result *ResultEntry `protobuf:"bytes,5,opt,name=result,proto3,oneof"`
 }
 
 type Envelope_Cancel struct {
@@ -519,6 +576,67 @@ func (x *ThreadMessage) GetCredited() bool {
 	return false
 }
 
+// ResultEntry has the result of a thread, or else a reference to an entry that has it.
+type ResultEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Thread        uint32                 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	Result        *ThreadResult          `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Ref           *LogEntryRef           `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultEntry) Reset() {
+	*x = ResultEntry{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultEntry) ProtoMessage() {}
+
+func (x *ResultEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultEntry.ProtoReflect.Descriptor instead.
+func (*ResultEntry) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ResultEntry) GetThread() uint32 {
+	if x != nil {
+		return x.Thread
+	}
+	return 0
+}
+
+func (x *ResultEntry) GetResult() *ThreadResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *ResultEntry) GetRef() *LogEntryRef {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
 // Credit returns a part of a sender's window.
 type Credit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -530,7 +648,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[4]
+	mi := &file_allstop_v1_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +660,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[4]
+	mi := &file_allstop_v1_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +673,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Credit) GetReceiver() uint32 {
@@ -585,14 +703,14 @@ type ThreadImage struct {
 	// From 1.
 	Attempt   uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Cancelled bool   `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	// The HistoryStep values since entry, each prefixed with its size.
-	History []byte `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
+	// The HistoryStep values since entry.
+	History *TieredLog `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
 	// Offsets in history: the restart point, and the end of the last step that another thread can observe.
 	CheckpointOffset uint64 `protobuf:"varint,9,opt,name=checkpoint_offset,json=checkpointOffset,proto3" json:"checkpoint_offset,omitempty"`
 	EffectOffset     uint64 `protobuf:"varint,10,opt,name=effect_offset,json=effectOffset,proto3" json:"effect_offset,omitempty"`
-	// After a restart: the steps that the thread must repeat, and the hashes of the lines that it has already printed.
-	Redo    []*HistoryStep `protobuf:"bytes,11,rep,name=redo,proto3" json:"redo,omitempty"`
-	Printed []uint64       `protobuf:"fixed64,12,rep,packed,name=printed,proto3" json:"printed,omitempty"`
+	// After a restart: what remains of earlier attempts, if anything, and the hashes of the lines that they have printed.
+	Redo    *Redo    `protobuf:"bytes,11,opt,name=redo,proto3" json:"redo,omitempty"`
+	Printed []uint64 `protobuf:"fixed64,12,rep,packed,name=printed,proto3" json:"printed,omitempty"`
 	// Set if the thread has hit a breakpoint since its last step.
 	Trapped bool `protobuf:"varint,13,opt,name=trapped,proto3" json:"trapped,omitempty"`
 	// The number of recoveries since the thread last made progress or waited.
@@ -613,7 +731,7 @@ type ThreadImage struct {
 
 func (x *ThreadImage) Reset() {
 	*x = ThreadImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[5]
+	mi := &file_allstop_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +743,7 @@ func (x *ThreadImage) String() string {
 func (*ThreadImage) ProtoMessage() {}
 
 func (x *ThreadImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[5]
+	mi := &file_allstop_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +756,7 @@ func (x *ThreadImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadImage.ProtoReflect.Descriptor instead.
 func (*ThreadImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ThreadImage) GetInfo() *ThreadInfo {
@@ -690,7 +808,7 @@ func (x *ThreadImage) GetCancelled() bool {
 	return false
 }
 
-func (x *ThreadImage) GetHistory() []byte {
+func (x *ThreadImage) GetHistory() *TieredLog {
 	if x != nil {
 		return x.History
 	}
@@ -711,7 +829,7 @@ func (x *ThreadImage) GetEffectOffset() uint64 {
 	return 0
 }
 
-func (x *ThreadImage) GetRedo() []*HistoryStep {
+func (x *ThreadImage) GetRedo() *Redo {
 	if x != nil {
 		return x.Redo
 	}
@@ -781,6 +899,77 @@ func (x *ThreadImage) GetWatchers() []uint32 {
 	return nil
 }
 
+// Redo holds the steps of earlier attempts that a restarted thread has yet to repeat.
+type Redo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// HistoryStep values. Those from offset to effect_offset must be repeated in order. Of the later ones only
+	// the message_count received messages matter, which precede those in the mailbox.
+	Steps         *TieredLog `protobuf:"bytes,1,opt,name=steps,proto3" json:"steps,omitempty"`
+	Offset        uint64     `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	EffectOffset  uint64     `protobuf:"varint,3,opt,name=effect_offset,json=effectOffset,proto3" json:"effect_offset,omitempty"`
+	MessageCount  uint64     `protobuf:"varint,4,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redo) Reset() {
+	*x = Redo{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redo) ProtoMessage() {}
+
+func (x *Redo) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redo.ProtoReflect.Descriptor instead.
+func (*Redo) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Redo) GetSteps() *TieredLog {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Redo) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Redo) GetEffectOffset() uint64 {
+	if x != nil {
+		return x.EffectOffset
+	}
+	return 0
+}
+
+func (x *Redo) GetMessageCount() uint64 {
+	if x != nil {
+		return x.MessageCount
+	}
+	return 0
+}
+
 // Channel is a sender's state for one receiver.
 type Channel struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -792,7 +981,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[6]
+	mi := &file_allstop_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +993,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[6]
+	mi := &file_allstop_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +1006,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Channel) GetSequence() uint64 {
@@ -851,7 +1040,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	mi := &file_allstop_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1052,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[7]
+	mi := &file_allstop_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1065,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryStep) GetOperation() Operation {
@@ -933,6 +1122,7 @@ type Record struct {
 	//	*Record_Settle
 	//	*Record_Trap
 	//	*Record_Move
+	//	*Record_Spill
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// Set in the first record of a log, which may have no snapshot.
 	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -942,7 +1132,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1144,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[8]
+	mi := &file_allstop_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1157,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetThread() uint32 {
@@ -993,13 +1183,13 @@ func (x *Record) GetCall() *CallRecord {
 	return nil
 }
 
-func (x *Record) GetRedo() Operation {
+func (x *Record) GetRedo() *RedoRecord {
 	if x != nil {
 		if x, ok := x.Kind.(*Record_Redo); ok {
 			return x.Redo
 		}
 	}
-	return Operation_OPERATION_UNSPECIFIED
+	return nil
 }
 
 func (x *Record) GetAccept() *AcceptRecord {
@@ -1101,6 +1291,15 @@ func (x *Record) GetMove() uint32 {
 	return 0
 }
 
+func (x *Record) GetSpill() *SpillRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Spill); ok {
+			return x.Spill
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
@@ -1117,8 +1316,7 @@ type Record_Call struct {
 }
 
 type Record_Redo struct {
-	// The thread has repeated its next redo step with this operation.
-	Redo Operation `protobuf:"varint,3,opt,name=redo,proto3,enum=allstop.v1.Operation,oneof"`
+	Redo *RedoRecord `protobuf:"bytes,3,opt,name=redo,proto3,oneof"`
 }
 
 type Record_Accept struct {
@@ -1172,6 +1370,10 @@ type Record_Move struct {
 	Move uint32 `protobuf:"varint,14,opt,name=move,proto3,oneof"`
 }
 
+type Record_Spill struct {
+	Spill *SpillRecord `protobuf:"bytes,16,opt,name=spill,proto3,oneof"`
+}
+
 func (*Record_Call) isRecord_Kind() {}
 
 func (*Record_Redo) isRecord_Kind() {}
@@ -1198,26 +1400,32 @@ func (*Record_Trap) isRecord_Kind() {}
 
 func (*Record_Move) isRecord_Kind() {}
 
+func (*Record_Spill) isRecord_Kind() {}
+
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation Operation              `protobuf:"varint,1,opt,name=operation,proto3,enum=allstop.v1.Operation" json:"operation,omitempty"`
 	// Present if the call has an effect or is a recipe.
 	Request *Request `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	// Without what the state already holds: a received message, a joined result.
+	// Without a received message, which the mailbox holds.
 	Outcome *Outcome `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// For a receive that did not time out.
 	TakesMessage bool `protobuf:"varint,4,opt,name=takes_message,json=takesMessage,proto3" json:"takes_message,omitempty"`
 	// For a spawn.
 	Child *ThreadImage `protobuf:"bytes,5,opt,name=child,proto3" json:"child,omitempty"`
 	// For a print, instead of request.
-	Line          *LogLine `protobuf:"bytes,6,opt,name=line,proto3" json:"line,omitempty"`
+	Line *LogLine `protobuf:"bytes,6,opt,name=line,proto3" json:"line,omitempty"`
+	// For a join of a thread that has failed.
+	CollectsFailure bool `protobuf:"varint,7,opt,name=collects_failure,json=collectsFailure,proto3" json:"collects_failure,omitempty"`
+	// For a checkpoint: the synced artifacts that have a recipe.
+	SyncedDigests [][]byte `protobuf:"bytes,8,rep,name=synced_digests,json=syncedDigests,proto3" json:"synced_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallRecord) Reset() {
 	*x = CallRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[9]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1437,7 @@ func (x *CallRecord) String() string {
 func (*CallRecord) ProtoMessage() {}
 
 func (x *CallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[9]
+	mi := &file_allstop_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1450,7 @@ func (x *CallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRecord.ProtoReflect.Descriptor instead.
 func (*CallRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallRecord) GetOperation() Operation {
@@ -1287,6 +1495,128 @@ func (x *CallRecord) GetLine() *LogLine {
 	return nil
 }
 
+func (x *CallRecord) GetCollectsFailure() bool {
+	if x != nil {
+		return x.CollectsFailure
+	}
+	return false
+}
+
+func (x *CallRecord) GetSyncedDigests() [][]byte {
+	if x != nil {
+		return x.SyncedDigests
+	}
+	return nil
+}
+
+// RedoRecord moves a redo step back into the history.
+type RedoRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  *HistoryStep           `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	// The offset in Redo.steps after that step.
+	NextOffset    uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedoRecord) Reset() {
+	*x = RedoRecord{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedoRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedoRecord) ProtoMessage() {}
+
+func (x *RedoRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedoRecord.ProtoReflect.Descriptor instead.
+func (*RedoRecord) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RedoRecord) GetStep() *HistoryStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *RedoRecord) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
+// SpillRecord declares that the start of the tail of a tiered log is in a synced segment.
+type SpillRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   SpillRecord_Log        `protobuf:"varint,1,opt,name=log,proto3,enum=allstop.v1.SpillRecord_Log" json:"log,omitempty"`
+	// The new chunks and tail_offset, without a tail.
+	Stored        *TieredLog `protobuf:"bytes,2,opt,name=stored,proto3" json:"stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpillRecord) Reset() {
+	*x = SpillRecord{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpillRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpillRecord) ProtoMessage() {}
+
+func (x *SpillRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpillRecord.ProtoReflect.Descriptor instead.
+func (*SpillRecord) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SpillRecord) GetLog() SpillRecord_Log {
+	if x != nil {
+		return x.Log
+	}
+	return SpillRecord_LOG_UNSPECIFIED
+}
+
+func (x *SpillRecord) GetStored() *TieredLog {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
 type AcceptRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FromShard uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
@@ -1298,7 +1628,7 @@ type AcceptRecord struct {
 
 func (x *AcceptRecord) Reset() {
 	*x = AcceptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1640,7 @@ func (x *AcceptRecord) String() string {
 func (*AcceptRecord) ProtoMessage() {}
 
 func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[10]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1653,7 @@ func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecord.ProtoReflect.Descriptor instead.
 func (*AcceptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptRecord) GetFromShard() uint32 {
@@ -1350,7 +1680,7 @@ type AcknowledgeRecord struct {
 
 func (x *AcknowledgeRecord) Reset() {
 	*x = AcknowledgeRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1692,7 @@ func (x *AcknowledgeRecord) String() string {
 func (*AcknowledgeRecord) ProtoMessage() {}
 
 func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[11]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1705,7 @@ func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcknowledgeRecord) GetToShard() uint32 {
@@ -1397,15 +1727,21 @@ type RewindRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Set for a restart.
-	NewAttempt    bool `protobuf:"varint,2,opt,name=new_attempt,json=newAttempt,proto3" json:"new_attempt,omitempty"`
-	UsesRetry     bool `protobuf:"varint,3,opt,name=uses_retry,json=usesRetry,proto3" json:"uses_retry,omitempty"`
+	NewAttempt bool `protobuf:"varint,2,opt,name=new_attempt,json=newAttempt,proto3" json:"new_attempt,omitempty"`
+	UsesRetry  bool `protobuf:"varint,3,opt,name=uses_retry,json=usesRetry,proto3" json:"uses_retry,omitempty"`
+	// Replaces the thread's redo.
+	Redo *Redo `protobuf:"bytes,4,opt,name=redo,proto3" json:"redo,omitempty"`
+	// The messages that return to the front of the mailbox.
+	Returned []*ThreadMessage `protobuf:"bytes,5,rep,name=returned,proto3" json:"returned,omitempty"`
+	// The hashes of the lines that the truncated steps have printed.
+	Printed       []uint64 `protobuf:"fixed64,6,rep,packed,name=printed,proto3" json:"printed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RewindRecord) Reset() {
 	*x = RewindRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1753,7 @@ func (x *RewindRecord) String() string {
 func (*RewindRecord) ProtoMessage() {}
 
 func (x *RewindRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[12]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1766,7 @@ func (x *RewindRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRecord.ProtoReflect.Descriptor instead.
 func (*RewindRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RewindRecord) GetOffset() uint64 {
@@ -1454,24 +1790,52 @@ func (x *RewindRecord) GetUsesRetry() bool {
 	return false
 }
 
+func (x *RewindRecord) GetRedo() *Redo {
+	if x != nil {
+		return x.Redo
+	}
+	return nil
+}
+
+func (x *RewindRecord) GetReturned() []*ThreadMessage {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
+}
+
+func (x *RewindRecord) GetPrinted() []uint64 {
+	if x != nil {
+		return x.Printed
+	}
+	return nil
+}
+
 // ShardImage is a snapshot of a shard's state. It does not outlive the node processes of its build.
 type ShardImage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Threads       []*ThreadImage         `protobuf:"bytes,2,rep,name=threads,proto3" json:"threads,omitempty"`
-	// Of this shard's threads and of watched ones, in the order in which they became known.
-	Results []*ThreadResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
-	Ended   []uint32        `protobuf:"varint,4,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	// The ResultEntry values of this shard's threads and of watched ones, in the order in which they became known.
+	Results *TieredLog `protobuf:"bytes,3,opt,name=results,proto3" json:"results,omitempty"`
+	// For each entry of results, its thread and its offset.
+	ResultThreads []uint32 `protobuf:"varint,13,rep,packed,name=result_threads,json=resultThreads,proto3" json:"result_threads,omitempty"`
+	ResultOffsets []uint64 `protobuf:"varint,14,rep,packed,name=result_offsets,json=resultOffsets,proto3" json:"result_offsets,omitempty"`
+	// The results of this shard's threads that the coordinator needs.
+	ReportedResults []*ThreadResult `protobuf:"bytes,15,rep,name=reported_results,json=reportedResults,proto3" json:"reported_results,omitempty"`
+	Ended           []uint32        `protobuf:"varint,4,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	// Threads whose result has been asked for.
 	Watched   []uint32 `protobuf:"varint,5,rep,packed,name=watched,proto3" json:"watched,omitempty"`
 	Collected []uint32 `protobuf:"varint,6,rep,packed,name=collected,proto3" json:"collected,omitempty"`
 	// Indexed by the other shard's id.
 	Links []*LinkImage `protobuf:"bytes,7,rep,name=links,proto3" json:"links,omitempty"`
 	// The lines that the coordinator has not saved, and the number of all lines.
-	Lines               []*LogLine `protobuf:"bytes,8,rep,name=lines,proto3" json:"lines,omitempty"`
-	LineCount           uint64     `protobuf:"varint,9,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
-	Recipes             []*Recipe  `protobuf:"bytes,10,rep,name=recipes,proto3" json:"recipes,omitempty"`
-	DroppedMessageCount uint64     `protobuf:"varint,11,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
+	Lines     []*LogLine `protobuf:"bytes,8,rep,name=lines,proto3" json:"lines,omitempty"`
+	LineCount uint64     `protobuf:"varint,9,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	// Request values: commands and writes.
+	Recipes             *TieredLog      `protobuf:"bytes,10,opt,name=recipes,proto3" json:"recipes,omitempty"`
+	RecipeOffsets       []*RecipeOffset `protobuf:"bytes,16,rep,name=recipe_offsets,json=recipeOffsets,proto3" json:"recipe_offsets,omitempty"`
+	DroppedMessageCount uint64          `protobuf:"varint,11,opt,name=dropped_message_count,json=droppedMessageCount,proto3" json:"dropped_message_count,omitempty"`
 	// For each thread that has moved away, the shard that its envelopes are forwarded to.
 	Forwards      map[uint32]uint32 `protobuf:"bytes,12,rep,name=forwards,proto3" json:"forwards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1480,7 +1844,7 @@ type ShardImage struct {
 
 func (x *ShardImage) Reset() {
 	*x = ShardImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1856,7 @@ func (x *ShardImage) String() string {
 func (*ShardImage) ProtoMessage() {}
 
 func (x *ShardImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1869,7 @@ func (x *ShardImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardImage.ProtoReflect.Descriptor instead.
 func (*ShardImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardImage) GetFormatVersion() uint32 {
@@ -1522,9 +1886,30 @@ func (x *ShardImage) GetThreads() []*ThreadImage {
 	return nil
 }
 
-func (x *ShardImage) GetResults() []*ThreadResult {
+func (x *ShardImage) GetResults() *TieredLog {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *ShardImage) GetResultThreads() []uint32 {
+	if x != nil {
+		return x.ResultThreads
+	}
+	return nil
+}
+
+func (x *ShardImage) GetResultOffsets() []uint64 {
+	if x != nil {
+		return x.ResultOffsets
+	}
+	return nil
+}
+
+func (x *ShardImage) GetReportedResults() []*ThreadResult {
+	if x != nil {
+		return x.ReportedResults
 	}
 	return nil
 }
@@ -1571,9 +1956,16 @@ func (x *ShardImage) GetLineCount() uint64 {
 	return 0
 }
 
-func (x *ShardImage) GetRecipes() []*Recipe {
+func (x *ShardImage) GetRecipes() *TieredLog {
 	if x != nil {
 		return x.Recipes
+	}
+	return nil
+}
+
+func (x *ShardImage) GetRecipeOffsets() []*RecipeOffset {
+	if x != nil {
+		return x.RecipeOffsets
 	}
 	return nil
 }
@@ -1604,7 +1996,7 @@ type LinkImage struct {
 
 func (x *LinkImage) Reset() {
 	*x = LinkImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +2008,7 @@ func (x *LinkImage) String() string {
 func (*LinkImage) ProtoMessage() {}
 
 func (x *LinkImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +2021,7 @@ func (x *LinkImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkImage.ProtoReflect.Descriptor instead.
 func (*LinkImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LinkImage) GetAcknowledged() uint64 {
@@ -1653,30 +2045,30 @@ func (x *LinkImage) GetAccepted() uint64 {
 	return 0
 }
 
-// Recipe is a command or a write, with the digests that it produced and that are not known to be synced.
-type Recipe struct {
+// RecipeOffset locates the recipe of an artifact that is not known to be synced.
+type RecipeOffset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Digests       [][]byte               `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Recipe) Reset() {
-	*x = Recipe{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+func (x *RecipeOffset) Reset() {
+	*x = RecipeOffset{}
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Recipe) String() string {
+func (x *RecipeOffset) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Recipe) ProtoMessage() {}
+func (*RecipeOffset) ProtoMessage() {}
 
-func (x *Recipe) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+func (x *RecipeOffset) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,23 +2079,23 @@ func (x *Recipe) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Recipe.ProtoReflect.Descriptor instead.
-func (*Recipe) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
+// Deprecated: Use RecipeOffset.ProtoReflect.Descriptor instead.
+func (*RecipeOffset) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *Recipe) GetRequest() *Request {
+func (x *RecipeOffset) GetDigest() []byte {
 	if x != nil {
-		return x.Request
+		return x.Digest
 	}
 	return nil
 }
 
-func (x *Recipe) GetDigests() [][]byte {
+func (x *RecipeOffset) GetOffset() uint64 {
 	if x != nil {
-		return x.Digests
+		return x.Offset
 	}
-	return nil
+	return 0
 }
 
 var File_allstop_v1_shard_proto protoreflect.FileDescriptor
@@ -1711,7 +2103,7 @@ var File_allstop_v1_shard_proto protoreflect.FileDescriptor
 const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/shard.proto\x12\n" +
-	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\"}\n" +
+	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x1ballstop/v1/tiered_log.proto\"}\n" +
 	"\x11RegenerateRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1d\n" +
@@ -1728,13 +2120,13 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\bclock_ns\x18\a \x01(\x03R\aclockNs\x12\x19\n" +
 	"\bis_probe\x18\b \x01(\bR\aisProbe\x12\x1f\n" +
 	"\vreports_gap\x18\t \x01(\bR\n" +
-	"reportsGap\"\xa6\x02\n" +
+	"reportsGap\"\xa5\x02\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x125\n" +
 	"\amessage\x18\x02 \x01(\v2\x19.allstop.v1.ThreadMessageH\x00R\amessage\x12/\n" +
 	"\x05spawn\x18\x03 \x01(\v2\x17.allstop.v1.ThreadImageH\x00R\x05spawn\x12\x16\n" +
-	"\x05watch\x18\x04 \x01(\rH\x00R\x05watch\x122\n" +
-	"\x06result\x18\x05 \x01(\v2\x18.allstop.v1.ThreadResultH\x00R\x06result\x12\x18\n" +
+	"\x05watch\x18\x04 \x01(\rH\x00R\x05watch\x121\n" +
+	"\x06result\x18\x05 \x01(\v2\x17.allstop.v1.ResultEntryH\x00R\x06result\x12\x18\n" +
 	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12,\n" +
 	"\x06credit\x18\a \x01(\v2\x12.allstop.v1.CreditH\x00R\x06creditB\x06\n" +
 	"\x04kind\"\x9b\x01\n" +
@@ -1742,10 +2134,14 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\v2\x15.allstop.v1.ThreadRefR\x04from\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
 	"\x05value\x18\x03 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12\x1a\n" +
-	"\bcredited\x18\x04 \x01(\bR\bcredited\"8\n" +
+	"\bcredited\x18\x04 \x01(\bR\bcredited\"\x82\x01\n" +
+	"\vResultEntry\x12\x16\n" +
+	"\x06thread\x18\x01 \x01(\rR\x06thread\x120\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.allstop.v1.ThreadResultR\x06result\x12)\n" +
+	"\x03ref\x18\x03 \x01(\v2\x17.allstop.v1.LogEntryRefR\x03ref\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa7\a\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xb7\a\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12\x1f\n" +
@@ -1754,12 +2150,12 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\rentry_step_id\x18\x04 \x01(\x04R\ventryStepId\x12!\n" +
 	"\fretries_left\x18\x05 \x01(\rR\vretriesLeft\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1c\n" +
-	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x18\n" +
-	"\ahistory\x18\b \x01(\fR\ahistory\x12+\n" +
+	"\tcancelled\x18\a \x01(\bR\tcancelled\x12/\n" +
+	"\ahistory\x18\b \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x12+\n" +
 	"\x11checkpoint_offset\x18\t \x01(\x04R\x10checkpointOffset\x12#\n" +
 	"\reffect_offset\x18\n" +
-	" \x01(\x04R\feffectOffset\x12+\n" +
-	"\x04redo\x18\v \x03(\v2\x17.allstop.v1.HistoryStepR\x04redo\x12\x18\n" +
+	" \x01(\x04R\feffectOffset\x12$\n" +
+	"\x04redo\x18\v \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12\x18\n" +
 	"\aprinted\x18\f \x03(\x06R\aprinted\x12\x18\n" +
 	"\atrapped\x18\r \x01(\bR\atrapped\x12\x1f\n" +
 	"\vcrash_count\x18\x0e \x01(\rR\n" +
@@ -1777,7 +2173,12 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.allstop.v1.ChannelR\x05value:\x028\x01\x1a=\n" +
 	"\x0fUncreditedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"P\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x95\x01\n" +
+	"\x04Redo\x12+\n" +
+	"\x05steps\x18\x01 \x01(\v2\x15.allstop.v1.TieredLogR\x05steps\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
+	"\reffect_offset\x18\x03 \x01(\x04R\feffectOffset\x12#\n" +
+	"\rmessage_count\x18\x04 \x01(\x04R\fmessageCount\"P\n" +
 	"\aChannel\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10outstanding_size\x18\x02 \x01(\x04R\x0foutstandingSize\"\xf2\x01\n" +
@@ -1786,11 +2187,11 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xf1\x04\n" +
+	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xa3\x05\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
-	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12+\n" +
-	"\x04redo\x18\x03 \x01(\x0e2\x15.allstop.v1.OperationH\x00R\x04redo\x122\n" +
+	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
+	"\x04redo\x18\x03 \x01(\v2\x16.allstop.v1.RedoRecordH\x00R\x04redo\x122\n" +
 	"\x06accept\x18\x04 \x01(\v2\x18.allstop.v1.AcceptRecordH\x00R\x06accept\x12A\n" +
 	"\vacknowledge\x18\x05 \x01(\v2\x1d.allstop.v1.AcknowledgeRecordH\x00R\vacknowledge\x12,\n" +
 	"\x03end\x18\x06 \x01(\v2\x18.allstop.v1.ThreadResultH\x00R\x03end\x122\n" +
@@ -1802,9 +2203,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arecover\x18\v \x01(\bH\x00R\arecover\x12\x18\n" +
 	"\x06settle\x18\f \x01(\bH\x00R\x06settle\x12\x14\n" +
 	"\x04trap\x18\r \x01(\bH\x00R\x04trap\x12\x14\n" +
-	"\x04move\x18\x0e \x01(\rH\x00R\x04move\x12%\n" +
+	"\x04move\x18\x0e \x01(\rH\x00R\x04move\x12/\n" +
+	"\x05spill\x18\x10 \x01(\v2\x17.allstop.v1.SpillRecordH\x00R\x05spill\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersionB\x06\n" +
-	"\x04kind\"\x9c\x02\n" +
+	"\x04kind\"\xee\x02\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -1812,34 +2214,57 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x12#\n" +
 	"\rtakes_message\x18\x04 \x01(\bR\ftakesMessage\x12-\n" +
 	"\x05child\x18\x05 \x01(\v2\x17.allstop.v1.ThreadImageR\x05child\x12'\n" +
-	"\x04line\x18\x06 \x01(\v2\x13.allstop.v1.LogLineR\x04line\"_\n" +
+	"\x04line\x18\x06 \x01(\v2\x13.allstop.v1.LogLineR\x04line\x12)\n" +
+	"\x10collects_failure\x18\a \x01(\bR\x0fcollectsFailure\x12%\n" +
+	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\"Z\n" +
+	"\n" +
+	"RedoRecord\x12+\n" +
+	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +
+	"\vnext_offset\x18\x02 \x01(\x04R\n" +
+	"nextOffset\"\xc8\x01\n" +
+	"\vSpillRecord\x12-\n" +
+	"\x03log\x18\x01 \x01(\x0e2\x1b.allstop.v1.SpillRecord.LogR\x03log\x12-\n" +
+	"\x06stored\x18\x02 \x01(\v2\x15.allstop.v1.TieredLogR\x06stored\"[\n" +
+	"\x03Log\x12\x13\n" +
+	"\x0fLOG_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vLOG_HISTORY\x10\x01\x12\f\n" +
+	"\bLOG_REDO\x10\x02\x12\x0f\n" +
+	"\vLOG_RESULTS\x10\x03\x12\x0f\n" +
+	"\vLOG_RECIPES\x10\x04\"_\n" +
 	"\fAcceptRecord\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x120\n" +
 	"\benvelope\x18\x02 \x01(\v2\x14.allstop.v1.EnvelopeR\benvelope\"J\n" +
 	"\x11AcknowledgeRecord\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"f\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdd\x01\n" +
 	"\fRewindRecord\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vnew_attempt\x18\x02 \x01(\bR\n" +
 	"newAttempt\x12\x1d\n" +
 	"\n" +
-	"uses_retry\x18\x03 \x01(\bR\tusesRetry\"\xc0\x04\n" +
+	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
+	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
+	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
+	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\x94\x06\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
-	"\athreads\x18\x02 \x03(\v2\x17.allstop.v1.ThreadImageR\athreads\x122\n" +
-	"\aresults\x18\x03 \x03(\v2\x18.allstop.v1.ThreadResultR\aresults\x12\x14\n" +
+	"\athreads\x18\x02 \x03(\v2\x17.allstop.v1.ThreadImageR\athreads\x12/\n" +
+	"\aresults\x18\x03 \x01(\v2\x15.allstop.v1.TieredLogR\aresults\x12%\n" +
+	"\x0eresult_threads\x18\r \x03(\rR\rresultThreads\x12%\n" +
+	"\x0eresult_offsets\x18\x0e \x03(\x04R\rresultOffsets\x12C\n" +
+	"\x10reported_results\x18\x0f \x03(\v2\x18.allstop.v1.ThreadResultR\x0freportedResults\x12\x14\n" +
 	"\x05ended\x18\x04 \x03(\rR\x05ended\x12\x18\n" +
 	"\awatched\x18\x05 \x03(\rR\awatched\x12\x1c\n" +
 	"\tcollected\x18\x06 \x03(\rR\tcollected\x12+\n" +
 	"\x05links\x18\a \x03(\v2\x15.allstop.v1.LinkImageR\x05links\x12)\n" +
 	"\x05lines\x18\b \x03(\v2\x13.allstop.v1.LogLineR\x05lines\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\t \x01(\x04R\tlineCount\x12,\n" +
+	"line_count\x18\t \x01(\x04R\tlineCount\x12/\n" +
 	"\arecipes\x18\n" +
-	" \x03(\v2\x12.allstop.v1.RecipeR\arecipes\x122\n" +
+	" \x01(\v2\x15.allstop.v1.TieredLogR\arecipes\x12?\n" +
+	"\x0erecipe_offsets\x18\x10 \x03(\v2\x18.allstop.v1.RecipeOffsetR\rrecipeOffsets\x122\n" +
 	"\x15dropped_message_count\x18\v \x01(\x04R\x13droppedMessageCount\x12@\n" +
 	"\bforwards\x18\f \x03(\v2$.allstop.v1.ShardImage.ForwardsEntryR\bforwards\x1a;\n" +
 	"\rForwardsEntry\x12\x10\n" +
@@ -1848,10 +2273,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\tLinkImage\x12\"\n" +
 	"\facknowledged\x18\x01 \x01(\x04R\facknowledged\x12,\n" +
 	"\x06outbox\x18\x02 \x03(\v2\x14.allstop.v1.EnvelopeR\x06outbox\x12\x1a\n" +
-	"\baccepted\x18\x03 \x01(\x04R\baccepted\"Q\n" +
-	"\x06Recipe\x12-\n" +
-	"\arequest\x18\x01 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\fR\adigests*\x93\x04\n" +
+	"\baccepted\x18\x03 \x01(\x04R\baccepted\">\n" +
+	"\fRecipeOffset\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset*\x93\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OPERATION_SPAWN_THREAD\x10\x01\x12\x19\n" +
@@ -1889,88 +2314,106 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_shard_proto_rawDescData
 }
 
-var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
-	(*RegenerateRequest)(nil), // 1: allstop.v1.RegenerateRequest
-	(*EnvelopeBatch)(nil),     // 2: allstop.v1.EnvelopeBatch
-	(*Envelope)(nil),          // 3: allstop.v1.Envelope
-	(*ThreadMessage)(nil),     // 4: allstop.v1.ThreadMessage
-	(*Credit)(nil),            // 5: allstop.v1.Credit
-	(*ThreadImage)(nil),       // 6: allstop.v1.ThreadImage
-	(*Channel)(nil),           // 7: allstop.v1.Channel
-	(*HistoryStep)(nil),       // 8: allstop.v1.HistoryStep
-	(*Record)(nil),            // 9: allstop.v1.Record
-	(*CallRecord)(nil),        // 10: allstop.v1.CallRecord
-	(*AcceptRecord)(nil),      // 11: allstop.v1.AcceptRecord
-	(*AcknowledgeRecord)(nil), // 12: allstop.v1.AcknowledgeRecord
-	(*RewindRecord)(nil),      // 13: allstop.v1.RewindRecord
-	(*ShardImage)(nil),        // 14: allstop.v1.ShardImage
-	(*LinkImage)(nil),         // 15: allstop.v1.LinkImage
-	(*Recipe)(nil),            // 16: allstop.v1.Recipe
-	nil,                       // 17: allstop.v1.ThreadImage.ChannelsEntry
-	nil,                       // 18: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 19: allstop.v1.ShardImage.ForwardsEntry
-	(*ArtifactRef)(nil),       // 20: allstop.v1.ArtifactRef
-	(*ThreadResult)(nil),      // 21: allstop.v1.ThreadResult
-	(*ThreadRef)(nil),         // 22: allstop.v1.ThreadRef
-	(*Value)(nil),             // 23: allstop.v1.Value
-	(*ThreadInfo)(nil),        // 24: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 25: allstop.v1.Entry
-	(*Request)(nil),           // 26: allstop.v1.Request
-	(*Outcome)(nil),           // 27: allstop.v1.Outcome
-	(*LogLine)(nil),           // 28: allstop.v1.LogLine
+	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
+	(*RegenerateRequest)(nil), // 2: allstop.v1.RegenerateRequest
+	(*EnvelopeBatch)(nil),     // 3: allstop.v1.EnvelopeBatch
+	(*Envelope)(nil),          // 4: allstop.v1.Envelope
+	(*ThreadMessage)(nil),     // 5: allstop.v1.ThreadMessage
+	(*ResultEntry)(nil),       // 6: allstop.v1.ResultEntry
+	(*Credit)(nil),            // 7: allstop.v1.Credit
+	(*ThreadImage)(nil),       // 8: allstop.v1.ThreadImage
+	(*Redo)(nil),              // 9: allstop.v1.Redo
+	(*Channel)(nil),           // 10: allstop.v1.Channel
+	(*HistoryStep)(nil),       // 11: allstop.v1.HistoryStep
+	(*Record)(nil),            // 12: allstop.v1.Record
+	(*CallRecord)(nil),        // 13: allstop.v1.CallRecord
+	(*RedoRecord)(nil),        // 14: allstop.v1.RedoRecord
+	(*SpillRecord)(nil),       // 15: allstop.v1.SpillRecord
+	(*AcceptRecord)(nil),      // 16: allstop.v1.AcceptRecord
+	(*AcknowledgeRecord)(nil), // 17: allstop.v1.AcknowledgeRecord
+	(*RewindRecord)(nil),      // 18: allstop.v1.RewindRecord
+	(*ShardImage)(nil),        // 19: allstop.v1.ShardImage
+	(*LinkImage)(nil),         // 20: allstop.v1.LinkImage
+	(*RecipeOffset)(nil),      // 21: allstop.v1.RecipeOffset
+	nil,                       // 22: allstop.v1.ThreadImage.ChannelsEntry
+	nil,                       // 23: allstop.v1.ThreadImage.UncreditedEntry
+	nil,                       // 24: allstop.v1.ShardImage.ForwardsEntry
+	(*ArtifactRef)(nil),       // 25: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 26: allstop.v1.ThreadRef
+	(*Value)(nil),             // 27: allstop.v1.Value
+	(*ThreadResult)(nil),      // 28: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 29: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 30: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 31: allstop.v1.Entry
+	(*TieredLog)(nil),         // 32: allstop.v1.TieredLog
+	(*Request)(nil),           // 33: allstop.v1.Request
+	(*Outcome)(nil),           // 34: allstop.v1.Outcome
+	(*LogLine)(nil),           // 35: allstop.v1.LogLine
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	20, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
-	3,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
-	4,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
-	6,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
-	21, // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ThreadResult
-	5,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	22, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	23, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	24, // 8: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	25, // 9: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	8,  // 10: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.HistoryStep
-	4,  // 11: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	17, // 12: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	18, // 13: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
-	0,  // 14: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	26, // 15: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	27, // 16: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	4,  // 17: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	10, // 18: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	0,  // 19: allstop.v1.Record.redo:type_name -> allstop.v1.Operation
-	11, // 20: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	12, // 21: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	21, // 22: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	13, // 23: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
-	22, // 24: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	6,  // 25: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	0,  // 26: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	26, // 27: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	27, // 28: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	6,  // 29: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	28, // 30: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	3,  // 31: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	6,  // 32: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	21, // 33: allstop.v1.ShardImage.results:type_name -> allstop.v1.ThreadResult
-	15, // 34: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	28, // 35: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	16, // 36: allstop.v1.ShardImage.recipes:type_name -> allstop.v1.Recipe
-	19, // 37: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	3,  // 38: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	26, // 39: allstop.v1.Recipe.request:type_name -> allstop.v1.Request
-	7,  // 40: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	1,  // 41: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	20, // 42: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	42, // [42:43] is the sub-list for method output_type
-	41, // [41:42] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
+	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
+	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
+	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
+	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
+	26, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	27, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	28, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	29, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	30, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	31, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	32, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	9,  // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
+	5,  // 14: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
+	22, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	23, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	32, // 17: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 18: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	33, // 19: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	34, // 20: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 21: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	13, // 22: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	14, // 23: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	16, // 24: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	17, // 25: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	28, // 26: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	18, // 27: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
+	26, // 28: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 29: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	15, // 30: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 31: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	33, // 32: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	34, // 33: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 34: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	35, // 35: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	11, // 36: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	1,  // 37: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	32, // 38: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 39: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	9,  // 40: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 41: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
+	8,  // 42: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	32, // 43: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	28, // 44: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	20, // 45: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	35, // 46: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	32, // 47: allstop.v1.ShardImage.recipes:type_name -> allstop.v1.TieredLog
+	21, // 48: allstop.v1.ShardImage.recipe_offsets:type_name -> allstop.v1.RecipeOffset
+	24, // 49: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	4,  // 50: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	10, // 51: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 52: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	25, // 53: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	53, // [53:54] is the sub-list for method output_type
+	52, // [52:53] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -1982,6 +2425,7 @@ func file_allstop_v1_shard_proto_init() {
 	file_allstop_v1_epoch_proto_init()
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_pool_proto_init()
+	file_allstop_v1_tiered_log_proto_init()
 	file_allstop_v1_shard_proto_msgTypes[2].OneofWrappers = []any{
 		(*Envelope_Message)(nil),
 		(*Envelope_Spawn)(nil),
@@ -1990,7 +2434,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Envelope_Cancel)(nil),
 		(*Envelope_Credit)(nil),
 	}
-	file_allstop_v1_shard_proto_msgTypes[8].OneofWrappers = []any{
+	file_allstop_v1_shard_proto_msgTypes[10].OneofWrappers = []any{
 		(*Record_Call)(nil),
 		(*Record_Redo)(nil),
 		(*Record_Accept)(nil),
@@ -2004,14 +2448,15 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Settle)(nil),
 		(*Record_Trap)(nil),
 		(*Record_Move)(nil),
+		(*Record_Spill)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

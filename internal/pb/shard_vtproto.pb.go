@@ -164,6 +164,25 @@ func (m *ThreadMessage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *ResultEntry) CloneVT() *ResultEntry {
+	if m == nil {
+		return (*ResultEntry)(nil)
+	}
+	r := new(ResultEntry)
+	r.Thread = m.Thread
+	r.Result = m.Result.CloneVT()
+	r.Ref = m.Ref.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ResultEntry) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Credit) CloneVT() *Credit {
 	if m == nil {
 		return (*Credit)(nil)
@@ -194,24 +213,14 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.RetriesLeft = m.RetriesLeft
 	r.Attempt = m.Attempt
 	r.Cancelled = m.Cancelled
+	r.History = m.History.CloneVT()
 	r.CheckpointOffset = m.CheckpointOffset
 	r.EffectOffset = m.EffectOffset
+	r.Redo = m.Redo.CloneVT()
 	r.Trapped = m.Trapped
 	r.CrashCount = m.CrashCount
 	r.LogSize = m.LogSize
 	r.LastLineSequence = m.LastLineSequence
-	if rhs := m.History; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.History = tmpBytes
-	}
-	if rhs := m.Redo; rhs != nil {
-		tmpContainer := make([]*HistoryStep, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Redo = tmpContainer
-	}
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -251,6 +260,26 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 }
 
 func (m *ThreadImage) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Redo) CloneVT() *Redo {
+	if m == nil {
+		return (*Redo)(nil)
+	}
+	r := new(Redo)
+	r.Steps = m.Steps.CloneVT()
+	r.Offset = m.Offset
+	r.EffectOffset = m.EffectOffset
+	r.MessageCount = m.MessageCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Redo) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -328,7 +357,7 @@ func (m *Record_Redo) CloneVT() isRecord_Kind {
 		return (*Record_Redo)(nil)
 	}
 	r := new(Record_Redo)
-	r.Redo = m.Redo
+	r.Redo = m.Redo.CloneVT()
 	return r
 }
 
@@ -431,6 +460,15 @@ func (m *Record_Move) CloneVT() isRecord_Kind {
 	return r
 }
 
+func (m *Record_Spill) CloneVT() isRecord_Kind {
+	if m == nil {
+		return (*Record_Spill)(nil)
+	}
+	r := new(Record_Spill)
+	r.Spill = m.Spill.CloneVT()
+	return r
+}
+
 func (m *CallRecord) CloneVT() *CallRecord {
 	if m == nil {
 		return (*CallRecord)(nil)
@@ -442,6 +480,16 @@ func (m *CallRecord) CloneVT() *CallRecord {
 	r.TakesMessage = m.TakesMessage
 	r.Child = m.Child.CloneVT()
 	r.Line = m.Line.CloneVT()
+	r.CollectsFailure = m.CollectsFailure
+	if rhs := m.SyncedDigests; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.SyncedDigests = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -450,6 +498,42 @@ func (m *CallRecord) CloneVT() *CallRecord {
 }
 
 func (m *CallRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RedoRecord) CloneVT() *RedoRecord {
+	if m == nil {
+		return (*RedoRecord)(nil)
+	}
+	r := new(RedoRecord)
+	r.Step = m.Step.CloneVT()
+	r.NextOffset = m.NextOffset
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RedoRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SpillRecord) CloneVT() *SpillRecord {
+	if m == nil {
+		return (*SpillRecord)(nil)
+	}
+	r := new(SpillRecord)
+	r.Log = m.Log
+	r.Stored = m.Stored.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SpillRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -497,6 +581,19 @@ func (m *RewindRecord) CloneVT() *RewindRecord {
 	r.Offset = m.Offset
 	r.NewAttempt = m.NewAttempt
 	r.UsesRetry = m.UsesRetry
+	r.Redo = m.Redo.CloneVT()
+	if rhs := m.Returned; rhs != nil {
+		tmpContainer := make([]*ThreadMessage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Returned = tmpContainer
+	}
+	if rhs := m.Printed; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Printed = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -514,7 +611,9 @@ func (m *ShardImage) CloneVT() *ShardImage {
 	}
 	r := new(ShardImage)
 	r.FormatVersion = m.FormatVersion
+	r.Results = m.Results.CloneVT()
 	r.LineCount = m.LineCount
+	r.Recipes = m.Recipes.CloneVT()
 	r.DroppedMessageCount = m.DroppedMessageCount
 	if rhs := m.Threads; rhs != nil {
 		tmpContainer := make([]*ThreadImage, len(rhs))
@@ -523,12 +622,22 @@ func (m *ShardImage) CloneVT() *ShardImage {
 		}
 		r.Threads = tmpContainer
 	}
-	if rhs := m.Results; rhs != nil {
+	if rhs := m.ResultThreads; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ResultThreads = tmpContainer
+	}
+	if rhs := m.ResultOffsets; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ResultOffsets = tmpContainer
+	}
+	if rhs := m.ReportedResults; rhs != nil {
 		tmpContainer := make([]*ThreadResult, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Results = tmpContainer
+		r.ReportedResults = tmpContainer
 	}
 	if rhs := m.Ended; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -559,12 +668,12 @@ func (m *ShardImage) CloneVT() *ShardImage {
 		}
 		r.Lines = tmpContainer
 	}
-	if rhs := m.Recipes; rhs != nil {
-		tmpContainer := make([]*Recipe, len(rhs))
+	if rhs := m.RecipeOffsets; rhs != nil {
+		tmpContainer := make([]*RecipeOffset, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Recipes = tmpContainer
+		r.RecipeOffsets = tmpContainer
 	}
 	if rhs := m.Forwards; rhs != nil {
 		tmpContainer := make(map[uint32]uint32, len(rhs))
@@ -609,20 +718,16 @@ func (m *LinkImage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Recipe) CloneVT() *Recipe {
+func (m *RecipeOffset) CloneVT() *RecipeOffset {
 	if m == nil {
-		return (*Recipe)(nil)
+		return (*RecipeOffset)(nil)
 	}
-	r := new(Recipe)
-	r.Request = m.Request.CloneVT()
-	if rhs := m.Digests; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.Digests = tmpContainer
+	r := new(RecipeOffset)
+	r.Offset = m.Offset
+	if rhs := m.Digest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Digest = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -631,7 +736,7 @@ func (m *Recipe) CloneVT() *Recipe {
 	return r
 }
 
-func (m *Recipe) CloneMessageVT() proto.Message {
+func (m *RecipeOffset) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -826,10 +931,10 @@ func (this *Envelope_Result) EqualVT(thatIface isEnvelope_Kind) bool {
 	}
 	if p, q := this.Result, that.Result; p != q {
 		if p == nil {
-			p = &ThreadResult{}
+			p = &ResultEntry{}
 		}
 		if q == nil {
-			q = &ThreadResult{}
+			q = &ResultEntry{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -908,6 +1013,31 @@ func (this *ThreadMessage) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *ResultEntry) EqualVT(that *ResultEntry) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Thread != that.Thread {
+		return false
+	}
+	if !this.Result.EqualVT(that.Result) {
+		return false
+	}
+	if !this.Ref.EqualVT(that.Ref) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ResultEntry) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ResultEntry)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Credit) EqualVT(that *Credit) bool {
 	if this == that {
 		return true
@@ -957,7 +1087,7 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if this.Cancelled != that.Cancelled {
 		return false
 	}
-	if string(this.History) != string(that.History) {
+	if !this.History.EqualVT(that.History) {
 		return false
 	}
 	if this.CheckpointOffset != that.CheckpointOffset {
@@ -966,22 +1096,8 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if this.EffectOffset != that.EffectOffset {
 		return false
 	}
-	if len(this.Redo) != len(that.Redo) {
+	if !this.Redo.EqualVT(that.Redo) {
 		return false
-	}
-	for i, vx := range this.Redo {
-		vy := that.Redo[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &HistoryStep{}
-			}
-			if q == nil {
-				q = &HistoryStep{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	if len(this.Printed) != len(that.Printed) {
 		return false
@@ -1067,6 +1183,34 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 
 func (this *ThreadImage) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ThreadImage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Redo) EqualVT(that *Redo) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Steps.EqualVT(that.Steps) {
+		return false
+	}
+	if this.Offset != that.Offset {
+		return false
+	}
+	if this.EffectOffset != that.EffectOffset {
+		return false
+	}
+	if this.MessageCount != that.MessageCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Redo) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Redo)
 	if !ok {
 		return false
 	}
@@ -1193,8 +1337,16 @@ func (this *Record_Redo) EqualVT(thatIface isRecord_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.Redo != that.Redo {
-		return false
+	if p, q := this.Redo, that.Redo; p != q {
+		if p == nil {
+			p = &RedoRecord{}
+		}
+		if q == nil {
+			q = &RedoRecord{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -1434,6 +1586,31 @@ func (this *Record_Move) EqualVT(thatIface isRecord_Kind) bool {
 	return true
 }
 
+func (this *Record_Spill) EqualVT(thatIface isRecord_Kind) bool {
+	that, ok := thatIface.(*Record_Spill)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Spill, that.Spill; p != q {
+		if p == nil {
+			p = &SpillRecord{}
+		}
+		if q == nil {
+			q = &SpillRecord{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *CallRecord) EqualVT(that *CallRecord) bool {
 	if this == that {
 		return true
@@ -1458,11 +1635,67 @@ func (this *CallRecord) EqualVT(that *CallRecord) bool {
 	if !this.Line.EqualVT(that.Line) {
 		return false
 	}
+	if this.CollectsFailure != that.CollectsFailure {
+		return false
+	}
+	if len(this.SyncedDigests) != len(that.SyncedDigests) {
+		return false
+	}
+	for i, vx := range this.SyncedDigests {
+		vy := that.SyncedDigests[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *CallRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CallRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RedoRecord) EqualVT(that *RedoRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Step.EqualVT(that.Step) {
+		return false
+	}
+	if this.NextOffset != that.NextOffset {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RedoRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RedoRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SpillRecord) EqualVT(that *SpillRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Log != that.Log {
+		return false
+	}
+	if !this.Stored.EqualVT(that.Stored) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SpillRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SpillRecord)
 	if !ok {
 		return false
 	}
@@ -1527,6 +1760,35 @@ func (this *RewindRecord) EqualVT(that *RewindRecord) bool {
 	if this.UsesRetry != that.UsesRetry {
 		return false
 	}
+	if !this.Redo.EqualVT(that.Redo) {
+		return false
+	}
+	if len(this.Returned) != len(that.Returned) {
+		return false
+	}
+	for i, vx := range this.Returned {
+		vy := that.Returned[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ThreadMessage{}
+			}
+			if q == nil {
+				q = &ThreadMessage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Printed) != len(that.Printed) {
+		return false
+	}
+	for i, vx := range this.Printed {
+		vy := that.Printed[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1563,22 +1825,8 @@ func (this *ShardImage) EqualVT(that *ShardImage) bool {
 			}
 		}
 	}
-	if len(this.Results) != len(that.Results) {
+	if !this.Results.EqualVT(that.Results) {
 		return false
-	}
-	for i, vx := range this.Results {
-		vy := that.Results[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &ThreadResult{}
-			}
-			if q == nil {
-				q = &ThreadResult{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	if len(this.Ended) != len(that.Ended) {
 		return false
@@ -1644,22 +1892,8 @@ func (this *ShardImage) EqualVT(that *ShardImage) bool {
 	if this.LineCount != that.LineCount {
 		return false
 	}
-	if len(this.Recipes) != len(that.Recipes) {
+	if !this.Recipes.EqualVT(that.Recipes) {
 		return false
-	}
-	for i, vx := range this.Recipes {
-		vy := that.Recipes[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Recipe{}
-			}
-			if q == nil {
-				q = &Recipe{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	if this.DroppedMessageCount != that.DroppedMessageCount {
 		return false
@@ -1674,6 +1908,58 @@ func (this *ShardImage) EqualVT(that *ShardImage) bool {
 		}
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.ResultThreads) != len(that.ResultThreads) {
+		return false
+	}
+	for i, vx := range this.ResultThreads {
+		vy := that.ResultThreads[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ResultOffsets) != len(that.ResultOffsets) {
+		return false
+	}
+	for i, vx := range this.ResultOffsets {
+		vy := that.ResultOffsets[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ReportedResults) != len(that.ReportedResults) {
+		return false
+	}
+	for i, vx := range this.ReportedResults {
+		vy := that.ReportedResults[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ThreadResult{}
+			}
+			if q == nil {
+				q = &ThreadResult{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.RecipeOffsets) != len(that.RecipeOffsets) {
+		return false
+	}
+	for i, vx := range this.RecipeOffsets {
+		vy := that.RecipeOffsets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RecipeOffset{}
+			}
+			if q == nil {
+				q = &RecipeOffset{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1725,29 +2011,23 @@ func (this *LinkImage) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Recipe) EqualVT(that *Recipe) bool {
+func (this *RecipeOffset) EqualVT(that *RecipeOffset) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if !this.Request.EqualVT(that.Request) {
+	if string(this.Digest) != string(that.Digest) {
 		return false
 	}
-	if len(this.Digests) != len(that.Digests) {
+	if this.Offset != that.Offset {
 		return false
-	}
-	for i, vx := range this.Digests {
-		vy := that.Digests[i]
-		if string(vx) != string(vy) {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Recipe) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Recipe)
+func (this *RecipeOffset) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RecipeOffset)
 	if !ok {
 		return false
 	}
@@ -2123,6 +2403,64 @@ func (m *ThreadMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ResultEntry) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ResultEntry) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ResultEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ref != nil {
+		size, err := m.Ref.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Result != nil {
+		size, err := m.Result.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Thread != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Thread))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Credit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2307,17 +2645,15 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x62
 	}
-	if len(m.Redo) > 0 {
-		for iNdEx := len(m.Redo) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Redo[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x5a
+	if m.Redo != nil {
+		size, err := m.Redo.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.EffectOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EffectOffset))
@@ -2329,10 +2665,13 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if len(m.History) > 0 {
-		i -= len(m.History)
-		copy(dAtA[i:], m.History)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.History)))
+	if m.History != nil {
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -2380,6 +2719,64 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Info != nil {
 		size, err := m.Info.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Redo) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Redo) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Redo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MessageCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MessageCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.EffectOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EffectOffset))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Offset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Steps != nil {
+		size, err := m.Steps.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2586,9 +2983,16 @@ func (m *Record_Redo) MarshalToVT(dAtA []byte) (int, error) {
 
 func (m *Record_Redo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Redo))
-	i--
-	dAtA[i] = 0x18
+	if m.Redo != nil {
+		size, err := m.Redo.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Record_Accept) MarshalToVT(dAtA []byte) (int, error) {
@@ -2780,6 +3184,27 @@ func (m *Record_Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x70
 	return len(dAtA) - i, nil
 }
+func (m *Record_Spill) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Record_Spill) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Spill != nil {
+		size, err := m.Spill.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *CallRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2809,6 +3234,25 @@ func (m *CallRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SyncedDigests) > 0 {
+		for iNdEx := len(m.SyncedDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SyncedDigests[iNdEx])
+			copy(dAtA[i:], m.SyncedDigests[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SyncedDigests[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if m.CollectsFailure {
+		i--
+		if m.CollectsFailure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Line != nil {
 		size, err := m.Line.MarshalToSizedBufferVT(dAtA[:i])
@@ -2862,6 +3306,102 @@ func (m *CallRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Operation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Operation))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RedoRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RedoRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RedoRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextOffset))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Step != nil {
+		size, err := m.Step.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SpillRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SpillRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SpillRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stored != nil {
+		size, err := m.Stored.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Log != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Log))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2989,6 +3529,37 @@ func (m *RewindRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Printed) > 0 {
+		for iNdEx := len(m.Printed) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Printed[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Printed)*8))
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.Returned) > 0 {
+		for iNdEx := len(m.Returned) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Returned[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if m.Redo != nil {
+		size, err := m.Redo.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.UsesRetry {
 		i--
 		if m.UsesRetry {
@@ -3047,6 +3618,72 @@ func (m *ShardImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RecipeOffsets) > 0 {
+		for iNdEx := len(m.RecipeOffsets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RecipeOffsets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if len(m.ReportedResults) > 0 {
+		for iNdEx := len(m.ReportedResults) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReportedResults[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
+	if len(m.ResultOffsets) > 0 {
+		var pksize2 int
+		for _, num := range m.ResultOffsets {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ResultOffsets {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x72
+	}
+	if len(m.ResultThreads) > 0 {
+		var pksize4 int
+		for _, num := range m.ResultThreads {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.ResultThreads {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if len(m.Forwards) > 0 {
 		for k := range m.Forwards {
 			v := m.Forwards[k]
@@ -3067,17 +3704,15 @@ func (m *ShardImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if len(m.Recipes) > 0 {
-		for iNdEx := len(m.Recipes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Recipes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x52
+	if m.Recipes != nil {
+		size, err := m.Recipes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.LineCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LineCount))
@@ -3109,53 +3744,13 @@ func (m *ShardImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.Collected) > 0 {
-		var pksize2 int
-		for _, num := range m.Collected {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Collected {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x32
-	}
-	if len(m.Watched) > 0 {
-		var pksize4 int
-		for _, num := range m.Watched {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.Watched {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
-		i--
-		dAtA[i] = 0x2a
-	}
-	if len(m.Ended) > 0 {
 		var pksize6 int
-		for _, num := range m.Ended {
+		for _, num := range m.Collected {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.Ended {
+		for _, num := range m.Collected {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -3166,19 +3761,57 @@ func (m *ShardImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.Watched) > 0 {
+		var pksize8 int
+		for _, num := range m.Watched {
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize8
+		j7 := i
+		for _, num := range m.Watched {
+			for num >= 1<<7 {
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j7++
+			}
+			dAtA[j7] = uint8(num)
+			j7++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.Ended) > 0 {
+		var pksize10 int
+		for _, num := range m.Ended {
+			pksize10 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize10
+		j9 := i
+		for _, num := range m.Ended {
+			for num >= 1<<7 {
+				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j9++
+			}
+			dAtA[j9] = uint8(num)
+			j9++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
+		i--
 		dAtA[i] = 0x22
 	}
-	if len(m.Results) > 0 {
-		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Results[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1a
+	if m.Results != nil {
+		size, err := m.Results.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.Threads) > 0 {
 		for iNdEx := len(m.Threads) - 1; iNdEx >= 0; iNdEx-- {
@@ -3255,7 +3888,7 @@ func (m *LinkImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Recipe) MarshalVT() (dAtA []byte, err error) {
+func (m *RecipeOffset) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3268,12 +3901,12 @@ func (m *Recipe) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Recipe) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RecipeOffset) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Recipe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RecipeOffset) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3285,22 +3918,15 @@ func (m *Recipe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Digests) > 0 {
-		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Digests[iNdEx])
-			copy(dAtA[i:], m.Digests[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digests[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
+	if m.Offset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
+		i--
+		dAtA[i] = 0x10
 	}
-	if m.Request != nil {
-		size, err := m.Request.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if len(m.Digest) > 0 {
+		i -= len(m.Digest)
+		copy(dAtA[i:], m.Digest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -3474,6 +4100,27 @@ func (m *ThreadMessage) SizeVT() (n int) {
 	return n
 }
 
+func (m *ResultEntry) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Thread != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Thread))
+	}
+	if m.Result != nil {
+		l = m.Result.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Ref != nil {
+		l = m.Ref.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Credit) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3520,8 +4167,8 @@ func (m *ThreadImage) SizeVT() (n int) {
 	if m.Cancelled {
 		n += 2
 	}
-	l = len(m.History)
-	if l > 0 {
+	if m.History != nil {
+		l = m.History.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CheckpointOffset != 0 {
@@ -3530,11 +4177,9 @@ func (m *ThreadImage) SizeVT() (n int) {
 	if m.EffectOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EffectOffset))
 	}
-	if len(m.Redo) > 0 {
-		for _, e := range m.Redo {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Redo != nil {
+		l = m.Redo.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Printed) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Printed)*8)) + len(m.Printed)*8
@@ -3584,6 +4229,29 @@ func (m *ThreadImage) SizeVT() (n int) {
 	}
 	if m.LastLineSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLineSequence))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Redo) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Steps != nil {
+		l = m.Steps.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Offset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
+	}
+	if m.EffectOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EffectOffset))
+	}
+	if m.MessageCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MessageCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3670,7 +4338,10 @@ func (m *Record_Redo) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	n += 1 + protohelpers.SizeOfVarint(uint64(m.Redo))
+	if m.Redo != nil {
+		l = m.Redo.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *Record_Accept) SizeVT() (n int) {
@@ -3790,6 +4461,18 @@ func (m *Record_Move) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.Move))
 	return n
 }
+func (m *Record_Spill) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Spill != nil {
+		l = m.Spill.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *CallRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3816,6 +4499,49 @@ func (m *CallRecord) SizeVT() (n int) {
 	}
 	if m.Line != nil {
 		l = m.Line.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CollectsFailure {
+		n += 2
+	}
+	if len(m.SyncedDigests) > 0 {
+		for _, b := range m.SyncedDigests {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RedoRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Step != nil {
+		l = m.Step.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NextOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextOffset))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SpillRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Log != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Log))
+	}
+	if m.Stored != nil {
+		l = m.Stored.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3870,6 +4596,19 @@ func (m *RewindRecord) SizeVT() (n int) {
 	if m.UsesRetry {
 		n += 2
 	}
+	if m.Redo != nil {
+		l = m.Redo.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Returned) > 0 {
+		for _, e := range m.Returned {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Printed) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Printed)*8)) + len(m.Printed)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3889,11 +4628,9 @@ func (m *ShardImage) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Results) > 0 {
-		for _, e := range m.Results {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Results != nil {
+		l = m.Results.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Ended) > 0 {
 		l = 0
@@ -3931,11 +4668,9 @@ func (m *ShardImage) SizeVT() (n int) {
 	if m.LineCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LineCount))
 	}
-	if len(m.Recipes) > 0 {
-		for _, e := range m.Recipes {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Recipes != nil {
+		l = m.Recipes.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DroppedMessageCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedMessageCount))
@@ -3946,6 +4681,32 @@ func (m *ShardImage) SizeVT() (n int) {
 			_ = v
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
+	}
+	if len(m.ResultThreads) > 0 {
+		l = 0
+		for _, e := range m.ResultThreads {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.ResultOffsets) > 0 {
+		l = 0
+		for _, e := range m.ResultOffsets {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.ReportedResults) > 0 {
+		for _, e := range m.ReportedResults {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RecipeOffsets) > 0 {
+		for _, e := range m.RecipeOffsets {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -3974,21 +4735,18 @@ func (m *LinkImage) SizeVT() (n int) {
 	return n
 }
 
-func (m *Recipe) SizeVT() (n int) {
+func (m *RecipeOffset) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Request != nil {
-		l = m.Request.SizeVT()
+	l = len(m.Digest)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Digests) > 0 {
-		for _, b := range m.Digests {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Offset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4555,7 +5313,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &ThreadResult{}
+				v := &ResultEntry{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -4786,6 +5544,148 @@ func (m *ThreadMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Credited = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ResultEntry) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ResultEntry: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ResultEntry: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Thread", wireType)
+			}
+			m.Thread = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Thread |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Result", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Result == nil {
+				m.Result = &ThreadResult{}
+			}
+			if err := m.Result.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ref", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Ref == nil {
+				m.Ref = &LogEntryRef{}
+			}
+			if err := m.Ref.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5111,7 +6011,7 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
 			}
-			var byteLen int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5121,24 +6021,26 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + byteLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.History = append(m.History[:0], dAtA[iNdEx:postIndex]...)
 			if m.History == nil {
-				m.History = []byte{}
+				m.History = &TieredLog{}
+			}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 9:
@@ -5208,8 +6110,10 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Redo = append(m.Redo, &HistoryStep{})
-			if err := m.Redo[len(m.Redo)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Redo == nil {
+				m.Redo = &Redo{}
+			}
+			if err := m.Redo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5688,6 +6592,150 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *Redo) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Redo: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Redo: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Steps == nil {
+				m.Steps = &TieredLog{}
+			}
+			if err := m.Steps.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+			}
+			m.Offset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Offset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectOffset", wireType)
+			}
+			m.EffectOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EffectOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MessageCount", wireType)
+			}
+			m.MessageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MessageCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *Channel) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -6055,10 +7103,10 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 3:
-			if wireType != 0 {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Redo", wireType)
 			}
-			var v Operation
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6068,12 +7116,33 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= Operation(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Kind = &Record_Redo{Redo: v}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Record_Redo); ok {
+				if err := oneof.Redo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RedoRecord{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Record_Redo{Redo: v}
+			}
+			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Accept", wireType)
@@ -6442,6 +7511,47 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spill", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Record_Spill); ok {
+				if err := oneof.Spill.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SpillRecord{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Record_Spill{Spill: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6673,6 +7783,270 @@ func (m *CallRecord) UnmarshalVT(dAtA []byte) error {
 				m.Line = &LogLine{}
 			}
 			if err := m.Line.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectsFailure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CollectsFailure = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncedDigests", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SyncedDigests = append(m.SyncedDigests, make([]byte, postIndex-iNdEx))
+			copy(m.SyncedDigests[len(m.SyncedDigests)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RedoRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RedoRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RedoRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Step", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Step == nil {
+				m.Step = &HistoryStep{}
+			}
+			if err := m.Step.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextOffset", wireType)
+			}
+			m.NextOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SpillRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SpillRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SpillRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Log", wireType)
+			}
+			m.Log = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Log |= SpillRecord_Log(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stored", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Stored == nil {
+				m.Stored = &TieredLog{}
+			}
+			if err := m.Stored.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6981,6 +8355,128 @@ func (m *RewindRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesRetry = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redo", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Redo == nil {
+				m.Redo = &Redo{}
+			}
+			if err := m.Redo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Returned", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Returned = append(m.Returned, &ThreadMessage{})
+			if err := m.Returned[len(m.Returned)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Printed = append(m.Printed, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Printed) == 0 {
+					m.Printed = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Printed = append(m.Printed, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Printed", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7114,8 +8610,10 @@ func (m *ShardImage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Results = append(m.Results, &ThreadResult{})
-			if err := m.Results[len(m.Results)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Results == nil {
+				m.Results = &TieredLog{}
+			}
+			if err := m.Results.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7463,8 +8961,10 @@ func (m *ShardImage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recipes = append(m.Recipes, &Recipe{})
-			if err := m.Recipes[len(m.Recipes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Recipes == nil {
+				m.Recipes = &TieredLog{}
+			}
+			if err := m.Recipes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7585,6 +9085,226 @@ func (m *ShardImage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Forwards[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 13:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ResultThreads = append(m.ResultThreads, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ResultThreads) == 0 {
+					m.ResultThreads = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ResultThreads = append(m.ResultThreads, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultThreads", wireType)
+			}
+		case 14:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ResultOffsets = append(m.ResultOffsets, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ResultOffsets) == 0 {
+					m.ResultOffsets = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ResultOffsets = append(m.ResultOffsets, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultOffsets", wireType)
+			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedResults", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportedResults = append(m.ReportedResults, &ThreadResult{})
+			if err := m.ReportedResults[len(m.ReportedResults)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecipeOffsets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecipeOffsets = append(m.RecipeOffsets, &RecipeOffset{})
+			if err := m.RecipeOffsets[len(m.RecipeOffsets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -7731,7 +9451,7 @@ func (m *LinkImage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Recipe) UnmarshalVT(dAtA []byte) error {
+func (m *RecipeOffset) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7754,51 +9474,15 @@ func (m *Recipe) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Recipe: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecipeOffset: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Recipe: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecipeOffset: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Request", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Request == nil {
-				m.Request = &Request{}
-			}
-			if err := m.Request.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -7825,9 +9509,30 @@ func (m *Recipe) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Digests = append(m.Digests, make([]byte, postIndex-iNdEx))
-			copy(m.Digests[len(m.Digests)-1], dAtA[iNdEx:postIndex])
+			m.Digest = append(m.Digest[:0], dAtA[iNdEx:postIndex]...)
+			if m.Digest == nil {
+				m.Digest = []byte{}
+			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+			}
+			m.Offset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Offset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

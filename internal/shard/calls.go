@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"bytes"
 	"hash/fnv"
-	"slices"
 
 	"allstop/internal/pb"
 )
@@ -58,15 +56,16 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 		s.applyEffect(thread, call, step)
 	}
 	s.changes.outcome = GetOutcome(step)
-	appendStep(thread, step)
+	s.appendStep(thread, step)
 	if call.Outcome.GetError() != "" {
 		return
 	}
 	switch call.Operation {
 	case pb.Operation_OPERATION_SAVE_CHECKPOINT:
-		s.setCheckpoint(thread)
+		s.setCheckpoint(thread, call)
 	case pb.Operation_OPERATION_CONTINUE_AS:
-		s.setCheckpoint(thread)
+		s.setCheckpoint(thread, call)
+		s.countLog(thread.History, -1)
 		thread.Entry, thread.History = call.Request.GetContinueAs(), nil
 		thread.CheckpointOffset, thread.EffectOffset = 0, 0
 	}
@@ -89,28 +88,17 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 			step.Message = s.takeMessage(thread)
 		}
 	case pb.Operation_OPERATION_JOIN_THREAD:
-		step.Outcome = s.collectResult(call.Request.GetJoin().Thread.Id)
+		if call.CollectsFailure {
+			s.collectFailure(call.Request.GetJoin().Thread.Id)
+		}
 	case pb.Operation_OPERATION_PRINT:
 		step.TextHash = s.printLine(thread, call.Line)
 	case pb.Operation_OPERATION_RUN_COMMAND, pb.Operation_OPERATION_WRITE_ARTIFACT:
 		if call.Request != nil {
-			for _, artifact := range appendArtifacts(nil, step) {
-				s.addRecipe(artifact.Digest, call.Request)
-			}
+			s.addRecipe(listArtifacts(step), call.Request)
 		}
 	case pb.Operation_OPERATION_SYNC_ARTIFACT:
-		delete(s.recipes, string(call.Request.GetSyncArtifact().Digest))
-	}
-}
-
-// addRecipe keeps the first recipe of digest. A later one, such as a copy, may need that digest as an input.
-func (s *state) addRecipe(digest []byte, request *pb.Request) {
-	isCircular := slices.ContainsFunc(request.GetCommand().GetInputs(), func(input *pb.CommandFile) bool {
-		producer := input.Artifact.Producer
-		return producer != nil && producer.Shard == s.id && bytes.Equal(input.Artifact.Digest, digest)
-	})
-	if s.recipes[string(digest)] == nil && !isCircular {
-		s.recipes[string(digest)] = request
+		s.deleteRecipes(call.Request.GetSyncArtifact().Digest)
 	}
 }
 
@@ -124,15 +112,6 @@ func (s *state) spawnThread(placement *pb.ThreadImage, request *pb.SpawnRequest)
 	s.watched[child.Info.Id] = true
 	s.enqueueEnvelope(child.Info.Shard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: child}})
 	s.getEvents().Spawned = []*pb.ThreadInfo{child.Info}
-}
-
-func (s *state) collectResult(id uint32) *pb.Outcome {
-	result := s.getResult(id)
-	if isFailure(result) && !s.collected[id] {
-		s.collected[id] = true
-		s.getEvents().Collected = []uint32{id}
-	}
-	return &pb.Outcome{Value: result.Value, ThreadError: result.Error}
 }
 
 // printLine emits line, unless an earlier attempt of thread has. It returns the hash of the text.
@@ -159,10 +138,8 @@ func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
 }
 
 // setCheckpoint moves the restart point of thread to its present step. The node has synced its artifacts.
-func (s *state) setCheckpoint(thread *pb.ThreadImage) {
-	for _, artifact := range ListArtifactsSinceCheckpoint(thread) {
-		delete(s.recipes, string(artifact.Digest))
-	}
-	thread.CheckpointOffset = uint64(len(thread.History))
+func (s *state) setCheckpoint(thread *pb.ThreadImage, call *pb.CallRecord) {
+	s.deleteRecipes(call.SyncedDigests...)
+	thread.CheckpointOffset = GetHistorySize(thread)
 	thread.Printed = nil
 }

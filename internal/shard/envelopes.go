@@ -20,10 +20,11 @@ func getSentCount(link *pb.LinkImage) uint64 {
 func (s *state) enqueueEnvelope(toShard uint32, envelope *pb.Envelope) {
 	link := s.getLink(toShard)
 	link.Outbox = append(link.Outbox, envelope)
+	s.countEnvelopes(1, envelope)
 	s.changes.sentTo = append(s.changes.sentTo, toShard)
 }
 
-func (s *state) sendResult(toShard uint32, result *pb.ThreadResult) {
+func (s *state) sendResult(toShard uint32, result *pb.ResultEntry) {
 	if toShard != s.id {
 		s.enqueueEnvelope(toShard, &pb.Envelope{Kind: &pb.Envelope_Result{Result: result}})
 	}
@@ -31,13 +32,19 @@ func (s *state) sendResult(toShard uint32, result *pb.ThreadResult) {
 
 func (s *state) discardEnvelopes(toShard uint32, sequence uint64) {
 	link := s.getLink(toShard)
-	link.Outbox = dropPrefix(link.Outbox, int(sequence-link.Acknowledged))
+	count := int(sequence - link.Acknowledged)
+	s.countEnvelopes(-1, link.Outbox[:count]...)
+	link.Outbox = dropPrefix(link.Outbox, count)
 	link.Acknowledged = sequence
 }
 
 // canAccept is false for an envelope that has overtaken the spawn of its thread, which travels on
 // another link. It then holds up its own link. That cannot deadlock, since the spawn was sent first.
+// A result, which has no flow control of its own, also waits for a spill, which needs no envelope.
 func (s *state) canAccept(envelope *pb.Envelope) bool {
+	if envelope.GetResult() != nil {
+		return s.spillableSize < maxSpillableSize
+	}
 	id := envelope.Thread
 	_, forwarded := s.forwards[id]
 	return id == 0 || s.threads[id] != nil || s.ended[id] || forwarded
@@ -63,7 +70,7 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 		s.addResult(kind.Result)
 	case *pb.Envelope_Watch:
 		if thread == nil {
-			s.sendResult(kind.Watch, s.getResult(envelope.Thread))
+			s.sendResult(kind.Watch, &pb.ResultEntry{Thread: envelope.Thread, Ref: s.getResultRef(envelope.Thread)})
 		} else if !slices.Contains(thread.Watchers, kind.Watch) {
 			thread.Watchers = append(thread.Watchers, kind.Watch)
 		}

@@ -19,15 +19,11 @@ func (s *Shard) ResendState() {
 		Full:      true,
 		Ended:     slices.Collect(maps.Keys(s.state.ended)),
 		Collected: slices.Collect(maps.Keys(s.state.collected)),
+		Results:   slices.Clone(s.state.reportedResults),
 		Lines:     slices.Clone(s.state.lines),
 	}
 	for _, thread := range s.state.threads {
 		events.Started = append(events.Started, thread.Info)
-	}
-	for _, result := range s.state.results {
-		if s.state.ended[result.Thread] && isReported(result) {
-			events.Results = append(events.Results, result)
-		}
 	}
 	for toShard, link := range s.state.links {
 		for _, envelope := range link.Outbox {

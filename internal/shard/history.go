@@ -2,50 +2,42 @@ package shard
 
 import (
 	"bytes"
-	"fmt"
-	"iter"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"allstop/internal/pb"
+	"allstop/internal/tieredlog"
 )
 
-// appendStep extends the history of thread. A history is one byte slice, so that a million steps
-// cost the garbage collector nothing.
-func appendStep(thread *pb.ThreadImage, step *pb.HistoryStep) {
-	size := step.SizeVT()
-	history := slices.Grow(protowire.AppendVarint(thread.History, uint64(size)), size)
-	end := len(history) + size
-	if _, err := step.MarshalToSizedBufferVT(history[len(history):end]); err != nil {
-		panic(fmt.Sprintf("encode step of thread %d: %v", thread.Info.Id, err))
+// appendStep extends the history of thread.
+func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep) {
+	if thread.History == nil {
+		thread.History = &pb.TieredLog{}
 	}
-	thread.History = history[:end]
+	s.appendEntry(thread.History, step)
 	thread.Trapped, thread.CrashCount = false, 0
 	if step.Request != nil {
-		thread.EffectOffset = uint64(end)
+		thread.EffectOffset = GetHistorySize(thread)
 	}
 }
 
-// ReadStep decodes the step at offset in history, and returns the offset of the next one.
-func ReadStep(history []byte, offset uint64) (*pb.HistoryStep, uint64) {
-	encoded, size := protowire.ConsumeBytes(history[offset:])
-	step := &pb.HistoryStep{}
-	if err := step.UnmarshalVT(encoded); err != nil || size < 0 {
-		panic(fmt.Sprintf("history is corrupt at offset %d: size %d, error %v", offset, size, err))
-	}
-	return step, offset + uint64(size)
-}
+// GetHistorySize returns the offset of the next step of thread.
+func GetHistorySize(thread *pb.ThreadImage) uint64 { return tieredlog.GetSize(thread.History) }
 
-func iterateSteps(history []byte) iter.Seq[*pb.HistoryStep] {
-	return func(yield func(*pb.HistoryStep) bool) {
-		for offset := uint64(0); offset < uint64(len(history)); {
-			var step *pb.HistoryStep
-			if step, offset = ReadStep(history, offset); !yield(step) {
-				return
-			}
+// VisitSteps calls visit for each step of log from offset on, with the offset of that step, until
+// visit returns an error. log may be nil.
+func VisitSteps(log *pb.TieredLog, offset uint64, store tieredlog.Store, visit func(step *pb.HistoryStep, offset uint64) error) error {
+	for reader := tieredlog.NewReader(log, store); offset < tieredlog.GetSize(log); {
+		step := &pb.HistoryStep{}
+		nextOffset, err := reader.ReadEntry(offset, step)
+		if err == nil {
+			err = visit(step, offset)
 		}
+		if err != nil {
+			return err
+		}
+		offset = nextOffset
 	}
+	return nil
 }
 
 // emptyOutcome answers calls that return nothing. Outcomes are never mutated.
@@ -62,22 +54,31 @@ func GetOutcome(step *pb.HistoryStep) *pb.Outcome {
 	return emptyOutcome
 }
 
-// ListArtifactsSinceCheckpoint returns the artifacts that thread has produced or received since
-// its checkpoint, possibly with repeats.
-func ListArtifactsSinceCheckpoint(thread *pb.ThreadImage) []*pb.ArtifactRef {
+// ListArtifactsSinceCheckpoint returns the distinct artifacts that thread has produced or received since its checkpoint.
+func ListArtifactsSinceCheckpoint(thread *pb.ThreadImage, store tieredlog.Store) ([]*pb.ArtifactRef, error) {
 	var artifacts []*pb.ArtifactRef
+	isListed := map[string]bool{}
+	addArtifacts := func(refs []*pb.ArtifactRef) {
+		for _, ref := range refs {
+			if !isListed[string(ref.Digest)] {
+				isListed[string(ref.Digest)] = true
+				artifacts = append(artifacts, ref)
+			}
+		}
+	}
 	if thread.CheckpointOffset == 0 {
-		artifacts = append(artifacts, thread.Entry.GetArguments().GetArtifacts()...)
+		addArtifacts(thread.Entry.GetArguments().GetArtifacts())
 	}
-	for step := range iterateSteps(thread.History[thread.CheckpointOffset:]) {
-		artifacts = appendArtifacts(artifacts, step)
-	}
-	return artifacts
+	err := VisitSteps(thread.History, thread.CheckpointOffset, store, func(step *pb.HistoryStep, _ uint64) error {
+		addArtifacts(listArtifacts(step))
+		return nil
+	})
+	return artifacts, err
 }
 
-func appendArtifacts(artifacts []*pb.ArtifactRef, step *pb.HistoryStep) []*pb.ArtifactRef {
+func listArtifacts(step *pb.HistoryStep) []*pb.ArtifactRef {
 	outcome := GetOutcome(step)
-	artifacts = append(artifacts, outcome.Value.GetArtifacts()...)
+	artifacts := slices.Clip(outcome.Value.GetArtifacts())
 	if outcome.Artifact != nil {
 		artifacts = append(artifacts, outcome.Artifact)
 	}
@@ -97,18 +98,26 @@ func ListSentArtifacts(request *pb.Request) []*pb.ArtifactRef {
 
 // FindPrivateOutput returns the offset of the command since the checkpoint of thread that produced
 // ref. found is false if there is none, or if the thread has passed one of its outputs to another.
-func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef) (offset uint64, found bool) {
-	for offset = thread.CheckpointOffset; offset < uint64(len(thread.History)); {
-		step, nextOffset := ReadStep(thread.History, offset)
-		if outputs := step.Outcome.GetCommand().GetOutputs(); hasOutput(outputs, ref) {
-			laterSteps := slices.AppendSeq(slices.Clone(thread.Redo), iterateSteps(thread.History[nextOffset:]))
-			return offset, !slices.ContainsFunc(laterSteps, func(later *pb.HistoryStep) bool {
-				return slices.ContainsFunc(ListSentArtifacts(later.Request), func(sent *pb.ArtifactRef) bool { return hasOutput(outputs, sent) })
-			})
+func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, store tieredlog.Store) (offset uint64, found bool, err error) {
+	var outputs []*pb.CommandFile
+	isSent := false
+	err = visitAllAttempts(thread, thread.CheckpointOffset, store, func(step *pb.HistoryStep, stepOffset uint64) error {
+		// Redo steps include no commands, so stepOffset is one of the history.
+		if stepOutputs := step.Outcome.GetCommand().GetOutputs(); outputs == nil && hasOutput(stepOutputs, ref) {
+			outputs, offset = stepOutputs, stepOffset
 		}
-		offset = nextOffset
+		isSent = isSent || slices.ContainsFunc(ListSentArtifacts(step.Request), func(sent *pb.ArtifactRef) bool { return hasOutput(outputs, sent) })
+		return nil
+	})
+	return offset, err == nil && outputs != nil && !isSent, err
+}
+
+// visitAllAttempts visits the history of thread from offset on, and then its redo steps.
+func visitAllAttempts(thread *pb.ThreadImage, offset uint64, store tieredlog.Store, visit func(*pb.HistoryStep, uint64) error) error {
+	if err := VisitSteps(thread.History, offset, store, visit); err != nil {
+		return err
 	}
-	return 0, false
+	return VisitSteps(thread.Redo.GetSteps(), thread.Redo.GetOffset(), store, visit)
 }
 
 func hasOutput(outputs []*pb.CommandFile, ref *pb.ArtifactRef) bool {

@@ -46,9 +46,14 @@ func checkFormatVersion(id, version uint32) error {
 func (s *state) loadImage(image *pb.ShardImage) {
 	for _, thread := range image.Threads {
 		s.threads[thread.Info.Id] = thread
+		s.countThreadLogs(thread, 1)
 	}
-	for _, result := range image.Results {
-		s.addResult(result)
+	s.results, s.recipes = image.Results, image.Recipes
+	s.countLog(s.results, 1)
+	s.countLog(s.recipes, 1)
+	s.resultThreads, s.resultOffsets, s.reportedResults = image.ResultThreads, image.ResultOffsets, image.ReportedResults
+	for index, thread := range s.resultThreads {
+		s.resultIndexes[thread] = uint32(index)
 	}
 	addToSet(s.ended, image.Ended)
 	addToSet(s.watched, image.Watched)
@@ -58,10 +63,11 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	for _, line := range s.lines {
 		s.unsavedLogSize += GetLineSize(line.Text)
 	}
-	for _, recipe := range image.Recipes {
-		for _, digest := range recipe.Digests {
-			s.recipes[string(digest)] = recipe.Request
-		}
+	for _, link := range s.links {
+		s.countEnvelopes(1, link.Outbox...)
+	}
+	for _, recipe := range image.RecipeOffsets {
+		s.recipeOffsets[string(recipe.Digest)] = recipe.Offset
 	}
 	s.droppedMessageCount = image.DroppedMessageCount
 }
@@ -71,6 +77,10 @@ func (s *state) buildImage() *pb.ShardImage {
 	image := &pb.ShardImage{
 		FormatVersion:       imageFormatVersion,
 		Results:             s.results,
+		ResultThreads:       s.resultThreads,
+		ResultOffsets:       s.resultOffsets,
+		ReportedResults:     s.reportedResults,
+		Recipes:             s.recipes,
 		Ended:               slices.Sorted(maps.Keys(s.ended)),
 		Watched:             slices.Sorted(maps.Keys(s.watched)),
 		Collected:           slices.Sorted(maps.Keys(s.collected)),
@@ -83,14 +93,8 @@ func (s *state) buildImage() *pb.ShardImage {
 	for _, id := range slices.Sorted(maps.Keys(s.threads)) {
 		image.Threads = append(image.Threads, s.threads[id])
 	}
-	recipes := map[*pb.Request]*pb.Recipe{}
-	for _, digest := range slices.Sorted(maps.Keys(s.recipes)) {
-		request := s.recipes[digest]
-		if recipes[request] == nil {
-			recipes[request] = &pb.Recipe{Request: request}
-			image.Recipes = append(image.Recipes, recipes[request])
-		}
-		recipes[request].Digests = append(recipes[request].Digests, []byte(digest))
+	for _, digest := range slices.Sorted(maps.Keys(s.recipeOffsets)) {
+		image.RecipeOffsets = append(image.RecipeOffsets, &pb.RecipeOffset{Digest: []byte(digest), Offset: s.recipeOffsets[digest]})
 	}
 	return image
 }

@@ -6,46 +6,8 @@ import (
 	"slices"
 
 	"allstop/internal/pb"
+	"allstop/internal/tieredlog"
 )
-
-// rewindThread truncates the history of thread, so that it runs that part again. Other threads
-// have seen its effects, so the inputs up to the last effect, and the effects, become redo steps.
-// Later messages return to the mailbox. Commands and artifact operations simply run again.
-func rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
-	var steps []*pb.HistoryStep
-	for step := range iterateSteps(thread.History[rewind.Offset:]) {
-		switch {
-		case step.Outcome.GetError() != "":
-		case step.Operation == pb.Operation_OPERATION_PRINT:
-			thread.Printed = append(thread.Printed, step.TextHash)
-		case isRequiredInRedo(step.Operation) || isOptionalInRedo(step.Operation):
-			steps = append(steps, step)
-		}
-	}
-	steps = append(steps, thread.Redo...)
-	redoCount := len(steps)
-	for redoCount > 0 && steps[redoCount-1].Request == nil {
-		redoCount--
-	}
-	var returned []*pb.ThreadMessage
-	for _, step := range steps[redoCount:] {
-		if step.Message != nil {
-			step.Message.Credited = true
-			returned = append(returned, step.Message)
-		}
-	}
-	thread.Redo = slices.Clip(steps[:redoCount])
-	thread.Mailbox = append(returned, thread.Mailbox...)
-	thread.History = thread.History[:rewind.Offset]
-	thread.EffectOffset = min(thread.EffectOffset, rewind.Offset)
-	thread.Trapped = false
-	if rewind.NewAttempt {
-		thread.Attempt++
-	}
-	if rewind.UsesRetry {
-		thread.RetriesLeft--
-	}
-}
 
 // isRequiredInRedo reports whether a restarted thread must repeat such calls in their original order.
 func isRequiredInRedo(operation pb.Operation) bool {
@@ -62,41 +24,47 @@ func isOptionalInRedo(operation pb.Operation) bool {
 	return operation == pb.Operation_OPERATION_GET_TIME_MS || operation == pb.Operation_OPERATION_GET_NODE
 }
 
-// findRedoStep returns the index of the first redo step that has operation or is required.
-// The last redo step is always a required one.
-func findRedoStep(thread *pb.ThreadImage, operation pb.Operation) int {
-	return slices.IndexFunc(thread.Redo, func(step *pb.HistoryStep) bool {
-		return step.Operation == operation || isRequiredInRedo(step.Operation)
-	})
+// FindRedoStep returns the step of an earlier attempt that a call of thread with operation must repeat, or
+// nil if the call is to run normally. The step has another operation if the thread diverges. The end of the
+// thread is OPERATION_UNSPECIFIED. reader reads the thread's redo steps, which must exist.
+func FindRedoStep(thread *pb.ThreadImage, operation pb.Operation, reader *tieredlog.Reader) (*pb.RedoRecord, error) {
+	redo := thread.Redo
+	hasEffects := redo.Offset < redo.EffectOffset
+	if !hasEffects && operation != pb.Operation_OPERATION_RECEIVE_MESSAGE || !isOrderedInRedo(operation) && !isOptionalInRedo(operation) {
+		return nil, nil
+	}
+	for offset := redo.Offset; ; {
+		step := &pb.HistoryStep{}
+		var err error
+		if offset, err = reader.ReadEntry(offset, step); err != nil {
+			return nil, err
+		}
+		switch {
+		case !hasEffects && step.Message == nil:
+		case step.Operation == operation, isRequiredInRedo(step.Operation) && isOrderedInRedo(operation):
+			return &pb.RedoRecord{Step: step, NextOffset: offset}, nil
+		case isRequiredInRedo(step.Operation):
+			return nil, nil
+		}
+	}
 }
 
-// GetNextRedoStep returns the next step that thread must repeat before it may end, or nil.
-func GetNextRedoStep(thread *pb.ThreadImage) *pb.HistoryStep {
-	if len(thread.Redo) == 0 {
-		return nil
-	}
-	return thread.Redo[findRedoStep(thread, pb.Operation_OPERATION_UNSPECIFIED)]
+// isOrderedInRedo reports whether such a call may not overtake a step that the thread must repeat.
+func isOrderedInRedo(operation pb.Operation) bool {
+	return isRequiredInRedo(operation) || operation == pb.Operation_OPERATION_UNSPECIFIED ||
+		operation == pb.Operation_OPERATION_SAVE_CHECKPOINT || operation == pb.Operation_OPERATION_CONTINUE_AS
 }
 
-// MatchRedo compares request with what earlier attempts of thread did. It returns nil if the call
-// is to run normally. Otherwise it returns the expected step, and whether request repeats it.
-func MatchRedo(thread *pb.ThreadImage, request *pb.Request) (expected *pb.HistoryStep, matches bool) {
-	if len(thread.Redo) == 0 {
-		return nil, false
-	}
-	operation := GetOperation(request)
-	expected = thread.Redo[findRedoStep(thread, operation)]
-	isCheckpoint := operation == pb.Operation_OPERATION_SAVE_CHECKPOINT || operation == pb.Operation_OPERATION_CONTINUE_AS
-	switch {
-	case expected.Operation == operation:
-		return expected, isRepetition(request, expected)
-	case isRequiredInRedo(operation) || isCheckpoint:
-		return expected, false
-	}
-	return nil, false
+func isRedoComplete(redo *pb.Redo) bool {
+	return redo.Offset >= redo.EffectOffset && redo.MessageCount == 0
 }
 
-func isRepetition(request *pb.Request, step *pb.HistoryStep) bool {
+// IsRepetition reports whether request repeats step. For a wait_any_thread, the caller checks that it
+// waits for the thread of the step's outcome.
+func IsRepetition(request *pb.Request, step *pb.HistoryStep) bool {
+	if GetOperation(request) != step.Operation {
+		return false
+	}
 	switch kind := request.Kind.(type) {
 	case *pb.Request_Send:
 		earlier := step.Request.GetSend()
@@ -107,8 +75,6 @@ func isRepetition(request *pb.Request, step *pb.HistoryStep) bool {
 			spawn.Name == earlier.Name && spawn.Retries == earlier.Retries && maps.Equal(spawn.Labels, earlier.Labels)
 	case *pb.Request_Cancel:
 		return kind.Cancel.Id == step.Request.GetCancel().Id
-	case *pb.Request_WaitAny:
-		return slices.ContainsFunc(kind.WaitAny.Threads, func(thread *pb.ThreadRef) bool { return thread.Id == step.Outcome.Thread.Id })
 	}
 	return true
 }
@@ -122,10 +88,15 @@ func areValuesEqual(left, right *pb.Value) bool {
 }
 
 // applyRedo moves a redo step back into the history, without its effect.
-func (s *state) applyRedo(thread *pb.ThreadImage, operation pb.Operation) {
-	index := findRedoStep(thread, operation)
-	step := thread.Redo[index]
-	thread.Redo = dropPrefix(thread.Redo, index+1)
-	s.changes.outcome = GetOutcome(step)
-	appendStep(thread, step)
+func (s *state) applyRedo(thread *pb.ThreadImage, record *pb.RedoRecord) {
+	redo := thread.Redo
+	if redo.Offset >= redo.EffectOffset {
+		redo.MessageCount--
+	}
+	if redo.Offset = record.NextOffset; isRedoComplete(redo) {
+		s.countLog(redo.Steps, -1)
+		thread.Redo = nil
+	}
+	s.changes.outcome = GetOutcome(record.Step)
+	s.appendStep(thread, record.Step)
 }

@@ -26,7 +26,8 @@ type Host interface {
 	// WakeThread notifies a thread of a message, credit or its cancellation.
 	WakeThread(id uint32)
 	// WakeJoiners notifies the threads that wait for the result of thread id that it is known.
-	WakeJoiners(id uint32)
+	// resultIndex is that of GetResultIndex.
+	WakeJoiners(id, resultIndex uint32)
 }
 
 // Shard is a state together with what need not survive a crash: the progress of its event log and of its links.
@@ -109,9 +110,9 @@ func (s *Shard) RecordCall(thread uint32, call *pb.CallRecord) *pb.Outcome {
 	return s.recordAndDeliver(&pb.Record{Thread: thread, Kind: &pb.Record_Call{Call: call}})
 }
 
-// RecordRedo completes a call that MatchRedo found to repeat an earlier one.
-func (s *Shard) RecordRedo(thread uint32, operation pb.Operation) *pb.Outcome {
-	return s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Redo{Redo: operation}})
+// RecordRedo completes a call that FindRedoStep found to repeat an earlier one.
+func (s *Shard) RecordRedo(thread uint32, redo *pb.RedoRecord) *pb.Outcome {
+	return s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Redo{Redo: redo}})
 }
 
 // RecordTrap notes that thread has hit a breakpoint, so that it does not hit it again after a recovery.
@@ -128,7 +129,7 @@ func (s *Shard) RecordWait(thread *pb.ThreadImage) {
 	}
 }
 
-// RewindThread truncates the history of thread.
+// RewindThread truncates the history of thread. rewind comes from PlanRewind, and belongs to the shard afterwards.
 func (s *Shard) RewindThread(thread uint32, rewind *pb.RewindRecord) {
 	s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Rewind{Rewind: rewind}})
 }
@@ -154,30 +155,6 @@ func (s *Shard) CanMoveAfterLogSave(thread *pb.ThreadImage) bool {
 // MoveThread hands thread, which must have this shard's address, to another shard.
 func (s *Shard) MoveThread(thread, toShard uint32) {
 	s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Move{Move: toShard}})
-}
-
-// WatchThread makes sure that the result of thread will become known in this shard.
-func (s *Shard) WatchThread(thread *pb.ThreadRef) {
-	if !s.state.watched[thread.Id] && s.state.threads[thread.Id] == nil && s.state.getResult(thread.Id) == nil {
-		s.recordAndDeliver(&pb.Record{Kind: &pb.Record_Watch{Watch: thread}})
-	}
-}
-
-// FindFirstEnded returns the one of threads whose result became known first, or nil.
-func (s *Shard) FindFirstEnded(threads []*pb.ThreadRef) *pb.ThreadRef {
-	var first *pb.ThreadRef
-	firstIndex := len(s.state.results)
-	for _, thread := range threads {
-		if index, known := s.state.resultIndexes[thread.Id]; known && index < firstIndex {
-			first, firstIndex = thread, index
-		}
-	}
-	return first
-}
-
-// GetRecipe returns the request that produced digest, or nil if there is none or the artifact was synced.
-func (s *Shard) GetRecipe(digest []byte) *pb.Request {
-	return s.state.recipes[string(digest)]
 }
 
 // GetUnsavedLogSize returns the size of the log lines that the coordinator has not saved.
@@ -227,7 +204,7 @@ func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
 		s.host.WakeThread(changes.woken)
 	}
 	if changes.resolved != 0 {
-		s.host.WakeJoiners(changes.resolved)
+		s.host.WakeJoiners(changes.resolved, s.state.resultIndexes[changes.resolved])
 	}
 	return changes.outcome
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/pb"
+	"allstop/internal/tieredlog"
 )
 
 func TestCrashesCountUntilTheThreadProgresses(t *testing.T) {
@@ -30,35 +31,36 @@ func TestRestoreRefusesAnotherFormatVersion(t *testing.T) {
 	snapshot, err := (&pb.ShardImage{FormatVersion: imageFormatVersion + 1}).MarshalVT()
 	require.NoError(t, err)
 	_, err = RestoreShard(7, nil, snapshot, nil)
-	require.EqualError(t, err, "shard 7 has format version 2, expected 1")
+	require.EqualError(t, err, "shard 7 has format version 3, expected 2")
 }
 
 func TestRestartedThreadMustRepeatItsSends(t *testing.T) {
-	shard := newSimulation(1, map[string]int{}).owners[0].shard
+	owner := newSimulation(1, map[string]int{}).owners[0]
+	shard := owner.shard
 	newSend := func(text string) *pb.Request {
 		send := &pb.SendRequest{To: &pb.ThreadRef{Id: 2, Shard: 1}, Value: &pb.Value{Data: []byte(text)}}
 		return &pb.Request{Kind: &pb.Request_Send{Send: send}}
 	}
 	shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: pb.Operation_OPERATION_SEND_MESSAGE, Request: newSend("first")})
-	shard.RewindThread(MainThreadID, &pb.RewindRecord{NewAttempt: true})
 	thread := shard.state.threads[MainThreadID]
+	owner.restartThread(thread)
+	findRedoStep := func(request *pb.Request) *pb.RedoRecord { return owner.simulation.findRedoStep(thread, request) }
 
 	for name, request := range map[string]*pb.Request{
 		"another value": newSend("second"),
 		"a receive":     {Kind: &pb.Request_Receive{Receive: &pb.ReceiveRequest{}}},
 		"a checkpoint":  {Kind: &pb.Request_SaveCheckpoint{SaveCheckpoint: true}},
 	} {
-		expected, matches := MatchRedo(thread, request)
-		require.NotNil(t, expected, name)
-		require.False(t, matches, name)
+		redo := findRedoStep(request)
+		require.NotNil(t, redo, name)
+		require.False(t, IsRepetition(request, redo.Step), name)
 	}
-	expected, _ := MatchRedo(thread, &pb.Request{Kind: &pb.Request_Command{Command: &pb.CommandRequest{}}})
-	require.Nil(t, expected, "a command runs again")
+	require.Nil(t, findRedoStep(&pb.Request{Kind: &pb.Request_Command{Command: &pb.CommandRequest{}}}), "a command runs again")
 
-	_, matches := MatchRedo(thread, newSend("first"))
-	require.True(t, matches)
-	shard.RecordRedo(MainThreadID, pb.Operation_OPERATION_SEND_MESSAGE)
-	require.Nil(t, GetNextRedoStep(thread))
+	redo := findRedoStep(newSend("first"))
+	require.True(t, IsRepetition(newSend("first"), redo.Step))
+	shard.RecordRedo(MainThreadID, redo)
+	require.Nil(t, thread.Redo)
 	require.Equal(t, []uint64{0, 1}, shard.NewReport().Sent)
 }
 
@@ -122,4 +124,61 @@ func TestSourceAnnouncesMove(t *testing.T) {
 		require.Len(t, owner.events[0].Moved, 1)
 		require.True(t, owner.events[0].Moved[0].EqualVT(&pb.MovedThread{Info: info, ToShard: 1}))
 	}
+}
+
+func TestRestartKeepsSpilledMessagesOutOfMemoryAndInOrder(t *testing.T) {
+	const messageCount, messageSize = 40, spillSize / 8
+	w := newSimulation(1, map[string]int{})
+	owner := w.owners[0]
+	shard, thread := owner.shard, owner.shard.state.threads[MainThreadID]
+	receive := &pb.Request{Kind: &pb.Request_Receive{Receive: &pb.ReceiveRequest{}}}
+	receiveAll := func() {
+		for expected := range byte(messageCount) {
+			var outcome *pb.Outcome
+			if redo := w.findRedoStep(thread, receive); redo != nil {
+				outcome = shard.RecordRedo(MainThreadID, redo)
+			} else {
+				outcome = shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: GetOperation(receive), TakesMessage: true})
+			}
+			require.Equal(t, expected, outcome.Value.Data[0])
+			if shard.NeedsSpill() {
+				spill := shard.PlanSpill()
+				require.NoError(t, spill.WriteSegment(w))
+				shard.FinishSpill(spill)
+			}
+		}
+		require.Less(t, len(shard.EncodeSnapshot()), spillSize+messageSize)
+	}
+	for number := range byte(messageCount) {
+		value := &pb.Value{Data: append([]byte{number}, make([]byte, messageSize)...)}
+		shard.state.deliverMessage(MainThreadID, &pb.ThreadMessage{From: &pb.ThreadRef{Id: 2, Shard: 1}, Value: value})
+	}
+	receiveAll()
+	for range 2 {
+		owner.restartThread(thread)
+		require.Less(t, len(shard.EncodeSnapshot()), spillSize+2*messageSize)
+		require.EqualValues(t, messageCount, thread.Redo.MessageCount+uint64(len(thread.Mailbox)))
+		require.Nil(t, w.findRedoStep(thread, &pb.Request{}), "the thread need not receive them before it ends")
+		receiveAll()
+		require.Nil(t, thread.Redo)
+	}
+}
+
+func TestRecipeIsReadableAfterItsSpillUntilItsArtifactIsSynced(t *testing.T) {
+	w := newSimulation(1, map[string]int{})
+	shard, ref := w.owners[0].shard, &pb.ArtifactRef{Digest: []byte("digest")}
+	write := &pb.Request{Kind: &pb.Request_WriteArtifact{WriteArtifact: []byte("content")}}
+	shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: GetOperation(write), Request: write, Outcome: &pb.Outcome{Artifact: ref}})
+	w.owners[0].advanceSpill()
+	w.owners[0].advanceSpill()
+	require.Empty(t, shard.state.recipes.Tail)
+
+	recipe := &pb.Request{}
+	require.NoError(t, tieredlog.ReadReferencedEntry(shard.FindRecipe(ref.Digest), w, recipe))
+	require.True(t, write.EqualVT(recipe))
+
+	artifacts, err := ListArtifactsSinceCheckpoint(shard.state.threads[MainThreadID], w)
+	require.NoError(t, err)
+	shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: pb.Operation_OPERATION_SAVE_CHECKPOINT, SyncedDigests: shard.ListRecipeDigests(artifacts)})
+	require.Nil(t, shard.FindRecipe(ref.Digest))
 }

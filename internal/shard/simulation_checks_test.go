@@ -28,7 +28,8 @@ func (i *instance) checkRestoredState() {
 		expected.Links = append(expected.Links, &pb.LinkImage{})
 	}
 	restored.getLink(lastID)
-	assertf(restored.buildImage().EqualVT(expected) && restored.unsavedLogSize == live.unsavedLogSize,
+	assertf(restored.buildImage().EqualVT(expected) && restored.unsavedLogSize == live.unsavedLogSize &&
+		restored.spillableSize == live.spillableSize && restored.outboxSize == live.outboxSize,
 		"the snapshot and records of shard %d differ from its live state", i.id)
 }
 
@@ -184,7 +185,10 @@ func (w *simulation) checkEndedBuild() {
 			_, hasEndedElsewhere := logSizes[id]
 			assertf(!hasEndedElsewhere, "thread %d ended twice", id)
 			var v variables
-			v, logSizes[id] = w.decodeResult(state.getResult(id))
+			call := &pb.CallRecord{}
+			err := owner.shard.PrepareJoin(call, id, w)
+			assertf(err == nil, "read the result of thread %d: %v", id, err)
+			v, logSizes[id] = w.decodeResult(call.Outcome)
 			for _, count := range v.sentCounts {
 				sentCount += uint64(count)
 			}

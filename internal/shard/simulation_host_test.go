@@ -2,6 +2,7 @@ package shard
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"allstop/internal/pb"
@@ -44,6 +45,8 @@ type instance struct {
 	events []*pb.ShardEvents
 	// report is set from the instance's report until the resume.
 	report *pb.ShardReport
+	// spill is in progress, or nil.
+	spill *Spill
 
 	isActive, isRunning, isCrashed bool
 	runnable                       []uint32
@@ -195,3 +198,26 @@ func (w *simulation) replaceCoordinator() {
 }
 
 func (i *instance) SendBatchLazily(batch *pb.EnvelopeBatch) { i.SendBatch(batch) }
+
+// advanceSpill begins a spill of all tails, however short, or finishes it.
+func (i *instance) advanceSpill() {
+	if i.spill == nil {
+		i.spill = i.shard.planSpill(1, math.MaxInt)
+		return
+	}
+	err := i.spill.WriteSegment(i.simulation)
+	assertf(err == nil, "write segment: %v", err)
+	i.shard.FinishSpill(i.spill)
+	i.spill = nil
+}
+
+// WriteSegment names a segment by its index.
+func (w *simulation) WriteSegment(content []byte) (*pb.ArtifactRef, error) {
+	w.segments = append(w.segments, content)
+	return &pb.ArtifactRef{Size: int64(len(w.segments) - 1)}, nil
+}
+
+func (w *simulation) ReadChunk(chunk *pb.LogChunk) ([]byte, error) {
+	w.coverage["chunk reads"]++
+	return w.segments[chunk.Segment.Size][chunk.Offset:][:chunk.Size], nil
+}

@@ -43,6 +43,7 @@ type simulation struct {
 
 	lastThreadID    uint32
 	storedVariables []variables
+	segments        [][]byte
 }
 
 // TestSimulation runs builds under message faults, stops, crashes and fencing.
@@ -56,7 +57,7 @@ func TestSimulation(t *testing.T) {
 	if *scheduleCount < largeMessagePeriod {
 		return
 	}
-	for _, situation := range []string{"cuts", "pending messages", "lost records", "batches to fenced owners", "redo steps", "moves", "blocked sends"} {
+	for _, situation := range []string{"cuts", "pending messages", "lost records", "batches to fenced owners", "redo steps", "moves", "blocked sends", "chunk reads"} {
 		if coverage[situation] == 0 {
 			t.Errorf("no schedule had %s", situation)
 		}
@@ -120,6 +121,7 @@ func (w *simulation) listActions() []action {
 		{1, func(*instance) { w.isStopping = true }},
 		{1, w.injectFault},
 		{1, w.maintainLogs},
+		{2, (*instance).advanceSpill},
 	}
 }
 
@@ -139,7 +141,10 @@ func (i *instance) moveThread(thread *pb.ThreadImage) {
 }
 
 func (i *instance) restartThread(thread *pb.ThreadImage) {
-	i.shard.RewindThread(thread.Info.Id, &pb.RewindRecord{Offset: thread.CheckpointOffset, NewAttempt: true})
+	rewind, err := PlanRewind(thread, thread.CheckpointOffset, i.simulation)
+	assertf(err == nil, "plan the restart of thread %d: %v", thread.Info.Id, err)
+	rewind.NewAttempt = true
+	i.shard.RewindThread(thread.Info.Id, rewind)
 }
 
 // forwardPacket delivers, duplicates or loses any packet.
@@ -219,6 +224,9 @@ func (w *simulation) drainBuild() {
 			if i.shard.NeedsTick() {
 				i.shard.HandleTick()
 			}
+			if i.shard.NeedsSpill() {
+				i.advanceSpill()
+			}
 			i.deliverEvents()
 		}
 		packets := w.packets
@@ -239,5 +247,5 @@ func (w *simulation) drainBuild() {
 }
 
 func (i *instance) hasWork() bool {
-	return len(i.runnable) > 0 || len(i.events) > 0 || i.log.committedCount < len(i.log.records) || i.shard.NeedsTick()
+	return len(i.runnable) > 0 || len(i.events) > 0 || i.log.committedCount < len(i.log.records) || i.shard.NeedsTick() || i.shard.NeedsSpill()
 }

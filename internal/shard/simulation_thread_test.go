@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"allstop/internal/pb"
+	"allstop/internal/tieredlog"
 )
 
 // This file models the threads. Like a Starlark thread, each is a deterministic function of its
@@ -56,19 +57,32 @@ func (w *simulation) replayThread(thread *pb.ThreadImage) variables {
 		v.receivers, v.joinable = slices.Clip(v.receivers), slices.Clip(v.joinable)
 		v.sentCounts, v.receivedCounts = maps.Clone(v.sentCounts), maps.Clone(v.receivedCounts)
 	}
-	for step := range iterateSteps(thread.History) {
-		v.applyStep(step)
-	}
+	w.applySteps(&v, thread.History, 0)
 	return v
 }
 
 // replayAllAttempts also counts the steps of earlier attempts that thread has yet to repeat.
 func (w *simulation) replayAllAttempts(thread *pb.ThreadImage) variables {
 	v := w.replayThread(thread)
-	for _, step := range thread.Redo {
-		v.applyStep(step)
-	}
+	w.applySteps(&v, thread.Redo.GetSteps(), thread.Redo.GetOffset())
 	return v
+}
+
+func (w *simulation) applySteps(v *variables, log *pb.TieredLog, offset uint64) {
+	err := VisitSteps(log, offset, w, func(step *pb.HistoryStep, _ uint64) error {
+		v.applyStep(step)
+		return nil
+	})
+	assertf(err == nil, "read steps: %v", err)
+}
+
+func (w *simulation) findRedoStep(thread *pb.ThreadImage, request *pb.Request) *pb.RedoRecord {
+	if thread.Redo == nil {
+		return nil
+	}
+	redo, err := FindRedoStep(thread, GetOperation(request), tieredlog.NewReader(thread.Redo.Steps, w))
+	assertf(err == nil, "read the redo steps of thread %d: %v", thread.Info.Id, err)
+	return redo
 }
 
 func (v *variables) applyStep(step *pb.HistoryStep) {
@@ -127,16 +141,16 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 	// A fenced owner mixes its own history with its successor's, but the result is never released.
 	assertf(v.orderError == nil || !i.isOwner(), "thread %d %v", id, v.orderError)
 	if thread.Cancelled || v.callCount >= callsPerThread {
-		assertf(thread.Cancelled || len(thread.Redo) == 0, "thread %d ends with %d redo steps", id, len(thread.Redo))
+		assertf(thread.Cancelled || w.findRedoStep(thread, &pb.Request{}) == nil, "thread %d ends with redo steps", id)
 		i.endThread(thread)
 		return
 	}
 	request := w.chooseRequest(thread, v)
 	call := &pb.CallRecord{Operation: GetOperation(request), Request: request}
-	if expected, matches := MatchRedo(thread, request); expected != nil {
-		assertf(matches, "thread %d diverged: it called %v, expected %v", id, call.Operation, expected.Operation)
+	if redo := w.findRedoStep(thread, request); redo != nil {
+		assertf(IsRepetition(request, redo.Step), "thread %d diverged: it called %v, expected %v", id, call.Operation, redo.Step.Operation)
 		w.coverage["redo steps"]++
-		i.shard.RecordRedo(id, call.Operation)
+		i.shard.RecordRedo(id, redo)
 		return
 	}
 	switch kind := request.Kind.(type) {
@@ -152,11 +166,14 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 			return
 		}
 	case *pb.Request_Join:
-		if joined := kind.Join.Thread; i.shard.FindFirstEnded([]*pb.ThreadRef{joined}) == nil {
+		joined := kind.Join.Thread
+		if _, known := i.shard.GetResultIndex(joined.Id); !known {
 			i.blockThread(id, request)
 			i.shard.WatchThread(joined)
 			return
 		}
+		err := i.shard.PrepareJoin(call, joined.Id, w)
+		assertf(err == nil && binary.BigEndian.Uint32(call.Outcome.Value.Data[12:]) == joined.Id, "the join of thread %d gave %v, %v", joined.Id, call.Outcome, err)
 	case *pb.Request_Receive:
 		call.TakesMessage = len(thread.Mailbox) > 0
 	case *pb.Request_Print:
@@ -168,13 +185,19 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 
 // endThread returns the index of the thread's last variables as its result.
 func (i *instance) endThread(thread *pb.ThreadImage) {
-	data := binary.BigEndian.AppendUint32(nil, i.simulation.storeVariables(i.simulation.replayAllAttempts(thread)))
+	// Messages that a restart has returned count as dropped, also those among the redo steps.
+	ended := thread.CloneVT()
+	if redo := ended.Redo; redo != nil {
+		redo.Steps = tieredlog.TruncateLog(redo.Steps, max(redo.Offset, redo.EffectOffset))
+	}
+	data := binary.BigEndian.AppendUint32(nil, i.simulation.storeVariables(i.simulation.replayAllAttempts(ended)))
 	data = binary.BigEndian.AppendUint64(data, thread.LogSize)
+	data = binary.BigEndian.AppendUint32(data, thread.Info.Id)
 	i.removeThread(thread.Info.Id)
 	i.shard.EndThread(&pb.ThreadResult{Thread: thread.Info.Id, Value: &pb.Value{Data: data}, Cancelled: thread.Cancelled})
 }
 
-func (w *simulation) decodeResult(result *pb.ThreadResult) (v variables, logSize int64) {
+func (w *simulation) decodeResult(result *pb.Outcome) (v variables, logSize int64) {
 	return w.storedVariables[binary.BigEndian.Uint32(result.Value.Data)], int64(binary.BigEndian.Uint64(result.Value.Data[4:]))
 }
 
@@ -199,7 +222,7 @@ func (i *instance) WakeThread(id uint32) {
 	}
 }
 
-func (i *instance) WakeJoiners(id uint32) {
+func (i *instance) WakeJoiners(id, _ uint32) {
 	for _, joiner := range slices.Sorted(maps.Keys(i.blocked)) {
 		if i.blocked[joiner].GetJoin().GetThread().GetId() == id {
 			i.WakeThread(joiner)

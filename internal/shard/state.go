@@ -16,15 +16,19 @@ import (
 )
 
 // imageFormatVersion is the version of pb.ShardImage and of the records that follow it.
-const imageFormatVersion = 1
+const imageFormatVersion = 2
 
 // state is the part of a shard that its event log determines.
 type state struct {
 	id      uint32
 	threads map[uint32]*pb.ThreadImage
 	// results holds the results of this shard's threads and of the watched ones, in order of arrival.
-	results       []*pb.ThreadResult
-	resultIndexes map[uint32]int
+	// resultIndexes maps a thread to its index in resultThreads and resultOffsets.
+	results         *pb.TieredLog
+	resultThreads   []uint32
+	resultOffsets   []uint64
+	resultIndexes   map[uint32]uint32
+	reportedResults []*pb.ThreadResult
 	// ended, watched and collected are sets of thread ids; see pb.ShardImage.
 	ended, watched, collected map[uint32]bool
 	forwards                  map[uint32]uint32
@@ -33,8 +37,12 @@ type state struct {
 	lines               []*pb.LogLine
 	lineCount           uint64
 	unsavedLogSize      int
-	recipes             map[string]*pb.Request
 	droppedMessageCount uint64
+	// recipeOffsets maps a digest to its offset in recipes.
+	recipes       *pb.TieredLog
+	recipeOffsets map[string]uint64
+	// spillableSize is the size of the tails worth spilling, and outboxSize that of the spawns and results in outboxes.
+	spillableSize, outboxSize int
 
 	// changes describes the last record applied.
 	changes changes
@@ -60,12 +68,14 @@ func newState(id uint32) *state {
 	return &state{
 		id:            id,
 		threads:       map[uint32]*pb.ThreadImage{},
-		resultIndexes: map[uint32]int{},
+		results:       &pb.TieredLog{},
+		resultIndexes: map[uint32]uint32{},
 		ended:         map[uint32]bool{},
 		watched:       map[uint32]bool{},
 		collected:     map[uint32]bool{},
 		forwards:      map[uint32]uint32{},
-		recipes:       map[string]*pb.Request{},
+		recipes:       &pb.TieredLog{},
+		recipeOffsets: map[string]uint64{},
 	}
 }
 
@@ -85,7 +95,7 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_End:
 		s.endThread(thread, kind.End)
 	case *pb.Record_Rewind:
-		rewindThread(thread, kind.Rewind)
+		s.rewindThread(thread, kind.Rewind)
 	case *pb.Record_Watch:
 		s.watched[kind.Watch.Id] = true
 		s.enqueueEnvelope(kind.Watch.Shard, &pb.Envelope{Thread: kind.Watch.Id, Kind: &pb.Envelope_Watch{Watch: s.id}})
@@ -103,6 +113,8 @@ func (s *state) applyRecord(record *pb.Record) {
 		thread.Trapped = true
 	case *pb.Record_Move:
 		s.moveThread(thread, kind.Move)
+	case *pb.Record_Spill:
+		s.applySpill(record.Thread, kind.Spill)
 	}
 }
 
@@ -110,6 +122,7 @@ func (s *state) startThread(image *pb.ThreadImage) {
 	// The original may still be in an outbox of this process.
 	thread := image.CloneVT()
 	s.threads[thread.Info.Id] = thread
+	s.countThreadLogs(thread, 1)
 	s.changes.started = thread
 	s.getEvents().Started = []*pb.ThreadInfo{thread.Info}
 }
@@ -117,15 +130,19 @@ func (s *state) startThread(image *pb.ThreadImage) {
 func (s *state) endThread(thread *pb.ThreadImage, result *pb.ThreadResult) {
 	id := thread.Info.Id
 	delete(s.threads, id)
+	s.countThreadLogs(thread, -1)
 	s.ended[id] = true
-	s.addResult(result)
+	entry := &pb.ResultEntry{Thread: id, Result: result}
+	s.addResult(entry)
 	for _, watcher := range thread.Watchers {
-		s.sendResult(watcher, result)
+		s.sendResult(watcher, entry)
 	}
 	s.dropMessages(id, thread.Mailbox...)
+	s.droppedMessageCount += thread.Redo.GetMessageCount()
 	events := s.getEvents()
 	events.Ended = []uint32{id}
 	if isReported(result) {
+		s.reportedResults = append(s.reportedResults, result)
 		events.Results = []*pb.ThreadResult{result}
 	}
 }
@@ -135,6 +152,7 @@ func (s *state) endThread(thread *pb.ThreadImage, result *pb.ThreadResult) {
 func (s *state) moveThread(thread *pb.ThreadImage, toShard uint32) {
 	id := thread.Info.Id
 	delete(s.threads, id)
+	s.countThreadLogs(thread, -1)
 	s.forwards[id] = toShard
 	if !slices.Contains(thread.Watchers, s.id) {
 		thread.Watchers = append(thread.Watchers, s.id)
@@ -142,23 +160,6 @@ func (s *state) moveThread(thread *pb.ThreadImage, toShard uint32) {
 	s.watched[id] = true
 	s.enqueueEnvelope(toShard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: thread}})
 	s.getEvents().Moved = []*pb.MovedThread{{Info: thread.Info, ToShard: toShard}}
-}
-
-func (s *state) addResult(result *pb.ThreadResult) {
-	if _, known := s.resultIndexes[result.Thread]; known {
-		return
-	}
-	s.resultIndexes[result.Thread] = len(s.results)
-	s.results = append(s.results, result)
-	delete(s.watched, result.Thread)
-	s.changes.resolved = result.Thread
-}
-
-func (s *state) getResult(thread uint32) *pb.ThreadResult {
-	if index, known := s.resultIndexes[thread]; known {
-		return s.results[index]
-	}
-	return nil
 }
 
 func (s *state) discardLines(savedCount uint64) {
@@ -178,15 +179,6 @@ func (s *state) getEvents() *pb.ShardEvents {
 
 // MainThreadID is the id of the thread that runs main, in shard 0.
 const MainThreadID = 1
-
-// isReported reports whether the coordinator needs result to decide how the build ends.
-func isReported(result *pb.ThreadResult) bool {
-	return result.Thread == MainThreadID || isFailure(result)
-}
-
-func isFailure(result *pb.ThreadResult) bool {
-	return result.Error != "" && !result.Cancelled
-}
 
 // GetLineSize returns what a log line with text counts against the limits on logs.
 func GetLineSize(text []byte) int {

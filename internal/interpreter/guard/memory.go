@@ -114,6 +114,7 @@ func (m *Meter) auditMemory() error {
 // returns their memory to the operating system, which an idle process would take minutes to do.
 func (m *Meter) ReleaseMemory() {
 	m.retainedFrames, m.memory.elements, m.memory.dicts, m.operand.value = nil, nil, nil, nil
+	m.keyChanges = KeyChanges{}
 	if m.memory.isExceeded {
 		go debug.FreeOSMemory()
 	}

@@ -72,6 +72,7 @@ type Meter struct {
 	memory         memoryAudit
 	retainedFrames []retainedFrame
 	protection     *protection
+	keyChanges     KeyChanges
 }
 
 // NewMeter returns a Meter whose executions report to observer.

@@ -60,7 +60,15 @@ func (b method) CallInternal(thread *starlark.Thread, arguments starlark.Tuple, 
 	if err != nil {
 		return nil, err
 	}
-	return m.callBuiltin(b.Builtin, arguments, keywords)
+	if !m.isTracked(b.Receiver()) {
+		return m.callBuiltin(b.Builtin, arguments, keywords)
+	}
+	length := starlark.Len(b.Receiver())
+	result, err := m.callBuiltin(b.Builtin, arguments, keywords)
+	if err == nil {
+		m.addKeyChange(b.Name(), length, getArgument(arguments, 0), result)
+	}
+	return result, err
 }
 
 // getArgument returns None for a missing argument, which the method itself reports.

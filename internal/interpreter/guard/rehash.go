@@ -53,20 +53,27 @@ func (m *Meter) storeEntry(dict *starlark.Dict, key, v starlark.Value) error {
 	return err
 }
 
-// fullDict stands for the target of an assignment if its next new key causes a long rehash.
-type fullDict struct {
+// hookedDict stands for the target of an assignment if its next new key causes a long rehash, or if its keys are tracked.
+type hookedDict struct {
 	*starlark.Dict
 	meter *Meter
 }
 
 func (m *Meter) wrapTarget(v starlark.Value) starlark.Value {
-	if dict, isDict := v.(*starlark.Dict); isDict && mayRehash(dict.Len(), 1) {
-		return fullDict{dict, m}
+	if dict, isDict := v.(*starlark.Dict); isDict && (mayRehash(dict.Len(), 1) || m.isTracked(v)) {
+		return hookedDict{dict, m}
 	}
 	return v
 }
 
-func (d fullDict) SetKey(key, v starlark.Value) error { return d.meter.storeEntry(d.Dict, key, v) }
+func (d hookedDict) SetKey(key, v starlark.Value) error {
+	length := d.Len()
+	err := d.meter.storeEntry(d.Dict, key, v)
+	if err == nil && d.meter.isTracked(d.Dict) {
+		d.meter.addKeyChange("setdefault", length, key, v)
+	}
+	return err
+}
 
 // beginDictComprehension creates the result. The interpreter would keep its own on the operand stack,
 // and insert into it without a hook.

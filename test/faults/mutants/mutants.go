@@ -60,13 +60,13 @@ var mutants = []mutant{
 		replacement: "_ = c.id.checkMatch(hashed.getID())",
 	},
 	{
-		promise: "P5", name: "restart-repeats-sends", path: "internal/shard/restart.go",
-		original:    "thread.Redo = slices.Clip(steps[:redoCount])",
+		promise: "P5", name: "restart-repeats-sends", path: "internal/shard/rewind.go",
+		original:    "thread.Redo = rewind.Redo",
 		replacement: "thread.Redo = nil",
 	},
 	{
-		promise: "P5", name: "restart-repeats-log-lines", path: "internal/shard/restart.go",
-		original:    "thread.Printed = append(thread.Printed, step.TextHash)",
+		promise: "P5", name: "restart-repeats-log-lines", path: "internal/shard/rewind.go",
+		original:    "thread.Printed = append(thread.Printed, rewind.Printed...)",
 		replacement: "",
 	},
 }

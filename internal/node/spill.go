@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+// This file moves the histories, results and recipes of shards to the artifact store, and reads them back.
+// It never holds the build's lock while it waits for a disk or another node.
+
+// maxChunkReadCount bounds the concurrent reads of a build, each of which may hold a whole segment.
+const maxChunkReadCount = 4
+
+// errInterrupted ends a read or write of a thread that has been interrupted.
+var errInterrupted = errors.New("the thread was interrupted")
+
+// segmentStore is the tieredlog.Store of a goroutine that does not hold the build's lock.
+type segmentStore struct {
+	ctx   context.Context
+	build *build
+}
+
+func (s segmentStore) WriteSegment(content []byte) (*pb.ArtifactRef, error) {
+	spilledByteCount.Add(float64(len(content)))
+	return s.build.node.artifacts.WriteSegment(s.ctx, s.build.id, content)
+}
+
+func (s segmentStore) ReadChunk(chunk *pb.LogChunk) ([]byte, error) {
+	select {
+	case s.build.chunkSlots <- struct{}{}:
+		defer func() { <-s.build.chunkSlots }()
+	case <-s.ctx.Done():
+		return nil, s.ctx.Err()
+	}
+	return s.build.node.artifacts.ReadChunk(s.ctx, s.build.id, chunk)
+}
+
+// threadStore is the tieredlog.Store of a thread's goroutine, which holds the build's lock before and after each call.
+type threadStore struct{ thread *thread }
+
+func (s threadStore) WriteSegment(content []byte) (ref *pb.ArtifactRef, err error) {
+	err = s.thread.useSegments(func(store segmentStore) (err error) {
+		ref, err = store.WriteSegment(content)
+		return err
+	})
+	return ref, err
+}
+
+func (s threadStore) ReadChunk(chunk *pb.LogChunk) (content []byte, err error) {
+	err = s.thread.useSegments(func(store segmentStore) (err error) {
+		content, err = store.ReadChunk(chunk)
+		return err
+	})
+	return content, err
+}
+
+// useSegments calls use at a safe point, and passes the gate afterwards.
+func (t *thread) useSegments(use func(segmentStore) error) (err error) {
+	b := t.build
+	if t.isReplayingPast() {
+		t.releaseSlot()
+		b.unlock()
+		defer b.mu.Lock()
+		return use(segmentStore{b.ctx, b})
+	}
+	outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
+		err = use(segmentStore{ctx, b})
+		return &pb.Outcome{}
+	})
+	if outcome == nil {
+		return errInterrupted
+	}
+	return err
+}
+
+// checkStoreError returns true if err is nil. Otherwise it returns false once the thread is interrupted.
+// A thread cannot go on without its history, so any other error fails the build.
+func (t *thread) checkStoreError(err error) bool {
+	if err != nil && !errors.Is(err, errInterrupted) {
+		if t.build.ctx.Err() == nil {
+			t.build.failBuild(fmt.Errorf("use the stored history of thread %d: %w", t.getID(), err))
+		}
+		t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{isMet: func() bool { return false }})
+	}
+	return err == nil
+}
+
+// isCongested reports whether the threads of the shard must wait, so that its state stops growing.
+func (h *shardHost) isCongested() bool {
+	return h.shard.IsAwaitingSpill() || h.shard.IsOutboxFull() || h.writer.GetBacklogSize() > maxLogBacklog
+}
+
+// relieveCongestion begins a spill if one is due, and wakes the threads that need not wait any longer.
+func (h *shardHost) relieveCongestion() {
+	if h.running && !h.isSpilling && h.shard.NeedsSpill() {
+		h.isSpilling = true
+		go h.runSpill(h.shard.PlanSpill())
+	}
+	if h.wasCongested && !h.isCongested() {
+		h.wasCongested = false
+		h.wakeThrottledThreads()
+	}
+}
+
+func (h *shardHost) runSpill(spill *shard.Spill) {
+	b := h.build
+	err := spill.WriteSegment(segmentStore{b.ctx, b})
+	b.runLocked(func() {
+		switch {
+		case h.closed || b.ctx.Err() != nil:
+		case err != nil:
+			b.failBuild(fmt.Errorf("store the histories and results of shard %d: %w", h.id, err))
+		default:
+			h.isSpilling = false
+			h.shard.FinishSpill(spill)
+		}
+	})
+}
