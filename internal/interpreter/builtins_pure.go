@@ -139,11 +139,17 @@ func formatLine(c call) (string, error) {
 }
 
 func failThread(c call) (starlark.Value, error) {
+	// Unlike print, the interpreter's fail shows the repr of bytes.
+	for index, argument := range c.arguments {
+		if content, isBytes := argument.(starlark.Bytes); isBytes {
+			c.arguments[index] = starlark.String(content[:min(len(content), limits.LogLineSize)].String())
+		}
+	}
 	text, err := formatLine(c)
 	if errors.Is(err, value.ErrTruncated) {
 		text += "..."
 	} else if err != nil {
 		return nil, err
 	}
-	return nil, errors.New(text)
+	return nil, errors.New("fail: " + text)
 }

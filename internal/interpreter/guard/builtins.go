@@ -157,13 +157,15 @@ func sortElements(thread *starlark.Thread, builtin *starlark.Builtin, arguments 
 	var iterable starlark.Iterable
 	var key starlark.Callable
 	var isReversed bool
-	if err := starlark.UnpackArgs(builtin.Name(), arguments, keywords, "iterable", &iterable, "key??", &key, "reverse?", &isReversed); err != nil {
+	if err := starlark.UnpackArgs(builtin.Name(), arguments, keywords, "iterable", &iterable, "key?", &key, "reverse?", &isReversed); err != nil {
 		return nil, err
 	}
 	m := GetMeter(thread)
 	if err := m.reserveMemory(multiplySizes(starlark.Len(iterable), value.ElementSize)); err != nil {
 		return nil, fmt.Errorf("sorted: %w", err)
 	}
+	// An unfinished iteration keeps the key function from mutating iterable.
+	defer iterable.Iterate().Done()
 	elements := slices.Collect(starlark.Elements(m.wrapIterable(iterable).(starlark.Iterable)))
 	entries := make([]sortEntry, len(elements))
 	m.memory.beginComprehension()
