@@ -25,13 +25,15 @@ that was blocked in writing the stack dump of SIGQUIT to a pipe that the test di
 A probe shares its connection with an upload, so it waited behind megabytes in socket buffers and the client gave up after 3 s. A second
 connection for probes was rejected without a trial: gRPC's own keepalive would still wait behind the data. Instead the controller pushes a report twice a
 second on a stream that opens before the transfer, and any received byte counts as a sign of life. 1.5 MB each way at
-250 KB/s take 12.8 s in the test, cluster start included, against 12 s for the bytes alone.
+250 KB/s take 12.8 s in the test, cluster start included, against 12 s for the bytes alone. On `testnet`, `run` with 8 MB at 2 Mbit/s
+and a queue of 500 ms took 33.9 s, against 32 s.
 
 The same report says whether the controller has nodes. A call that makes no progress while it says no goes to another controller. With one of
 three controllers cut off from all nodes, the slowest of nine commands took 2.7 s. A first
 version also dialled nodes to test the path; tunnels through node sessions made that verdict wrong, and it was removed.
 
 Ctrl-Z made a client fail because the 30 s of an outage counted from the last answered probe. They now count from the failure, and one attempt counts for 4 s at most.
+A `run` that was suspended for 62 s then exited with 0.
 
 ## Editors
 
