@@ -1,0 +1,51 @@
+# Impaired nodes, and pins that do not grow
+
+All figures come from one 32-core virtual machine that other work shared and loaded (load average 10 to 160).
+
+## Problem
+
+With one full disk among four nodes, 10 of 10 builds failed, and the node looked healthy. After 500 builds of an unchanged
+workspace of 10,000 files, a node had 704 MB, also after a restart.
+
+## One report for every cause
+
+A heartbeat carries an `Impairment`: a kind and a reason. It reaches the coordinators and the pool view like a health verdict, without Raft.
+These choices were made by reasoning, and the alternatives were not built.
+
+| Question | Choice | Why not the other way |
+|---|---|---|
+| Is an impaired node excluded, like a draining one? | No, it is the last resort. | All nodes of a local cluster share one disk, and in a pool of three without links all are isolated. Exclusion would turn both into a build that waits for ever. |
+| What happens to the write that met the full disk? | Its failure is held for 5 s of build time, during which the shard moves and the thread repeats it. | A check in the background always loses the race against the next write. Looking for `ENOSPC` misses a compiler, which only exits with 1. |
+| A thread that fills every disk itself | A shard leaves a full disk at most three times. | Its command is killed by each move, which frees the disk, so it would circle the pool for ever. |
+| Do threads leave a node that is short of memory? | No. It only gets no new ones. | A move encodes the shard's state, which needs more memory, and takes the cause to the next node. |
+| Do replicas leave a full disk? | No. Only pins that the node lacks get another placement. | Copying everything fills the other disks in turn. Deleting a replica would also invalidate confirmations that other holders rely on. |
+| What is reclaimed? | Unsynced copies of ended builds, and fetched copies whose source is alive. | All else is promised to somebody. A disk that is full of replicas stays impaired until they expire. |
+
+`TestBuildsSucceedBesideNodeWithFullDisk` fills the disk under a running build; that build and ten new ones succeed.
+
+## Pins
+
+A node held one entry for each object and build, with its own list of confirmations.
+
+| Option | Verdict |
+|---|---|
+| Pin a workspace through its manifest | Rejected by reasoning. It needs a new stored format, and does nothing for inputs that every build fetches or outputs that every build repeats. |
+| Runs of build ids | Rejected by reasoning. It is flat only while one workspace has the pool to itself. |
+| An index on disk | Rejected by reasoning. Repair examines all objects at every change of the pool. |
+| Sparse bitmaps of builds, interned with package `unique` | Chosen. Objects with the same history share one set, and an object with its own pays 16 bytes for each 64 consecutive ids that it uses. Repair became set algebra. The stored format is unchanged. |
+
+Two more causes showed on the way. A restart wrote every pin record again, because no earlier `fsync` was trusted; it now runs one `fsync` for each log.
+And an output that each build produces again got a new replica group each time; it now keeps its first.
+
+`allstop run` of a 10,000-file workspace on three nodes, three at a time, one series each. Resident MB of the three nodes:
+
+| After | 575ed13 | With sets |
+|---|---|---|
+| 50 builds | 243; 215; 221 | 108; 134; 133 |
+| 250 builds | 630; 598; 623 | 111; 116; 124 |
+| 500 builds | 1,130; 1,091; 1,094 | 112; 118; 125 |
+| A restart and 20 s | 1,148; 1,202; 1,178 | 84; 84; 85 |
+| `cluster up` for that restart | 23 s | 3 s |
+| One node's pin files before and after it | 509 MB, 807 MB | 506 MB, 506 MB |
+
+The pin files still grow by 1 MB for each such build until the retention time frees them. Half of that is a record for the fetch that precedes the record for the sync.
