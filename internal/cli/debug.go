@@ -95,6 +95,9 @@ func (app *application) launchDebugger(ctx context.Context, file string, flags *
 	defer closePool()
 	submission.Options.CancelOnSessionExpiry = true
 	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
+		if app.getConfigPath() == "" {
+			handle = debugger.KeepOutputsAtEnd(ctx, pool, handle)
+		}
 		return debugger.LaunchBuild(ctx, pool, submission, handle, app.printNotice)
 	})
 }

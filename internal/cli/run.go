@@ -85,6 +85,9 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 	if flags.reportPath != "" {
 		return app.runWithFailureReport(ctx, pool, submission, flags)
 	}
+	if text := build.DescribeOmissions(); text != "" {
+		app.printNotice(text)
+	}
 	status, err := pool.SubmitBuild(ctx, build)
 	if err != nil {
 		return err

@@ -80,6 +80,9 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 		if err != nil {
 			return nil, nil, err
 		}
+		if pool.IsTemporary() {
+			handle = debugger.KeepOutputsAtEnd(ctx, pool.Client, handle)
+		}
 		pool.AnnounceWaits(a.announceWait)
 		session, err := debugger.LaunchBuild(ctx, pool, submission, handle, a.announceWait)
 		if err == nil {

@@ -50,12 +50,16 @@ type Session struct {
 
 // LaunchBuild submits a build whose main starts only at StartBuild. The session's goroutines call handle
 // with one event at a time, possibly before LaunchBuild returns; no method of Session calls it or waits for it.
-// ctx bounds the call, not the session. LaunchBuild blocks while the build is queued, and first passes announceWait a line that reports this.
-func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, handle func(Event), announceWait func(text string)) (*Session, error) {
+// ctx bounds the call, not the session. LaunchBuild blocks while the build is queued, and first passes announce a line that reports this.
+// announce also receives the files that the upload leaves out.
+func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, handle func(Event), announce func(text string)) (*Session, error) {
 	session := &Session{pool: pool, id: rand.Text()}
 	build, err := client.PrepareBuild(ctx, submission)
 	if err != nil {
 		return nil, err
+	}
+	if text := build.DescribeOmissions(); text != "" {
+		announce(text)
 	}
 	build.Options.DebugSession = session.id
 	session.program, session.workspace = build.Program, build.Workspace
@@ -63,7 +67,7 @@ func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, h
 		return nil, err
 	}
 	if session.status.Queued {
-		announceWait(fmt.Sprintf("Build %s is %s. It starts when another ends.", client.FormatBuildID(session.GetBuild()), session.status.WaitingReason))
+		announce(fmt.Sprintf("Build %s is %s. It starts when another ends.", client.FormatBuildID(session.GetBuild()), session.status.WaitingReason))
 	}
 	if err := session.openStream(ctx, handle); err != nil {
 		session.AbandonBuild(ctx)
