@@ -156,6 +156,10 @@ inline runEvent() {
 
 	/* Timeouts. */
 	:: node == 0 && C.phase == STOPPING && !C.stop.isOverdue -> C.stop.isOverdue = true
+#ifdef REQUESTER_TIMEOUT
+	/* RequesterTimeout: an overdue stop that is still open waits for its requester, and is now published without a hit. */
+	:: node == 0 && C.phase == STOPPING && C.stop.isOverdue && !C.stop.isRequired -> C.stop.isRequired = true
+#endif
 	:: node == 0 && C.phase == PROBING -> d_step { finishProbing() }
 
 	/* Faults. */
