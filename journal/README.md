@@ -36,6 +36,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [debug-adapter](debug-adapter.md) | The DAP adapter |
 | [real-clients](real-clients.md) | What real editors revealed |
 | [debugging-trial](debugging-trial.md) | A newcomer debugs a broken build |
+| [command-isolation](command-isolation.md) | Namespaces, the memory limit, and freezing without signals |
 | [security-model](security-model.md) | Identity, authorization and limits |
 | [deployment](deployment.md) | Following the deployment page |
 | [trace](trace.md) | The timeline of a build |

@@ -171,12 +171,15 @@ func (app *application) newKillCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "kill BUILD",
 		Short: "Cancel a build",
-		Long:  "Cancel BUILD, running or stopped, and return once its commands are dead. A build that has ended keeps its state.",
+		Long:  "Cancel BUILD, running or stopped, and return once its commands are dead. Any that may not be are named on stderr.\nA build that has ended keeps its state.",
 	}
 	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, _ []string) error {
 		status, err := pool.KillBuild(ctx, build)
 		if err != nil {
 			return err
+		}
+		if status.WaitingReason != "" {
+			_ = writeText(app.Stderr, status.WaitingReason)
 		}
 		summary := client.NewBuildSummary(status)
 		if app.json {

@@ -118,7 +118,11 @@ func (app *application) newNodeCommand() *cobra.Command {
 	flags.registerFlags(command, "the controllers, as `HOST:PORT,...`")
 	command.Flags().StringArrayVar(&labels, "label", nil, "`KEY=VALUE` for placement; repeatable; zone names the failure domain")
 	command.Flags().IntVar(&config.Slots, "slots", 0, "number `N` of CPU slots for commands (default the number of CPUs)")
-	command.Flags().StringVar(&config.CommandUser, "command-user", "", "`USER` that runs commands if the agent runs as root; root gives them its keys (default "+defaultCommandUser+")")
+	command.Flags().StringVar(&config.CommandUser, "command-user", "", "`USER` that runs commands if the agent runs as root; root lets them change the machine (default "+defaultCommandUser+")")
+	config.Isolation = "required"
+	addChoiceFlag(command, "isolation", &config.Isolation,
+		"optional also starts on a host without namespaces, where commands can reach each other", "required", "optional")
+	command.Flags().StringArrayVar(&config.HiddenPaths, "hide", nil, "`PATH` that commands cannot see, beside the data directory and the credentials; repeatable")
 	addFreezerFlag(command, &config.Freezer, "auto")
 	return command
 }

@@ -65,7 +65,7 @@ func newPlatform(config Config) (platform, error) {
 		return nil, err
 	}
 	if err := p.checkIsolation(); err != nil {
-		if config.Isolation == IsolationRequired {
+		if config.Isolation != IsolationOptional {
 			return nil, fmt.Errorf("cannot isolate commands: %w; give the agent CAP_SYS_ADMIN and CAP_SETPCAP as root, or allow it "+
 				"user namespaces, or pass --isolation %s to let commands see each other and the node's files", err, IsolationOptional)
 		}

@@ -62,7 +62,7 @@ type Config struct {
 	Slots int
 	// User is the account that commands run as; empty for the agent's own. Another account requires root.
 	User string
-	// Isolation is IsolationRequired or IsolationOptional (also if empty).
+	// Isolation is IsolationRequired (also if empty) or IsolationOptional.
 	Isolation string
 	// HiddenPaths are existing files and directories that commands cannot see, beside Directory and CredentialsFile.
 	HiddenPaths []string

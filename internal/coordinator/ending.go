@@ -3,6 +3,8 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"slices"
+	"strings"
 	"time"
 
 	"allstop/internal/pb"
@@ -161,5 +163,24 @@ func (c *Coordinator) KillBuild(ctx context.Context, user string) (*pb.BuildStat
 	if !c.waitUntil(ctx, func() bool { return c.end != nil }) {
 		return nil, getInterruptionError(ctx)
 	}
-	return c.GetStatus(), nil
+	status := c.GetStatus()
+	status.WaitingReason = c.describeSurvivors()
+	return status, nil
+}
+
+// describeSurvivors has a line for each reason to think that a command of the ended build still has a process.
+func (c *Coordinator) describeSurvivors() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var lines []string
+	for name, m := range c.members {
+		if !m.ended {
+			lines = append(lines, name+" has not confirmed that the build's commands are dead")
+		}
+		for _, survivor := range m.survivors {
+			lines = append(lines, "on "+name+", "+survivor)
+		}
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "\n")
 }

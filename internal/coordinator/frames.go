@@ -41,7 +41,7 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 	case *pb.NodeFrame_SlotStatus:
 		c.applySlotStatusLocked(m, kind.SlotStatus)
 	case *pb.NodeFrame_Ended:
-		m.ended = true
+		m.ended, m.survivors = true, frame.Survivors
 		c.notifyWatchersLocked()
 	default:
 		c.debug.HandleFrameLocked(node, frame)

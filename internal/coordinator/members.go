@@ -16,6 +16,8 @@ type member struct {
 	slots      slotState
 	// ended is set once the node has confirmed that the build's commands are dead.
 	ended bool
+	// survivors describes the exceptions to that.
+	survivors []string
 }
 
 // HandleSessionStart brings node up to date. It is called before any frame of a new node session.

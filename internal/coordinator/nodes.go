@@ -102,7 +102,7 @@ func (n nodeIndex) isSilent(peer *pb.Peer) bool {
 }
 
 func filterByLabels(nodes []*pb.NodeStatus, selector map[string]string) []*pb.NodeStatus {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node *pb.NodeStatus) bool { return !shard.MatchLabels(node.Record.Labels, selector) })
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *pb.NodeStatus) bool { return !shard.MatchNode(node.Record, selector) })
 }
 
 // listLabels returns the labels of the registered nodes, for an error message.

@@ -44,11 +44,11 @@ func runCommand(t *Thread, c call) (starlark.Value, error) {
 }
 
 func newCommand(c call) (*command, error) {
-	var argv, outputs, timeout starlark.Value
+	var argv, outputs, timeout, memory starlark.Value
 	var inputs, env *starlark.Dict
 	cpuCount, check := 1, true
 	err := c.unpackArguments("argv", &argv, "inputs??", &inputs, "outputs??", &outputs, "env??", &env,
-		"cpus?", &cpuCount, "timeout_ms??", &timeout, "check?", &check)
+		"cpus?", &cpuCount, "timeout_ms??", &timeout, "check?", &check, "memory_mib??", &memory)
 	if err != nil {
 		return nil, err
 	}
@@ -60,6 +60,9 @@ func newCommand(c call) (*command, error) {
 		return nil, err
 	}
 	request := &pb.CommandRequest{Cpus: uint32(cpuCount)}
+	if request.MemoryMib, err = convertMemoryLimit(memory); err != nil {
+		return nil, err
+	}
 	if request.Argv, err = convertElements("argv", argv, convertString); err != nil {
 		return nil, err
 	}
@@ -74,6 +77,9 @@ func newCommand(c call) (*command, error) {
 		return nil, err
 	}
 	request.Outputs = slices.Compact(slices.Sorted(slices.Values(outputPaths)))
+	if err := checkOutputParents(request); err != nil {
+		return nil, err
+	}
 	outputNames, _ := convertElements("outputs", outputs, convertString) // convertPath has checked them.
 	if request.Env, err = convertEnvironment(env); err != nil {
 		return nil, err
@@ -82,6 +88,36 @@ func newCommand(c call) (*command, error) {
 		return nil, err
 	}
 	return &command{request: request, outputNames: outputNames, check: check}, checkRequestSize(request.SizeVT())
+}
+
+// convertMemoryLimit returns 0 if limit is absent.
+func convertMemoryLimit(limit starlark.Value) (uint32, error) {
+	if limit == nil {
+		return 0, nil
+	}
+	if _, isInt := limit.(starlark.Int); !isInt {
+		return 0, newTypeError("memory_mib", limit, "an int or None")
+	}
+	size, err := starlark.AsInt32(limit)
+	if err != nil || size < 1 {
+		return 0, fmt.Errorf("memory_mib is %.30s; expected 1 to %d", limit.String(), math.MaxInt32)
+	}
+	return uint32(size), nil
+}
+
+// checkOutputParents refuses an output below an input or below another output, which are files.
+func checkOutputParents(request *pb.CommandRequest) error {
+	for _, output := range request.Outputs {
+		for directory := path.Dir(output); directory != "."; directory = path.Dir(directory) {
+			_, isOutput := slices.BinarySearch(request.Outputs, directory)
+			_, isInput := slices.BinarySearchFunc(request.Inputs, directory,
+				func(input *pb.CommandFile, target string) int { return strings.Compare(input.Path, target) })
+			if isInput || isOutput {
+				return fmt.Errorf("outputs: %q is a file, and also the directory of %q", directory, output)
+			}
+		}
+	}
+	return nil
 }
 
 func checkRequestSize(size int) error {
@@ -159,6 +195,8 @@ func (c *command) convertResult(result *pb.CommandResult) (starlark.Value, error
 	}
 	switch {
 	case !c.check:
+	case result.GetOutOfMemory():
+		return nil, c.newError(result, fmt.Sprintf("ran out of memory; its limit, which memory_mib sets, was %d MiB", result.GetMemoryLimitMib()))
 	case result.GetTimedOut():
 		return nil, c.newError(result, fmt.Sprintf("timed out after %v", time.Duration(c.request.TimeoutNs)))
 	case result.GetExitCode() != 0:
@@ -167,10 +205,12 @@ func (c *command) convertResult(result *pb.CommandResult) (starlark.Value, error
 		return nil, c.newError(result, fmt.Sprintf("left a declared output missing: %s", strings.Join(missingNames, ", ")))
 	}
 	return newRecord(starlark.StringDict{
-		"exit_code": starlark.MakeInt(int(result.GetExitCode())),
-		"stdout":    starlark.String(result.GetStdout()),
-		"stderr":    starlark.String(result.GetStderr()),
-		"outputs":   outputs,
+		"exit_code":     starlark.MakeInt(int(result.GetExitCode())),
+		"stdout":        starlark.String(result.GetStdout()),
+		"stderr":        starlark.String(result.GetStderr()),
+		"outputs":       outputs,
+		"timed_out":     starlark.Bool(result.GetTimedOut()),
+		"out_of_memory": starlark.Bool(result.GetOutOfMemory()),
 	}), nil
 }
 

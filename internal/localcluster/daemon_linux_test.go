@@ -48,7 +48,7 @@ func runFakeDaemon(role string) error {
 	address, credentialsPath := flags.String("listen", "", ""), flags.String("credentials", "", "")
 	dataDirectory := flags.String("data-directory", "", "")
 	flags.Bool("bootstrap", false, "")
-	for _, name := range []string{"controllers", "slots", "label", "freezer", "command-user"} {
+	for _, name := range []string{"controllers", "slots", "label", "freezer", "command-user", "isolation", "hide"} {
 		flags.String(name, "", "")
 	}
 	if err := flags.Parse(os.Args[2:]); err != nil {

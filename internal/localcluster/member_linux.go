@@ -105,7 +105,12 @@ func (m *member) buildArguments() []string {
 	if c.Freezer != "" {
 		arguments = append(arguments, "--freezer", c.Freezer)
 	}
-	// A local cluster is one user's own processes, whose commands may use that user's files.
+	// A local cluster is one user's own processes. Its commands may use that user's files, apart from the cluster's.
+	arguments = append(arguments, "--isolation", "optional")
+	for _, path := range []string{filepath.Dir(m.getDataPath()), filepath.Dir(m.getLogPath()), filepath.Dir(m.getProcessPath()),
+		c.getAuthorityPath(), getConfigPath(c.directory)} {
+		arguments = append(arguments, "--hide", path)
+	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--command-user", "root")
 	}

@@ -38,13 +38,18 @@ func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	if !t.passGate() {
 		return nil
 	}
+	if !fitsNode(t.build.node.record, request) {
+		return t.moveToLargerNode(request)
+	}
 	run := &commandRun{request: request, producer: t.getProducer(), rank: t.issueRank()}
 	t.command = run
 	run.staging = t.build.enterStaging(run.rank)
 	defer t.build.leaveStaging(run.staging)
 	run.span = t.build.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.getID(), "wait for inputs and CPU slots")
 	defer func() { t.build.trace.EndSpan(run.span, "") }()
-	t.build.addWaitingThread(t)
+	if t.fitsEveryCandidate(request) {
+		t.build.addWaitingThread(t)
+	}
 	defer func() { t.command = nil }()
 	return t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
 		if err := run.staging.awaitAdmission(ctx); err != nil {
@@ -91,14 +96,14 @@ func (b *build) executeInSlot(ctx context.Context, run *commandRun) (*pb.Command
 		return nil, err
 	}
 	defer closeCommand(process)
-	slotCount := int(run.request.Cpus)
+	slotCount, memoryMiB := computeReservation(b.node.record, run.request)
 	if err := b.acquireCPUSlots(ctx, run, process, slotCount); err != nil {
 		return nil, err
 	}
 	if err := b.populateDirectory(ctx, run, process); err != nil {
 		return nil, err
 	}
-	result := &pb.CommandResult{Node: b.node.record.Peer.Name}
+	result := &pb.CommandResult{Node: b.node.record.Peer.Name, MemoryLimitMib: memoryMiB}
 	if err := b.runProcess(ctx, run, process, result); err != nil {
 		return nil, err
 	}
@@ -171,14 +176,14 @@ func (b *build) runProcess(ctx context.Context, run *commandRun, process *comman
 	}
 	defer context.AfterFunc(ctx, process.KillProcesses)()
 	err := process.StartProcess(ctx, command.Process{
-		Argv: request.Argv, Env: request.Env,
+		Argv: request.Argv, Env: request.Env, MemoryLimit: int64(result.MemoryLimitMib) << 20,
 		HandlePrepared: func() { b.runLocked(startTimeout) },
 	})
 	if err == nil {
 		b.runLocked(func() { run.started = process })
 		<-process.Done()
 		exit := process.GetExit()
-		result.ExitCode = int32(exit.Code)
+		result.ExitCode, result.OutOfMemory = int32(exit.Code), exit.IsOutOfMemory
 		result.Stdout, result.Stderr = process.ReadOutput()
 	} else if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {
 		result.ExitCode, result.Stderr, err = int32(failure.ExitCode), fmt.Appendln(nil, err), nil
@@ -188,7 +193,7 @@ func (b *build) runProcess(ctx context.Context, run *commandRun, process *comman
 			if errors.Is(err, command.ErrKilled) && timeout.hasFired() {
 				result.ExitCode, err = command.KilledExitCode, nil
 			}
-			result.TimedOut = timeout.hasFired() && result.ExitCode != 0
+			result.TimedOut = timeout.hasFired() && result.ExitCode != 0 && !result.OutOfMemory
 			b.clock.cancelAlarm(timeout)
 		}
 		run.result = result

@@ -30,33 +30,45 @@ type placement struct {
 	err string
 }
 
-// placeChild gives a new thread its id and shard, or fails the call if the coordinator refuses more threads.
-func (t *thread) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) bool {
+// takePlacement waits for a thread id and a shard that matches selector, or for the coordinator's refusal of more threads.
+// hasAnswer is false if t is interrupted.
+func (t *thread) takePlacement(selector map[string]string) (next placement, refusal string, hasAnswer bool) {
 	b := t.build
-	key := shard.FormatLabels(request.Labels)
+	key := shard.FormatLabels(selector)
 	l := b.leases[key]
 	if l == nil {
 		l = &lease{nextSize: firstLeaseSize}
 		b.leases[key] = l
 	}
 	previouslyRefused := l.refused
-	hasAnswer := func() bool {
+	isAnswered := func() bool {
 		if len(l.placements) > 0 || l.refused != previouslyRefused {
 			return true
 		}
 		l.waiters = append(l.waiters, t)
-		b.requestLease(l, request.Labels)
+		b.requestLease(l, selector)
 		return false
 	}
-	if !t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: hasAnswer}) {
-		return false
+	if !t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: isAnswered}) {
+		return next, "", false
 	}
 	if len(l.placements) == 0 {
-		call.Outcome = &pb.Outcome{Error: l.refused.Refusal}
+		return next, l.refused.Refusal, true
+	}
+	next, l.placements = l.placements[0], l.placements[1:]
+	return next, "", true
+}
+
+// placeChild gives a new thread its id and shard, or fails the call if the coordinator refuses more threads.
+func (t *thread) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) bool {
+	next, refusal, hasAnswer := t.takePlacement(request.Labels)
+	if !hasAnswer {
+		return false
+	}
+	if refusal != "" {
+		call.Outcome = &pb.Outcome{Error: refusal}
 		return true
 	}
-	next := l.placements[0]
-	l.placements = l.placements[1:]
 	if next.err != "" {
 		next.shard = t.host.id
 	}

@@ -47,6 +47,9 @@ type Config struct {
 	Slots       int
 	Freezer     string
 	CommandUser string
+	// Isolation and HiddenPaths are as in command.Config.
+	Isolation   string
+	HiddenPaths []string
 }
 
 type node struct {
@@ -112,7 +115,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return fmt.Errorf("%w; set --advertise", err)
 	}
 	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
-	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots)}
+	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: uint32(getMemorySize() >> 20)}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
 	n.agent = membership.NewAgent(membership.AgentConfig{
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
@@ -131,7 +134,8 @@ func RunDaemon(ctx context.Context, config Config) error {
 	}
 	n.runner, err = command.NewRunner(command.Config{
 		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name,
-		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser,
+		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser, Isolation: config.Isolation,
+		HiddenPaths: append(config.HiddenPaths, config.DataDirectory), CredentialsFile: config.CredentialsFile,
 	})
 	if err != nil {
 		return err
@@ -228,10 +232,12 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 	switch {
 	case frame.GetEnd():
 		go func() {
+			reply := &pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}}
 			if b := n.findBuild(frame.Build); b != nil {
 				n.removeBuild(b)
+				reply.Survivors = b.commands.ListSurvivors()
 			}
-			session.SendFrame(&pb.NodeFrame{Build: frame.Build, Term: frame.Term, Kind: &pb.NodeFrame_Ended{Ended: true}})
+			session.SendFrame(reply)
 		}()
 	case frame.GetTunnelOffer() != nil:
 		go n.server.AcceptTunnel(n.ctx, n.dialer, frame.GetTunnelOffer().ControllerAddress, frame.GetTunnelOffer().Token)

@@ -29,6 +29,8 @@ type NodeFrame struct {
 	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The highest term that the node has seen. A node answers a frame of a lower term with no kind.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Accompanies ended, and describes killed processes that have not exited.
+	Survivors []string `protobuf:"bytes,40,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*NodeFrame_GateStatus
@@ -89,6 +91,13 @@ func (x *NodeFrame) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *NodeFrame) GetSurvivors() []string {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
 }
 
 func (x *NodeFrame) GetKind() isNodeFrame_Kind {
@@ -1345,10 +1354,11 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\x9b\x05\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xb9\x05\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x129\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
+	"\tsurvivors\x18( \x03(\tR\tsurvivors\x129\n" +
 	"\vgate_status\x18\x03 \x01(\v2\x16.allstop.v1.GateStatusH\x00R\n" +
 	"gateStatus\x12<\n" +
 	"\fstop_request\x18\x04 \x01(\v2\x17.allstop.v1.StopRequestH\x00R\vstopRequest\x12<\n" +

@@ -26,6 +26,11 @@ func (m *NodeFrame) CloneVT() *NodeFrame {
 	r := new(NodeFrame)
 	r.Build = m.Build
 	r.Term = m.Term
+	if rhs := m.Survivors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Survivors = tmpContainer
+	}
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isNodeFrame_Kind }).CloneVT()
 	}
@@ -580,6 +585,15 @@ func (this *NodeFrame) EqualVT(that *NodeFrame) bool {
 	}
 	if this.Term != that.Term {
 		return false
+	}
+	if len(this.Survivors) != len(that.Survivors) {
+		return false
+	}
+	for i, vx := range this.Survivors {
+		vy := that.Survivors[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1637,6 +1651,17 @@ func (m *NodeFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.Survivors) > 0 {
+		for iNdEx := len(m.Survivors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Survivors[iNdEx])
+			copy(dAtA[i:], m.Survivors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Survivors[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -2944,6 +2969,12 @@ func (m *NodeFrame) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if len(m.Survivors) > 0 {
+		for _, s := range m.Survivors {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4027,6 +4058,38 @@ func (m *NodeFrame) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Kind = &NodeFrame_Spans{Spans: v}
 			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Survivors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Survivors = append(m.Survivors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1482,7 +1482,9 @@ type CommandRequest struct {
 	Env  []string `protobuf:"bytes,4,rep,name=env,proto3" json:"env,omitempty"`
 	Cpus uint32   `protobuf:"varint,5,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// Negative for no timeout.
-	TimeoutNs     int64 `protobuf:"varint,6,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
+	TimeoutNs int64 `protobuf:"varint,6,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
+	// 0 for the share of the node's memory that belongs to the command's CPU slots.
+	MemoryMib     uint32 `protobuf:"varint,7,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1555,6 +1557,13 @@ func (x *CommandRequest) GetCpus() uint32 {
 func (x *CommandRequest) GetTimeoutNs() int64 {
 	if x != nil {
 		return x.TimeoutNs
+	}
+	return 0
+}
+
+func (x *CommandRequest) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
 	}
 	return 0
 }
@@ -1744,10 +1753,12 @@ type CommandResult struct {
 	Stdout   []byte `protobuf:"bytes,3,opt,name=stdout,proto3" json:"stdout,omitempty"`
 	Stderr   []byte `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
 	// The declared outputs that exist.
-	Outputs       []*CommandFile `protobuf:"bytes,5,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Node          string         `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outputs        []*CommandFile `protobuf:"bytes,5,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Node           string         `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	OutOfMemory    bool           `protobuf:"varint,7,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
+	MemoryLimitMib uint32         `protobuf:"varint,8,opt,name=memory_limit_mib,json=memoryLimitMib,proto3" json:"memory_limit_mib,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -1820,6 +1831,20 @@ func (x *CommandResult) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *CommandResult) GetOutOfMemory() bool {
+	if x != nil {
+		return x.OutOfMemory
+	}
+	return false
+}
+
+func (x *CommandResult) GetMemoryLimitMib() uint32 {
+	if x != nil {
+		return x.MemoryLimitMib
+	}
+	return 0
 }
 
 // Outcome answers a Request.
@@ -2579,7 +2604,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\"/\n" +
 	"\x0eReceiveRequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x01 \x01(\x03R\ttimeoutNs\"\xb4\x01\n" +
+	"timeout_ns\x18\x01 \x01(\x03R\ttimeoutNs\"\xd3\x01\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04argv\x18\x01 \x03(\tR\x04argv\x12/\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x17.allstop.v1.CommandFileR\x06inputs\x12\x18\n" +
@@ -2587,7 +2612,9 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x03env\x18\x04 \x03(\tR\x03env\x12\x12\n" +
 	"\x04cpus\x18\x05 \x01(\rR\x04cpus\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x06 \x01(\x03R\ttimeoutNs\"V\n" +
+	"timeout_ns\x18\x06 \x01(\x03R\ttimeoutNs\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\a \x01(\rR\tmemoryMib\"V\n" +
 	"\vCommandFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x123\n" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xa8\x01\n" +
@@ -2597,14 +2624,16 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x04link\x18\x03 \x01(\tH\x00R\x04link\x12\x1e\n" +
 	"\tdirectory\x18\x04 \x01(\bH\x00R\tdirectory\x12\x1a\n" +
 	"\adeleted\x18\x05 \x01(\bH\x00R\adeletedB\x06\n" +
-	"\x04kind\"\xc0\x01\n" +
+	"\x04kind\"\x8e\x02\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +
 	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\x12\x16\n" +
 	"\x06stdout\x18\x03 \x01(\fR\x06stdout\x12\x16\n" +
 	"\x06stderr\x18\x04 \x01(\fR\x06stderr\x121\n" +
 	"\aoutputs\x18\x05 \x03(\v2\x17.allstop.v1.CommandFileR\aoutputs\x12\x12\n" +
-	"\x04node\x18\x06 \x01(\tR\x04node\"\xec\x03\n" +
+	"\x04node\x18\x06 \x01(\tR\x04node\x12\"\n" +
+	"\rout_of_memory\x18\a \x01(\bR\voutOfMemory\x12(\n" +
+	"\x10memory_limit_mib\x18\b \x01(\rR\x0ememoryLimitMib\"\xec\x03\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12-\n" +

@@ -620,6 +620,7 @@ func (m *CommandRequest) CloneVT() *CommandRequest {
 	r := new(CommandRequest)
 	r.Cpus = m.Cpus
 	r.TimeoutNs = m.TimeoutNs
+	r.MemoryMib = m.MemoryMib
 	if rhs := m.Argv; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -735,6 +736,8 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.ExitCode = m.ExitCode
 	r.TimedOut = m.TimedOut
 	r.Node = m.Node
+	r.OutOfMemory = m.OutOfMemory
+	r.MemoryLimitMib = m.MemoryLimitMib
 	if rhs := m.Stdout; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2020,6 +2023,9 @@ func (this *CommandRequest) EqualVT(that *CommandRequest) bool {
 	if this.TimeoutNs != that.TimeoutNs {
 		return false
 	}
+	if this.MemoryMib != that.MemoryMib {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2193,6 +2199,12 @@ func (this *CommandResult) EqualVT(that *CommandResult) bool {
 		}
 	}
 	if this.Node != that.Node {
+		return false
+	}
+	if this.OutOfMemory != that.OutOfMemory {
+		return false
+	}
+	if this.MemoryLimitMib != that.MemoryLimitMib {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3958,6 +3970,11 @@ func (m *CommandRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MemoryMib != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryMib))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.TimeoutNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutNs))
 		i--
@@ -4205,6 +4222,21 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemoryLimitMib != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryLimitMib))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.OutOfMemory {
+		i--
+		if m.OutOfMemory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Node) > 0 {
 		i -= len(m.Node)
@@ -5513,6 +5545,9 @@ func (m *CommandRequest) SizeVT() (n int) {
 	if m.TimeoutNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutNs))
 	}
+	if m.MemoryMib != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryMib))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5621,6 +5656,12 @@ func (m *CommandResult) SizeVT() (n int) {
 	l = len(m.Node)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OutOfMemory {
+		n += 2
+	}
+	if m.MemoryLimitMib != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryLimitMib))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9291,6 +9332,25 @@ func (m *CommandRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryMib", wireType)
+			}
+			m.MemoryMib = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryMib |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9832,6 +9892,45 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Node = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutOfMemory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutOfMemory = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryLimitMib", wireType)
+			}
+			m.MemoryLimitMib = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryLimitMib |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -260,7 +260,9 @@ type NodeRecord struct {
 	Labels map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Slots  uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	// A draining node receives no new shards, backups or replicas, and its present ones move away.
-	Draining      bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The memory that the node divides between commands.
+	MemoryMib     uint32 `protobuf:"varint,10,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *NodeRecord) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *NodeRecord) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
 }
 
 // NodeLoad covers all builds on a node.
@@ -1421,13 +1430,16 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xdb\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xfa\x01\n" +
 	"\n" +
 	"NodeRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x12:\n" +
 	"\x06labels\x18\x02 \x03(\v2\".allstop.v1.NodeRecord.LabelsEntryR\x06labels\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\x1a9\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\n" +
+	" \x01(\rR\tmemoryMib\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x01\n" +

@@ -46,6 +46,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Peer = m.Peer.CloneVT()
 	r.Slots = m.Slots
 	r.Draining = m.Draining
+	r.MemoryMib = m.MemoryMib
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -452,6 +453,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.Draining != that.Draining {
+		return false
+	}
+	if this.MemoryMib != that.MemoryMib {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1082,6 +1086,11 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemoryMib != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryMib))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Draining {
 		i--
@@ -2180,6 +2189,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.Draining {
 		n += 2
 	}
+	if m.MemoryMib != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryMib))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2963,6 +2975,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryMib", wireType)
+			}
+			m.MemoryMib = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryMib |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

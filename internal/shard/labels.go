@@ -18,13 +18,3 @@ func FormatLabels(labels map[string]string) string {
 	}
 	return "{" + strings.Join(entries, ", ") + "}"
 }
-
-// MatchLabels reports whether labels has every entry of selector.
-func MatchLabels(labels, selector map[string]string) bool {
-	for key, expected := range selector {
-		if actual, found := labels[key]; !found || actual != expected {
-			return false
-		}
-	}
-	return true
-}
