@@ -74,9 +74,6 @@ func (t functionTable) GetFunctionIndex(function *starlark.Function) (uint32, bo
 
 func (t functionTable) GetFunction(index uint32) starlark.Value { return t.functions[index] }
 
-// SetDefaultMemoryLimit bounds the garbage of a process that runs threads, unless GOMEMLIMIT does.
-func SetDefaultMemoryLimit() { guard.SetDefaultMemoryLimit() }
-
 // CompileProgram parses and resolves mainFile and all that it loads. Paths are relative to the workspace.
 // It fills the fields main_file, modules and functions. Errors begin with file:line:column.
 func CompileProgram(mainFile string, readFile func(path string) ([]byte, error)) (*pb.Program, error) {

@@ -69,7 +69,9 @@ type Thread struct {
 	host    Host
 	meter   *guard.Meter
 
-	isAborted    atomic.Bool
+	isAborted atomic.Bool
+	// failure is the argument of FailExecution.
+	failure      error
 	hasContinued bool
 	sliceStart   time.Time
 	// isYieldDue makes the next statement yield, or the next poll inside a long statement.
@@ -114,6 +116,7 @@ func (t *Thread) RunEntry() Exit {
 	case err == nil:
 		return Exit{Value: result}
 	}
+	t.failure = nil
 	return t.reportFailure(err)
 }
 
@@ -150,7 +153,7 @@ func (t *Thread) checkAborted() error {
 	if t.isAborted.Load() {
 		return errAborted
 	}
-	return nil
+	return t.failure
 }
 
 // callHost performs a request. It returns the outcome also together with the error that it holds.

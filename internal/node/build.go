@@ -46,6 +46,12 @@ type build struct {
 	logpointSequence uint64
 	fatalError       string
 
+	// suspension is nil unless the node keeps all threads from running while it measures their memory. It
+	// closes afterwards. isOverMemoryLimit keeps them so until the build, which has failed, ends.
+	suspension           chan struct{}
+	suspendedReplayCount int
+	isOverMemoryLimit    bool
+
 	source      *pb.Program
 	program     *interpreter.Program
 	breakpoints *pb.BreakpointSet

@@ -86,12 +86,16 @@ func (b *build) setPhase(next phase) {
 		}
 	}
 	if next == phaseOpen || next == phaseStepping {
-		deferred := g.deferred
-		g.deferred = nil
-		for _, t := range deferred {
-			t.deferred = false
-			t.wakeIfRunnable()
-		}
+		b.wakeDeferredThreads()
+	}
+}
+
+func (b *build) wakeDeferredThreads() {
+	deferred := b.gate.deferred
+	b.gate.deferred = nil
+	for _, t := range deferred {
+		t.deferred = false
+		t.wakeIfRunnable()
 	}
 }
 

@@ -26,6 +26,9 @@ var (
 	spilledByteCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_spilled_bytes_total", Help: "Compressed histories, results and recipes that were moved to the artifact store.",
 	})
+	memoryFailureCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "allstop_node_memory_failures_total", Help: "Threads and builds that were failed because the agent's heap was over its limit.",
+	})
 	recoveredShardCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_shards_recovered_total", Help: "Shards that this node has restored from their event logs.",
 	})

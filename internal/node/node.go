@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,13 +24,14 @@ import (
 	"allstop/internal/command"
 	"allstop/internal/eventlog"
 	"allstop/internal/identity"
-	"allstop/internal/interpreter"
+	"allstop/internal/interpreter/guard"
 	"allstop/internal/membership"
 	"allstop/internal/mesh"
 	"allstop/internal/metrics"
 	"allstop/internal/pb"
 	"allstop/internal/profile"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 // Config holds the flags of the node command.
@@ -68,6 +70,9 @@ type node struct {
 	// interpreterSlots is a semaphore for running Starlark. It leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
 	interpreterSlots *slotPool
+	// memoryPressure wakes enforceHeapLimit. requestedMemory is the largest allocation that has waited for it since.
+	memoryPressure  wakeup.Signal
+	requestedMemory atomic.Int64
 
 	mu     sync.RWMutex
 	builds map[uint64]*build
@@ -81,7 +86,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
 	}
-	interpreter.SetDefaultMemoryLimit()
+	guard.SetMemorySize(int64(getMemorySize()))
 	credentials, err := identity.LoadCredentials(config.CredentialsFile)
 	if err != nil {
 		return err
@@ -101,6 +106,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		ctx:              ctx,
 		dialer:           transport.NewDialer(credentials),
 		interpreterSlots: newSlotPool(runtime.GOMAXPROCS(0) - 1),
+		memoryPressure:   wakeup.NewSignal(),
 		builds:           map[uint64]*build{},
 	}
 	defer n.dialer.Close()
@@ -150,6 +156,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
 	group.Go(func() error { n.health.monitorResources(ctx, n.agent.HasBuildEnded); return nil })
+	group.Go(func() error { n.enforceHeapLimit(ctx); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
 	err = group.Wait()

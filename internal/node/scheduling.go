@@ -31,7 +31,7 @@ type condition struct {
 }
 
 func (t *thread) isInterrupted() bool {
-	return t.closed || t.image.Cancelled || t.restartRequested || t.move != nil
+	return t.closed || t.image.Cancelled || t.restartRequested || t.move != nil || t.memoryError != nil
 }
 
 func (t *thread) hasReasonToRun() bool {
@@ -43,9 +43,12 @@ func (t *thread) mayRun() bool {
 	if t.queryCount > 0 {
 		return false
 	}
-	if t.closed {
-		return true
-	}
+	// A thread that fails for its memory is to free that before the next census.
+	isSuspended := t.build.suspension != nil && !t.hasExceededMemory || t.build.isOverMemoryLimit
+	return t.closed || !isSuspended && t.isAdmittedByGate()
+}
+
+func (t *thread) isAdmittedByGate() bool {
 	g := &t.build.gate
 	switch g.phase {
 	case phaseOpen, phaseCoalescing:
@@ -141,9 +144,7 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 			t.parkGoroutine()
 		case t.isInterrupted():
 			t.beginStep()
-			if t.interpreter != nil {
-				t.interpreter.AbortExecution()
-			}
+			t.interruptExecution()
 			return false
 		case !t.hasSlot:
 			t.acquireSlot()
@@ -157,6 +158,15 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 			t.frames = t.frames[:0]
 			return true
 		}
+	}
+}
+
+func (t *thread) interruptExecution() {
+	err := t.memoryError
+	if t.memoryError = nil; err != nil && !t.isInterrupted() {
+		t.interpreter.FailExecution(err)
+	} else if t.interpreter != nil {
+		t.interpreter.AbortExecution()
 	}
 }
 
@@ -260,6 +270,7 @@ func (t *thread) YieldSlot() {
 	defer func() { t.hasWholeSlice = true }()
 	t.releaseSlot()
 	if t.isReplayingPast() {
+		t.awaitResumption()
 		return
 	}
 	t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})

@@ -52,6 +52,9 @@ type thread struct {
 	// move is the order that the thread is carrying out. pinned is set once it cannot move.
 	move   *pb.MoveOrder
 	pinned bool
+	// memoryError is the failure that the thread is yet to take. hasExceededMemory stays set until its next run.
+	memoryError                          error
+	hasExceededMemory, isReplaySuspended bool
 	// recovering is set until a recovered thread has replayed its history.
 	recovering bool
 	// waitSet is nil until the present run of the interpreter calls wait_any_thread.
@@ -178,13 +181,14 @@ func (t *thread) runInterpreter() interpreter.Exit {
 	b := t.build
 	isFirstRun := t.interpreter == nil && shard.GetHistorySize(t.image) == 0 && !t.image.Trapped
 	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
-	t.outputs.lost, t.timeReadingNs = nil, 0
+	t.interpreter.DelegateHeapLimit(t.notifyMemoryPressure)
+	t.outputs.lost, t.timeReadingNs, t.hasExceededMemory = nil, 0, false
 	t.beginReplay()
 	t.beginEntryStep(isFirstRun)
 	b.unlock()
 	exit := t.interpreter.RunEntry()
 	b.mu.Lock()
-	t.frames, t.replay = t.frames[:0], replay{}
+	t.frames, t.replay, t.memoryError = t.frames[:0], replay{}, nil
 	t.clearWaitSet()
 	if t.closed || exit.Aborted || exit.Continued || exit.Error != "" {
 		return exit

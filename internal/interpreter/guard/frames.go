@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"unsafe"
 
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
@@ -115,4 +116,20 @@ func (f Frame) AppendValues(values []starlark.Value) []starlark.Value {
 		}
 	}
 	return append(values, f.Function)
+}
+
+// appendOperands appends the operand stack of a running frame, including the values above its top, which the
+// garbage collector keeps too. The interpreter allocates it in one array with the locals, and has no accessor.
+func (f Frame) appendOperands(values []starlark.Value) []starlark.Value {
+	locals := reflect.ValueOf(f.locals).Elem().FieldByName("locals")
+	if locals.Len() == 0 {
+		return values
+	}
+	stackSize := reflect.ValueOf(f.Function).Elem().FieldByName("funcode").Elem().FieldByName("MaxStack").Int()
+	for _, v := range unsafe.Slice((*starlark.Value)(locals.UnsafePointer()), locals.Len()+int(stackSize))[locals.Len():] {
+		if v != nil {
+			values = append(values, v)
+		}
+	}
+	return values
 }

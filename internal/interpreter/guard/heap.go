@@ -1,57 +1,103 @@
 package guard
 
 import (
+	"cmp"
 	"fmt"
 	"math"
-	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.starlark.net/starlark"
 )
 
-// assumedMachineMemory applies where the operating system does not state the size.
-const assumedMachineMemory = 16 << 30
+// assumedMemorySize applies until SetMemorySize is called.
+const assumedMemorySize = 16 << 30
 
-// getMachineMemory returns the physical memory, or the limit of the container if that is lower.
-var getMachineMemory = sync.OnceValue(func() int64 {
-	size := int64(assumedMachineMemory)
-	if kibibytes, found := readNumber("/proc/meminfo", "MemTotal: %d"); found {
-		size = kibibytes << 10
-	}
-	if containerSize, found := readNumber("/sys/fs/cgroup/memory.max", "%d"); found {
-		size = min(size, containerSize)
-	}
-	return size
-})
+var (
+	memorySize atomic.Int64
+	// claimedSize is what the long operations in progress may yet allocate.
+	claimedSize atomic.Int64
+)
 
-func readNumber(path, format string) (number int64, found bool) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		_, err = fmt.Sscanf(string(content), format, &number)
-	}
-	return number, err == nil
-}
-
-// SetDefaultMemoryLimit makes garbage collection keep the process within half of the machine's
-// memory, unless a limit is set already.
-func SetDefaultMemoryLimit() {
+// SetMemorySize states the memory that the process may use, with its children. Garbage collection
+// then keeps the process within half of it, unless GOMEMLIMIT is set.
+func SetMemorySize(size int64) {
+	memorySize.Store(size)
 	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
-		debug.SetMemoryLimit(getMachineMemory() / 2)
+		debug.SetMemoryLimit(getMemorySize() / 2)
 	}
 }
 
-// getHeapLimit bounds the live heap of the process. It leaves room for garbage.
-func getHeapLimit() int64 {
-	return min(getMachineMemory()/3, debug.SetMemoryLimit(-1)/4*3)
-}
+func getMemorySize() int64 { return cmp.Or(memorySize.Load(), assumedMemorySize) }
 
-func isLiveHeapOverLimit() bool { return readMetric("/gc/heap/live:bytes") > getHeapLimit() }
+// GetHeapLimit bounds the result of GetLiveSize.
+func GetHeapLimit() int { return int(min(getMemorySize()/3, debug.SetMemoryLimit(-1)/4*3)) }
+
+// GetHeapCapacity is what the heap may take with its garbage.
+func GetHeapCapacity() int { return GetHeapLimit() / 3 * 4 }
+
+// GetLiveSize returns the size of the goroutines' stacks, and of the objects that survived the last garbage collection.
+func GetLiveSize() int {
+	return readMetric("/gc/heap/live:bytes") + readMetric("/memory/classes/heap/stacks:bytes")
+}
 
 // getHeapSize includes garbage.
-func getHeapSize() int64 { return readMetric("/memory/classes/heap/objects:bytes") }
+func getHeapSize() int { return readMetric("/memory/classes/heap/objects:bytes") }
 
-func readMetric(name string) int64 {
+func readMetric(name string) int {
 	samples := [1]metrics.Sample{{Name: name}}
 	metrics.Read(samples[:])
-	return int64(samples[0].Value.Uint64())
+	return int(samples[0].Value.Uint64())
 }
+
+// isLargeAllocation reports whether size could take the heap far past its limit between two garbage collections.
+func isLargeAllocation(size int) bool { return size >= longOperationSize && size >= GetHeapLimit()/16 }
+
+// claimHeap adds size to claimedSize if the heap has room for it. Otherwise it asks for room.
+func (m *Meter) claimHeap(size int) bool {
+	if getHeapSize()+int(claimedSize.Add(int64(size))) <= GetHeapCapacity() {
+		m.requestedSize.Store(0)
+		return true
+	}
+	claimedSize.Add(-int64(size))
+	if m.requestedSize.Store(int64(size)); m.NotifyPressure != nil {
+		m.NotifyPressure()
+	}
+	return false
+}
+
+// awaitHeap returns once the heap has room for size bytes. It polls meanwhile, so the thread can be stopped or failed.
+func (m *Meter) awaitHeap(size int) error {
+	defer m.requestedSize.Store(0)
+	for !m.claimHeap(size) {
+		if m.NotifyPressure == nil {
+			return m.checkHeap(size)
+		}
+		time.Sleep(waitPollInterval)
+		if err := m.observer.PollThread(); err != nil {
+			return err
+		}
+	}
+	claimedSize.Add(-int64(size))
+	return nil
+}
+
+// checkHeap stands in for NotifyPressure. It fails if the heap, with size more bytes, is so far over
+// its limit that no other thread has been failed for it.
+func (m *Meter) checkHeap(size int) error {
+	// The live size may still include threads that have ended.
+	m.operationSize = 0
+	if _, err := m.runLongOperation(func() (starlark.Value, error) { runtime.GC(); return starlark.None, nil }); err != nil {
+		return err
+	}
+	if m.memory.isExceeded = GetLiveSize()+size > GetHeapLimit()/8*9; m.memory.isExceeded {
+		return fmt.Errorf("the thread is allocating memory while its process holds more than the limit of %d bytes", GetHeapLimit())
+	}
+	return nil
+}
+
+// GetRequestedSize returns the size of the allocation that waits for room in the heap, or 0. Any goroutine may call it.
+func (m *Meter) GetRequestedSize() int { return int(m.requestedSize.Load()) }

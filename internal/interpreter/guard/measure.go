@@ -116,22 +116,36 @@ func visitReferences(v starlark.Value, visit func(starlark.Value) error) error {
 // VisitReachable calls visit for each reference that can be reached from roots, in breadth-first
 // order, until visit returns an error. isRepeated is set for a value with references that was visited before.
 func VisitReachable(roots []starlark.Value, visit func(v starlark.Value, isRepeated bool) error) error {
-	type tupleIdentity struct {
-		first  *starlark.Value
-		length int
-	}
-	visitedTuples, visitedValues := map[tupleIdentity]struct{}{}, map[starlark.Value]struct{}{}
+	return newVisitedSet().visitReachable(roots, visit)
+}
+
+type tupleIdentity struct {
+	first  *starlark.Value
+	length int
+}
+
+// visitedSet holds values with references.
+type visitedSet struct {
+	tuples map[tupleIdentity]struct{}
+	values map[starlark.Value]struct{}
+}
+
+func newVisitedSet() visitedSet {
+	return visitedSet{map[tupleIdentity]struct{}{}, map[starlark.Value]struct{}{}}
+}
+
+func (s visitedSet) visitReachable(roots []starlark.Value, visit func(v starlark.Value, isRepeated bool) error) error {
 	var queue []starlark.Value
 	enqueue := func(v starlark.Value) error {
-		visitedCount := len(visitedTuples) + len(visitedValues)
+		visitedCount := len(s.tuples) + len(s.values)
 		if tuple, isTuple := v.(starlark.Tuple); isTuple && len(tuple) > 0 {
-			visitedTuples[tupleIdentity{&tuple[0], len(tuple)}] = struct{}{}
+			s.tuples[tupleIdentity{&tuple[0], len(tuple)}] = struct{}{}
 		} else if !isTuple && (value.IsContainer(v) || hasType[*starlark.Function](v) || hasType[method](v)) {
-			visitedValues[v] = struct{}{}
+			s.values[v] = struct{}{}
 		} else {
 			return visit(v, false)
 		}
-		isRepeated := visitedCount == len(visitedTuples)+len(visitedValues)
+		isRepeated := visitedCount == len(s.tuples)+len(s.values)
 		if !isRepeated {
 			queue = append(queue, v)
 		}

@@ -3,11 +3,9 @@ package guard
 import (
 	"fmt"
 	"maps"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
-	"unsafe"
 
 	"go.starlark.net/starlark"
 
@@ -18,10 +16,8 @@ import (
 const (
 	// heapCheckInterval is the estimated allocation between two readings of the heap size.
 	heapCheckInterval = 16 << 20
-	// sparedSize is the memory that a thread may hold even when the heap is over its limit.
+	// sparedSize is the memory that an execution without NotifyPressure may hold even when the heap is over its limit.
 	sparedSize = 4 << 20
-	// sharedTextSize is the size from which an audit recognizes the same string twice.
-	sharedTextSize = 64
 )
 
 // memoryAudit decides when to measure the memory that a thread can reach.
@@ -86,7 +82,11 @@ func (m *Meter) auditMemory() error {
 	audit.allowance -= audit.uncheckedSize
 	audit.uncheckedSize, audit.pendingSize, audit.isAuditing = 0, 0, true
 	defer func() { audit.isAuditing = false }()
-	isHeapFull := isLiveHeapOverLimit()
+	isHeapFull := GetLiveSize() > GetHeapLimit()
+	if isHeapFull && m.NotifyPressure != nil {
+		m.NotifyPressure()
+		isHeapFull = false
+	}
 	if !isHeapFull && (audit.allowance > 0 || getHeapSize() < limits.ThreadMemory) {
 		return nil
 	}
@@ -100,14 +100,16 @@ func (m *Meter) auditMemory() error {
 	if !isHeapFull || max(size, estimatedAllocation) < sparedSize {
 		return nil
 	}
-	// The live size may still include threads that have ended.
-	if _, err := m.runLongOperation(func() (starlark.Value, error) { runtime.GC(); return starlark.None, nil }); err != nil {
-		return err
-	}
-	if audit.isExceeded = isLiveHeapOverLimit(); audit.isExceeded {
-		return fmt.Errorf("the thread is allocating memory while its process holds more than the limit of %d bytes", getHeapLimit())
-	}
-	return nil
+	return m.checkHeap(0)
+}
+
+// MarkMemoryExceeded notes that the execution fails for its memory.
+func (m *Meter) MarkMemoryExceeded() { m.memory.isExceeded = true }
+
+// TakeAllocatedSize returns the size of the strings and collections created since its previous call.
+func (m *Meter) TakeAllocatedSize() (size int) {
+	size, m.allocatedSize = m.allocatedSize, 0
+	return size
 }
 
 // ReleaseMemory drops the values of an execution that has ended. If they exceeded a limit, it
@@ -120,8 +122,18 @@ func (m *Meter) ReleaseMemory() {
 	}
 }
 
-func (m *Meter) measureReachable() (int, error) {
-	var roots []starlark.Value
+// ListRoots returns the variables, operands and unfinished comprehensions of the execution.
+func (m *Meter) ListRoots() []starlark.Value {
+	roots := m.listVariables()
+	for depth := range m.Thread.CallStackDepth() {
+		if frame, isFunction := m.GetFrame(depth); isFunction {
+			roots = frame.appendOperands(roots)
+		}
+	}
+	return roots
+}
+
+func (m *Meter) listVariables() (roots []starlark.Value) {
 	for depth := range m.Thread.CallStackDepth() {
 		if frame, isFunction := m.GetFrame(depth); isFunction {
 			roots = frame.AppendValues(roots)
@@ -130,20 +142,13 @@ func (m *Meter) measureReachable() (int, error) {
 			}
 		}
 	}
-	roots = append(roots, starlark.Tuple(m.memory.elements))
-	// A string counts once together with its suffixes, which share its memory.
-	textSizes := map[*byte]int{}
-	totalSize, visitCount := 0, 0
-	err := VisitReachable(roots, func(v starlark.Value, isRepeated bool) error {
-		if text, _ := value.GetText(v); len(text) >= sharedTextSize {
-			end := unsafe.StringData(text[len(text)-1:])
-			if knownSize := textSizes[end]; len(text) > knownSize {
-				textSizes[end] = len(text)
-				totalSize += len(text) - knownSize
-			}
-		} else if !isRepeated {
-			totalSize += value.GetShallowSize(v)
-		}
+	return append(roots, starlark.Tuple(m.memory.elements))
+}
+
+func (m *Meter) measureReachable() (int, error) {
+	var counter SizeCounter
+	visitCount := 0
+	err := counter.AddValues(m.listVariables(), func(totalSize int) error {
 		if totalSize > limits.ThreadMemory {
 			m.memory.isExceeded = true
 			return fmt.Errorf("the thread holds at least %d bytes of memory, which exceeds the limit of %d", totalSize, limits.ThreadMemory)
@@ -153,5 +158,5 @@ func (m *Meter) measureReachable() (int, error) {
 		}
 		return nil
 	})
-	return totalSize, err
+	return counter.Size, err
 }

@@ -53,6 +53,8 @@ type Meter struct {
 	Thread starlark.Thread
 	// OperationSlots is nil if long operations are to run on the thread's goroutine.
 	OperationSlots OperationSlots
+	// NotifyPressure is nil if the execution is to fail when the heap of the process is over its limit.
+	NotifyPressure func()
 
 	observer Observer
 	operand  operand
@@ -63,6 +65,9 @@ type Meter struct {
 	polledSteps    uint64 // Thread.Steps at the last poll
 	statementStart uint64 // Thread.Steps at the last site
 	operationStart uint64 // getWorkSize at the last beginOperation
+	operationSize  int    // reserved since the last beginOperation
+	allocatedSize  int    // reserved since the last TakeAllocatedSize
+	requestedSize  atomic.Int64
 	// operationDone is nil, or is closed at the end of the last long operation.
 	operationDone chan struct{}
 	// isOperationAbandoned is set once the execution no longer waits for that operation.
@@ -157,7 +162,11 @@ func (m *Meter) reserveMemory(size int) error {
 	if err := checkObjectSize(size); err != nil {
 		return err
 	}
-	return m.ChargeBytes(size)
+	m.operationSize, m.allocatedSize = m.operationSize+size, m.allocatedSize+size
+	if err := m.ChargeBytes(size); err != nil || !isLargeAllocation(size) {
+		return err
+	}
+	return m.awaitHeap(size)
 }
 
 func checkObjectSize(size int) error {

@@ -31,7 +31,7 @@ func NewOperationSlots() OperationSlots {
 }
 
 // beginOperation precedes the checks of an operation, whose charges estimate its duration.
-func (m *Meter) beginOperation() { m.operationStart = m.getWorkSize() }
+func (m *Meter) beginOperation() { m.operationStart, m.operationSize = m.getWorkSize(), 0 }
 
 func (m *Meter) getWorkSize() uint64 { return m.Thread.Steps*stepSize + uint64(m.chargedSize) }
 
@@ -99,14 +99,25 @@ func (m *Meter) runLongOperation(operation func() (starlark.Value, error)) (star
 	slots, done := m.OperationSlots, make(chan struct{})
 	ticker := time.NewTicker(waitPollInterval)
 	defer ticker.Stop()
+	// Other operations may have filled the heap while this one waited for its slot.
+	size := 0
+	if m.NotifyPressure != nil && isLargeAllocation(m.operationSize) {
+		size = m.operationSize
+	}
+	defer m.requestedSize.Store(0)
 	// The slot belongs to the new goroutine, so a stopped thread holds none for long.
-	for acquire := slots; ; {
+	for acquire, hasStarted := slots, false; ; {
 		select {
 		case acquire <- struct{}{}:
-			acquire, m.operationDone = nil, done
+			if acquire = nil; size > 0 && !m.claimHeap(size) {
+				<-slots
+				continue
+			}
+			hasStarted, m.operationDone = true, done
 			go func() {
 				defer close(done)
 				defer func() { <-slots }()
+				defer claimedSize.Add(-int64(size))
 				result, operationErr = callWithRecovery(operation)
 			}()
 		case <-done:
@@ -115,6 +126,9 @@ func (m *Meter) runLongOperation(operation func() (starlark.Value, error)) (star
 			if err := m.observer.PollThread(); err != nil {
 				m.isOperationAbandoned.Store(true)
 				return nil, err
+			}
+			if !hasStarted {
+				acquire = slots
 			}
 		}
 	}

@@ -1,0 +1,63 @@
+package interpreter
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"allstop/internal/interpreter/guard"
+)
+
+// frameSize approximates the Go stack of one Starlark call.
+const frameSize = 1500
+
+var errSizeLimit = errors.New("the size limit is reached")
+
+// MemoryCensus measures the values of one program and of its threads, each of them once.
+type MemoryCensus struct {
+	counter guard.SizeCounter
+	// sizeLimit ends the traversals, which themselves take time and memory.
+	sizeLimit int
+}
+
+// NewMemoryCensus returns a census, and the size of the program's globals. It measures up to about sizeLimit bytes in all.
+func (p *Program) NewMemoryCensus(sizeLimit int) (census *MemoryCensus, globalSize int) {
+	census = &MemoryCensus{sizeLimit: sizeLimit}
+	for _, loaded := range p.modules {
+		_ = census.counter.AddValues(slices.Collect(maps.Values(loaded.globals)), census.checkSize)
+	}
+	return census, census.counter.Size
+}
+
+func (c *MemoryCensus) checkSize(size int) error {
+	if size > c.sizeLimit {
+		return errSizeLimit
+	}
+	return nil
+}
+
+// MeasureThread returns the memory that t holds, and what it has allocated since it was last measured.
+// It is valid when AnswerQuery is.
+func (c *MemoryCensus) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
+	t.meter.WaitForOperation()
+	roots, previousSize := t.meter.ListRoots(), c.counter.Size
+	for _, frame := range t.failedFrames {
+		roots = frame.AppendValues(roots)
+	}
+	_ = c.counter.AddValues(roots, c.checkSize)
+	return c.counter.Size - previousSize + frameSize*t.meter.Thread.CallStackDepth(), t.meter.TakeAllocatedSize()
+}
+
+// DelegateHeapLimit makes the thread call notifyPressure when the heap is over its limit, or has no room
+// for an allocation, instead of failing. The host then measures its threads and chooses one for FailExecution.
+func (t *Thread) DelegateHeapLimit(notifyPressure func()) { t.meter.NotifyPressure = notifyPressure }
+
+// GetRequestedSize returns the size of the allocation that waits for room in the heap, or 0. Any goroutine may call it.
+func (t *Thread) GetRequestedSize() int { return t.meter.GetRequestedSize() }
+
+// FailExecution makes the thread fail for its memory with err, as soon as the pending method of Host
+// returns. Only that method may call it.
+func (t *Thread) FailExecution(err error) {
+	t.failure = err
+	t.meter.MarkMemoryExceeded()
+}

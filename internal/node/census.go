@@ -1,0 +1,137 @@
+package node
+
+import (
+	"time"
+
+	"allstop/internal/interpreter"
+)
+
+const (
+	// threadOverhead approximates the records of a thread, and goroutineOverhead its stack and interpreter.
+	threadOverhead    = 1 << 10
+	goroutineOverhead = 10 << 10
+	// suspensionTimeout bounds the wait for threads to reach a safe point. The values of the others are not measured.
+	suspensionTimeout = time.Second
+)
+
+// suspendBuilds keeps all threads of builds at safe points, where they allocate nothing, until resume is
+// called. A stop does not wait for that.
+func suspendBuilds(builds []*build) (resume func()) {
+	resumed := make(chan struct{})
+	for _, b := range builds {
+		b.runLocked(func() { b.suspension = resumed })
+	}
+	deadline := time.Now().Add(suspensionTimeout)
+	for _, b := range builds {
+		for b.hasUnsuspendedThreads() && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return func() {
+		for _, b := range builds {
+			b.runLocked(func() {
+				b.suspension = nil
+				b.wakeDeferredThreads()
+			})
+		}
+		close(resumed)
+	}
+}
+
+func (b *build) hasUnsuspendedThreads() (found bool) {
+	b.runLocked(func() { found = b.gate.activeCount > b.suspendedReplayCount })
+	return found
+}
+
+// awaitResumption suspends a thread that must stay active for the gate, if its build is suspended.
+func (t *thread) awaitResumption() {
+	b := t.build
+	for b.suspension != nil {
+		resumed := b.suspension
+		t.isReplaySuspended = true
+		b.suspendedReplayCount++
+		b.unlock()
+		<-resumed
+		b.mu.Lock()
+		t.isReplaySuspended = false
+		b.suspendedReplayCount--
+	}
+}
+
+// getRequestedSize returns the largest allocation that waits for room in the heap.
+func (b *build) getRequestedSize() (size int) {
+	b.runLocked(func() {
+		for _, t := range b.threads {
+			if t.interpreter != nil && t.isAboutToRun() {
+				size = max(size, t.interpreter.GetRequestedSize())
+			}
+		}
+	})
+	return size
+}
+
+// isAboutToRun reports whether a thread of a suspended build would run otherwise.
+func (t *thread) isAboutToRun() bool {
+	return !t.build.isOverMemoryLimit && (t.isReplaySuspended || t.isAdmittedByGate())
+}
+
+// measureMemory charges a suspended build, for values of up to about sizeLimit bytes. It traverses them without the lock.
+func (b *build) measureMemory(sizeLimit int) *buildCharge {
+	charge := &buildCharge{build: b}
+	var program *interpreter.Program
+	var threads []threadCharge
+	b.runLocked(func() {
+		for _, host := range b.shards {
+			if host.shard != nil {
+				charge.stateSize += host.shard.EstimateMemory()
+			}
+		}
+		for _, retained := range b.retainedStates {
+			charge.stateSize += len(retained.snapshot)
+		}
+		program, charge.threadCount = b.program, len(b.threads)
+		for _, t := range b.threads {
+			charge.size += threadOverhead + goroutineOverhead*toCount(t.wake != nil)
+			if t.interpreter == nil || t.status == statusActive && !t.isReplaySuspended {
+				continue
+			}
+			t.queryCount++
+			measured := threadCharge{thread: t, hasFailed: t.hasFailed()}
+			if t.isAboutToRun() {
+				measured.size = t.interpreter.GetRequestedSize()
+			}
+			if t.command != nil {
+				charge.stateSize += t.command.result.SizeVT()
+			}
+			threads = append(threads, measured)
+		}
+	})
+	if charge.size += charge.stateSize; program == nil {
+		return charge
+	}
+	census, globalSize := program.NewMemoryCensus(sizeLimit)
+	charge.size += globalSize
+	for _, measured := range threads {
+		t := measured.thread
+		t.queryMutex.Lock()
+		heldSize, allocatedSize := census.MeasureThread(t.interpreter)
+		t.queryMutex.Unlock()
+		measured.size, measured.allocatedSize = measured.size+heldSize, allocatedSize
+		if charge.size += measured.size; max(measured.size, allocatedSize) >= minFailedThreadSize {
+			charge.threads = append(charge.threads, measured)
+		}
+	}
+	b.mu.Lock()
+	defer b.unlock()
+	for _, measured := range threads {
+		measured.thread.endQuery()
+	}
+	return charge
+}
+
+// endQuery lets a thread that has closed meanwhile end.
+func (t *thread) endQuery() {
+	if t.queryCount--; t.closed {
+		t.wakeIfRunnable()
+	}
+}
