@@ -29,7 +29,8 @@ var errDropped = errors.New("has dropped the log")
 
 // blockStore holds the blocks of all backups on a node, in memory and, beyond spillSize, in one file
 // each. Only runSpiller writes files, so an acknowledgement never waits for the disk, and a block
-// leaves memory only once its file is complete.
+// leaves memory only once its file is complete. Blocks that are not full spill too, so the memory does
+// not depend on the number of logs.
 //
 // A file has no header and no format version: only the process that wrote it reads it, and checks
 // it against a checksum in memory.
@@ -38,19 +39,22 @@ type blockStore struct {
 	spillSize, fullSize int
 	hasWork             wakeup.Signal
 
-	mutex         sync.Mutex
-	memorySize    int
-	fullBlocks    list.List // Those in memory, oldest first.
-	obsoletePaths []string
-	fileCount     int
+	mutex          sync.Mutex
+	memorySize     int
+	residentBlocks list.List // Oldest first.
+	obsoletePaths  []string
+	fileCount      int
 }
 
 // block is guarded by the mutex of its store.
 type block struct {
+	start      uint64 // The offset in its stream, which is constant.
 	content    []byte // Nil once spilled or released. Bytes are only ever appended.
 	element    *list.Element
 	path       string
 	checksum   uint32
+	size       int  // Set, with checksum, once the block is in its file.
+	isClosed   bool // Set once it is being spilled.
 	isReleased bool
 }
 
@@ -64,21 +68,26 @@ func (s *blockStore) isFull() bool {
 	return s.memorySize >= s.fullSize
 }
 
-func (s *blockStore) appendToBlock(b *block, data []byte) {
+// appendToBlock returns the number of bytes of data that b has taken.
+func (s *blockStore) appendToBlock(b *block, data []byte) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if b.isClosed {
+		return 0
+	}
+	data = data[:min(len(data), blockSize-len(b.content))]
 	if size := len(b.content) + len(data); size > cap(b.content) {
 		// append would grow in smaller steps, and beyond blockSize.
 		b.content = append(make([]byte, 0, min(2*size, blockSize)), b.content...)
 	}
 	b.content = append(b.content, data...)
-	s.memorySize += len(data)
-	if len(b.content) == blockSize {
-		b.element = s.fullBlocks.PushBack(b)
-		if s.memorySize > s.spillSize {
-			s.hasWork.NotifyReceiver()
-		}
+	if b.element == nil {
+		b.element = s.residentBlocks.PushBack(b)
 	}
+	if s.memorySize += len(data); s.memorySize > s.spillSize {
+		s.hasWork.NotifyReceiver()
+	}
+	return len(data)
 }
 
 func (s *blockStore) readBlock(b *block) ([]byte, error) {
@@ -95,8 +104,8 @@ func (s *blockStore) readBlock(b *block) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read its copy: %w", err)
 	}
-	if checksum := crc32.ChecksumIEEE(content); checksum != state.checksum || len(content) != blockSize {
-		return nil, fmt.Errorf("has a corrupt copy: %s has %d bytes and checksum %08x, expected %d and %08x", state.path, len(content), checksum, blockSize, state.checksum)
+	if checksum := crc32.ChecksumIEEE(content); checksum != state.checksum || len(content) != state.size {
+		return nil, fmt.Errorf("has a corrupt copy: %s has %d bytes and checksum %08x, expected %d and %08x", state.path, len(content), checksum, state.size, state.checksum)
 	}
 	return content, nil
 }
@@ -116,7 +125,7 @@ func (s *blockStore) releaseBlocks(blocks []*block) {
 
 func (s *blockStore) evictBlockLocked(b *block) {
 	if b.element != nil {
-		s.fullBlocks.Remove(b.element)
+		s.residentBlocks.Remove(b.element)
 	}
 	s.memorySize -= len(b.content)
 	b.content, b.element = nil, nil
@@ -156,11 +165,12 @@ func (s *blockStore) removeObsoleteFiles() {
 // spillOldestBlock moves one block to disk if memory use exceeds spillSize.
 func (s *blockStore) spillOldestBlock() (hasSpilled bool, err error) {
 	s.mutex.Lock()
-	if s.memorySize <= s.spillSize || s.fullBlocks.Len() == 0 {
+	if s.memorySize <= s.spillSize || s.residentBlocks.Len() == 0 {
 		s.mutex.Unlock()
 		return false, nil
 	}
-	b := s.fullBlocks.Front().Value.(*block)
+	b := s.residentBlocks.Front().Value.(*block)
+	b.isClosed = true
 	s.fileCount++
 	content, path := b.content, filepath.Join(s.directory, strconv.Itoa(s.fileCount))
 	s.mutex.Unlock()
@@ -176,7 +186,7 @@ func (s *blockStore) spillOldestBlock() (hasSpilled bool, err error) {
 	if b.isReleased {
 		s.obsoletePaths = append(s.obsoletePaths, path)
 	} else {
-		b.path, b.checksum = path, checksum
+		b.path, b.size, b.checksum = path, len(content), checksum
 		s.evictBlockLocked(b)
 	}
 	return true, nil

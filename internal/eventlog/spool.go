@@ -1,11 +1,14 @@
 package eventlog
 
-import "slices"
+import (
+	"slices"
+	"sort"
+)
 
 // spool is a byte stream that grows at its end and is discarded from its start.
 type spool struct {
 	store *blockStore
-	// blocks hold the stream from start to end. All but the last have blockSize bytes.
+	// blocks hold the stream from start to end.
 	blocks     []*block
 	start, end uint64
 }
@@ -22,12 +25,13 @@ func getSuffix(offset uint64, data []byte, end uint64) []byte {
 // writeAt appends the part of data that continues the stream.
 func (s *spool) writeAt(offset uint64, data []byte) {
 	for data = getSuffix(offset, data, s.end); len(data) > 0; {
-		usedSize := int((s.end - s.start) % blockSize)
-		if usedSize == 0 {
-			s.blocks = append(s.blocks, &block{})
+		size := 0
+		if len(s.blocks) > 0 {
+			size = s.store.appendToBlock(s.blocks[len(s.blocks)-1], data)
 		}
-		size := min(len(data), blockSize-usedSize)
-		s.store.appendToBlock(s.blocks[len(s.blocks)-1], data[:size])
+		if size == 0 {
+			s.blocks = append(s.blocks, &block{start: s.end})
+		}
 		data, s.end = data[size:], s.end+uint64(size)
 	}
 }
@@ -35,15 +39,21 @@ func (s *spool) writeAt(offset uint64, data []byte) {
 // appendRange appends to buffer the size bytes at offset, or as many of them as the stream has.
 func (s *spool) appendRange(buffer []byte, offset, size uint64) ([]byte, error) {
 	for end := min(s.end, offset+size); s.start <= offset && offset < end; {
-		content, err := s.store.readBlock(s.blocks[(offset-s.start)/blockSize])
+		b := s.blocks[s.findBlock(offset)]
+		content, err := s.store.readBlock(b)
 		if err != nil {
 			return nil, err
 		}
-		content = content[(offset-s.start)%blockSize:]
+		content = content[offset-b.start:]
 		content = content[:min(uint64(len(content)), end-offset)]
 		buffer, offset = append(buffer, content...), offset+uint64(len(content))
 	}
 	return buffer, nil
+}
+
+// findBlock returns the index of the block that has offset.
+func (s *spool) findBlock(offset uint64) int {
+	return sort.Search(len(s.blocks), func(index int) bool { return s.blocks[index].start > offset }) - 1
 }
 
 // discardBefore releases the whole blocks before offset. If the stream is shorter, it continues at offset.
@@ -53,9 +63,10 @@ func (s *spool) discardBefore(offset uint64) {
 		s.blocks, s.start, s.end = nil, offset, offset
 		return
 	}
-	count := (max(offset, s.start) - s.start) / blockSize
+	count := s.findBlock(max(offset, s.start))
 	s.store.releaseBlocks(s.blocks[:count])
-	s.blocks, s.start = slices.Delete(s.blocks, 0, int(count)), s.start+count*blockSize
+	s.blocks = slices.Delete(s.blocks, 0, count)
+	s.start = s.blocks[0].start
 }
 
 // releaseBlocks makes later reads fail. It does not change s, so it may run beside appendRange.
