@@ -40,7 +40,7 @@ const (
 // channel batches frames into packets on one link, in both directions. window has the rule.
 type channel struct {
 	link *transport.Link
-	// packetBudget and isIsolated are set at a router's end of a node's channel. An Overlay may set packetBudget.
+	// packetBudget and isIsolated are set only at a router's end of a node's channel.
 	packetBudget *rate.Limiter
 	isIsolated   func() bool
 

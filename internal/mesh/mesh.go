@@ -26,8 +26,6 @@ type Mesh struct {
 	dialer   *transport.Dialer
 	nameHash uint64
 	handlers [protocolCount]func(from Sender, payload []byte)
-	// overlay is nil unless it carries the envelopes.
-	overlay *Overlay
 
 	mutex sync.RWMutex
 	// routers is in the order of this node's ranking.
@@ -94,13 +92,7 @@ func (m *Mesh) SendLazily(to string, protocol Protocol, message transport.Messag
 }
 
 func (m *Mesh) sendFrame(to string, header frameHeader, message transport.Message) {
-	var c *channel
-	if m.overlay != nil && header.protocol == ProtocolEnvelopes {
-		c = m.overlay.chooseChannel(to, 0, nil)
-	} else {
-		c = m.chooseChannel(to)
-	}
-	if c != nil {
+	if c := m.chooseChannel(to); c != nil {
 		header.destination = []byte(to)
 		c.sendMessage(header, message)
 	} else {

@@ -62,7 +62,6 @@ type node struct {
 	server    *transport.Server
 	dialer    *transport.Dialer
 	mesh      *mesh.Mesh
-	overlay   *mesh.Overlay
 	agent     *membership.Agent
 	logs      *eventlog.Service
 	artifacts *artifact.Service
@@ -124,9 +123,6 @@ func RunDaemon(ctx context.Context, config Config) error {
 	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
 	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: uint32(getMemorySize() >> 20)}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
-	if n.overlay, err = n.mesh.ConfigureOverlay(n.server, peer.Name); err != nil {
-		return err
-	}
 	n.agent = membership.NewAgent(membership.AgentConfig{
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
 		ConnectRouter: n.mesh.ConnectRouter, GetLoad: n.getLoad, HandleFrame: n.handleFrame, HandleViewChange: n.handleViewChange,
@@ -158,7 +154,6 @@ func RunDaemon(ctx context.Context, config Config) error {
 	slog.Info("node started", "name", peer.Name, "address", peer.Address, "incarnation", peer.Incarnation, "slots", config.Slots)
 	group.Go(func() error { return n.server.ServeConnections(ctx) })
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
-	group.Go(func() error { n.overlay.MaintainLinks(ctx, n.agent.ListNodes); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
 	group.Go(func() error { n.health.monitorResources(ctx, n.agent.HasBuildEnded); return nil })
 	group.Go(func() error { n.enforceHeapLimit(ctx); return nil })
@@ -232,7 +227,6 @@ func (n *node) removeBuild(b *build) {
 func (n *node) handleViewChange() {
 	n.server.CloseRevoked()
 	n.dialer.CloseRevoked()
-	n.overlay.NotifyViewChange()
 	for _, b := range n.listBuilds() {
 		if n.agent.HasBuildEnded(b.id) {
 			go n.removeBuild(b)

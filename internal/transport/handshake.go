@@ -54,13 +54,11 @@ const (
 	LaneRaft
 	// LaneRouter carries mesh frames to and from a router.
 	LaneRouter
-	// LaneOverlay carries mesh frames between two neighbours of the overlay.
-	LaneOverlay
 )
 
 // String returns the lane's service name in ALPN.
 func (l Lane) String() string {
-	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft", LaneRouter: "router", LaneOverlay: "overlay"}[l]
+	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft", LaneRouter: "router"}[l]
 }
 
 func formatProtocol(version int, service string) string {
