@@ -23,6 +23,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ArtifactKind says what the content of an artifact stands for.
+type ArtifactKind int32
+
+const (
+	// A regular file.
+	ArtifactKind_ARTIFACT_KIND_UNSPECIFIED ArtifactKind = 0
+	// A directory, as a tar archive.
+	ArtifactKind_ARTIFACT_KIND_DIRECTORY ArtifactKind = 1
+	// The target of a symbolic link.
+	ArtifactKind_ARTIFACT_KIND_LINK ArtifactKind = 2
+	// A TreeManifest that write_tree made, which therefore names only artifacts of the build.
+	ArtifactKind_ARTIFACT_KIND_TREE ArtifactKind = 3
+)
+
+// Enum value maps for ArtifactKind.
+var (
+	ArtifactKind_name = map[int32]string{
+		0: "ARTIFACT_KIND_UNSPECIFIED",
+		1: "ARTIFACT_KIND_DIRECTORY",
+		2: "ARTIFACT_KIND_LINK",
+		3: "ARTIFACT_KIND_TREE",
+	}
+	ArtifactKind_value = map[string]int32{
+		"ARTIFACT_KIND_UNSPECIFIED": 0,
+		"ARTIFACT_KIND_DIRECTORY":   1,
+		"ARTIFACT_KIND_LINK":        2,
+		"ARTIFACT_KIND_TREE":        3,
+	}
+)
+
+func (x ArtifactKind) Enum() *ArtifactKind {
+	p := new(ArtifactKind)
+	*p = x
+	return p
+}
+
+func (x ArtifactKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ArtifactKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_interpreter_proto_enumTypes[0].Descriptor()
+}
+
+func (ArtifactKind) Type() protoreflect.EnumType {
+	return &file_allstop_v1_interpreter_proto_enumTypes[0]
+}
+
+func (x ArtifactKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ArtifactKind.Descriptor instead.
+func (ArtifactKind) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{0}
+}
+
 type StepKind int32
 
 const (
@@ -59,11 +116,11 @@ func (x StepKind) String() string {
 }
 
 func (StepKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_allstop_v1_interpreter_proto_enumTypes[0].Descriptor()
+	return file_allstop_v1_interpreter_proto_enumTypes[1].Descriptor()
 }
 
 func (StepKind) Type() protoreflect.EnumType {
-	return &file_allstop_v1_interpreter_proto_enumTypes[0]
+	return &file_allstop_v1_interpreter_proto_enumTypes[1]
 }
 
 func (x StepKind) Number() protoreflect.EnumNumber {
@@ -72,7 +129,7 @@ func (x StepKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StepKind.Descriptor instead.
 func (StepKind) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{0}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{1}
 }
 
 // Program is everything that a node needs to load a build program.
@@ -650,7 +707,8 @@ type ArtifactRef struct {
 	// The node that stored the first copy: a hint for readers.
 	Node string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
 	// Selects the nodes that hold the replicas. If 0, the digest does.
-	ReplicaGroup  uint64 `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
+	ReplicaGroup  uint64       `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
+	Kind          ArtifactKind `protobuf:"varint,7,opt,name=kind,proto3,enum=allstop.v1.ArtifactKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +783,13 @@ func (x *ArtifactRef) GetReplicaGroup() uint64 {
 		return x.ReplicaGroup
 	}
 	return 0
+}
+
+func (x *ArtifactRef) GetKind() ArtifactKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ArtifactKind_ARTIFACT_KIND_UNSPECIFIED
 }
 
 // Value is a copy of a Starlark value. Equal values have equal data.
@@ -1484,7 +1549,14 @@ type CommandRequest struct {
 	// Negative for no timeout.
 	TimeoutNs int64 `protobuf:"varint,6,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
 	// 0 for the share of the node's memory that belongs to the command's CPU slots.
-	MemoryMib     uint32 `protobuf:"varint,7,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	MemoryMib uint32 `protobuf:"varint,7,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	// Clean. Absolute with a view, and otherwise relative and local, or empty.
+	Cwd string `protobuf:"bytes,8,opt,name=cwd,proto3" json:"cwd,omitempty"`
+	// Set by run_in_tree, which has no inputs and outputs.
+	View  *CommandView `protobuf:"bytes,9,opt,name=view,proto3" json:"view,omitempty"`
+	Cache bool         `protobuf:"varint,10,opt,name=cache,proto3" json:"cache,omitempty"`
+	// If not empty, why the command runs whatever the cache holds.
+	ForceReason   string `protobuf:"bytes,11,opt,name=force_reason,json=forceReason,proto3" json:"force_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1568,6 +1640,106 @@ func (x *CommandRequest) GetMemoryMib() uint32 {
 	return 0
 }
 
+func (x *CommandRequest) GetCwd() string {
+	if x != nil {
+		return x.Cwd
+	}
+	return ""
+}
+
+func (x *CommandRequest) GetView() *CommandView {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *CommandRequest) GetCache() bool {
+	if x != nil {
+		return x.Cache
+	}
+	return false
+}
+
+func (x *CommandRequest) GetForceReason() string {
+	if x != nil {
+		return x.ForceReason
+	}
+	return ""
+}
+
+// CommandView describes the directory trees that a command sees at absolute paths.
+type CommandView struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded TreeManifest.
+	Tree *ArtifactRef `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
+	// Applied to the tree in order.
+	Changes []*TreeEntry `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Paths that the command is expected to read, absolute or relative to its cwd.
+	Prefetch      []string `protobuf:"bytes,3,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
+	ListsAccesses bool     `protobuf:"varint,4,opt,name=lists_accesses,json=listsAccesses,proto3" json:"lists_accesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandView) Reset() {
+	*x = CommandView{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandView) ProtoMessage() {}
+
+func (x *CommandView) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandView.ProtoReflect.Descriptor instead.
+func (*CommandView) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CommandView) GetTree() *ArtifactRef {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *CommandView) GetChanges() []*TreeEntry {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *CommandView) GetPrefetch() []string {
+	if x != nil {
+		return x.Prefetch
+	}
+	return nil
+}
+
+func (x *CommandView) GetListsAccesses() bool {
+	if x != nil {
+		return x.ListsAccesses
+	}
+	return false
+}
+
 type CommandFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1578,7 +1750,7 @@ type CommandFile struct {
 
 func (x *CommandFile) Reset() {
 	*x = CommandFile{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1762,7 @@ func (x *CommandFile) String() string {
 func (*CommandFile) ProtoMessage() {}
 
 func (x *CommandFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1775,7 @@ func (x *CommandFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandFile.ProtoReflect.Descriptor instead.
 func (*CommandFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommandFile) GetPath() string {
@@ -1630,14 +1802,16 @@ type TreeEntry struct {
 	//	*TreeEntry_Link
 	//	*TreeEntry_Directory
 	//	*TreeEntry_Deleted
-	Kind          isTreeEntry_Kind `protobuf_oneof:"kind"`
+	Kind isTreeEntry_Kind `protobuf_oneof:"kind"`
+	// The modification time in Unix nanoseconds. Only a TreeManifest without a parent has it.
+	ModifiedNs    int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TreeEntry) Reset() {
 	*x = TreeEntry{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1823,7 @@ func (x *TreeEntry) String() string {
 func (*TreeEntry) ProtoMessage() {}
 
 func (x *TreeEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1836,7 @@ func (x *TreeEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeEntry.ProtoReflect.Descriptor instead.
 func (*TreeEntry) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TreeEntry) GetPath() string {
@@ -1715,6 +1889,13 @@ func (x *TreeEntry) GetDeleted() bool {
 	return false
 }
 
+func (x *TreeEntry) GetModifiedNs() int64 {
+	if x != nil {
+		return x.ModifiedNs
+	}
+	return 0
+}
+
 type isTreeEntry_Kind interface {
 	isTreeEntry_Kind()
 }
@@ -1757,13 +1938,20 @@ type CommandResult struct {
 	Node           string         `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
 	OutOfMemory    bool           `protobuf:"varint,7,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	MemoryLimitMib uint32         `protobuf:"varint,8,opt,name=memory_limit_mib,json=memoryLimitMib,proto3" json:"memory_limit_mib,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the command wrote and removed in its view, parents first.
+	Changes []*TreeEntry `protobuf:"bytes,16,rep,name=changes,proto3" json:"changes,omitempty"`
+	// An encoded AccessList, if the view asked for it.
+	Accesses *ArtifactRef `protobuf:"bytes,17,opt,name=accesses,proto3" json:"accesses,omitempty"`
+	Cached   bool         `protobuf:"varint,18,opt,name=cached,proto3" json:"cached,omitempty"`
+	// Why the cache did not answer a request that allowed it.
+	RunReason     string `protobuf:"bytes,19,opt,name=run_reason,json=runReason,proto3" json:"run_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1963,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1976,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommandResult) GetExitCode() int32 {
@@ -1847,6 +2035,34 @@ func (x *CommandResult) GetMemoryLimitMib() uint32 {
 	return 0
 }
 
+func (x *CommandResult) GetChanges() []*TreeEntry {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *CommandResult) GetAccesses() *ArtifactRef {
+	if x != nil {
+		return x.Accesses
+	}
+	return nil
+}
+
+func (x *CommandResult) GetCached() bool {
+	if x != nil {
+		return x.Cached
+	}
+	return false
+}
+
+func (x *CommandResult) GetRunReason() string {
+	if x != nil {
+		return x.RunReason
+	}
+	return ""
+}
+
 // Outcome answers a Request.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1869,7 +2085,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2097,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2110,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetError() string {
@@ -1989,7 +2205,7 @@ type BreakpointSet struct {
 
 func (x *BreakpointSet) Reset() {
 	*x = BreakpointSet{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2217,7 @@ func (x *BreakpointSet) String() string {
 func (*BreakpointSet) ProtoMessage() {}
 
 func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2230,7 @@ func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakpointSet.ProtoReflect.Descriptor instead.
 func (*BreakpointSet) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BreakpointSet) GetAttached() bool {
@@ -2064,7 +2280,7 @@ type Breakpoint struct {
 
 func (x *Breakpoint) Reset() {
 	*x = Breakpoint{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2292,7 @@ func (x *Breakpoint) String() string {
 func (*Breakpoint) ProtoMessage() {}
 
 func (x *Breakpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2305,7 @@ func (x *Breakpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breakpoint.ProtoReflect.Descriptor instead.
 func (*Breakpoint) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{24}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Breakpoint) GetId() uint32 {
@@ -2168,7 +2384,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2396,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2409,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{25}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Query) GetThread() uint32 {
@@ -2354,7 +2570,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2582,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2595,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{26}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *QueryResult) GetError() string {
@@ -2422,7 +2638,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2650,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2663,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{27}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Variable) GetName() string {
@@ -2545,7 +2761,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"1\n" +
 	"\tThreadRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xc5\x01\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xf3\x01\n" +
 	"\vArtifactRef\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
@@ -2554,7 +2770,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"executable\x121\n" +
 	"\bproducer\x18\x04 \x01(\v2\x15.allstop.v1.ThreadRefR\bproducer\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12#\n" +
-	"\rreplica_group\x18\x06 \x01(\x06R\freplicaGroup\"R\n" +
+	"\rreplica_group\x18\x06 \x01(\x06R\freplicaGroup\x12,\n" +
+	"\x04kind\x18\a \x01(\x0e2\x18.allstop.v1.ArtifactKindR\x04kind\"R\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x125\n" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +
@@ -2604,7 +2821,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\"/\n" +
 	"\x0eReceiveRequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x01 \x01(\x03R\ttimeoutNs\"\xd3\x01\n" +
+	"timeout_ns\x18\x01 \x01(\x03R\ttimeoutNs\"\xcb\x02\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04argv\x18\x01 \x03(\tR\x04argv\x12/\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x17.allstop.v1.CommandFileR\x06inputs\x12\x18\n" +
@@ -2614,17 +2831,29 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ns\x18\x06 \x01(\x03R\ttimeoutNs\x12\x1d\n" +
 	"\n" +
-	"memory_mib\x18\a \x01(\rR\tmemoryMib\"V\n" +
+	"memory_mib\x18\a \x01(\rR\tmemoryMib\x12\x10\n" +
+	"\x03cwd\x18\b \x01(\tR\x03cwd\x12+\n" +
+	"\x04view\x18\t \x01(\v2\x17.allstop.v1.CommandViewR\x04view\x12\x14\n" +
+	"\x05cache\x18\n" +
+	" \x01(\bR\x05cache\x12!\n" +
+	"\fforce_reason\x18\v \x01(\tR\vforceReason\"\xae\x01\n" +
+	"\vCommandView\x12+\n" +
+	"\x04tree\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\x04tree\x12/\n" +
+	"\achanges\x18\x02 \x03(\v2\x15.allstop.v1.TreeEntryR\achanges\x12\x1a\n" +
+	"\bprefetch\x18\x03 \x03(\tR\bprefetch\x12%\n" +
+	"\x0elists_accesses\x18\x04 \x01(\bR\rlistsAccesses\"V\n" +
 	"\vCommandFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x123\n" +
-	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xa8\x01\n" +
+	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xc9\x01\n" +
 	"\tTreeEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x04file\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefH\x00R\x04file\x12\x14\n" +
 	"\x04link\x18\x03 \x01(\tH\x00R\x04link\x12\x1e\n" +
 	"\tdirectory\x18\x04 \x01(\bH\x00R\tdirectory\x12\x1a\n" +
-	"\adeleted\x18\x05 \x01(\bH\x00R\adeletedB\x06\n" +
-	"\x04kind\"\x8e\x02\n" +
+	"\adeleted\x18\x05 \x01(\bH\x00R\adeleted\x12\x1f\n" +
+	"\vmodified_ns\x18\x06 \x01(\x03R\n" +
+	"modifiedNsB\x06\n" +
+	"\x04kind\"\xab\x03\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +
 	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\x12\x16\n" +
@@ -2633,7 +2862,12 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\aoutputs\x18\x05 \x03(\v2\x17.allstop.v1.CommandFileR\aoutputs\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\tR\x04node\x12\"\n" +
 	"\rout_of_memory\x18\a \x01(\bR\voutOfMemory\x12(\n" +
-	"\x10memory_limit_mib\x18\b \x01(\rR\x0ememoryLimitMib\"\xec\x03\n" +
+	"\x10memory_limit_mib\x18\b \x01(\rR\x0ememoryLimitMib\x12/\n" +
+	"\achanges\x18\x10 \x03(\v2\x15.allstop.v1.TreeEntryR\achanges\x123\n" +
+	"\baccesses\x18\x11 \x01(\v2\x17.allstop.v1.ArtifactRefR\baccesses\x12\x16\n" +
+	"\x06cached\x18\x12 \x01(\bR\x06cached\x12\x1d\n" +
+	"\n" +
+	"run_reason\x18\x13 \x01(\tR\trunReason\"\xec\x03\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12-\n" +
@@ -2698,7 +2932,12 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"expression\x18\x06 \x01(\tR\n" +
 	"expression\x12 \n" +
-	"\vabbreviated\x18\a \x01(\bR\vabbreviated*^\n" +
+	"\vabbreviated\x18\a \x01(\bR\vabbreviated*z\n" +
+	"\fArtifactKind\x12\x1d\n" +
+	"\x19ARTIFACT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17ARTIFACT_KIND_DIRECTORY\x10\x01\x12\x16\n" +
+	"\x12ARTIFACT_KIND_LINK\x10\x02\x12\x16\n" +
+	"\x12ARTIFACT_KIND_TREE\x10\x03*^\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTEP_KIND_OVER\x10\x01\x12\x10\n" +
@@ -2717,89 +2956,97 @@ func file_allstop_v1_interpreter_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_interpreter_proto_rawDescData
 }
 
-var file_allstop_v1_interpreter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_allstop_v1_interpreter_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_allstop_v1_interpreter_proto_goTypes = []any{
-	(StepKind)(0),             // 0: allstop.v1.StepKind
-	(*Program)(nil),           // 1: allstop.v1.Program
-	(*TargetMap)(nil),         // 2: allstop.v1.TargetMap
-	(*Target)(nil),            // 3: allstop.v1.Target
-	(*Rule)(nil),              // 4: allstop.v1.Rule
-	(*Module)(nil),            // 5: allstop.v1.Module
-	(*Function)(nil),          // 6: allstop.v1.Function
-	(*WorkspaceManifest)(nil), // 7: allstop.v1.WorkspaceManifest
-	(*WorkspaceFile)(nil),     // 8: allstop.v1.WorkspaceFile
-	(*ThreadRef)(nil),         // 9: allstop.v1.ThreadRef
-	(*ArtifactRef)(nil),       // 10: allstop.v1.ArtifactRef
-	(*Value)(nil),             // 11: allstop.v1.Value
-	(*Entry)(nil),             // 12: allstop.v1.Entry
-	(*Request)(nil),           // 13: allstop.v1.Request
-	(*SpawnRequest)(nil),      // 14: allstop.v1.SpawnRequest
-	(*JoinRequest)(nil),       // 15: allstop.v1.JoinRequest
-	(*WaitAnyRequest)(nil),    // 16: allstop.v1.WaitAnyRequest
-	(*SendRequest)(nil),       // 17: allstop.v1.SendRequest
-	(*ReceiveRequest)(nil),    // 18: allstop.v1.ReceiveRequest
-	(*CommandRequest)(nil),    // 19: allstop.v1.CommandRequest
-	(*CommandFile)(nil),       // 20: allstop.v1.CommandFile
-	(*TreeEntry)(nil),         // 21: allstop.v1.TreeEntry
-	(*CommandResult)(nil),     // 22: allstop.v1.CommandResult
-	(*Outcome)(nil),           // 23: allstop.v1.Outcome
-	(*BreakpointSet)(nil),     // 24: allstop.v1.BreakpointSet
-	(*Breakpoint)(nil),        // 25: allstop.v1.Breakpoint
-	(*Query)(nil),             // 26: allstop.v1.Query
-	(*QueryResult)(nil),       // 27: allstop.v1.QueryResult
-	(*Variable)(nil),          // 28: allstop.v1.Variable
-	nil,                       // 29: allstop.v1.Program.ParamsEntry
-	nil,                       // 30: allstop.v1.SpawnRequest.LabelsEntry
-	nil,                       // 31: allstop.v1.Outcome.NodeLabelsEntry
+	(ArtifactKind)(0),         // 0: allstop.v1.ArtifactKind
+	(StepKind)(0),             // 1: allstop.v1.StepKind
+	(*Program)(nil),           // 2: allstop.v1.Program
+	(*TargetMap)(nil),         // 3: allstop.v1.TargetMap
+	(*Target)(nil),            // 4: allstop.v1.Target
+	(*Rule)(nil),              // 5: allstop.v1.Rule
+	(*Module)(nil),            // 6: allstop.v1.Module
+	(*Function)(nil),          // 7: allstop.v1.Function
+	(*WorkspaceManifest)(nil), // 8: allstop.v1.WorkspaceManifest
+	(*WorkspaceFile)(nil),     // 9: allstop.v1.WorkspaceFile
+	(*ThreadRef)(nil),         // 10: allstop.v1.ThreadRef
+	(*ArtifactRef)(nil),       // 11: allstop.v1.ArtifactRef
+	(*Value)(nil),             // 12: allstop.v1.Value
+	(*Entry)(nil),             // 13: allstop.v1.Entry
+	(*Request)(nil),           // 14: allstop.v1.Request
+	(*SpawnRequest)(nil),      // 15: allstop.v1.SpawnRequest
+	(*JoinRequest)(nil),       // 16: allstop.v1.JoinRequest
+	(*WaitAnyRequest)(nil),    // 17: allstop.v1.WaitAnyRequest
+	(*SendRequest)(nil),       // 18: allstop.v1.SendRequest
+	(*ReceiveRequest)(nil),    // 19: allstop.v1.ReceiveRequest
+	(*CommandRequest)(nil),    // 20: allstop.v1.CommandRequest
+	(*CommandView)(nil),       // 21: allstop.v1.CommandView
+	(*CommandFile)(nil),       // 22: allstop.v1.CommandFile
+	(*TreeEntry)(nil),         // 23: allstop.v1.TreeEntry
+	(*CommandResult)(nil),     // 24: allstop.v1.CommandResult
+	(*Outcome)(nil),           // 25: allstop.v1.Outcome
+	(*BreakpointSet)(nil),     // 26: allstop.v1.BreakpointSet
+	(*Breakpoint)(nil),        // 27: allstop.v1.Breakpoint
+	(*Query)(nil),             // 28: allstop.v1.Query
+	(*QueryResult)(nil),       // 29: allstop.v1.QueryResult
+	(*Variable)(nil),          // 30: allstop.v1.Variable
+	nil,                       // 31: allstop.v1.Program.ParamsEntry
+	nil,                       // 32: allstop.v1.SpawnRequest.LabelsEntry
+	nil,                       // 33: allstop.v1.Outcome.NodeLabelsEntry
 }
 var file_allstop_v1_interpreter_proto_depIdxs = []int32{
-	5,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
-	6,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
-	29, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
-	10, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
-	2,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
-	3,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
-	4,  // 6: allstop.v1.TargetMap.rules:type_name -> allstop.v1.Rule
-	8,  // 7: allstop.v1.WorkspaceManifest.files:type_name -> allstop.v1.WorkspaceFile
-	10, // 8: allstop.v1.WorkspaceFile.artifact:type_name -> allstop.v1.ArtifactRef
-	9,  // 9: allstop.v1.ArtifactRef.producer:type_name -> allstop.v1.ThreadRef
-	10, // 10: allstop.v1.Value.artifacts:type_name -> allstop.v1.ArtifactRef
-	11, // 11: allstop.v1.Entry.arguments:type_name -> allstop.v1.Value
-	14, // 12: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
-	15, // 13: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
-	16, // 14: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
-	9,  // 15: allstop.v1.Request.cancel:type_name -> allstop.v1.ThreadRef
-	17, // 16: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
-	18, // 17: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
-	19, // 18: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
-	10, // 19: allstop.v1.Request.flush_artifact:type_name -> allstop.v1.ArtifactRef
-	10, // 20: allstop.v1.Request.sync_artifact:type_name -> allstop.v1.ArtifactRef
-	10, // 21: allstop.v1.Request.read_artifact:type_name -> allstop.v1.ArtifactRef
-	12, // 22: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
-	12, // 23: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	30, // 24: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
-	9,  // 25: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
-	9,  // 26: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
-	9,  // 27: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
-	11, // 28: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
-	20, // 29: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
-	10, // 30: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
-	10, // 31: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
-	20, // 32: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
-	11, // 33: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
-	9,  // 34: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
-	10, // 35: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
-	22, // 36: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	31, // 37: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
-	25, // 38: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	28, // 39: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	28, // 40: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
+	7,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
+	31, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
+	11, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
+	3,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
+	4,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
+	5,  // 6: allstop.v1.TargetMap.rules:type_name -> allstop.v1.Rule
+	9,  // 7: allstop.v1.WorkspaceManifest.files:type_name -> allstop.v1.WorkspaceFile
+	11, // 8: allstop.v1.WorkspaceFile.artifact:type_name -> allstop.v1.ArtifactRef
+	10, // 9: allstop.v1.ArtifactRef.producer:type_name -> allstop.v1.ThreadRef
+	0,  // 10: allstop.v1.ArtifactRef.kind:type_name -> allstop.v1.ArtifactKind
+	11, // 11: allstop.v1.Value.artifacts:type_name -> allstop.v1.ArtifactRef
+	12, // 12: allstop.v1.Entry.arguments:type_name -> allstop.v1.Value
+	15, // 13: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
+	16, // 14: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
+	17, // 15: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
+	10, // 16: allstop.v1.Request.cancel:type_name -> allstop.v1.ThreadRef
+	18, // 17: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
+	19, // 18: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
+	20, // 19: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
+	11, // 20: allstop.v1.Request.flush_artifact:type_name -> allstop.v1.ArtifactRef
+	11, // 21: allstop.v1.Request.sync_artifact:type_name -> allstop.v1.ArtifactRef
+	11, // 22: allstop.v1.Request.read_artifact:type_name -> allstop.v1.ArtifactRef
+	13, // 23: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
+	13, // 24: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
+	32, // 25: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	10, // 26: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
+	10, // 27: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
+	10, // 28: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
+	12, // 29: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
+	22, // 30: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
+	21, // 31: allstop.v1.CommandRequest.view:type_name -> allstop.v1.CommandView
+	11, // 32: allstop.v1.CommandView.tree:type_name -> allstop.v1.ArtifactRef
+	23, // 33: allstop.v1.CommandView.changes:type_name -> allstop.v1.TreeEntry
+	11, // 34: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
+	11, // 35: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
+	22, // 36: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
+	23, // 37: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
+	11, // 38: allstop.v1.CommandResult.accesses:type_name -> allstop.v1.ArtifactRef
+	12, // 39: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
+	10, // 40: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
+	11, // 41: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
+	24, // 42: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
+	33, // 43: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	27, // 44: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
+	30, // 45: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	30, // 46: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }
@@ -2828,13 +3075,13 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*Request_RecordNumber)(nil),
 		(*Request_SleepUntilNs)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[20].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[21].OneofWrappers = []any{
 		(*TreeEntry_File)(nil),
 		(*TreeEntry_Link)(nil),
 		(*TreeEntry_Directory)(nil),
 		(*TreeEntry_Deleted)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[25].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[26].OneofWrappers = []any{
 		(*Query_Locals)(nil),
 		(*Query_Globals)(nil),
 		(*Query_Expression)(nil),
@@ -2847,8 +3094,8 @@ func file_allstop_v1_interpreter_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_interpreter_proto_rawDesc), len(file_allstop_v1_interpreter_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   31,
+			NumEnums:      2,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

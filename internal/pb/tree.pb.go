@@ -30,8 +30,10 @@ type TreeManifest struct {
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Absolute, clean and disjoint directories. Only the first layer has them.
 	Roots []string `protobuf:"bytes,2,rep,name=roots,proto3" json:"roots,omitempty"`
-	// Sorted by path. Parent directories are implied.
-	Entries       []*TreeEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Applied in order. Each implies its parent directories.
+	Entries []*TreeEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The previous layer; absent in the first one.
+	Parent        *ArtifactRef `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,7 +89,14 @@ func (x *TreeManifest) GetEntries() []*TreeEntry {
 	return nil
 }
 
-// AccessList holds the absolute paths that a command depended on.
+func (x *TreeManifest) GetParent() *ArtifactRef {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+// AccessList holds the absolute paths below the roots that a command depended on, sorted.
 type AccessList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Files, links and directories that it opened, executed or examined.
@@ -156,11 +165,12 @@ var File_allstop_v1_tree_proto protoreflect.FileDescriptor
 const file_allstop_v1_tree_proto_rawDesc = "" +
 	"\n" +
 	"\x15allstop/v1/tree.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"|\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xad\x01\n" +
 	"\fTreeManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\tR\x05roots\x12/\n" +
-	"\aentries\x18\x03 \x03(\v2\x15.allstop.v1.TreeEntryR\aentries\"T\n" +
+	"\aentries\x18\x03 \x03(\v2\x15.allstop.v1.TreeEntryR\aentries\x12/\n" +
+	"\x06parent\x18\x04 \x01(\v2\x17.allstop.v1.ArtifactRefR\x06parent\"T\n" +
 	"\n" +
 	"AccessList\x12\x14\n" +
 	"\x05found\x18\x01 \x03(\tR\x05found\x12\x16\n" +
@@ -184,14 +194,16 @@ var file_allstop_v1_tree_proto_goTypes = []any{
 	(*TreeManifest)(nil), // 0: allstop.v1.TreeManifest
 	(*AccessList)(nil),   // 1: allstop.v1.AccessList
 	(*TreeEntry)(nil),    // 2: allstop.v1.TreeEntry
+	(*ArtifactRef)(nil),  // 3: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_tree_proto_depIdxs = []int32{
 	2, // 0: allstop.v1.TreeManifest.entries:type_name -> allstop.v1.TreeEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: allstop.v1.TreeManifest.parent:type_name -> allstop.v1.ArtifactRef
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_tree_proto_init() }
