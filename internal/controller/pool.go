@@ -98,6 +98,8 @@ func (c *controller) SendFrame(node string, frame *pb.ControllerFrame) {
 	c.registry.SendFrame(node, frame)
 }
 
+func (c *controller) PingNode(node string) { c.registry.PingNode(node) }
+
 func (c *controller) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
 	result, err := c.applyCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_UpdateBuild{UpdateBuild: update}})
 	if errors.Is(err, poolstate.ErrStaleTerm) || errors.Is(err, consensus.ErrStopped) {

@@ -128,3 +128,5 @@ func BenchmarkPassiveEvents(b *testing.B) {
 		}
 	})
 }
+
+func (*encodingPool) PingNode(string) {}

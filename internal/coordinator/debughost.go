@@ -18,6 +18,8 @@ func (h debugHost) SendDirectives(directives []epoch.NodeDirective) {
 	}
 }
 
+func (h debugHost) PingNode(node string) { h.c.pool.PingNode(node) }
+
 func (h debugHost) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
 	return h.c.updateBuild(ctx, update)
 }

@@ -242,6 +242,8 @@ func (h *harness) AppendLines(lines []*pb.LogLine) { h.lines = append(h.lines, l
 
 func (h *harness) FlushLines() []*pb.LogLine { return h.lines[h.savedLineCount:] }
 
+func (h *harness) PingNode(string) {}
+
 func (h *harness) HandleStateChange() {}
 
 // modifyState changes the fakes while nothing else runs, and waits for the consequences.

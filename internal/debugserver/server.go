@@ -29,6 +29,8 @@ type Host interface {
 	SendFrame(node string, frame *pb.ControllerFrame)
 	// SendDirectives sends the directives of one transition. It never blocks.
 	SendDirectives(directives []epoch.NodeDirective)
+	// PingNode exchanges an empty frame with the node on its control link. It never blocks.
+	PingNode(node string)
 	// UpdateBuild sets the build and term, and retries until the update is applied or refused.
 	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)
 	// ListThreads returns the threads last known to be alive in the shard, or in transit from it.
@@ -292,6 +294,9 @@ func (s *Server) flushLocked() {
 	}
 	start := time.Now()
 	s.host.SendDirectives(effects.Directives)
+	for _, node := range effects.Pings {
+		s.host.PingNode(node)
+	}
 	phase, previousPhase := s.machine.GetPhase(), s.phase
 	s.phase = phase
 	if phase == epoch.PhaseStopping && previousPhase != phase {

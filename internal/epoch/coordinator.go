@@ -22,6 +22,10 @@ import (
 const (
 	// StopTimeout bounds the wait for reports, so that a client has a partial stop within 300 ms.
 	StopTimeout = 230 * time.Millisecond
+	// pingInterval separates the pings to a node whose report is outstanding, and maxPingCount bounds them for each stop.
+	// TCP retransmits a lost packet after one round trip if another follows it, and otherwise after 200 ms.
+	pingInterval = 50 * time.Millisecond
+	maxPingCount = 4
 	// TakeoverTimeout bounds a successor's wait for answers to its probe, and then for reports,
 	// which follow each node's whole state.
 	TakeoverTimeout = time.Second
@@ -78,6 +82,8 @@ type NodeDirective struct {
 // Effects is what the caller must carry out, in order.
 type Effects struct {
 	Directives []NodeDirective
+	// Pings names the nodes with which to exchange an empty frame on the control link.
+	Pings []string
 	// Events go to every debug session.
 	Events []*pb.DebugEvent
 }
@@ -162,6 +168,9 @@ func (c *Coordinator) GetDeadline() time.Time {
 	case c.phase == PhaseStopping && c.stop.overdue:
 		return c.stop.extendedDeadline
 	case c.phase == PhaseStopping && len(c.shards) > 0:
+		if c.stop.pingCount < maxPingCount && c.stop.nextPingTime.Before(c.stop.deadline) {
+			return c.stop.nextPingTime
+		}
 		return c.stop.deadline
 	case c.phase == PhaseStopped && c.config.MaxStopDuration > 0:
 		return c.GetStopTime().Add(c.config.MaxStopDuration)
@@ -178,6 +187,10 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 	case PhaseProbing:
 		c.finishProbing(now)
 	case PhaseStopping:
+		if now.Before(c.stop.deadline) {
+			c.pingAwaitedMembers(now)
+			return
+		}
 		c.stop.overdue = true
 		c.publishIfReady(now)
 	default:

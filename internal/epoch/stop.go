@@ -17,6 +17,9 @@ type stop struct {
 	// deadline ends the wait for reports, and overdue is set once it has passed.
 	deadline time.Time
 	overdue  bool
+	// pingCount is the number of rounds of pings so far.
+	pingCount    int
+	nextPingTime time.Time
 	// extendedDeadline is zero unless the stop waits beyond that for thread lists or for its requester.
 	extendedDeadline time.Time
 	// clock is the estimate from before the stop, which bounds the reported clocks that count.
@@ -78,7 +81,7 @@ func (c *Coordinator) HoldStop(user string) {
 func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 	s.epoch, s.clock = c.nextEpoch, c.clock
 	s.inherited = s.inherited || slices.ContainsFunc(c.members, func(m *member) bool { return m.unprobed && m.isAlive() })
-	s.openTime, s.deadline = now, now.Add(StopTimeout)
+	s.openTime, s.deadline, s.nextPingTime = now, now.Add(StopTimeout), now.Add(pingInterval)
 	if c.phase == PhaseProbing {
 		s.deadline = now.Add(TakeoverTimeout)
 	}
@@ -95,6 +98,16 @@ func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 	c.directChangedMembers(now)
 	s.coalesce = false
 	c.publishIfReady(now)
+}
+
+// pingAwaitedMembers makes TCP detect a lost directive or report. A repeated directive would too, but costs a slow node a second report.
+func (c *Coordinator) pingAwaitedMembers(now time.Time) {
+	c.stop.pingCount, c.stop.nextPingTime = c.stop.pingCount+1, now.Add(pingInterval)
+	for _, m := range c.members {
+		if m.awaited {
+			c.effects.Pings = append(c.effects.Pings, m.name)
+		}
+	}
 }
 
 // HandleReport notes that the node has stopped.

@@ -113,7 +113,12 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	handle(firstFrame)
 	var readers sync.WaitGroup
 	readers.Go(func() { cancel(readFrames(bulk, &session.bulkSilence, handle)) })
-	cancel(readFrames(control, &session.controlSilence, handle))
+	cancel(readFrames(control, &session.controlSilence, func(frame *pb.ControllerSessionFrame) {
+		if frame.Kind == nil { // See Registry.PingNode.
+			control.SendMessage(&pb.NodeSessionFrame{})
+		}
+		handle(frame)
+	}))
 	readers.Wait()
 	return context.Cause(ctx)
 }

@@ -214,6 +214,16 @@ func (r *Registry) SendFrame(node string, frame *pb.ControllerFrame) {
 	}
 }
 
+// PingNode sends an empty frame on the node's control link, which the node answers with one. The two packets
+// reveal the loss of an earlier one in either direction to TCP, which then retransmits it without its timeout.
+func (r *Registry) PingNode(node string) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if entry := r.nodes[node]; entry != nil && entry.session != nil && entry.session.bulk != nil {
+		entry.session.control.SendMessage(&pb.ControllerSessionFrame{})
+	}
+}
+
 // getEntryLocked creates a missing entry, which has the full timeout ahead of it.
 func (r *Registry) getEntryLocked(name string) *nodeEntry {
 	if r.nodes[name] == nil {

@@ -50,11 +50,14 @@ func TestBuildsEndBesidePartialPartition(t *testing.T) {
 		listDirections("node without nodes", func(roles) (string, string) { return "node-1", "node-*" }),
 		listDirections("node without the coordinator", func(r roles) (string, string) { return "node-1", r.coordinator }),
 		listDirections("node with only the coordinator", func(r roles) (string, string) { return "node-1", "controller-* !" + r.coordinator }),
+		listDirections("coordinator without nodes", func(r roles) (string, string) { return r.coordinator, "node-*" }),
 		listDirections("coordinator without controllers", func(r roles) (string, string) { return r.coordinator, "controller-*" }),
 		[]partition{
 			{"node that cannot be dialled", blockDials, func(roles) (string, string) { return "node-1", "*" }},
 			{"coordinator that cannot be dialled", blockDials, func(r roles) (string, string) { return r.coordinator, "*" }},
+			{"leader without nodes", cutBothWays, func(r roles) (string, string) { return r.leader, "node-*" }},
 			{"leader without controllers", cutBothWays, func(r roles) (string, string) { return r.leader, "controller-*" }},
+			{"first controller without nodes", cutBothWays, func(roles) (string, string) { return "controller-0", "node-*" }},
 		})
 	var group errgroup.Group
 	group.SetLimit(parallelPoolCount)

@@ -1,0 +1,25 @@
+package epoch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/epoch"
+)
+
+func TestOnlyOutstandingNodesArePingedAndAtMostFourTimes(t *testing.T) {
+	f := newFixture(t, 3)
+	f.pauseBuild()
+	f.confirmNodes(0, 2)
+	var pings []string
+	for end := f.now.Add(epoch.StopTimeout); !f.now.After(end); f.now = f.now.Add(time.Millisecond) {
+		f.HandleTimeout(f.now)
+		effects := f.TakeEffects()
+		require.Empty(t, effects.Directives)
+		pings = append(pings, effects.Pings...)
+	}
+	require.Equal(t, []string{"node-1", "node-1", "node-1", "node-1"}, pings)
+	f.requireStop(1, 1, "s?s")
+}
