@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"allstop/internal/artifact"
+	"allstop/internal/identity"
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 const (
@@ -83,12 +86,12 @@ func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 	}
 	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 		outcome := &pb.Outcome{}
-		err := b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) (err error) {
+		err := b.executor.UseArtifacts(ctx, func(ctx context.Context, _ uint64, ref *pb.ArtifactRef) (err error) {
 			if outcome.Content, err = b.node.artifacts.ReadArtifact(ctx, b.id, ref); err == nil && ref.Size > maxInlineSize {
 				err = b.node.artifacts.RetainArtifact(ctx, b.id, ref)
 			}
 			return err
-		})
+		}, ref)
 		if err != nil {
 			return t.newErrorOutcome(err)
 		}
@@ -105,10 +108,7 @@ func (t *thread) syncArtifacts(refs []*pb.ArtifactRef) *pb.Outcome {
 		return &pb.Outcome{}
 	}
 	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
-		err := forEachInParallel(ctx, refs, func(ctx context.Context, ref *pb.ArtifactRef) error {
-			return b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) error { return b.node.artifacts.SyncArtifact(ctx, b.id, ref) })
-		})
-		if err != nil {
+		if err := b.executor.UseArtifacts(ctx, b.node.artifacts.SyncArtifact, refs...); err != nil {
 			return t.newErrorOutcome(err)
 		}
 		return &pb.Outcome{}
@@ -120,14 +120,32 @@ func (t *thread) newErrorOutcome(err error) *pb.Outcome {
 	return &pb.Outcome{Error: err.Error(), Lost: errors.Is(err, artifact.ErrLost)}
 }
 
-func forEachInParallel[T any](ctx context.Context, items []T, process func(context.Context, T) error) error {
-	if len(items) == 1 {
-		return process(ctx, items[0])
+// Regenerate implements pb.RegenerationServiceServer.
+func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
+	if _, err := transport.RequireRole(ctx, identity.RoleNode); err != nil {
+		return nil, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxTransferCount)
-	for _, item := range items {
-		group.Go(func() error { return process(ctx, item) })
+	ref, shardID := request.Artifact, request.Artifact.GetProducer().GetShard()
+	var host *shardHost
+	var recipe *pb.LogEntryRef
+	b := n.findBuild(request.Build)
+	if b != nil {
+		b.runLocked(func() {
+			if host = b.findRunningShard(shardID); host != nil {
+				recipe = host.shard.FindRecipe(ref.GetDigest())
+			}
+		})
 	}
-	return group.Wait()
+	if host == nil {
+		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
+	}
+	// The regeneration belongs to the build, so it outlives a caller that cancels.
+	regenerated, err := b.executor.RegenerateArtifact(b.ctx, ref, recipe, segmentStore{b.ctx, b})
+	if b.ctx.Err() != nil {
+		return nil, status.Error(codes.Unavailable, b.ctx.Err().Error())
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.DataLoss, "its regeneration failed: %v", err)
+	}
+	return regenerated, nil
 }

@@ -1,10 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"allstop/internal/node/executor"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -29,7 +29,7 @@ type balancer struct {
 
 type waitingThread struct {
 	thread *thread
-	run    *commandRun
+	job    *executor.Job
 }
 
 // isPinning reports whether request ties a thread to its node. A thread that has seen its node's name
@@ -40,15 +40,15 @@ func isPinning(request *pb.Request) bool {
 
 func (b *build) addWaitingThread(t *thread) {
 	if t.host.shard.CanMoveAfterLogSave(t.image) && !t.pinned && shard.GetHistorySize(t.image) <= maxMovableHistorySize {
-		index, _ := slices.BinarySearchFunc(b.balancer.waiting, t.command.rank,
-			func(waiting waitingThread, rank uint64) int { return cmp.Compare(waiting.run.rank, rank) })
-		b.balancer.waiting = slices.Insert(b.balancer.waiting, index, waitingThread{thread: t, run: t.command})
+		index, _ := slices.BinarySearchFunc(b.balancer.waiting, t.job,
+			func(waiting waitingThread, job *executor.Job) int { return executor.CompareJobs(waiting.job, job) })
+		b.balancer.waiting = slices.Insert(b.balancer.waiting, index, waitingThread{thread: t, job: t.job})
 	}
 }
 
 func (w waitingThread) isStale() bool {
 	t := w.thread
-	return t.command != w.run || w.run.scheduled != nil || t.isInterrupted() || t.build.gate.stepper == t
+	return t.job != w.job || w.job.GetCommand() != nil || t.isInterrupted() || t.build.gate.stepper == t
 }
 
 func (b *build) noteSlotChange() {
@@ -63,7 +63,7 @@ func (b *build) sendSlotStatus() {
 	balancer.armed = false
 	balancer.waiting = slices.DeleteFunc(balancer.waiting, waitingThread.isStale)
 	freeCount := b.node.runner.GetFreeSlots()
-	status := &pb.SlotStatus{FreeSlots: uint32(max(freeCount-b.staging.getLength(), 0)), MovableCounts: map[uint32]uint32{}}
+	status := &pb.SlotStatus{FreeSlots: uint32(max(freeCount-b.executor.CountStagingJobs(), 0)), MovableCounts: map[uint32]uint32{}}
 	if freeCount == 0 {
 		for _, waiting := range balancer.waiting {
 			if t := waiting.thread; t.host.shard.CanMove(t.image) {

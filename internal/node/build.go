@@ -8,12 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
-	"allstop/internal/command"
 	"allstop/internal/epoch"
 	"allstop/internal/interpreter"
 	"allstop/internal/membership"
+	"allstop/internal/node/executor"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/trace"
@@ -26,14 +24,14 @@ type build struct {
 	id       uint64
 	ctx      context.Context
 	cancel   context.CancelFunc
-	commands *command.Group
+	commands executor.Group
+	executor *executor.Executor
 	// interpreterSlots admits as many threads to the node's semaphore as that has slots, so that
 	// builds share it equally whatever their numbers of threads.
 	interpreterSlots chan struct{}
 	writeSlots       chan struct{}
 	chunkSlots       chan struct{}
 	threadCount      atomic.Int64
-	regenerations    singleflight.Group
 
 	// mu guards the following fields, and the build's shard hosts and threads. Release it with unlock.
 	mu     sync.Mutex
@@ -74,7 +72,6 @@ type build struct {
 	gate     gate
 	clock    clock
 	balancer balancer
-	staging  stagingQueue
 	trace    *trace.Recorder
 
 	// sortedMessages caches listMessages until the next report or change of phase.
@@ -104,6 +101,7 @@ func newBuild(n *node, id uint64) *build {
 		hitCounts:        map[uint64]*hitCount{},
 	}
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
+	b.executor = executor.New(executor.Config{Build: id, Node: n.record, Artifacts: n.artifacts, Commands: b.commands, Host: b})
 	b.trace = b.newTraceRecorder(firstSequence)
 	b.tickTimer = b.newTimer(b.handleTick)
 	b.balancer.timer = b.newTimer(b.sendSlotStatus)

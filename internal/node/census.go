@@ -100,8 +100,8 @@ func (b *build) measureMemory(sizeLimit int) *buildCharge {
 			if t.isAboutToRun() {
 				measured.size = t.interpreter.GetRequestedSize()
 			}
-			if t.command != nil {
-				charge.stateSize += t.command.result.SizeVT()
+			if t.job != nil {
+				charge.stateSize += t.job.GetOutputSize()
 			}
 			threads = append(threads, measured)
 		}

@@ -1,234 +1,132 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"slices"
+	"time"
 
-	"allstop/internal/artifact"
-	"allstop/internal/command"
+	"allstop/internal/ids"
+	"allstop/internal/node/executor"
 	"allstop/internal/pb"
+	"allstop/internal/shard"
 	"allstop/internal/trace"
 )
 
-// commandRun is one execution of a native command.
-type commandRun struct {
-	request *pb.CommandRequest
-	// producer goes into the handles of the outputs.
-	producer *pb.ThreadRef
-	// rank orders the commands of a build that wait for CPU slots. It is 0 for a regeneration, which others wait for.
-	rank uint64
-	// staging is nil for a regeneration.
-	staging *stagingRequest
-	// scheduled is set, under the build's lock, once the command has its CPU slots, and before it starts.
-	scheduled *command.Command
-	// started is set, under the build's lock, once the process exists.
-	started *command.Command
-	// result is set, under the build's lock, once the process has ended.
-	result *pb.CommandResult
-	// span covers first the wait, then the process. It is nil for a regeneration, which has no thread.
-	span *pb.Span
-}
+// logSavePollInterval is how often a thread that must move checks whether its log lines have been saved.
+const logSavePollInterval = 20 * time.Millisecond
 
+// runCommand executes run_command. It returns nil if the thread is interrupted.
 func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
+	b := t.build
 	if !t.passGate() {
 		return nil
 	}
-	if !fitsNode(t.build.node.record, request) {
+	if !executor.FitsNode(b.node.record, request) {
 		return t.moveToLargerNode(request)
 	}
-	run := &commandRun{request: request, producer: t.getProducer(), rank: t.issueRank()}
-	t.command = run
-	run.staging = t.build.enterStaging(run.rank)
-	defer t.build.leaveStaging(run.staging)
-	run.span = t.build.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.getID(), "wait for inputs and CPU slots")
-	defer func() { t.build.trace.EndSpan(run.span, "") }()
-	if t.fitsEveryCandidate(request) {
-		t.build.addWaitingThread(t)
+	span := b.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
+	job := &executor.Job{Request: request, Producer: t.getProducer()}
+	job.HandleStart = func() {
+		b.runLocked(func() {
+			b.trace.EndSpan(span, "")
+			span = b.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, t.image.Info.Id, trace.DescribeCommand(request.Argv))
+		})
 	}
-	defer func() { t.command = nil }()
-	return t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
-		if err := run.staging.awaitAdmission(ctx); err != nil {
-			return &pb.Outcome{Error: err.Error()}
-		}
-		result, err := t.build.executeCommand(ctx, run)
+	job.HandleExit = func(result *pb.CommandResult) {
+		b.runLocked(func() { b.trace.EndSpan(span, fmt.Sprint("exit code ", result.ExitCode)) })
+	}
+	b.executor.EnqueueJob(job, !t.hasRunCommand)
+	t.job, t.hasRunCommand = job, true
+	if t.fitsEveryCandidate(request) {
+		b.addWaitingThread(t)
+	}
+	outcome := t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
+		result, err := b.executor.RunJob(ctx, job)
 		if err != nil {
 			t.outputs.noteLoss(err)
 			return &pb.Outcome{Error: err.Error()}
 		}
 		return &pb.Outcome{Command: result}
 	})
+	t.job = nil
+	b.trace.EndSpan(span, "")
+	return outcome
 }
 
-// executeCommand is called without the lock. The command holds no CPU slot while its inputs arrive in the node's
-// store, and takes no space of its own until it has one.
-func (b *build) executeCommand(ctx context.Context, run *commandRun) (*pb.CommandResult, error) {
-	for count := 1; ; count++ {
-		err := forEachInput(ctx, run.request, func(ctx context.Context, input *pb.CommandFile) error {
-			return b.useArtifact(ctx, input.Artifact, func(ref *pb.ArtifactRef) error { return b.node.artifacts.PrefetchArtifact(ctx, b.id, ref) })
-		})
-		if err != nil {
-			return nil, err
-		}
-		// A stored input may turn out to be corrupt. Its regeneration may need the slot, so the command begins again.
-		if result, err := b.executeInSlot(ctx, run); !errors.Is(err, artifact.ErrLost) || count == maxRegenerationCount {
-			return result, err
-		}
+// StartTimeout implements executor.Host.
+func (b *build) StartTimeout(delayNs int64, expire func()) (stop func() bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	timeout := b.clock.setAlarm(delayNs, expire)
+	return func() bool {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		defer b.clock.cancelAlarm(timeout)
+		return timeout.hasFired()
 	}
 }
 
-func forEachInput(ctx context.Context, request *pb.CommandRequest, use func(context.Context, *pb.CommandFile) error) error {
-	return forEachInParallel(ctx, request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
-		if err := use(ctx, input); err != nil {
-			return fmt.Errorf("input %q: %w", input.Path, err)
+// FindShardOwner implements executor.Host.
+func (b *build) FindShardOwner(id ids.Shard) (owner *pb.Peer) {
+	b.runLocked(func() { owner = b.getOwner(uint32(id)) })
+	return owner
+}
+
+// HandleSlotChange implements executor.Host.
+func (b *build) HandleSlotChange() { b.runLocked(b.noteSlotChange) }
+
+// listCandidateNodes returns the registered nodes that have the labels of t.
+func (t *thread) listCandidateNodes() (nodes []*pb.NodeRecord) {
+	for _, status := range t.build.node.agent.ListNodes() {
+		if shard.MatchNode(status.Record, t.getSelector()) {
+			nodes = append(nodes, status.Record)
 		}
+	}
+	return nodes
+}
+
+func (t *thread) getSelector() map[string]string { return t.build.table[t.host.id].GetSelector() }
+
+// fitsEveryCandidate reports whether t can run request wherever load balancing moves it.
+func (t *thread) fitsEveryCandidate(request *pb.CommandRequest) bool {
+	return request.Cpus == 1 && request.MemoryMib == 0 ||
+		!slices.ContainsFunc(t.listCandidateNodes(), func(node *pb.NodeRecord) bool { return !executor.FitsNode(node, request) })
+}
+
+// moveToLargerNode handles a command that is too large for this node. It returns nil if t is interrupted, as it is by the move.
+func (t *thread) moveToLargerNode(request *pb.CommandRequest) *pb.Outcome {
+	self := t.build.node.record
+	problem := fmt.Sprintf("cpus is %d, but node %s has %d CPU slots", request.Cpus, self.Peer.Name, self.Slots)
+	if request.Cpus <= self.Slots {
+		problem = fmt.Sprintf("memory_mib is %d, but node %s has %d MiB", request.MemoryMib, self.Peer.Name, self.MemoryMib)
+	}
+	candidates := t.listCandidateNodes()
+	index := slices.IndexFunc(candidates, func(node *pb.NodeRecord) bool { return executor.FitsNode(node, request) })
+	if index < 0 {
+		return &pb.Outcome{Error: problem + ", and no other node with the thread's labels is large enough"}
+	}
+	if t.pinned || !t.host.shard.CanMoveAfterLogSave(t.image) {
+		return &pb.Outcome{Error: fmt.Sprintf("%s; %s is large enough, but the thread cannot move there, because it is main, has "+
+			"exchanged messages, has called get_node or has moved before; run the command in a new thread", problem, candidates[index].Peer.Name)}
+	}
+	target, refusal, hasAnswer := t.takePlacement(shard.RequireResources(t.getSelector(), request))
+	if !hasAnswer {
 		return nil
-	})
-}
-
-func (b *build) executeInSlot(ctx context.Context, run *commandRun) (*pb.CommandResult, error) {
-	process, err := b.commands.NewCommand()
-	if err != nil {
-		return nil, err
 	}
-	defer closeCommand(process)
-	slotCount, memoryMiB := computeReservation(b.node.record, run.request)
-	if err := b.acquireCPUSlots(ctx, run, process, slotCount); err != nil {
-		return nil, err
+	if reason := refusal + target.err; reason != "" {
+		return &pb.Outcome{Error: problem + "; " + reason}
 	}
-	if err := b.populateDirectory(ctx, run, process); err != nil {
-		return nil, err
+	for !t.isInterrupted() && !t.host.shard.CanMove(t.image) {
+		t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(context.Context) *pb.Outcome {
+			time.Sleep(logSavePollInterval)
+			return nil
+		})
 	}
-	result := &pb.CommandResult{Node: b.node.record.Peer.Name, MemoryLimitMib: memoryMiB}
-	if err := b.runProcess(ctx, run, process, result); err != nil {
-		return nil, err
-	}
-	return result, b.storeOutputs(run, process, result)
-}
-
-func (b *build) populateDirectory(ctx context.Context, run *commandRun, process *command.Command) error {
-	request := run.request
-	err := process.CreateDirectory(func() []byte {
-		// A regeneration has the same key. The handles of the inputs also name nodes, which may differ.
-		key := fmt.Appendf(nil, "%d %d %q %q", b.id, run.producer.GetId(), request.Argv, request.Env)
-		for _, input := range request.Inputs {
-			key = append(key, input.Artifact.Digest...)
-		}
-		return key
-	})
-	if err != nil {
-		return err
-	}
-	for _, path := range request.Outputs {
-		if err := os.MkdirAll(filepath.Join(process.GetDirectory(), filepath.Dir(path)), 0o755); err != nil {
-			return fmt.Errorf("output %q: %w", path, err)
-		}
-	}
-	return forEachInput(ctx, request, func(ctx context.Context, input *pb.CommandFile) error {
-		return b.node.artifacts.CopyToFile(ctx, b.id, input.Artifact, filepath.Join(process.GetDirectory(), input.Path))
-	})
-}
-
-// closeCommand does not wait for the removal of the directory of a command that has ended.
-func closeCommand(process *command.Command) {
-	select {
-	case <-process.Done():
-		go process.Close()
-	default:
-		process.Close()
-	}
-}
-
-func (b *build) acquireCPUSlots(ctx context.Context, run *commandRun, process *command.Command, slotCount int) error {
-	queuedCommandCount.Inc()
-	defer queuedCommandCount.Dec()
-	if run.staging != nil {
-		b.runLocked(func() { b.leaveStaging(run.staging) })
-	}
-	if err := process.AcquireSlots(ctx, slotCount, run.rank); err != nil {
-		return err
-	}
-	b.runLocked(func() {
-		run.scheduled = process
-		b.noteSlotChange()
-	})
-	// A thread that was ordered to move in the meantime must not also start its command here.
-	return ctx.Err()
-}
-
-// runProcess starts process and fills in result once it has ended. It kills it when ctx ends or the build clock
-// reaches its timeout, also during a start that blocks.
-func (b *build) runProcess(ctx context.Context, run *commandRun, process *command.Command, result *pb.CommandResult) error {
-	request := run.request
-	var timeout *alarm
-	startTimeout := func() {
-		if run.span != nil {
-			b.trace.EndSpan(run.span, "")
-			run.span = b.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, run.span.Thread, trace.DescribeCommand(request.Argv))
-		}
-		if request.TimeoutNs >= 0 {
-			timeout = b.clock.setAlarm(request.TimeoutNs, process.KillProcesses)
-		}
-	}
-	defer context.AfterFunc(ctx, process.KillProcesses)()
-	err := process.StartProcess(ctx, command.Process{
-		Argv: request.Argv, Env: request.Env, MemoryLimit: int64(result.MemoryLimitMib) << 20,
-		HandlePrepared: func() { b.runLocked(startTimeout) },
-	})
-	if err == nil {
-		b.runLocked(func() { run.started = process })
-		<-process.Done()
-		exit := process.GetExit()
-		result.ExitCode, result.OutOfMemory = int32(exit.Code), exit.IsOutOfMemory
-		result.Stdout, result.Stderr = process.ReadOutput()
-	} else if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {
-		result.ExitCode, result.Stderr, err = int32(failure.ExitCode), fmt.Appendln(nil, err), nil
-	}
-	b.runLocked(func() {
-		if timeout != nil {
-			if errors.Is(err, command.ErrKilled) && timeout.hasFired() {
-				result.ExitCode, err = command.KilledExitCode, nil
-			}
-			result.TimedOut = timeout.hasFired() && result.ExitCode != 0 && !result.OutOfMemory
-			b.clock.cancelAlarm(timeout)
-		}
-		run.result = result
-		b.trace.EndSpan(run.span, fmt.Sprint("exit code ", result.ExitCode))
-		b.noteSlotChange()
-	})
-	return cmp.Or(ctx.Err(), err)
-}
-
-// storeOutputs treats an invalid output of a failed command as missing, because the failure is the cause to report.
-func (b *build) storeOutputs(run *commandRun, process *command.Command, result *pb.CommandResult) error {
-	for _, path := range run.request.Outputs {
-		file, err := process.OpenOutput(path)
-		if errors.Is(err, fs.ErrNotExist) || err != nil && result.ExitCode != 0 {
-			continue
-		}
-		var ref *pb.ArtifactRef
-		if err == nil {
-			ref, err = b.storeOutput(file)
-		}
-		if err != nil {
-			return fmt.Errorf("output %q: %w", path, err)
-		}
-		ref.Producer = run.producer
-		result.Outputs = append(result.Outputs, &pb.CommandFile{Path: path, Artifact: ref})
+	if !t.isInterrupted() {
+		t.move = &pb.MoveOrder{FromShard: t.host.id, ToShard: target.shard}
+		// This aborts the interpreter, as for any interruption.
+		t.waitUntil(pb.Activity_ACTIVITY_COMMAND, condition{})
 	}
 	return nil
-}
-
-// storeOutput closes file.
-func (b *build) storeOutput(file *os.File) (*pb.ArtifactRef, error) {
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	return b.node.artifacts.PutContent(b.id, file, info.Mode()&0o100 != 0)
 }

@@ -44,7 +44,7 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 		case t == nil || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED:
 			response.Error = fmt.Sprintf("thread %d is not stopped on %s", kind.Query.Thread, b.node.record.Peer.Name)
 		case kind.Query.GetCommand():
-			response.Query = t.queryCommand(kind.Query)
+			response.Query = b.executor.QueryJob(t.job, kind.Query)
 		case t.interpreter == nil:
 			response.Query = &pb.QueryResult{Error: fmt.Sprintf("thread %d has not started", t.getID())}
 		default:
@@ -118,4 +118,3 @@ func (t *thread) answerQuery(query *pb.Query, response *pb.NodeResponse) {
 		t.wakeIfRunnable()
 	}
 }
-

@@ -18,14 +18,6 @@ import (
 // minFailedThreadSize is the memory below which the failure of one thread is no remedy.
 const minFailedThreadSize = 4 << 20
 
-// getMemorySize returns the memory of the machine, or of the agent's control group if that is less; 0 if unknown.
-func getMemorySize() (size uint64) {
-	for _, level := range measureMemory() {
-		size = min(cmp.Or(size, level.capacity), level.capacity)
-	}
-	return size
-}
-
 // enforceHeapLimit runs until ctx ends. It has no timer: it wakes after each garbage collection, and when a thread asks.
 func (n *node) enforceHeapLimit(ctx context.Context) {
 	var watchCollection func(struct{})

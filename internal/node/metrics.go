@@ -20,9 +20,6 @@ var (
 	receivedMessageCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_messages_received_total", Help: "Messages returned by receive_message.",
 	})
-	queuedCommandCount = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "allstop_node_commands_queued", Help: "Commands that wait for CPU slots.",
-	})
 	spilledByteCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_spilled_bytes_total", Help: "Compressed histories, results and recipes that were moved to the artifact store.",
 	})

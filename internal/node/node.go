@@ -28,6 +28,8 @@ import (
 	"allstop/internal/membership"
 	"allstop/internal/mesh"
 	"allstop/internal/metrics"
+	"allstop/internal/node/executor"
+	"allstop/internal/node/health"
 	"allstop/internal/pb"
 	"allstop/internal/profile"
 	"allstop/internal/transport"
@@ -52,6 +54,8 @@ type Config struct {
 	// Isolation and HiddenPaths are as in command.Config.
 	Isolation   string
 	HiddenPaths []string
+	// NewRunner replaces executor.NewNativeRunner unless it is nil.
+	NewRunner func(command.Config) (executor.Runner, error)
 }
 
 type node struct {
@@ -65,8 +69,8 @@ type node struct {
 	agent     *membership.Agent
 	logs      *eventlog.Service
 	artifacts *artifact.Service
-	runner    *command.Runner
-	health    *healthMonitor
+	runner    executor.Runner
+	health    *health.Monitor
 	// interpreterSlots is a semaphore for running Starlark. It leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
 	interpreterSlots *slotPool
@@ -86,7 +90,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
 	}
-	guard.SetMemorySize(int64(getMemorySize()))
+	guard.SetMemorySize(int64(health.GetMemorySize()))
 	credentials, err := identity.LoadCredentials(config.CredentialsFile)
 	if err != nil {
 		return err
@@ -121,7 +125,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return fmt.Errorf("%w; set --advertise", err)
 	}
 	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
-	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: uint32(getMemorySize() >> 20)}
+	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: uint32(health.GetMemorySize() >> 20)}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
 	n.agent = membership.NewAgent(membership.AgentConfig{
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
@@ -138,7 +142,10 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.runner, err = command.NewRunner(command.Config{
+	if config.NewRunner == nil {
+		config.NewRunner = executor.NewNativeRunner
+	}
+	n.runner, err = config.NewRunner(command.Config{
 		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name,
 		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser, Isolation: config.Isolation,
 		HiddenPaths: append(config.HiddenPaths, config.DataDirectory), CredentialsFile: config.CredentialsFile,
@@ -147,7 +154,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.runner.Close()
-	n.health = newHealthMonitor(config.DataDirectory, n.artifacts)
+	n.health = health.NewMonitor(config.DataDirectory, n.artifacts)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
 	profile.RegisterService(n.server)
 
@@ -155,7 +162,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error { return n.server.ServeConnections(ctx) })
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
-	group.Go(func() error { n.health.monitorResources(ctx, n.agent.HasBuildEnded); return nil })
+	group.Go(func() error { n.health.MonitorResources(ctx, n.agent.HasBuildEnded); return nil })
 	group.Go(func() error { n.enforceHeapLimit(ctx); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
@@ -168,7 +175,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 }
 
 func (n *node) getLoad() *pb.NodeLoad {
-	load := &pb.NodeLoad{SlotDemand: uint32(n.runner.GetSlotDemand()), ArtifactsDrained: n.artifacts.IsDrained(), Impairment: n.health.getImpairment()}
+	load := &pb.NodeLoad{SlotDemand: uint32(n.runner.GetSlotDemand()), ArtifactsDrained: n.artifacts.IsDrained(), Impairment: n.health.GetImpairment()}
 	for _, b := range n.listBuilds() {
 		if count := b.threadCount.Load(); count > 0 {
 			load.ThreadCount += uint32(count)
@@ -176,16 +183,6 @@ func (n *node) getLoad() *pb.NodeLoad {
 		}
 	}
 	return load
-}
-
-func (n *node) listRelays() []*pb.Peer {
-	var relays []*pb.Peer
-	for _, status := range n.agent.ListNodes() {
-		if status.Health == pb.NodeHealth_NODE_HEALTH_ALIVE {
-			relays = append(relays, status.Record.Peer)
-		}
-	}
-	return relays
 }
 
 func (n *node) listBuilds() []*build {

@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"allstop/internal/command"
+	"allstop/internal/node/executor"
 	"allstop/internal/pb"
 )
 
@@ -78,12 +78,8 @@ func (t *thread) getState() pb.ThreadState {
 	return pb.ThreadState_THREAD_STATE_STOPPED
 }
 
-func (t *thread) hasCommandIn(commands map[*command.Command]struct{}) bool {
-	if t.command == nil {
-		return false
-	}
-	_, found := commands[t.command.scheduled]
-	return found
+func (t *thread) hasCommandIn(commands map[executor.Command]bool) bool {
+	return t.job != nil && commands[t.job.GetCommand()]
 }
 
 // getFrames returns the stack of a thread at a safe point. It is captured again only after the thread has run.

@@ -1,10 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 
+	"allstop/internal/node/executor"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -25,11 +26,7 @@ type outputState struct {
 }
 
 // noteLoss records the artifact that err reports as permanently lost, if any.
-func (o *outputState) noteLoss(err error) {
-	if failure, found := errors.AsType[*regenerationError](err); found {
-		o.lost = failure.ref
-	}
-}
+func (o *outputState) noteLoss(err error) { o.lost = cmp.Or(executor.FindLostArtifact(err), o.lost) }
 
 // noteRecoveredStep tracks the outputs that may have been lost with the thread's previous node.
 func (o *outputState) noteRecoveredStep(step *pb.HistoryStep) {
@@ -56,7 +53,7 @@ func (t *thread) verifyOutputs(refs []*pb.ArtifactRef) bool {
 		delete(o.unverified, string(ref.Digest))
 		outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 			// Any other error is for the thread that uses the artifact to report.
-			o.noteLoss(b.useArtifact(ctx, ref, func(ref *pb.ArtifactRef) error { return b.node.artifacts.FetchArtifact(ctx, b.id, ref) }))
+			o.noteLoss(b.executor.UseArtifacts(ctx, b.node.artifacts.FetchArtifact, ref))
 			return &pb.Outcome{}
 		})
 		if outcome == nil || t.rewindToLostOutput() {

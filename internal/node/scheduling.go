@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"allstop/internal/pb"
 )
@@ -274,4 +275,20 @@ func (t *thread) YieldSlot() {
 		return
 	}
 	t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
+}
+
+// evictionTimeout is how long, on the build clock, a failure on a full disk waits for its thread to move.
+const evictionTimeout = 5 * time.Second
+
+// waitForEviction delays the failure of an operation while the disk is full, since that may be its cause.
+// If another node can take the thread, ctx ends meanwhile, and the thread repeats the operation there.
+// It is called without the lock.
+func (b *build) waitForEviction(ctx context.Context) {
+	if ctx.Err() != nil || !b.node.health.CheckDisk() {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer b.StartTimeout(int64(evictionTimeout), cancel)()
+	<-ctx.Done()
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"sync"
 
+	"allstop/internal/ids"
 	"allstop/internal/interpreter"
+	"allstop/internal/node/executor"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -72,16 +74,17 @@ type thread struct {
 	// queryCount is the number of debugger queries that keep the thread from running. queryMutex serializes them.
 	queryCount int
 	queryMutex sync.Mutex
-	// command is the thread's native command, if it has one.
-	command *commandRun
-	// isArriving and hasRunCommand belong to the stagingQueue.
+	// job is the thread's native command, if it has one.
+	job *executor.Job
+	// isArriving is set until the end of the thread's first time slice.
 	isArriving, hasRunCommand bool
 	span                      *pb.Span
 }
 
 func (h *shardHost) addThread(image *pb.ThreadImage, recovering bool) {
 	t := &thread{build: h.build, host: h, image: image, recovering: recovering, activity: pb.Activity_ACTIVITY_QUEUED}
-	t.noteArrival()
+	t.isArriving = true
+	h.build.executor.BeginArrival(ids.Thread(t.getID()))
 	h.threads[t.getID()], h.build.threads[t.getID()] = t, t
 	h.build.threadCount.Add(1)
 	liveThreadCount.Inc()
@@ -247,4 +250,11 @@ func (t *thread) newFailure(reason string) *pb.ThreadResult {
 		attempt = fmt.Sprintf(" in attempt %d", t.image.Attempt)
 	}
 	return &pb.ThreadResult{Thread: t.getID(), Error: fmt.Sprintf("%s failed%s: %s", t.describeThread(), attempt, reason)}
+}
+
+func (t *thread) endArrival() {
+	if t.isArriving {
+		t.isArriving = false
+		t.build.executor.EndArrival()
+	}
 }

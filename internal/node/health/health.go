@@ -1,4 +1,5 @@
-package node
+// Package health measures a node's disk, memory and network, and decides when the node takes no work.
+package health
 
 import (
 	"context"
@@ -18,18 +19,14 @@ import (
 	"allstop/internal/wakeup"
 )
 
-const (
-	resourceCheckInterval = 500 * time.Millisecond
-	// evictionTimeout is how long, on the build clock, a failure on a full disk waits for its thread to move.
-	evictionTimeout = 5 * time.Second
-)
+const resourceCheckInterval = 500 * time.Millisecond
 
 var impairmentGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 	Name: "allstop_node_impaired", Help: "1 while this node takes no work for the cause kind.",
 }, []string{"kind"})
 
-// healthMonitor holds the reasons why the node takes no work. Heartbeats carry one of them to the coordinators.
-type healthMonitor struct {
+// Monitor holds the reasons why the node takes no work. Heartbeats carry one of them to the coordinators.
+type Monitor struct {
 	directory string
 	artifacts *artifact.Service
 
@@ -37,14 +34,14 @@ type healthMonitor struct {
 	reasons map[pb.ImpairmentKind]string
 }
 
-func newHealthMonitor(directory string, artifacts *artifact.Service) *healthMonitor {
-	m := &healthMonitor{directory: directory, artifacts: artifacts, reasons: map[pb.ImpairmentKind]string{}}
-	m.checkDisk() // The first heartbeat already has the result.
+func NewMonitor(directory string, artifacts *artifact.Service) *Monitor {
+	m := &Monitor{directory: directory, artifacts: artifacts, reasons: map[pb.ImpairmentKind]string{}}
+	m.CheckDisk() // The first heartbeat already has the result.
 	return m
 }
 
 // setImpairment reports a cause until it is called with an empty reason. reason should not change while the cause lasts.
-func (m *healthMonitor) setImpairment(kind pb.ImpairmentKind, reason string) {
+func (m *Monitor) setImpairment(kind pb.ImpairmentKind, reason string) {
 	m.mu.Lock()
 	hasChanged := m.reasons[kind] != reason
 	if m.reasons[kind] = reason; reason == "" {
@@ -60,14 +57,14 @@ func (m *healthMonitor) setImpairment(kind pb.ImpairmentKind, reason string) {
 	}
 }
 
-func (m *healthMonitor) isImpaired(kind pb.ImpairmentKind) bool {
+func (m *Monitor) isImpaired(kind pb.ImpairmentKind) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.reasons[kind] != ""
 }
 
-// getImpairment returns nil if the node takes work.
-func (m *healthMonitor) getImpairment() *pb.Impairment {
+// GetImpairment returns nil if the node takes work.
+func (m *Monitor) GetImpairment() *pb.Impairment {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.reasons) == 0 {
@@ -77,30 +74,30 @@ func (m *healthMonitor) getImpairment() *pb.Impairment {
 	return &pb.Impairment{Kind: kind, Reason: m.reasons[kind]}
 }
 
-// monitorResources checks network, disk and memory, and reclaims what it can of the latter two, until ctx ends.
-func (m *healthMonitor) monitorResources(ctx context.Context, hasBuildEnded func(build uint64) bool) {
+// MonitorResources checks network, disk and memory, and reclaims what it can of the latter two, until ctx ends.
+func (m *Monitor) MonitorResources(ctx context.Context, hasBuildEnded func(build uint64) bool) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
 		m.artifacts.MonitorReachability(ctx, func(reason string) { m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK, reason) })
 	})
 	for wakeup.SleepFor(ctx, resourceCheckInterval) {
-		if m.checkDisk() {
+		if m.CheckDisk() {
 			m.artifacts.ReclaimSpace(hasBuildEnded)
 		}
 		m.checkMemory()
 	}
 }
 
-// checkDisk reports whether the disk is short of space.
-func (m *healthMonitor) checkDisk() bool {
+// CheckDisk reports whether the disk is short of space.
+func (m *Monitor) CheckDisk() bool {
 	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
 	reason := findDiskShortage(m.directory, m.isImpaired(kind))
 	m.setImpairment(kind, reason)
 	return reason != ""
 }
 
-func (m *healthMonitor) checkMemory() {
+func (m *Monitor) checkMemory() {
 	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY
 	wasShort := m.isImpaired(kind)
 	reason := findMemoryShortage(wasShort)
@@ -108,19 +105,4 @@ func (m *healthMonitor) checkMemory() {
 		debug.FreeOSMemory()
 	}
 	m.setImpairment(kind, reason)
-}
-
-// waitForEviction delays the failure of an operation while the disk is full, since that may be its cause.
-// If another node can take the thread, ctx ends meanwhile, and the thread repeats the operation there.
-// It is called without the lock.
-func (b *build) waitForEviction(ctx context.Context) {
-	if ctx.Err() != nil || !b.node.health.checkDisk() {
-		return
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var timeout *alarm
-	b.runLocked(func() { timeout = b.clock.setAlarm(int64(evictionTimeout), cancel) })
-	<-ctx.Done()
-	b.runLocked(func() { b.clock.cancelAlarm(timeout) })
 }

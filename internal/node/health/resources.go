@@ -1,6 +1,9 @@
-package node
+package health
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // A resource is short once less than its reserve is free: one part in reserveDivisor of its capacity,
 // and at most a fixed amount. It stays short until twice the reserve is free, so that the node does not flap.
@@ -46,4 +49,12 @@ func findMemoryShortage(wasShort bool) string {
 		}
 	}
 	return ""
+}
+
+// GetMemorySize returns the memory of the machine, or of the agent's control group if that is less; 0 if unknown.
+func GetMemorySize() (size uint64) {
+	for _, level := range measureMemory() {
+		size = min(cmp.Or(size, level.capacity), level.capacity)
+	}
+	return size
 }

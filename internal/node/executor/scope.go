@@ -1,4 +1,4 @@
-package node
+package executor
 
 import (
 	"strconv"
@@ -12,26 +12,19 @@ import (
 // outputTailSize bounds the end of a command's output that the scope shows before the output is expanded.
 const outputTailSize = 16 << 10
 
-// queryCommand answers a query of the scope Command.
-func (t *thread) queryCommand(query *pb.Query) *pb.QueryResult {
-	run := t.command
-	if run == nil {
+// QueryJob answers a query of the debugger's scope Command. job is nil for a thread without a command.
+func (e *Executor) QueryJob(job *Job, query *pb.Query) *pb.QueryResult {
+	if job == nil {
 		return value.InspectVariable(value.Variable{}, query)
 	}
-	var stdout, stderr []byte
-	switch {
-	case run.result != nil:
-		stdout, stderr = run.result.Stdout, run.result.Stderr
-	case run.started != nil:
-		stdout, stderr = run.started.ReadOutput()
-	}
-	arguments := make([]starlark.Value, len(run.request.Argv))
-	for index, argument := range run.request.Argv {
+	stdout, stderr := job.readOutput()
+	arguments := make([]starlark.Value, len(job.Request.Argv))
+	for index, argument := range job.Request.Argv {
 		arguments[index] = starlark.String(argument)
 	}
 	result := value.InspectVariable(value.Variable{Members: []value.Variable{
 		{Name: "argv", Value: starlark.NewList(arguments)},
-		{Name: "node", Value: starlark.String(t.build.node.record.Peer.Name)},
+		{Name: "node", Value: starlark.String(e.Node.Peer.Name)},
 		{Name: "stdout", Value: starlark.String(stdout)},
 		{Name: "stderr", Value: starlark.String(stderr)},
 	}}, query)

@@ -1,4 +1,4 @@
-package node
+package executor
 
 import (
 	"bytes"
@@ -12,10 +12,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/artifact"
-	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/tieredlog"
-	"allstop/internal/transport"
 )
 
 const (
@@ -40,17 +39,32 @@ func (e *regenerationError) Error() string {
 
 func (e *regenerationError) Unwrap() error { return e.lostErr }
 
-// useArtifact calls use, and if the artifact is lost, has it regenerated and calls use again.
-func (b *build) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use func(*pb.ArtifactRef) error) error {
+// FindLostArtifact returns the artifact that err reports as lost beyond regeneration, or nil.
+func FindLostArtifact(err error) *pb.ArtifactRef {
+	if failure, found := errors.AsType[*regenerationError](err); found {
+		return failure.ref
+	}
+	return nil
+}
+
+// ArtifactOperation has the signature of methods such as artifact.Service.FetchArtifact.
+type ArtifactOperation func(ctx context.Context, build uint64, ref *pb.ArtifactRef) error
+
+// UseArtifacts calls use for each of refs. If an artifact is lost, it has it regenerated and calls use again.
+func (e *Executor) UseArtifacts(ctx context.Context, use ArtifactOperation, refs ...*pb.ArtifactRef) error {
+	return forEachInParallel(ctx, refs, func(ctx context.Context, ref *pb.ArtifactRef) error { return e.useArtifact(ctx, ref, use) })
+}
+
+func (e *Executor) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use ArtifactOperation) error {
 	for count := 0; ; count++ {
-		err := use(ref)
+		err := use(ctx, e.Build, ref)
 		if !errors.Is(err, artifact.ErrLost) || ref.Producer == nil {
 			return err
 		}
 		if count == maxRegenerationCount {
 			return fmt.Errorf("%w; thread %d produced it on %s", err, ref.Producer.Id, ref.Node)
 		}
-		regenerated, reason := b.requestRegeneration(ctx, ref)
+		regenerated, reason := e.requestRegeneration(ctx, ref)
 		if reason != nil {
 			return &regenerationError{ref: ref, lostErr: err, reason: status.Convert(reason).Message()}
 		}
@@ -60,16 +74,12 @@ func (b *build) useArtifact(ctx context.Context, ref *pb.ArtifactRef, use func(*
 }
 
 // requestRegeneration asks whichever node has the producer's shard, and follows the shard when it moves.
-func (b *build) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
-	getOwner := func() (owner *pb.Peer) {
-		b.runLocked(func() { owner = b.getOwner(ref.Producer.Shard) })
-		return owner
-	}
+func (e *Executor) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
 	ticker := time.NewTicker(ownerPollInterval)
 	defer ticker.Stop()
 	for {
-		if callee := getOwner(); callee != nil {
-			regenerated, err := b.node.callRegenerate(ctx, callee, &pb.RegenerateRequest{Build: b.id, Artifact: ref})
+		if callee := e.Host.FindShardOwner(ids.Shard(ref.Producer.Shard)); callee != nil {
+			regenerated, err := e.callRegenerate(ctx, callee, &pb.RegenerateRequest{Build: e.Build, Artifact: ref})
 			if code := status.Code(err); code == codes.OK || code == codes.DataLoss {
 				return regenerated, err
 			}
@@ -82,65 +92,46 @@ func (b *build) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef) (*
 	}
 }
 
-func (n *node) callRegenerate(ctx context.Context, callee *pb.Peer, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
+func (e *Executor) callRegenerate(ctx context.Context, callee *pb.Peer, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
 	ctx, cancel := context.WithTimeout(ctx, regenerationCallTimeout)
 	defer cancel()
-	return artifact.CallNode(ctx, n.artifacts, callee.Name, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.ArtifactRef, error) {
+	return artifact.CallNode(ctx, e.Artifacts, callee.Name, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.ArtifactRef, error) {
 		return pb.NewRegenerationServiceClient(connection).Regenerate(ctx, request)
 	})
 }
 
-// Regenerate implements pb.RegenerationServiceServer.
-func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
-	if _, err := transport.RequireRole(ctx, identity.RoleNode); err != nil {
-		return nil, err
-	}
-	ref, shardID := request.Artifact, request.Artifact.GetProducer().GetShard()
-	var host *shardHost
-	var recipe *pb.LogEntryRef
-	b := n.findBuild(request.Build)
-	if b != nil {
-		b.runLocked(func() {
-			if host = b.findRunningShard(shardID); host != nil {
-				recipe = host.shard.FindRecipe(ref.GetDigest())
-			}
-		})
-	}
-	if host == nil {
-		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
-	}
-	// The regeneration belongs to the build, so it outlives a caller that cancels.
+// RegenerateArtifact produces ref again from the request that recipe refers to in store. recipe is nil if ref has none.
+// Concurrent calls share one run, whose command stops and resumes with the build.
+func (e *Executor) RegenerateArtifact(ctx context.Context, ref *pb.ArtifactRef, recipe *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
 	// The key has the shard, because one shard's recipe may need the same digest from another.
-	regenerated, err, _ := b.regenerations.Do(fmt.Sprintf("%d/%x", shardID, ref.Digest), func() (any, error) { return b.followRecipe(recipe, ref) })
-	if b.ctx.Err() != nil {
-		return nil, status.Error(codes.Unavailable, b.ctx.Err().Error())
-	}
-	if err != nil {
-		return nil, status.Errorf(codes.DataLoss, "its regeneration failed: %v", err)
-	}
-	return regenerated.(*pb.ArtifactRef), nil
+	key := fmt.Sprintf("%d/%x", ref.GetProducer().GetShard(), ref.GetDigest())
+	regenerated, err, _ := e.regenerations.Do(key, func() (any, error) { return e.followRecipe(ctx, ref, recipe, store) })
+	return regenerated.(*pb.ArtifactRef), err
 }
 
-// followRecipe runs a command in the build's group, so that it stops and resumes with the build. recipeRef may be nil.
-func (b *build) followRecipe(recipeRef *pb.LogEntryRef, ref *pb.ArtifactRef) (*pb.ArtifactRef, error) {
+func (e *Executor) followRecipe(ctx context.Context, ref *pb.ArtifactRef, recipeRef *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
 	recipe := &pb.Request{}
 	if recipeRef != nil {
-		if err := tieredlog.ReadReferencedEntry(recipeRef, segmentStore{b.ctx, b}, recipe); err != nil {
+		if err := tieredlog.ReadReferencedEntry(recipeRef, store, recipe); err != nil {
 			return nil, fmt.Errorf("read its recipe: %w", err)
 		}
 	}
 	if content, isWrite := recipe.GetKind().(*pb.Request_WriteArtifact); isWrite {
-		return b.node.artifacts.PutContent(b.id, bytes.NewReader(content.WriteArtifact), false)
+		return e.Artifacts.PutContent(e.Build, bytes.NewReader(content.WriteArtifact), false)
 	}
 	// Since the caller searched, the command may have run again: for another of its outputs, or in a
 	// restarted thread, which may even have synced the artifact and so discarded the recipe.
-	if b.node.artifacts.FetchArtifact(b.ctx, b.id, ref) == nil {
-		return &pb.ArtifactRef{Node: b.node.record.Peer.Name}, nil
+	if e.Artifacts.FetchArtifact(ctx, e.Build, ref) == nil {
+		return &pb.ArtifactRef{Node: e.Node.Peer.Name}, nil
 	}
 	if recipeRef == nil {
 		return nil, errors.New("it has no recipe, because it had been synced")
 	}
-	result, err := b.executeCommand(b.ctx, &commandRun{request: recipe.GetCommand(), producer: ref.Producer})
+	job := &Job{Request: recipe.GetCommand(), Producer: ref.Producer, HandleStart: func() {}, HandleExit: func(*pb.CommandResult) {}}
+	if err := e.fetchInputs(ctx, job.Request); err != nil {
+		return nil, err
+	}
+	result, err := e.runStagedJob(ctx, job)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package node
+package health
 
 func measureDisk(string) (space, inodes resourceLevel, err error) { return space, inodes, nil }
 

@@ -1,0 +1,77 @@
+// Package executor runs the native commands of one build on one node. For each command it fetches the inputs, waits
+// for CPU slots, runs the process and stores the outputs. It also runs a command again when one of its outputs is lost.
+//
+// It knows nothing of threads, shards or stops. All its methods are safe for concurrent use.
+package executor
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"allstop/internal/artifact"
+	"allstop/internal/ids"
+	"allstop/internal/pb"
+)
+
+// maxTransferCount bounds the concurrent transfers of one builtin.
+const maxTransferCount = 32
+
+// Host is what an executor needs from its build. The executor holds no lock when it calls these methods.
+type Host interface {
+	// StartTimeout calls expire after delayNs on the build clock, unless stop is called first.
+	StartTimeout(delayNs int64, expire func()) (stop func() (hasExpired bool))
+	// FindShardOwner returns nil if the owner of the shard is not known.
+	FindShardOwner(id ids.Shard) *pb.Peer
+	// HandleSlotChange is called when the supply of CPU slots, or the demand for them, has changed.
+	HandleSlotChange()
+}
+
+// Config holds the dependencies of an Executor.
+type Config struct {
+	Build     uint64
+	Node      *pb.NodeRecord
+	Artifacts *artifact.Service
+	Commands  Group
+	Host      Host
+}
+
+// Executor runs the commands of one build.
+type Executor struct {
+	Config
+	staging       stagingQueue
+	regenerations singleflight.Group
+}
+
+// New returns an executor without jobs.
+func New(config Config) *Executor {
+	return &Executor{Config: config, staging: stagingQueue{capacity: int(config.Node.Slots)}}
+}
+
+// FitsNode reports whether node is large enough for request.
+func FitsNode(node *pb.NodeRecord, request *pb.CommandRequest) bool {
+	return request.Cpus <= node.Slots && request.MemoryMib <= node.MemoryMib
+}
+
+// computeReservation returns the CPU slots and the memory limit in MiB of a command on node. Each slot comes with
+// an equal share of the memory, so the limits of the running commands never add up to more than the node has.
+func computeReservation(node *pb.NodeRecord, request *pb.CommandRequest) (slotCount int, memoryMiB uint32) {
+	slots, memory := uint64(node.Slots), uint64(max(node.MemoryMib, 1))
+	if request.MemoryMib == 0 {
+		return int(request.Cpus), uint32(memory * min(uint64(request.Cpus), slots) / slots)
+	}
+	return int(max(uint64(request.Cpus), (uint64(request.MemoryMib)*slots+memory-1)/memory)), request.MemoryMib
+}
+
+func forEachInParallel[T any](ctx context.Context, items []T, process func(context.Context, T) error) error {
+	if len(items) == 1 {
+		return process(ctx, items[0])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTransferCount)
+	for _, item := range items {
+		group.Go(func() error { return process(ctx, item) })
+	}
+	return group.Wait()
+}
