@@ -14,6 +14,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
+	"allstop/internal/transport"
 )
 
 // This file gives access to the pool state. The exported methods implement coordinator.Pool,
@@ -98,7 +99,7 @@ func (c *controller) SendFrame(node string, frame *pb.ControllerFrame) {
 	c.registry.SendFrame(node, frame)
 }
 
-func (c *controller) PingNode(node string) { c.registry.PingNode(node) }
+func (c *controller) PingNode(node string, lane transport.Lane) { c.registry.PingNode(node, lane) }
 
 func (c *controller) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
 	result, err := c.applyCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_UpdateBuild{UpdateBuild: update}})

@@ -129,4 +129,4 @@ func BenchmarkPassiveEvents(b *testing.B) {
 	})
 }
 
-func (*encodingPool) PingNode(string) {}
+func (*encodingPool) PingNode(string, transport.Lane) {}

@@ -20,6 +20,7 @@ import (
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/trace"
+	"allstop/internal/transport"
 	"allstop/internal/wakeup"
 )
 
@@ -32,8 +33,8 @@ type Pool interface {
 	ListNodes() []*pb.NodeStatus
 	// SendFrame encodes frame before it returns, and never blocks. It drops frame if node has no session.
 	SendFrame(node string, frame *pb.ControllerFrame)
-	// PingNode exchanges an empty frame with node on its control link. It never blocks.
-	PingNode(node string)
+	// PingNode exchanges an empty frame with node on its link of that lane. It never blocks.
+	PingNode(node string, lane transport.Lane)
 	// UpdateBuild retries until update is applied, it is refused with ErrDeposed, or ctx ends.
 	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)
 }

@@ -5,6 +5,7 @@ import (
 
 	"allstop/internal/epoch"
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 // debugHost implements debugserver.Host.
@@ -18,7 +19,13 @@ func (h debugHost) SendDirectives(directives []epoch.NodeDirective) {
 	}
 }
 
-func (h debugHost) PingNode(node string) { h.c.pool.PingNode(node) }
+func (h debugHost) PingNode(node string) {
+	lane := transport.LaneControl
+	if m := h.c.members[node]; m != nil && m.heldReport != nil {
+		lane = transport.LaneBulk
+	}
+	h.c.pool.PingNode(node, lane)
+}
 
 func (h debugHost) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
 	return h.c.updateBuild(ctx, update)

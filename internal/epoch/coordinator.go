@@ -82,7 +82,7 @@ type NodeDirective struct {
 // Effects is what the caller must carry out, in order.
 type Effects struct {
 	Directives []NodeDirective
-	// Pings names the nodes with which to exchange an empty frame on the control link.
+	// Pings names the nodes whose report is outstanding, with which to exchange an empty frame.
 	Pings []string
 	// Events go to every debug session.
 	Events []*pb.DebugEvent

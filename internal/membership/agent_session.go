@@ -109,16 +109,13 @@ func (a *Agent) runSession(ctx context.Context, address string) error {
 	a.mu.Unlock()
 	control.SendMessage(a.buildHeartbeat())
 
-	handle := func(frame *pb.ControllerSessionFrame) { a.handleSessionFrame(session, frame) }
-	handle(firstFrame)
+	readLink := func(link *transport.Link, silence *silenceTimer) {
+		cancel(readFrames(link, silence, func(frame *pb.ControllerSessionFrame) { a.handleSessionFrame(session, link, frame) }))
+	}
+	a.handleSessionFrame(session, control, firstFrame)
 	var readers sync.WaitGroup
-	readers.Go(func() { cancel(readFrames(bulk, &session.bulkSilence, handle)) })
-	cancel(readFrames(control, &session.controlSilence, func(frame *pb.ControllerSessionFrame) {
-		if frame.Kind == nil { // See Registry.PingNode.
-			control.SendMessage(&pb.NodeSessionFrame{})
-		}
-		handle(frame)
-	}))
+	readers.Go(func() { readLink(bulk, &session.bulkSilence) })
+	readLink(control, &session.controlSilence)
 	readers.Wait()
 	return context.Cause(ctx)
 }
@@ -135,8 +132,10 @@ func (a *Agent) dialLink(ctx context.Context, target transport.Target, lane tran
 	return link, nil
 }
 
-func (a *Agent) handleSessionFrame(session *Session, frame *pb.ControllerSessionFrame) {
+func (a *Agent) handleSessionFrame(session *Session, link *transport.Link, frame *pb.ControllerSessionFrame) {
 	switch kind := frame.Kind.(type) {
+	case nil: // See Registry.PingNode.
+		link.SendMessage(&pb.NodeSessionFrame{})
 	case *pb.ControllerSessionFrame_Build:
 		a.config.HandleFrame(session, kind.Build)
 	case *pb.ControllerSessionFrame_Heartbeat:

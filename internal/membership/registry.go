@@ -200,27 +200,31 @@ func (r *Registry) HasSession(node string) bool {
 // SendFrame encodes frame and queues it on the link for its kind. It never blocks or calls a handler,
 // and drops the frame if the node has no session.
 func (r *Registry) SendFrame(node string, frame *pb.ControllerFrame) {
+	lane := transport.LaneBulk
+	if frame.GetDirective() != nil {
+		lane = transport.LaneControl
+	}
+	r.sendMessage(node, lane, &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}})
+}
+
+// PingNode sends an empty frame on the node's link of that lane, which the node answers with one. The two packets
+// reveal the loss of an earlier one in either direction to TCP, which then retransmits it without its timeout.
+func (r *Registry) PingNode(node string, lane transport.Lane) {
+	r.sendMessage(node, lane, &pb.ControllerSessionFrame{})
+}
+
+func (r *Registry) sendMessage(node string, lane transport.Lane, message transport.Message) {
 	var link *transport.Link
 	r.mu.RLock()
 	if entry := r.nodes[node]; entry != nil && entry.session != nil && entry.session.bulk != nil {
 		link = entry.session.bulk
-		if frame.GetDirective() != nil {
+		if lane == transport.LaneControl {
 			link = entry.session.control
 		}
 	}
 	r.mu.RUnlock()
 	if link != nil {
-		link.SendMessage(&pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}})
-	}
-}
-
-// PingNode sends an empty frame on the node's control link, which the node answers with one. The two packets
-// reveal the loss of an earlier one in either direction to TCP, which then retransmits it without its timeout.
-func (r *Registry) PingNode(node string) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if entry := r.nodes[node]; entry != nil && entry.session != nil && entry.session.bulk != nil {
-		entry.session.control.SendMessage(&pb.ControllerSessionFrame{})
+		link.SendMessage(message)
 	}
 }
 
