@@ -57,7 +57,12 @@ func newSiteExpression(text string) *siteExpression {
 }
 
 func (t *Thread) evaluateAtSite(e *siteExpression) (starlark.Value, error) {
-	frame, _ := t.meter.GetFrame(0)
+	var frame guard.Frame
+	if len(t.unwoundFrames) > 0 {
+		frame = t.unwoundFrames[0]
+	} else {
+		frame, _ = t.meter.GetFrame(0)
+	}
 	e.once.Do(func() { e.compiled, e.err = t.program.compileExpression(e.text, frame) })
 	if e.err != nil {
 		return nil, e.err

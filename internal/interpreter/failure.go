@@ -32,18 +32,23 @@ func (e *resultError) Error() string {
 
 func (t *Thread) reportFailure(err error) Exit {
 	text := formatFailure(err)
-	if !t.program.breakpointSet.Load().GetStopOnFailure() {
-		return Exit{Error: text}
-	}
 	if invalidResult := (*resultError)(nil); errors.As(err, &invalidResult) {
-		t.failedFrames = []guard.Frame{t.meter.GetOutermostFrame(invalidResult.function.Position())}
+		t.unwoundFrames = []guard.Frame{t.meter.GetOutermostFrame(invalidResult.function.Position())}
 	} else {
-		t.failedFrames = t.meter.ListFailedFrames(err, func(position syntax.Position) bool {
+		t.unwoundFrames = t.meter.ListFailedFrames(err, func(position syntax.Position) bool {
 			_, isEntry := t.program.index.FindFunction(position)
 			return isEntry
 		})
 	}
-	defer func() { t.failedFrames = nil }()
+	defer func() { t.unwoundFrames = nil }()
+	t.point.kind, t.point.failedFrames = pb.ExecutionPoint_KIND_FAILURE, t.AppendFrames(nil)
+	if t.meter.HasExceededMemory() {
+		// That depends on the node's heap, so a rerun would not fail. It ends at the start of the statement.
+		t.point.kind, t.point.instructionCount = pb.ExecutionPoint_KIND_INSTRUCTION, 0
+	}
+	if t.rerun == nil && !t.program.breakpointSet.Load().GetStopOnFailure() {
+		return Exit{Error: text}
+	}
 	if t.trapToHost(Trap{Reason: pb.HitReason_HIT_REASON_FAILURE, Text: text}) != nil {
 		return Exit{Aborted: true}
 	}

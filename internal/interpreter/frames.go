@@ -13,7 +13,7 @@ import (
 // listFrames yields the Starlark frames, innermost first.
 func (t *Thread) listFrames() iter.Seq[guard.Frame] {
 	return func(yield func(guard.Frame) bool) {
-		for _, frame := range t.failedFrames {
+		for _, frame := range t.unwoundFrames {
 			if !yield(frame) {
 				return
 			}

@@ -41,7 +41,7 @@ func (c *MemoryCensus) checkSize(size int) error {
 func (c *MemoryCensus) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
 	t.meter.WaitForOperation()
 	roots, previousSize := t.meter.ListRoots(), c.counter.Size
-	for _, frame := range t.failedFrames {
+	for _, frame := range t.unwoundFrames {
 		roots = frame.AppendValues(roots)
 	}
 	_ = c.counter.AddValues(roots, c.checkSize)

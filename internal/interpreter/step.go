@@ -3,7 +3,6 @@ package interpreter
 import (
 	"math"
 
-	"allstop/internal/interpreter/source"
 	"allstop/internal/pb"
 )
 
@@ -37,7 +36,7 @@ func (t *Thread) endStep() {
 }
 
 func (t *Thread) doesStepEndAt(site int) bool {
-	if t.program.index.Sites[site].Kind == source.SiteEntry {
+	if !t.program.IsStepTarget(site) {
 		return false
 	}
 	kind := t.getStepKind()

@@ -83,10 +83,14 @@ type Thread struct {
 	// stepKind is a pb.StepKind. stepDepth is the depth of the call stack at which the step began.
 	stepKind  atomic.Int32
 	stepDepth int
-	// failedFrames replaces the call stack during the trap for a failure, which has unwound it.
-	failedFrames []guard.Frame
+	// unwoundFrames replaces the call stack during the trap for a failure, and after the end of a Rerun.
+	unwoundFrames []guard.Frame
 	// evaluator is created for the first condition or query.
 	evaluator *evaluator
+
+	point executionPoint
+	// rerun is nil on a node.
+	rerun *Rerun
 }
 
 // NewThread returns a thread that will call entry. The caller runs it on a goroutine of its own.
@@ -114,6 +118,10 @@ func (t *Thread) RunEntry() Exit {
 	case t.hasContinued:
 		return Exit{Continued: true}
 	case err == nil:
+		t.point.kind = pb.ExecutionPoint_KIND_RETURN
+		if t.rerun != nil {
+			t.rerun.saveReturn()
+		}
 		return Exit{Value: result}
 	}
 	t.failure = nil
@@ -162,6 +170,7 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 		return nil, err
 	}
 	t.meter.ReleaseFrames()
+	t.point.kind = pb.ExecutionPoint_KIND_CALL
 	outcome := t.host.CallBuiltin(request)
 	if err := t.checkAborted(); err != nil {
 		return nil, err
@@ -175,6 +184,7 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 func (t *Thread) yieldToHost() error {
 	t.isYieldDue = false
 	if !t.isAborted.Load() {
+		t.noteInstructionPoint()
 		t.host.YieldSlot()
 	}
 	t.sliceStart = time.Now()
@@ -183,6 +193,9 @@ func (t *Thread) yieldToHost() error {
 
 func (t *Thread) trapToHost(trap Trap) error {
 	if !t.isAborted.Load() {
+		if trap.Reason != pb.HitReason_HIT_REASON_FAILURE {
+			t.noteInstructionPoint()
+		}
 		t.host.HandleTrap(trap)
 	}
 	return t.checkAborted()
@@ -194,6 +207,9 @@ type threadObserver struct{ *Thread }
 func (t threadObserver) getProgram() *Program { return t.program }
 
 func (t threadObserver) ReachSite(site int) error {
+	if t.point.siteCount++; t.rerun != nil {
+		return t.rerun.reachSite(site)
+	}
 	breakpoints := t.program.siteBreakpoints[site].Load()
 	if breakpoints != nil || t.getStepKind() != pb.StepKind_STEP_KIND_UNSPECIFIED {
 		if err := t.trapAtSite(site, breakpoints); err != nil {

@@ -85,6 +85,18 @@ const (
 	WorkspaceFileCount = 400_000
 )
 
+// Limits on what is kept for replay.
+const (
+	// ArchiveSize bounds the recordings of the threads that have ended in one shard. Those of failed threads may take twice that.
+	ArchiveSize = 256 << 20
+	// NodeDumpSize bounds one node's compressed part of a dump, or of the cut of a failed build.
+	NodeDumpSize = ReadSize
+	// CutFailureCount bounds the failed threads that the cut of a failed build lists.
+	CutFailureCount = 1000
+	// DumpSize bounds a dump file.
+	DumpSize = 16 << 30
+)
+
 // Limits on debugging, which keep stops fast and the state that a coordinator saves in Raft small.
 const (
 	// DebugSessionCount bounds the debug sessions of one build, vanished ones included.

@@ -44,6 +44,7 @@ type NodeFrame struct {
 	//	*NodeFrame_Ended
 	//	*NodeFrame_SlotStatus
 	//	*NodeFrame_Spans
+	//	*NodeFrame_Cut
 	Kind          isNodeFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -206,6 +207,15 @@ func (x *NodeFrame) GetSpans() *SpanBatch {
 	return nil
 }
 
+func (x *NodeFrame) GetCut() *StoredPart {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeFrame_Cut); ok {
+			return x.Cut
+		}
+	}
+	return nil
+}
+
 type isNodeFrame_Kind interface {
 	isNodeFrame_Kind()
 }
@@ -255,6 +265,11 @@ type NodeFrame_Spans struct {
 	Spans *SpanBatch `protobuf:"bytes,17,opt,name=spans,proto3,oneof"`
 }
 
+type NodeFrame_Cut struct {
+	// Answers take_cut with a NodeDump. It is empty if the node cannot store one.
+	Cut *StoredPart `protobuf:"bytes,25,opt,name=cut,proto3,oneof"`
+}
+
 func (*NodeFrame_GateStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_StopRequest) isNodeFrame_Kind() {}
@@ -277,6 +292,8 @@ func (*NodeFrame_SlotStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Spans) isNodeFrame_Kind() {}
 
+func (*NodeFrame_Cut) isNodeFrame_Kind() {}
+
 // ControllerFrame goes from a build's coordinator to a node. Directives use the control link, the others the bulk link.
 type ControllerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -293,6 +310,7 @@ type ControllerFrame struct {
 	//	*ControllerFrame_End
 	//	*ControllerFrame_Move
 	//	*ControllerFrame_SavedSpanLimit
+	//	*ControllerFrame_TakeCut
 	//	*ControllerFrame_TunnelOffer
 	Kind          isControllerFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -431,6 +449,15 @@ func (x *ControllerFrame) GetSavedSpanLimit() uint64 {
 	return 0
 }
 
+func (x *ControllerFrame) GetTakeCut() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_TakeCut); ok {
+			return x.TakeCut
+		}
+	}
+	return false
+}
+
 func (x *ControllerFrame) GetTunnelOffer() *TunnelOffer {
 	if x != nil {
 		if x, ok := x.Kind.(*ControllerFrame_TunnelOffer); ok {
@@ -482,6 +509,11 @@ type ControllerFrame_SavedSpanLimit struct {
 	SavedSpanLimit uint64 `protobuf:"varint,17,opt,name=saved_span_limit,json=savedSpanLimit,proto3,oneof"`
 }
 
+type ControllerFrame_TakeCut struct {
+	// The build has failed: the node closes its gate for the rest of the term, and answers with its part of the cut.
+	TakeCut bool `protobuf:"varint,25,opt,name=take_cut,json=takeCut,proto3,oneof"`
+}
+
 type ControllerFrame_TunnelOffer struct {
 	// Belongs to no build.
 	TunnelOffer *TunnelOffer `protobuf:"bytes,30,opt,name=tunnel_offer,json=tunnelOffer,proto3,oneof"`
@@ -504,6 +536,8 @@ func (*ControllerFrame_End) isControllerFrame_Kind() {}
 func (*ControllerFrame_Move) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_SavedSpanLimit) isControllerFrame_Kind() {}
+
+func (*ControllerFrame_TakeCut) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_TunnelOffer) isControllerFrame_Kind() {}
 
@@ -1354,7 +1388,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xb9\x05\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xe5\x05\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -1372,8 +1406,9 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
 	"slotStatus\x12-\n" +
-	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchH\x00R\x05spansB\x06\n" +
-	"\x04kind\"\xe0\x04\n" +
+	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchH\x00R\x05spans\x12*\n" +
+	"\x03cut\x18\x19 \x01(\v2\x16.allstop.v1.StoredPartH\x00R\x03cutB\x06\n" +
+	"\x04kind\"\xfd\x04\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1388,7 +1423,8 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x13log_acknowledgement\x18\x0e \x01(\v2\x1e.allstop.v1.LogAcknowledgementH\x00R\x12logAcknowledgement\x12\x12\n" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
 	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12*\n" +
-	"\x10saved_span_limit\x18\x11 \x01(\x04H\x00R\x0esavedSpanLimit\x12<\n" +
+	"\x10saved_span_limit\x18\x11 \x01(\x04H\x00R\x0esavedSpanLimit\x12\x1b\n" +
+	"\btake_cut\x18\x19 \x01(\bH\x00R\atakeCut\x12<\n" +
 	"\ftunnel_offer\x18\x1e \x01(\v2\x17.allstop.v1.TunnelOfferH\x00R\vtunnelOfferB\x06\n" +
 	"\x04kind\"R\n" +
 	"\vTunnelOffer\x12-\n" +
@@ -1502,15 +1538,16 @@ var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*NodeResponse)(nil),       // 20: allstop.v1.NodeResponse
 	(*HitCountRequest)(nil),    // 21: allstop.v1.HitCountRequest
 	(*SpanBatch)(nil),          // 22: allstop.v1.SpanBatch
-	(*Directive)(nil),          // 23: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 24: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 25: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 26: allstop.v1.Program
-	(*Shard)(nil),              // 27: allstop.v1.Shard
-	(*LogpointOutput)(nil),     // 28: allstop.v1.LogpointOutput
-	(*ThreadInfo)(nil),         // 29: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 30: allstop.v1.LogLine
-	(*Value)(nil),              // 31: allstop.v1.Value
+	(*StoredPart)(nil),         // 23: allstop.v1.StoredPart
+	(*Directive)(nil),          // 24: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 25: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 26: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 27: allstop.v1.Program
+	(*Shard)(nil),              // 28: allstop.v1.Shard
+	(*LogpointOutput)(nil),     // 29: allstop.v1.LogpointOutput
+	(*ThreadInfo)(nil),         // 30: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 31: allstop.v1.LogLine
+	(*Value)(nil),              // 32: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	16, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
@@ -1523,33 +1560,34 @@ var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	21, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
 	6,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
 	22, // 9: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
-	23, // 10: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	3,  // 11: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	5,  // 12: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	24, // 13: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	25, // 14: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	8,  // 15: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	7,  // 16: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	2,  // 17: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	26, // 18: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	27, // 19: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	14, // 20: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	15, // 21: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	10, // 22: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	28, // 23: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	29, // 24: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	29, // 25: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	13, // 26: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	30, // 27: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	12, // 28: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	11, // 29: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	29, // 30: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	31, // 31: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	23, // 10: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
+	24, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	3,  // 12: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	5,  // 13: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	25, // 14: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	26, // 15: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	8,  // 16: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	7,  // 17: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	2,  // 18: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	27, // 19: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	28, // 20: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	14, // 21: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	15, // 22: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	10, // 23: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	29, // 24: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	30, // 25: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	30, // 26: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	13, // 27: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	31, // 28: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	12, // 29: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	11, // 30: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	30, // 31: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	32, // 32: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -1573,6 +1611,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_Ended)(nil),
 		(*NodeFrame_SlotStatus)(nil),
 		(*NodeFrame_Spans)(nil),
+		(*NodeFrame_Cut)(nil),
 	}
 	file_allstop_v1_coordination_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerFrame_Directive)(nil),
@@ -1584,6 +1623,7 @@ func file_allstop_v1_coordination_proto_init() {
 		(*ControllerFrame_End)(nil),
 		(*ControllerFrame_Move)(nil),
 		(*ControllerFrame_SavedSpanLimit)(nil),
+		(*ControllerFrame_TakeCut)(nil),
 		(*ControllerFrame_TunnelOffer)(nil),
 	}
 	type x struct{}

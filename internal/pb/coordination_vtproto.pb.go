@@ -144,6 +144,15 @@ func (m *NodeFrame_Spans) CloneVT() isNodeFrame_Kind {
 	return r
 }
 
+func (m *NodeFrame_Cut) CloneVT() isNodeFrame_Kind {
+	if m == nil {
+		return (*NodeFrame_Cut)(nil)
+	}
+	r := new(NodeFrame_Cut)
+	r.Cut = m.Cut.CloneVT()
+	return r
+}
+
 func (m *ControllerFrame) CloneVT() *ControllerFrame {
 	if m == nil {
 		return (*ControllerFrame)(nil)
@@ -243,6 +252,15 @@ func (m *ControllerFrame_SavedSpanLimit) CloneVT() isControllerFrame_Kind {
 	}
 	r := new(ControllerFrame_SavedSpanLimit)
 	r.SavedSpanLimit = m.SavedSpanLimit
+	return r
+}
+
+func (m *ControllerFrame_TakeCut) CloneVT() isControllerFrame_Kind {
+	if m == nil {
+		return (*ControllerFrame_TakeCut)(nil)
+	}
+	r := new(ControllerFrame_TakeCut)
+	r.TakeCut = m.TakeCut
 	return r
 }
 
@@ -872,6 +890,31 @@ func (this *NodeFrame_Spans) EqualVT(thatIface isNodeFrame_Kind) bool {
 	return true
 }
 
+func (this *NodeFrame_Cut) EqualVT(thatIface isNodeFrame_Kind) bool {
+	that, ok := thatIface.(*NodeFrame_Cut)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Cut, that.Cut; p != q {
+		if p == nil {
+			p = &StoredPart{}
+		}
+		if q == nil {
+			q = &StoredPart{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ControllerFrame) EqualVT(that *ControllerFrame) bool {
 	if this == that {
 		return true
@@ -1110,6 +1153,23 @@ func (this *ControllerFrame_SavedSpanLimit) EqualVT(thatIface isControllerFrame_
 		return false
 	}
 	if this.SavedSpanLimit != that.SavedSpanLimit {
+		return false
+	}
+	return true
+}
+
+func (this *ControllerFrame_TakeCut) EqualVT(thatIface isControllerFrame_Kind) bool {
+	that, ok := thatIface.(*ControllerFrame_TakeCut)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.TakeCut != that.TakeCut {
 		return false
 	}
 	return true
@@ -1887,6 +1947,27 @@ func (m *NodeFrame_Spans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *NodeFrame_Cut) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NodeFrame_Cut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Cut != nil {
+		size, err := m.Cut.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ControllerFrame) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2103,6 +2184,25 @@ func (m *ControllerFrame_SavedSpanLimit) MarshalToSizedBufferVT(dAtA []byte) (in
 	dAtA[i] = 0x1
 	i--
 	dAtA[i] = 0x88
+	return len(dAtA) - i, nil
+}
+func (m *ControllerFrame_TakeCut) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControllerFrame_TakeCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.TakeCut {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xc8
 	return len(dAtA) - i, nil
 }
 func (m *ControllerFrame_TunnelOffer) MarshalToVT(dAtA []byte) (int, error) {
@@ -3108,6 +3208,18 @@ func (m *NodeFrame_Spans) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *NodeFrame_Cut) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Cut != nil {
+		l = m.Cut.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ControllerFrame) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3227,6 +3339,15 @@ func (m *ControllerFrame_SavedSpanLimit) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedSpanLimit))
+	return n
+}
+func (m *ControllerFrame_TakeCut) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *ControllerFrame_TunnelOffer) SizeVT() (n int) {
@@ -4059,6 +4180,47 @@ func (m *NodeFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &NodeFrame_Spans{Spans: v}
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*NodeFrame_Cut); ok {
+				if err := oneof.Cut.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &StoredPart{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &NodeFrame_Cut{Cut: v}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Survivors", wireType)
@@ -4508,6 +4670,27 @@ func (m *ControllerFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &ControllerFrame_SavedSpanLimit{SavedSpanLimit: v}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakeCut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &ControllerFrame_TakeCut{TakeCut: b}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TunnelOffer", wireType)

@@ -1367,6 +1367,7 @@ type NodeRequest struct {
 	//	*NodeRequest_Query
 	//	*NodeRequest_Messages
 	//	*NodeRequest_RestartThread
+	//	*NodeRequest_Dump
 	Kind          isNodeRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1450,6 +1451,15 @@ func (x *NodeRequest) GetRestartThread() uint32 {
 	return 0
 }
 
+func (x *NodeRequest) GetDump() *DumpRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeRequest_Dump); ok {
+			return x.Dump
+		}
+	}
+	return nil
+}
+
 type isNodeRequest_Kind interface {
 	isNodeRequest_Kind()
 }
@@ -1467,11 +1477,116 @@ type NodeRequest_RestartThread struct {
 	RestartThread uint32 `protobuf:"varint,5,opt,name=restart_thread,json=restartThread,proto3,oneof"`
 }
 
+type NodeRequest_Dump struct {
+	Dump *DumpRequest `protobuf:"bytes,20,opt,name=dump,proto3,oneof"`
+}
+
 func (*NodeRequest_Query) isNodeRequest_Kind() {}
 
 func (*NodeRequest_Messages) isNodeRequest_Kind() {}
 
 func (*NodeRequest_RestartThread) isNodeRequest_Kind() {}
+
+func (*NodeRequest_Dump) isNodeRequest_Kind() {}
+
+// DumpRequest asks for the NodeDump of the shards in the node's report.
+type DumpRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the answer need only have the recording of this thread, which may have ended.
+	Thread        uint32 `protobuf:"varint,1,opt,name=thread,proto3" json:"thread,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DumpRequest) Reset() {
+	*x = DumpRequest{}
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DumpRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DumpRequest) ProtoMessage() {}
+
+func (x *DumpRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
+func (*DumpRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DumpRequest) GetThread() uint32 {
+	if x != nil {
+		return x.Thread
+	}
+	return 0
+}
+
+// StoredPart is an S2-compressed message, in content or, if it is large, in a synced artifact.
+type StoredPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredPart) Reset() {
+	*x = StoredPart{}
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredPart) ProtoMessage() {}
+
+func (x *StoredPart) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredPart.ProtoReflect.Descriptor instead.
+func (*StoredPart) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StoredPart) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *StoredPart) GetArtifact() *ArtifactRef {
+	if x != nil {
+		return x.Artifact
+	}
+	return nil
+}
 
 // MessageFilter selects mailbox messages and unacknowledged messages of the shards in the node's report.
 type MessageFilter struct {
@@ -1488,7 +1603,7 @@ type MessageFilter struct {
 
 func (x *MessageFilter) Reset() {
 	*x = MessageFilter{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1615,7 @@ func (x *MessageFilter) String() string {
 func (*MessageFilter) ProtoMessage() {}
 
 func (x *MessageFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[13]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1628,7 @@ func (x *MessageFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageFilter.ProtoReflect.Descriptor instead.
 func (*MessageFilter) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MessageFilter) GetThread() uint32 {
@@ -1545,13 +1660,14 @@ type NodeResponse struct {
 	// One page of the selected messages, in order. more is set if later ones exist.
 	Messages      []*PendingMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
 	More          bool              `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	Dump          *StoredPart       `protobuf:"bytes,20,opt,name=dump,proto3" json:"dump,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeResponse) Reset() {
 	*x = NodeResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1679,7 @@ func (x *NodeResponse) String() string {
 func (*NodeResponse) ProtoMessage() {}
 
 func (x *NodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[14]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1692,7 @@ func (x *NodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeResponse.ProtoReflect.Descriptor instead.
 func (*NodeResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeResponse) GetId() uint64 {
@@ -1614,6 +1730,13 @@ func (x *NodeResponse) GetMore() bool {
 	return false
 }
 
+func (x *NodeResponse) GetDump() *StoredPart {
+	if x != nil {
+		return x.Dump
+	}
+	return nil
+}
+
 // HitCountRequest asks whether a pass of a breakpoint satisfies its hit condition.
 type HitCountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1625,7 +1748,7 @@ type HitCountRequest struct {
 
 func (x *HitCountRequest) Reset() {
 	*x = HitCountRequest{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1760,7 @@ func (x *HitCountRequest) String() string {
 func (*HitCountRequest) ProtoMessage() {}
 
 func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[15]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1773,7 @@ func (x *HitCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountRequest.ProtoReflect.Descriptor instead.
 func (*HitCountRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HitCountRequest) GetId() uint64 {
@@ -1677,7 +1800,7 @@ type HitCountResponse struct {
 
 func (x *HitCountResponse) Reset() {
 	*x = HitCountResponse{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1812,7 @@ func (x *HitCountResponse) String() string {
 func (*HitCountResponse) ProtoMessage() {}
 
 func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[16]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1825,7 @@ func (x *HitCountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCountResponse.ProtoReflect.Descriptor instead.
 func (*HitCountResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HitCountResponse) GetId() uint64 {
@@ -1731,7 +1854,7 @@ type LogpointOutput struct {
 
 func (x *LogpointOutput) Reset() {
 	*x = LogpointOutput{}
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1866,7 @@ func (x *LogpointOutput) String() string {
 func (*LogpointOutput) ProtoMessage() {}
 
 func (x *LogpointOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_epoch_proto_msgTypes[17]
+	mi := &file_allstop_v1_epoch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1879,7 @@ func (x *LogpointOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogpointOutput.ProtoReflect.Descriptor instead.
 func (*LogpointOutput) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_epoch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogpointOutput) GetBreakpointId() uint32 {
@@ -1884,24 +2007,32 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"from_shard\x18\x06 \x01(\rR\tfromShard\x12\x19\n" +
 	"\bto_shard\x18\a \x01(\rR\atoShard\x12#\n" +
-	"\rlink_sequence\x18\b \x01(\x04R\flinkSequence\"\xcf\x01\n" +
+	"\rlink_sequence\x18\b \x01(\x04R\flinkSequence\"\xfe\x01\n" +
 	"\vNodeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\trun_count\x18\x02 \x01(\x04R\brunCount\x12)\n" +
 	"\x05query\x18\x03 \x01(\v2\x11.allstop.v1.QueryH\x00R\x05query\x127\n" +
 	"\bmessages\x18\x04 \x01(\v2\x19.allstop.v1.MessageFilterH\x00R\bmessages\x12'\n" +
-	"\x0erestart_thread\x18\x05 \x01(\rH\x00R\rrestartThreadB\x06\n" +
-	"\x04kind\"\x83\x01\n" +
+	"\x0erestart_thread\x18\x05 \x01(\rH\x00R\rrestartThread\x12-\n" +
+	"\x04dump\x18\x14 \x01(\v2\x17.allstop.v1.DumpRequestH\x00R\x04dumpB\x06\n" +
+	"\x04kind\"%\n" +
+	"\vDumpRequest\x12\x16\n" +
+	"\x06thread\x18\x01 \x01(\rR\x06thread\"[\n" +
+	"\n" +
+	"StoredPart\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x123\n" +
+	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\x83\x01\n" +
 	"\rMessageFilter\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x120\n" +
 	"\x05after\x18\x02 \x01(\v2\x1a.allstop.v1.PendingMessageR\x05after\x12(\n" +
-	"\x10page_memory_size\x18\x03 \x01(\rR\x0epageMemorySize\"\xaf\x01\n" +
+	"\x10page_memory_size\x18\x03 \x01(\rR\x0epageMemorySize\"\xdb\x01\n" +
 	"\fNodeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12-\n" +
 	"\x05query\x18\x03 \x01(\v2\x17.allstop.v1.QueryResultR\x05query\x126\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\"F\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12*\n" +
+	"\x04dump\x18\x14 \x01(\v2\x16.allstop.v1.StoredPartR\x04dump\"F\n" +
 	"\x0fHitCountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rbreakpoint_id\x18\x02 \x01(\rR\fbreakpointId\"@\n" +
@@ -1958,7 +2089,7 @@ func file_allstop_v1_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_allstop_v1_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_allstop_v1_epoch_proto_goTypes = []any{
 	(Mode)(0),                // 0: allstop.v1.Mode
 	(HitReason)(0),           // 1: allstop.v1.HitReason
@@ -1977,22 +2108,25 @@ var file_allstop_v1_epoch_proto_goTypes = []any{
 	(*Report)(nil),           // 14: allstop.v1.Report
 	(*PendingMessage)(nil),   // 15: allstop.v1.PendingMessage
 	(*NodeRequest)(nil),      // 16: allstop.v1.NodeRequest
-	(*MessageFilter)(nil),    // 17: allstop.v1.MessageFilter
-	(*NodeResponse)(nil),     // 18: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),  // 19: allstop.v1.HitCountRequest
-	(*HitCountResponse)(nil), // 20: allstop.v1.HitCountResponse
-	(*LogpointOutput)(nil),   // 21: allstop.v1.LogpointOutput
-	(*BreakpointSet)(nil),    // 22: allstop.v1.BreakpointSet
-	(StepKind)(0),            // 23: allstop.v1.StepKind
-	(*Value)(nil),            // 24: allstop.v1.Value
-	(*Query)(nil),            // 25: allstop.v1.Query
-	(*QueryResult)(nil),      // 26: allstop.v1.QueryResult
+	(*DumpRequest)(nil),      // 17: allstop.v1.DumpRequest
+	(*StoredPart)(nil),       // 18: allstop.v1.StoredPart
+	(*MessageFilter)(nil),    // 19: allstop.v1.MessageFilter
+	(*NodeResponse)(nil),     // 20: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),  // 21: allstop.v1.HitCountRequest
+	(*HitCountResponse)(nil), // 22: allstop.v1.HitCountResponse
+	(*LogpointOutput)(nil),   // 23: allstop.v1.LogpointOutput
+	(*BreakpointSet)(nil),    // 24: allstop.v1.BreakpointSet
+	(StepKind)(0),            // 25: allstop.v1.StepKind
+	(*Value)(nil),            // 26: allstop.v1.Value
+	(*Query)(nil),            // 27: allstop.v1.Query
+	(*ArtifactRef)(nil),      // 28: allstop.v1.ArtifactRef
+	(*QueryResult)(nil),      // 29: allstop.v1.QueryResult
 }
 var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.Directive.mode:type_name -> allstop.v1.Mode
 	5,  // 1: allstop.v1.Directive.step:type_name -> allstop.v1.Step
-	22, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
-	23, // 3: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
+	24, // 2: allstop.v1.Directive.breakpoints:type_name -> allstop.v1.BreakpointSet
+	25, // 3: allstop.v1.Step.kind:type_name -> allstop.v1.StepKind
 	0,  // 4: allstop.v1.GateStatus.mode:type_name -> allstop.v1.Mode
 	1,  // 5: allstop.v1.Hit.reason:type_name -> allstop.v1.HitReason
 	10, // 6: allstop.v1.ThreadReport.info:type_name -> allstop.v1.ThreadInfo
@@ -2003,17 +2137,20 @@ var file_allstop_v1_epoch_proto_depIdxs = []int32{
 	12, // 11: allstop.v1.ShardReport.unacknowledged:type_name -> allstop.v1.EnvelopeHeader
 	9,  // 12: allstop.v1.Report.hits:type_name -> allstop.v1.Hit
 	13, // 13: allstop.v1.Report.shards:type_name -> allstop.v1.ShardReport
-	24, // 14: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
-	25, // 15: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
-	17, // 16: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
-	15, // 17: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
-	26, // 18: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
-	15, // 19: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 14: allstop.v1.PendingMessage.value:type_name -> allstop.v1.Value
+	27, // 15: allstop.v1.NodeRequest.query:type_name -> allstop.v1.Query
+	19, // 16: allstop.v1.NodeRequest.messages:type_name -> allstop.v1.MessageFilter
+	17, // 17: allstop.v1.NodeRequest.dump:type_name -> allstop.v1.DumpRequest
+	28, // 18: allstop.v1.StoredPart.artifact:type_name -> allstop.v1.ArtifactRef
+	15, // 19: allstop.v1.MessageFilter.after:type_name -> allstop.v1.PendingMessage
+	29, // 20: allstop.v1.NodeResponse.query:type_name -> allstop.v1.QueryResult
+	15, // 21: allstop.v1.NodeResponse.messages:type_name -> allstop.v1.PendingMessage
+	18, // 22: allstop.v1.NodeResponse.dump:type_name -> allstop.v1.StoredPart
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_epoch_proto_init() }
@@ -2028,6 +2165,7 @@ func file_allstop_v1_epoch_proto_init() {
 		(*NodeRequest_Query)(nil),
 		(*NodeRequest_Messages)(nil),
 		(*NodeRequest_RestartThread)(nil),
+		(*NodeRequest_Dump)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2035,7 +2173,7 @@ func file_allstop_v1_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_epoch_proto_rawDesc), len(file_allstop_v1_epoch_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -976,8 +976,10 @@ type BuildEnd struct {
 	StoredOutcome *ArtifactRef `protobuf:"bytes,7,opt,name=stored_outcome,json=storedOutcome,proto3" json:"stored_outcome,omitempty"`
 	// The size in bytes of the suffix of the full error that describes other failed threads.
 	OtherFailuresSize uint32 `protobuf:"varint,8,opt,name=other_failures_size,json=otherFailuresSize,proto3" json:"other_failures_size,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A FailureCut, if the build has failed and the pool could store one.
+	FailureCut    *ArtifactRef `protobuf:"bytes,15,opt,name=failure_cut,json=failureCut,proto3" json:"failure_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildEnd) Reset() {
@@ -1064,6 +1066,13 @@ func (x *BuildEnd) GetOtherFailuresSize() uint32 {
 		return x.OtherFailuresSize
 	}
 	return 0
+}
+
+func (x *BuildEnd) GetFailureCut() *ArtifactRef {
+	if x != nil {
+		return x.FailureCut
+	}
+	return nil
 }
 
 // StoredOutcome is the content of the artifact BuildEnd.stored_outcome.
@@ -1512,7 +1521,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
 	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x127\n" +
 	"\x18cancel_on_session_expiry\x18\x03 \x01(\bR\x15cancelOnSessionExpiry\x12\x19\n" +
-	"\bno_debug\x18\x04 \x01(\bR\anoDebug\"\xe9\x02\n" +
+	"\bno_debug\x18\x04 \x01(\bR\anoDebug\"\xa3\x03\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
@@ -1521,7 +1530,9 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\fthread_count\x18\x05 \x01(\x04R\vthreadCount\x122\n" +
 	"\x15dropped_message_count\x18\x06 \x01(\x04R\x13droppedMessageCount\x12>\n" +
 	"\x0estored_outcome\x18\a \x01(\v2\x17.allstop.v1.ArtifactRefR\rstoredOutcome\x12.\n" +
-	"\x13other_failures_size\x18\b \x01(\rR\x11otherFailuresSize\"w\n" +
+	"\x13other_failures_size\x18\b \x01(\rR\x11otherFailuresSize\x128\n" +
+	"\vfailure_cut\x18\x0f \x01(\v2\x17.allstop.v1.ArtifactRefR\n" +
+	"failureCut\"w\n" +
 	"\rStoredOutcome\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
@@ -1646,19 +1657,20 @@ var file_allstop_v1_pool_proto_depIdxs = []int32{
 	2,  // 21: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
 	23, // 22: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
 	22, // 23: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	23, // 24: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	8,  // 25: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	22, // 26: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	16, // 27: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
-	20, // 28: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	12, // 29: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	22, // 30: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	15, // 31: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	22, // 24: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
+	23, // 25: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	8,  // 26: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	22, // 27: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	16, // 28: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	20, // 29: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	12, // 30: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	22, // 31: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	15, // 32: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }

@@ -277,6 +277,7 @@ func (m *BuildEnd) CloneVT() *BuildEnd {
 	r.DroppedMessageCount = m.DroppedMessageCount
 	r.StoredOutcome = m.StoredOutcome.CloneVT()
 	r.OtherFailuresSize = m.OtherFailuresSize
+	r.FailureCut = m.FailureCut.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -817,6 +818,9 @@ func (this *BuildEnd) EqualVT(that *BuildEnd) bool {
 		return false
 	}
 	if this.OtherFailuresSize != that.OtherFailuresSize {
+		return false
+	}
+	if !this.FailureCut.EqualVT(that.FailureCut) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1771,6 +1775,16 @@ func (m *BuildEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailureCut != nil {
+		size, err := m.FailureCut.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.OtherFailuresSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherFailuresSize))
 		i--
@@ -2469,6 +2483,10 @@ func (m *BuildEnd) SizeVT() (n int) {
 	}
 	if m.OtherFailuresSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherFailuresSize))
+	}
+	if m.FailureCut != nil {
+		l = m.FailureCut.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4951,6 +4969,42 @@ func (m *BuildEnd) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureCut", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FailureCut == nil {
+				m.FailureCut = &ArtifactRef{}
+			}
+			if err := m.FailureCut.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

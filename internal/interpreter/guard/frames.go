@@ -28,12 +28,18 @@ func (f Frame) GetLocal(index int) (starlark.Binding, starlark.Value) {
 	if v == nil || binding.Name == MeterName {
 		return binding, nil
 	}
-	if v.Type() == "cell" {
-		// DebugFrame returns a variable that a closure captures as the interpreter's
-		// *struct{ v Value }, which has no accessor.
-		v = *(*starlark.Value)(reflect.ValueOf(v).UnsafePointer())
+	if v.Type() == cellType {
+		v = *getCellContent(v)
 	}
 	return binding, v
+}
+
+// cellType is the type under which DebugFrame returns a variable that a closure captures.
+const cellType = "cell"
+
+// getCellContent reads the interpreter's *struct{ v Value }, which has no accessor.
+func getCellContent(cell starlark.Value) *starlark.Value {
+	return (*starlark.Value)(reflect.ValueOf(cell).UnsafePointer())
 }
 
 // retainedFrame is a copy of the interpreter's frame, made when the function was entered. It

@@ -106,6 +106,9 @@ func (m *Meter) auditMemory() error {
 // MarkMemoryExceeded notes that the execution fails for its memory.
 func (m *Meter) MarkMemoryExceeded() { m.memory.isExceeded = true }
 
+// HasExceededMemory reports whether the execution has failed for its memory.
+func (m *Meter) HasExceededMemory() bool { return m.memory.isExceeded }
+
 // TakeAllocatedSize returns the size of the strings and collections created since its previous call.
 func (m *Meter) TakeAllocatedSize() (size int) {
 	size, m.allocatedSize = m.allocatedSize, 0

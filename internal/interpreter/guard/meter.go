@@ -55,6 +55,10 @@ type Meter struct {
 	OperationSlots OperationSlots
 	// NotifyPressure is nil if the execution is to fail when the heap of the process is over its limit.
 	NotifyPressure func()
+	// UndoLog is nil unless mutations are to be recorded. HooksTargets must then have been set from the start of the
+	// execution, since the target of an assignment is evaluated before the statements that compute its value.
+	UndoLog      *UndoLog
+	HooksTargets bool
 
 	observer Observer
 	operand  operand
@@ -129,8 +133,11 @@ func callWithRecovery(execute func() (starlark.Value, error)) (result starlark.V
 
 // CanSuspend reports whether the present poll is outside a short statement.
 func (m *Meter) CanSuspend() bool {
-	return m.memory.isAuditing || m.Thread.Steps-m.statementStart >= shortStatementSteps
+	return m.memory.isAuditing || m.CountStatementSteps() >= shortStatementSteps
 }
+
+// CountStatementSteps returns the part of GetStepCount since the last site.
+func (m *Meter) CountStatementSteps() uint64 { return m.Thread.Steps - m.statementStart }
 
 // GetStepCount returns the instructions executed so far, plus the equivalent of the work charged.
 func (m *Meter) GetStepCount() uint64 { return m.Thread.Steps }

@@ -47,6 +47,9 @@ func (m *Meter) callMethod(receiver starlark.HasAttrs, name string, argument sta
 // CallInternal may replace elements of arguments, which the interpreter copies for every builtin.
 func (b method) CallInternal(thread *starlark.Thread, arguments starlark.Tuple, keywords []starlark.Tuple) (starlark.Value, error) {
 	m := GetMeter(thread)
+	if m.UndoLog != nil && isMutable(b.Receiver()) {
+		m.UndoLog.saveBeforeMethod(b.Receiver(), b.Name(), arguments, keywords)
+	}
 	m.beginOperation()
 	var err error
 	switch receiver := b.Receiver().(type) {

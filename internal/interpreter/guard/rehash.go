@@ -53,20 +53,26 @@ func (m *Meter) storeEntry(dict *starlark.Dict, key, v starlark.Value) error {
 	return err
 }
 
-// hookedDict stands for the target of an assignment if its next new key causes a long rehash, or if its keys are tracked.
+// hookedDict stands for the target of an assignment if its next new key causes a long rehash, or if its changes are tracked.
 type hookedDict struct {
 	*starlark.Dict
 	meter *Meter
 }
 
 func (m *Meter) wrapTarget(v starlark.Value) starlark.Value {
-	if dict, isDict := v.(*starlark.Dict); isDict && (mayRehash(dict.Len(), 1) || m.isTracked(v)) {
+	if dict, isDict := v.(*starlark.Dict); isDict && (mayRehash(dict.Len(), 1) || m.isTracked(v) || m.HooksTargets) {
 		return hookedDict{dict, m}
+	}
+	if list, isList := v.(*starlark.List); isList && m.HooksTargets {
+		return loggedList{list, m}
 	}
 	return v
 }
 
 func (d hookedDict) SetKey(key, v starlark.Value) error {
+	if d.meter.UndoLog != nil {
+		d.meter.UndoLog.saveEntry(d.Dict, key)
+	}
 	length := d.Len()
 	err := d.meter.storeEntry(d.Dict, key, v)
 	if err == nil && d.meter.isTracked(d.Dict) {

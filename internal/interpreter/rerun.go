@@ -1,0 +1,212 @@
+package interpreter
+
+import (
+	"cmp"
+
+	"go.starlark.net/syntax"
+
+	"allstop/internal/interpreter/guard"
+	"allstop/internal/interpreter/source"
+	"allstop/internal/pb"
+)
+
+// executionPoint is a pb.ExecutionPoint, as of the last call of the host or the end of the run.
+type executionPoint struct {
+	kind                        pb.ExecutionPoint_Kind
+	siteCount, instructionCount uint64
+	// failedFrames is the encoded stack of a failure.
+	failedFrames []uint32
+}
+
+func (t *Thread) noteInstructionPoint() {
+	t.point.kind, t.point.instructionCount = pb.ExecutionPoint_KIND_INSTRUCTION, t.meter.CountStatementSteps()
+}
+
+// GetExecutionPoint returns the point at which a Rerun finds the thread as it is now. It is valid when
+// AppendFrames is, and after RunEntry. It returns nil if the thread has not run.
+func (t *Thread) GetExecutionPoint() *pb.ExecutionPoint {
+	if t.point.kind == pb.ExecutionPoint_KIND_UNSPECIFIED {
+		return nil
+	}
+	point := &pb.ExecutionPoint{Kind: t.point.kind, SiteCount: t.point.siteCount, InstructionCount: t.point.instructionCount, Frames: t.point.failedFrames}
+	if point.Frames == nil {
+		point.Frames = t.AppendFrames(nil)
+	}
+	return point
+}
+
+// RerunHost supplies the recorded outcomes of a Rerun, and follows it. An error of a method ends the rerun.
+type RerunHost interface {
+	// ReplayCall returns no outcome at the end of the history.
+	ReplayCall(request *pb.Request) (*pb.Outcome, error)
+	// VisitSite is called before each statement.
+	VisitSite(site int) error
+}
+
+// Rerun executes a thread again, without effects, and can afterwards show it as it was at earlier moments.
+// It is not safe for concurrent use, except for AbortExecution.
+type Rerun struct {
+	thread *Thread
+	host   RerunHost
+	end    *pb.ExecutionPoint
+	// outermostPosition is that of the last statement of the entry function that SaveMoment has seen.
+	outermostPosition syntax.Position
+	endMoment         *Moment
+	err               error
+}
+
+// Moment is the state of a Rerun at one site, or at its end.
+type Moment struct {
+	frames []guard.Frame
+	mark   int
+}
+
+// CountFrames returns the number of Starlark frames at the moment.
+func (m Moment) CountFrames() int { return len(m.frames) }
+
+// NewRerun returns a rerun that ends at the point end.
+func (p *Program) NewRerun(self *pb.ThreadRef, entry *pb.Entry, end *pb.ExecutionPoint, host RerunHost) *Rerun {
+	r := &Rerun{host: host, end: end}
+	r.thread = p.NewThread(self, entry, rerunAdapter{r})
+	r.thread.rerun, r.thread.meter.HooksTargets = r, true
+	// Nothing else waits for the processor, and an abandoned operation would mutate values after the end.
+	r.thread.meter.OperationSlots = nil
+	return r
+}
+
+// RunToEnd returns the moment at the end point, which is valid if StartUndoLog was called, or else the error of the host.
+// An error of the thread itself is an end like any other; the caller compares GetSiteCount with the point.
+func (r *Rerun) RunToEnd() (Moment, error) {
+	if r.thread.RunEntry(); r.endMoment == nil {
+		return Moment{}, cmp.Or(r.err, errAborted)
+	}
+	return *r.endMoment, nil
+}
+
+// AbortExecution makes RunToEnd return an error. Any goroutine may call it.
+func (r *Rerun) AbortExecution() { r.thread.AbortExecution() }
+
+// GetSiteCount returns the number of sites reached so far.
+func (r *Rerun) GetSiteCount() uint64 { return r.thread.point.siteCount }
+
+// GetCallDepth returns the depth of the running call stack, with the frames of builtins.
+func (r *Rerun) GetCallDepth() int { return r.thread.meter.Thread.CallStackDepth() }
+
+// StartUndoLog makes SaveMoment valid, and all earlier moments invalid.
+func (r *Rerun) StartUndoLog() { r.thread.meter.UndoLog = &guard.UndoLog{} }
+
+// CountSavedElements returns the size of the moments since StartUndoLog, in units of about 16 bytes.
+func (r *Rerun) CountSavedElements() int { return r.thread.meter.UndoLog.CountSavedElements() }
+
+// SaveMoment returns the present state. A method of the host calls it.
+func (r *Rerun) SaveMoment() Moment {
+	log := r.thread.meter.UndoLog
+	var frames []guard.Frame
+	for frame := range r.thread.listFrames() {
+		frames = append(frames, log.SaveFrame(frame))
+	}
+	if len(frames) > 0 {
+		r.outermostPosition = frames[len(frames)-1].Position
+	}
+	return Moment{frames: frames, mark: log.GetMark()}
+}
+
+// RestoreMoment selects the state that the following methods show. It is valid once RunToEnd has returned.
+func (r *Rerun) RestoreMoment(moment Moment) {
+	r.thread.meter.UndoLog.SeekMark(moment.mark)
+	r.thread.unwoundFrames = moment.frames
+}
+
+// AppendFrames is Thread.AppendFrames.
+func (r *Rerun) AppendFrames(frames []uint32) []uint32 { return r.thread.AppendFrames(frames) }
+
+// AnswerQuery is Thread.AnswerQuery.
+func (r *Rerun) AnswerQuery(query *pb.Query) *pb.QueryResult { return r.thread.AnswerQuery(query) }
+
+// HasBreakpoint reports whether SetBreakpoints has armed site.
+func (p *Program) HasBreakpoint(site int) bool { return p.siteBreakpoints[site].Load() != nil }
+
+// IsStepTarget reports whether a step can end at site.
+func (p *Program) IsStepTarget(site int) bool { return p.index.Sites[site].Kind != source.SiteEntry }
+
+// ListHitBreakpoints returns the breakpoints at site, which is the present one, whose conditions hold or fail.
+func (r *Rerun) ListHitBreakpoints(site int) (ids []uint32) {
+	breakpoints := r.thread.program.siteBreakpoints[site].Load()
+	if breakpoints == nil {
+		return nil
+	}
+	for _, b := range *breakpoints {
+		if b.condition != nil {
+			if result, err := r.thread.evaluateAtSite(b.condition); err == nil && !result.Truth() {
+				continue
+			}
+		}
+		ids = append(ids, b.id)
+	}
+	return ids
+}
+
+// reachSite follows the increment of the site count.
+func (r *Rerun) reachSite(site int) error {
+	t := r.thread
+	if t.point.siteCount > r.end.SiteCount {
+		t.point.siteCount--
+		return r.saveEnd()
+	}
+	if r.err = r.host.VisitSite(site); r.err != nil {
+		t.AbortExecution()
+		return errAborted
+	}
+	if t.point.siteCount < r.end.SiteCount || r.end.Kind != pb.ExecutionPoint_KIND_INSTRUCTION {
+		return nil
+	}
+	endAtInstruction := func() error {
+		if t.meter.CountStatementSteps() < r.end.InstructionCount {
+			return nil
+		}
+		return r.saveEnd()
+	}
+	t.meter.SetInstructionHook(endAtInstruction)
+	return endAtInstruction()
+}
+
+// saveReturn ends the rerun with the last variables of the entry function, which has returned.
+func (r *Rerun) saveReturn() {
+	frame := r.thread.meter.GetOutermostFrame(r.outermostPosition)
+	if !frame.Position.IsValid() {
+		frame.Position = frame.Function.Position()
+	}
+	r.thread.unwoundFrames = []guard.Frame{frame}
+	_ = r.saveEnd()
+}
+
+// saveEnd ends the rerun at the present state.
+func (r *Rerun) saveEnd() error {
+	if r.endMoment == nil {
+		if r.endMoment = (&Moment{}); r.thread.meter.UndoLog != nil {
+			*r.endMoment = r.SaveMoment()
+		}
+	}
+	r.thread.AbortExecution()
+	return errAborted
+}
+
+// rerunAdapter is the Host of a Rerun's thread.
+type rerunAdapter struct{ rerun *Rerun }
+
+func (a rerunAdapter) CallBuiltin(request *pb.Request) (outcome *pb.Outcome) {
+	r := a.rerun
+	if outcome, r.err = r.host.ReplayCall(request); r.err != nil {
+		r.AbortExecution()
+	} else if outcome == nil {
+		_ = r.saveEnd()
+	}
+	return outcome
+}
+
+// HandleTrap is called only for a failure.
+func (a rerunAdapter) HandleTrap(Trap)            { _ = a.rerun.saveEnd() }
+func (rerunAdapter) YieldSlot()                   {}
+func (rerunAdapter) IsReplaying() bool            { return true }
+func (rerunAdapter) CountHit(uint32) bool         { return false }
+func (rerunAdapter) WriteLogpoint(uint32, string) {}
