@@ -24,7 +24,10 @@ func (r *Remote) CheckWorkspace(ctx context.Context, build uint64, manifest *pb.
 	}
 	refs := make([]*pb.ArtifactRef, len(decoded.GetFiles()))
 	for index, file := range decoded.GetFiles() {
-		refs[index] = file.GetArtifact()
+		// Nodes trust the references inside an artifact of the kind tree.
+		if refs[index] = file.GetArtifact(); refs[index].GetKind() != pb.ArtifactKind_ARTIFACT_KIND_UNSPECIFIED {
+			return convertToStatus(fmt.Errorf("%w: workspace file %q has kind %s, expected a regular file", errInvalid, file.GetPath(), refs[index].GetKind()))
+		}
 	}
 	return convertToStatus(r.checkPinned(ctx, build, refs...))
 }

@@ -42,6 +42,7 @@ var getBuiltins = sync.OnceValue(func() starlark.StringDict {
 		"read_artifact":   readArtifact,
 		"receive_message": receiveMessage,
 		"run_command":     runCommand,
+		"run_in_tree":     runInTree,
 		"save_checkpoint": saveCheckpoint,
 		"send_message":    sendMessage,
 		"sleep_ms":        sleepThread,
@@ -50,6 +51,7 @@ var getBuiltins = sync.OnceValue(func() starlark.StringDict {
 		"sync_artifact":   syncArtifact,
 		"wait_any_thread": waitAnyThread,
 		"write_artifact":  writeArtifact,
+		"write_tree":      writeTree,
 	} {
 		builtins[name] = newBuiltin(name, func(c call) (starlark.Value, error) {
 			t := c.getThread()

@@ -27,67 +27,91 @@ type command struct {
 	check       bool
 }
 
+// commandArguments holds the arguments that run_command and run_in_tree share.
+type commandArguments struct {
+	argv, timeout, memory starlark.Value
+	env                   *starlark.Dict
+	cpuCount              int
+	check, cache          bool
+}
+
 func runCommand(t *Thread, c call) (starlark.Value, error) {
-	command, err := newCommand(c)
+	var outputs, cwd starlark.Value
+	var inputs *starlark.Dict
+	shared := commandArguments{cpuCount: 1, check: true}
+	err := c.unpackArguments("argv", &shared.argv, "inputs??", &inputs, "outputs??", &outputs, "env??", &shared.env, "cpus?", &shared.cpuCount,
+		"timeout_ms??", &shared.timeout, "check?", &shared.check, "memory_mib??", &shared.memory, "cwd??", &cwd, "cache?", &shared.cache)
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_Command{Command: command.request}})
+	command, err := newCommand(c, shared)
 	if err != nil {
 		return nil, err
 	}
-	result, err := command.convertResult(outcome.GetCommand())
+	if err := command.declareFiles(inputs, outputs, cwd); err != nil {
+		return nil, err
+	}
+	return command.performRequest(t)
+}
+
+func (c *command) performRequest(t *Thread) (starlark.Value, error) {
+	if err := checkRequestSize(c.request.SizeVT()); err != nil {
+		return nil, err
+	}
+	outcome, err := t.callHost(&pb.Request{Kind: &pb.Request_Command{Command: c.request}})
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.convertResult(outcome.GetCommand())
 	if err != nil {
 		return nil, err
 	}
 	return result, t.meter.ChargeBytes(outcome.SizeVT())
 }
 
-func newCommand(c call) (*command, error) {
-	var argv, outputs, timeout, memory starlark.Value
-	var inputs, env *starlark.Dict
-	cpuCount, check := 1, true
-	err := c.unpackArguments("argv", &argv, "inputs??", &inputs, "outputs??", &outputs, "env??", &env,
-		"cpus?", &cpuCount, "timeout_ms??", &timeout, "check?", &check, "memory_mib??", &memory)
-	if err != nil {
-		return nil, err
-	}
-	if cpuCount < 1 || cpuCount > math.MaxInt32 {
-		return nil, fmt.Errorf("cpus is %d; expected 1 to %d", cpuCount, math.MaxInt32)
+func newCommand(c call, arguments commandArguments) (_ *command, err error) {
+	if arguments.cpuCount < 1 || arguments.cpuCount > math.MaxInt32 {
+		return nil, fmt.Errorf("cpus is %d; expected 1 to %d", arguments.cpuCount, math.MaxInt32)
 	}
 	// The arguments become a message in the event log, so they are bounded before any is converted.
 	if err := checkRequestSize(measureTexts(c)); err != nil {
 		return nil, err
 	}
-	request := &pb.CommandRequest{Cpus: uint32(cpuCount)}
-	if request.MemoryMib, err = convertMemoryLimit(memory); err != nil {
+	request := &pb.CommandRequest{Cpus: uint32(arguments.cpuCount), Cache: arguments.cache}
+	if request.MemoryMib, err = convertMemoryLimit(arguments.memory); err != nil {
 		return nil, err
 	}
-	if request.Argv, err = convertElements("argv", argv, convertString); err != nil {
+	if request.Argv, err = convertElements("argv", arguments.argv, convertString); err != nil {
 		return nil, err
 	}
 	if len(request.Argv) == 0 || request.Argv[0] == "" {
 		return nil, errors.New("argv names no program")
 	}
-	if request.Inputs, err = convertInputs(inputs); err != nil {
+	if request.Env, err = convertEnvironment(arguments.env); err != nil {
 		return nil, err
+	}
+	request.TimeoutNs, err = convertTimeout(arguments.timeout)
+	return &command{request: request, check: arguments.check}, err
+}
+
+// declareFiles converts the arguments of run_command that name paths. Each may be nil.
+func (c *command) declareFiles(inputs *starlark.Dict, outputs, cwd starlark.Value) (err error) {
+	request := c.request
+	if request.Inputs, err = convertInputs(inputs); err != nil {
+		return err
 	}
 	outputPaths, err := convertElements("outputs", outputs, convertPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	request.Outputs = slices.Compact(slices.Sorted(slices.Values(outputPaths)))
-	if err := checkOutputParents(request); err != nil {
-		return nil, err
+	c.outputNames, _ = convertElements("outputs", outputs, convertString) // convertPath has checked them.
+	if text, _ := cwd.(starlark.String); cwd != nil && (text == "" || path.Clean(string(text)) != ".") {
+		if request.Cwd, err = convertPath("cwd", cwd); err != nil {
+			return err
+		}
 	}
-	outputNames, _ := convertElements("outputs", outputs, convertString) // convertPath has checked them.
-	if request.Env, err = convertEnvironment(env); err != nil {
-		return nil, err
-	}
-	if request.TimeoutNs, err = convertTimeout(timeout); err != nil {
-		return nil, err
-	}
-	return &command{request: request, outputNames: outputNames, check: check}, checkRequestSize(request.SizeVT())
+	return checkOutputParents(request)
 }
 
 // convertMemoryLimit returns 0 if limit is absent.
@@ -105,14 +129,17 @@ func convertMemoryLimit(limit starlark.Value) (uint32, error) {
 	return uint32(size), nil
 }
 
-// checkOutputParents refuses an output below an input or below another output, which are files.
+// checkOutputParents refuses an output below another output, or below an input that is not a directory.
 func checkOutputParents(request *pb.CommandRequest) error {
 	for _, output := range request.Outputs {
 		for directory := path.Dir(output); directory != "."; directory = path.Dir(directory) {
 			_, isOutput := slices.BinarySearch(request.Outputs, directory)
-			_, isInput := slices.BinarySearchFunc(request.Inputs, directory,
+			index, isInput := slices.BinarySearchFunc(request.Inputs, directory,
 				func(input *pb.CommandFile, target string) int { return strings.Compare(input.Path, target) })
-			if isInput || isOutput {
+			if isOutput {
+				return fmt.Errorf("outputs: %q is an output, and also the directory of %q", directory, output)
+			}
+			if isInput && request.Inputs[index].Artifact.GetKind() != pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY {
 				return fmt.Errorf("outputs: %q is a file, and also the directory of %q", directory, output)
 			}
 		}
@@ -154,8 +181,8 @@ func convertInputs(dict *starlark.Dict) ([]*pb.CommandFile, error) {
 	files := make([]*pb.CommandFile, 0, len(refs))
 	for _, inputPath := range slices.Sorted(maps.Keys(refs)) {
 		for directory := path.Dir(inputPath); directory != "."; directory = path.Dir(directory) {
-			if refs[directory] != nil {
-				return nil, fmt.Errorf("inputs: %q is a file, and also the directory of %q", directory, inputPath)
+			if refs[directory] != nil && refs[directory].Kind != pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY {
+				return nil, fmt.Errorf("inputs: %q is a %s, and also the directory of %q", directory, value.Artifact{Ref: refs[directory]}.GetKindName(), inputPath)
 			}
 		}
 		files = append(files, &pb.CommandFile{Path: inputPath, Artifact: refs[inputPath]})
@@ -204,14 +231,21 @@ func (c *command) convertResult(result *pb.CommandResult) (starlark.Value, error
 	case missingNames != nil:
 		return nil, c.newError(result, fmt.Sprintf("left a declared output missing: %s", strings.Join(missingNames, ", ")))
 	}
-	return newRecord(starlark.StringDict{
+	fields := starlark.StringDict{
 		"exit_code":     starlark.MakeInt(int(result.GetExitCode())),
 		"stdout":        starlark.String(result.GetStdout()),
 		"stderr":        starlark.String(result.GetStderr()),
-		"outputs":       outputs,
 		"timed_out":     starlark.Bool(result.GetTimedOut()),
 		"out_of_memory": starlark.Bool(result.GetOutOfMemory()),
-	}), nil
+		"cached":        starlark.Bool(result.GetCached()),
+		"reason":        starlark.String(result.GetRunReason()),
+	}
+	if c.request.View != nil {
+		fields["changes"], fields["accesses"] = convertViewResult(result)
+	} else {
+		fields["outputs"] = outputs
+	}
+	return newRecord(fields), nil
 }
 
 var plainWordPattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)

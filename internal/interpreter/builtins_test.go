@@ -35,7 +35,7 @@ func TestBuiltinsMakeRequests(t *testing.T) {
 			`run_command(["cc"], outputs = ["./b", "a", "b"], env = {"B": "1", "A": ""}, cpus = 2, timeout_ms = 3, check = False)`,
 			`command {argv: "cc" outputs: ["a", "b"] env: ["A=", "B=1"] cpus: 2 timeout_ns: 3000000}`,
 			`command {exit_code: 3 stdout: "x" outputs {path: "b" artifact {}}}`,
-			`struct(exit_code = 3, out_of_memory = False, outputs = {"./b": Artifact(digest = "", size = 0), "b": Artifact(digest = "", size = 0)}, stderr = "", stdout = "x", timed_out = False)`,
+			`struct(cached = False, exit_code = 3, out_of_memory = False, outputs = {"./b": Artifact(digest = "", size = 0), "b": Artifact(digest = "", size = 0)}, reason = "", stderr = "", stdout = "x", timed_out = False)`,
 		},
 	} {
 		f := newFixture(t, builtinsPrelude+test.expression)

@@ -56,7 +56,7 @@ func TestQueryListsScopesAndPages(t *testing.T) {
 		require.Equal(t, []string{"[99998]=99998", "[99999]=99999"}, f.listChildren(page))
 		require.EqualValues(t, 100000, f.thread.AnswerQuery(page).Variable.ChildCount)
 		require.Equal(t, []string{"[0]=5", "[1]=6"}, f.listChildren(newExpressionQuery("table", 0, 0)))
-		require.Equal(t, `table["key"].source.size`, f.thread.AnswerQuery(newExpressionQuery("table", 0, 1, 2)).Variable.Expression)
+		require.Equal(t, `table["key"].source.kind`, f.thread.AnswerQuery(newExpressionQuery("table", 0, 1, 2)).Variable.Expression)
 		require.Equal(t, "(items + items)[3]", f.thread.AnswerQuery(newExpressionQuery("items + items", 3)).Variable.Expression)
 		require.Equal(t, "cycle[0].parent[0]", f.thread.AnswerQuery(newExpressionQuery("cycle", 0, 0, 0)).Variable.Expression)
 		require.Contains(t, f.thread.AnswerQuery(newExpressionQuery("items", 3)).Error, "index 3 is out of range")

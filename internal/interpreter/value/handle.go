@@ -5,7 +5,6 @@
 package value
 
 import (
-	"bytes"
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
@@ -58,9 +57,21 @@ func (a Artifact) String() string {
 	suffix := ""
 	if a.Ref.GetExecutable() {
 		suffix = ", executable = True"
+	} else if a.Ref.GetKind() != pb.ArtifactKind_ARTIFACT_KIND_UNSPECIFIED {
+		suffix = fmt.Sprintf(", kind = %q", a.GetKindName())
 	}
 	return fmt.Sprintf(`Artifact(digest = "%x", size = %d%s)`, a.Ref.GetDigest(), a.Ref.GetSize(), suffix)
 }
+
+var kindNames = map[pb.ArtifactKind]string{
+	pb.ArtifactKind_ARTIFACT_KIND_UNSPECIFIED: "file",
+	pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY:   "directory",
+	pb.ArtifactKind_ARTIFACT_KIND_LINK:        "link",
+	pb.ArtifactKind_ARTIFACT_KIND_TREE:        "tree",
+}
+
+// GetKindName returns the attribute kind.
+func (a Artifact) GetKindName() string { return kindNames[a.Ref.GetKind()] }
 
 // Type implements starlark.Value.
 func (Artifact) Type() string { return "Artifact" }
@@ -75,7 +86,7 @@ func (Artifact) Truth() starlark.Bool { return true }
 func (a Artifact) Hash() (uint32, error) { return crc32.ChecksumIEEE(a.Ref.GetDigest()), nil }
 
 // AttrNames implements starlark.HasAttrs.
-func (Artifact) AttrNames() []string { return []string{"digest", "executable", "size"} }
+func (Artifact) AttrNames() []string { return []string{"digest", "executable", "kind", "size"} }
 
 // Attr implements starlark.HasAttrs.
 func (a Artifact) Attr(name string) (starlark.Value, error) {
@@ -84,6 +95,8 @@ func (a Artifact) Attr(name string) (starlark.Value, error) {
 		return starlark.String(hex.EncodeToString(a.Ref.GetDigest())), nil
 	case "executable":
 		return starlark.Bool(a.Ref.GetExecutable()), nil
+	case "kind":
+		return starlark.String(a.GetKindName()), nil
 	case "size":
 		return starlark.MakeInt64(a.Ref.GetSize()), nil
 	}
@@ -95,9 +108,7 @@ func (a Artifact) CompareSameType(operator syntax.Token, other starlark.Value, _
 	if operator != syntax.EQL && operator != syntax.NEQ {
 		return false, fmt.Errorf("operator %s is not defined for Artifact", operator)
 	}
-	ref := other.(Artifact).Ref
-	isEqual := bytes.Equal(a.Ref.GetDigest(), ref.GetDigest()) &&
-		a.Ref.GetSize() == ref.GetSize() && a.Ref.GetExecutable() == ref.GetExecutable()
+	isEqual := a.GetIdentity() == other.(Artifact).GetIdentity()
 	return isEqual == (operator == syntax.EQL), nil
 }
 
@@ -106,9 +117,10 @@ type Identity struct {
 	digest     string
 	size       int64
 	executable bool
+	kind       pb.ArtifactKind
 }
 
 // GetIdentity returns a map key that is equal for equal artifacts.
 func (a Artifact) GetIdentity() Identity {
-	return Identity{string(a.Ref.GetDigest()), a.Ref.GetSize(), a.Ref.GetExecutable()}
+	return Identity{string(a.Ref.GetDigest()), a.Ref.GetSize(), a.Ref.GetExecutable(), a.Ref.GetKind()}
 }

@@ -1,0 +1,212 @@
+// Package filetree holds immutable directory trees in memory. A tree with changes shares all unchanged nodes
+// with its parent, so a chain of layers costs time and memory in proportion to its changes.
+package filetree
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/google/btree"
+
+	"allstop/internal/pb"
+)
+
+const (
+	// FormatVersion is that of pb.TreeManifest.
+	FormatVersion = 1
+	// maxPathSize is PATH_MAX.
+	maxPathSize = 4096
+	// defaultModifiedNs is 2000-01-01, as for the inputs of a command.
+	defaultModifiedNs = 946684800 * int64(time.Second)
+	// layerIntervalNs is how much newer the files of a layer are than all those of its parent.
+	layerIntervalNs = int64(time.Microsecond)
+	btreeDegree     = 8
+)
+
+// cloneMutex serializes btree.BTreeG.Clone, which writes a field of its source that no reader uses.
+var cloneMutex sync.Mutex
+
+// noFreeList saves each directory a list of its own.
+var noFreeList = btree.NewFreeListG[child](0)
+
+type child struct {
+	name string
+	node *Node
+}
+
+// Node is a file, link or directory. Nil stands for an absent one. Two trees have the same Node at a path
+// only if nothing at or below it differs.
+type Node struct {
+	// File is nil unless this is a regular file.
+	File *pb.ArtifactRef
+	// Link is empty unless this is a symbolic link.
+	Link       string
+	ModifiedNs int64
+
+	children *btree.BTreeG[child]
+	// depth is that of the tree that created a directory, and may modify it during its own construction.
+	depth int
+}
+
+// IsDirectory reports whether n exists and is a directory.
+func (n *Node) IsDirectory() bool { return n != nil && n.children != nil }
+
+// FindChild returns nil unless n is a directory that contains name.
+func (n *Node) FindChild(name string) *Node {
+	if !n.IsDirectory() {
+		return nil
+	}
+	found, _ := n.children.Get(child{name: name})
+	return found.node
+}
+
+// IterateChildren yields the entries of a directory by ascending name, and nothing for any other n.
+func (n *Node) IterateChildren() iter.Seq2[string, *Node] {
+	return func(yield func(string, *Node) bool) {
+		if n.IsDirectory() {
+			n.children.Ascend(func(c child) bool { return yield(c.name, c.node) })
+		}
+	}
+}
+
+// Tree is the content of some absolute directories, its roots. It is safe for concurrent use.
+type Tree struct {
+	// Roots is sorted.
+	Roots []string
+	// Top is the directory "/", which holds the roots and their ancestors only. Base is Top of the first layer.
+	Top, Base *Node
+
+	depth int
+	// newestNs is the latest modification time of any node.
+	newestNs int64
+}
+
+// IsValidPath reports whether name is absolute and clean, and short enough for the kernel.
+func IsValidPath(name string) bool {
+	return path.IsAbs(name) && path.Clean(name) == name && len(name) < maxPathSize && !strings.ContainsRune(name, 0)
+}
+
+// IsWithin reports whether name is directory or below it. Both are clean, and directory is not "/".
+func IsWithin(name, directory string) bool {
+	rest, found := strings.CutPrefix(name, directory)
+	return found && (rest == "" || rest[0] == '/')
+}
+
+// ParseManifest decodes one layer.
+func ParseManifest(encoded []byte) (*pb.TreeManifest, error) {
+	manifest := &pb.TreeManifest{}
+	if err := manifest.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("the artifact is not a tree: %w", err)
+	}
+	if manifest.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("the format version of the tree is %d, expected %d", manifest.FormatVersion, FormatVersion)
+	}
+	return manifest, nil
+}
+
+// NewTree returns a first layer.
+func NewTree(roots []string, entries []*pb.TreeEntry) (*Tree, error) {
+	if len(roots) == 0 {
+		return nil, errors.New("the tree has no root")
+	}
+	t := &Tree{Roots: slices.Sorted(slices.Values(roots)), newestNs: defaultModifiedNs}
+	t.Top = t.ownDirectory(nil)
+	for index, root := range t.Roots {
+		if !IsValidPath(root) || root == "/" || slices.ContainsFunc(t.Roots[:index], func(other string) bool { return IsWithin(root, other) }) {
+			return nil, fmt.Errorf("a root is %q, expected a clean absolute path below / and outside the other roots", root)
+		}
+		t.setEntry(&pb.TreeEntry{Path: root, Kind: &pb.TreeEntry_Directory{Directory: true}})
+	}
+	t.Base = t.Top
+	if err := t.setEntries(entries); err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		t.newestNs = max(t.newestNs, entry.ModifiedNs)
+	}
+	return t, nil
+}
+
+// ApplyChanges returns t with entries, which apply in order. Each one implies its parent directories.
+func (t *Tree) ApplyChanges(entries []*pb.TreeEntry) (*Tree, error) {
+	next := &Tree{Roots: t.Roots, Base: t.Base, depth: t.depth + 1, newestNs: t.newestNs + layerIntervalNs}
+	next.Top = next.ownDirectory(t.Top)
+	return next, next.setEntries(entries)
+}
+
+// ContainsPath reports whether name is a root or below one.
+func (t *Tree) ContainsPath(name string) bool {
+	return slices.ContainsFunc(t.Roots, func(root string) bool { return IsWithin(name, root) })
+}
+
+// FindNode returns the node at the clean absolute path name. It follows no link.
+func (t *Tree) FindNode(name string) *Node {
+	return t.Top.FindDescendant(name[1:])
+}
+
+// FindDescendant returns the node at the clean relative path name. It follows no link.
+func (n *Node) FindDescendant(name string) *Node {
+	for component := range strings.SplitSeq(name, "/") {
+		n = n.FindChild(component)
+	}
+	return n
+}
+
+func (t *Tree) setEntries(entries []*pb.TreeEntry) error {
+	for _, entry := range entries {
+		switch name := entry.GetPath(); {
+		case !IsValidPath(name) || !t.ContainsPath(name):
+			return fmt.Errorf("path %q is outside the roots of the tree, %q", name, t.Roots)
+		case slices.Contains(t.Roots, name) && !entry.GetDirectory():
+			return fmt.Errorf("path %q is a root of the tree, and must remain a directory", name)
+		}
+		t.setEntry(entry)
+	}
+	return nil
+}
+
+func (t *Tree) setEntry(entry *pb.TreeEntry) {
+	directory, names := t.Top, strings.Split(entry.Path[1:], "/")
+	name := names[len(names)-1]
+	if !entry.GetDirectory() {
+		names = names[:len(names)-1]
+	}
+	for _, parentName := range names {
+		existing := directory.FindChild(parentName)
+		owned := t.ownDirectory(existing)
+		if owned != existing {
+			directory.children.ReplaceOrInsert(child{parentName, owned})
+		}
+		directory = owned
+	}
+	switch {
+	case entry.GetFile() != nil || entry.GetLink() != "":
+		node := &Node{File: entry.GetFile(), Link: entry.GetLink(), ModifiedNs: cmp.Or(entry.ModifiedNs, t.newestNs)}
+		directory.children.ReplaceOrInsert(child{name, node})
+	case !entry.GetDirectory():
+		directory.children.Delete(child{name: name})
+	}
+}
+
+// ownDirectory returns a directory that t may modify, with the children of node if it has any.
+func (t *Tree) ownDirectory(node *Node) *Node {
+	if node.IsDirectory() && node.depth == t.depth {
+		return node
+	}
+	owned := &Node{depth: t.depth}
+	if !node.IsDirectory() {
+		owned.children = btree.NewWithFreeListG(btreeDegree, func(a, b child) bool { return a.name < b.name }, noFreeList)
+		return owned
+	}
+	cloneMutex.Lock()
+	defer cloneMutex.Unlock()
+	owned.children = node.children.Clone()
+	return owned
+}
