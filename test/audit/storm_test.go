@@ -27,8 +27,11 @@ func TestStorms(t *testing.T) {
 
 func TestCongestedStorms(t *testing.T) {
 	pool := harness.StartCongestedPool(t, 18)
-	checkStorms(t, pool.Client, true)
-	assert.Positive(t, pool.CountDelayedPackets())
+	// On a busy host, links batch so many frames that a series of storms can stay within the packet budget.
+	harness.WaitUntil(t, "a series of storms has exceeded the packet budget", func() bool {
+		checkStorms(t, pool.Client, true)
+		return pool.CountDelayedPackets() > 0
+	})
 }
 
 func checkStorms(t *testing.T, cluster *harness.Cluster, isCongested bool) {

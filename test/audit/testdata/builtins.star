@@ -119,7 +119,8 @@ def check_messages():
 
 def check_commands():
     result = run_shell("printf out; printf err >&2; touch a; exit 3", dict(outputs = ["a", "b"], check = False))
-    expect(result, struct(exit_code = 3, stdout = "out", stderr = "err", outputs = {"a": write_artifact("")}))
+    expect([result.exit_code, result.stdout, result.stderr, result.outputs], [3, "out", "err", {"a": write_artifact("")}])
+    expect([result.timed_out, result.out_of_memory], [False, False])
     expect(sorted([line.split("=")[0] for line in run_command(argv = ["env"], env = {"A": "1"}).stdout.splitlines()]), ["A", "HOME", "PATH", "TMPDIR"])
     expect(run_shell('cat; touch "$HOME/a" "$TMPDIR/b"; echo $HOME', dict(cpus = 2)).exit_code, 0)
     expect(run_shell("ls -A").stdout, "")
