@@ -111,6 +111,9 @@ func resetThreadState() error {
 	}
 	// This undoes setarch. A seccomp filter that refuses the call has also refused setarch.
 	_, _, _ = unix.RawSyscall(unix.SYS_PERSONALITY, 0, 0, 0)
+	// This undoes ionice: with no class, the I/O priority follows the nice value.
+	const whoProcess, classNone = 1, 0
+	_, _, _ = unix.RawSyscall(unix.SYS_IOPRIO_SET, whoProcess, 0, classNone)
 	// A setuid program could be neither stopped nor killed by an unprivileged agent.
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return fmt.Errorf("set no_new_privs: %w", err)

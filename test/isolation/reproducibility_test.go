@@ -88,6 +88,7 @@ func TestLocalClusterWithoutNamespacesSurvivesNodeLoss(t *testing.T) {
 const stateProgram = shellFunction + `
 SCRIPT = """
 pwd; echo $HOME $TMPDIR $$; umask; uname -n; ulimit -Ss; ulimit -Sc; ulimit -Sf; cat /proc/self/personality
+ionice | grep -cv idle
 grep -E '^Sig(Blk|Ign)' /proc/self/status
 stat -c '%n %a %Y' . a a/input out
 touch new; mkdir directory; stat -c '%n %a' new directory
@@ -112,6 +113,7 @@ localhost
 0
 unlimited
 00000000
+1
 SigBlk:	0000000000000000
 SigIgn:	0000000000000000
 . 755 946684800
@@ -122,7 +124,7 @@ new 644
 directory 755
 `
 	plain := getResult[[][2]string](t, harness.StartCluster(t, 3, "--controllers", "1").RunProgram(stateProgram))
-	const script = `umask 077; ulimit -Ss 4096; ulimit -Sf 4000000; exec setarch -R env --ignore-signal --block-signal=USR1 "$@"`
+	const script = `umask 077; ulimit -Ss 4096; ulimit -Sf 4000000; exec ionice -c 3 setarch -R env --ignore-signal --block-signal=USR1 "$@"`
 	unusual := getResult[[][2]string](t, startWrappedCluster(t, os.Geteuid(), "sh", "-c", script, "sh").RunProgram(stateProgram))
 	for _, actual := range append(unusual, plain...) {
 		require.Equal(t, [2]string{expectedState, plain[0][1]}, actual)
