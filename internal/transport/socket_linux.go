@@ -10,6 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const (
+	// tcpRTOMinOption is TCP_RTO_MIN_US of Linux 6.15.
+	tcpRTOMinOption = 45
+	// minRetransmissionTimeoutUs lets TCP repeat a lost packet within the 230 ms for which a stop waits.
+	minRetransmissionTimeoutUs = 100_000
+)
+
 // rawSocket reads and writes without announcing a system call to the Go scheduler, which is safe
 // because the socket never blocks. The announcement wakes the runtime's monitor thread, which then
 // polls every 20 µs: on a node that is idle between frames, that costs more than the frames do.
@@ -40,6 +47,10 @@ func wrapSocket(socket net.Conn) net.Conn {
 		// The socket is closed, as its first use will report.
 		return socket
 	}
+	// An older kernel refuses the option, and keeps its 200 ms.
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMinOption, minRetransmissionTimeoutUs)
+	})
 	s := &rawSocket{Conn: socket, raw: raw, reading: transfer{trap: unix.SYS_RECVFROM}, writing: transfer{trap: unix.SYS_SENDTO}}
 	s.reading.attempt, s.writing.attempt = s.reading.callKernel, s.writing.callKernel
 	return s
