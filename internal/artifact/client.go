@@ -34,6 +34,34 @@ const (
 // directories. The file appears atomically, after verification. The error has the gRPC code
 // NOT_FOUND if no build that the user may read has the artifact.
 func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef, path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	temporaryPath := filepath.Join(filepath.Dir(path), ".allstop-download-"+rand.Text())
+	err := createFile(temporaryPath, ref.GetExecutable(), func(file io.Writer) error { return downloadArtifact(ctx, connection, ref, file) })
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return nil
+}
+
+// DownloadContent is DownloadFile for content that is to stay in memory, of up to limits.ReadSize bytes.
+func DownloadContent(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef) ([]byte, error) {
+	_, buffer, err := prepareRead(ref)
+	if err != nil {
+		return nil, err
+	}
+	if err := downloadArtifact(ctx, connection, ref, buffer); err != nil {
+		return nil, err
+	}
+	return buffer.Bytes(), nil
+}
+
+// downloadArtifact verifies the content once it has written all of it to output.
+func downloadArtifact(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef, output io.Writer) error {
 	expected, err := parseDigest(ref.GetDigest())
 	if err != nil {
 		return err
@@ -44,28 +72,15 @@ func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, ref 
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
-	}
-	temporaryPath := filepath.Join(filepath.Dir(path), ".allstop-download-"+rand.Text())
-	err = createFile(temporaryPath, ref.GetExecutable(), func(file io.Writer) error {
-		hashed := newHashingWriter(file)
-		err := receiveChunks(stream, func(chunk *pb.ArtifactChunk) error {
-			_, err := hashed.Write(chunk.GetContent())
-			return err
-		})
-		if actual := hashed.getID().digest; err == nil && actual != expected {
-			err = fmt.Errorf("%w: download has digest %s, expected %s", ErrCorrupt, actual, expected)
-		}
+	hashed := newHashingWriter(output)
+	err = receiveChunks(stream, func(chunk *pb.ArtifactChunk) error {
+		_, err := hashed.Write(chunk.GetContent())
 		return err
 	})
-	if err != nil {
-		return err
+	if actual := hashed.getID().digest; err == nil && actual != expected {
+		err = fmt.Errorf("%w: download has digest %s, expected %s", ErrCorrupt, actual, expected)
 	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return errors.Join(err, os.Remove(temporaryPath))
-	}
-	return nil
+	return err
 }
 
 // Source is content for UploadSources.

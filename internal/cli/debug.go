@@ -6,10 +6,9 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
@@ -18,11 +17,12 @@ import (
 
 func (app *application) newDebugCommand() *cobra.Command {
 	var flags submissionFlags
-	var attachedBuild string
+	var attachedBuild, corePath string
 	command := &cobra.Command{
-		Use:   "debug (FILE | --attach BUILD)",
+		Use:   "debug (FILE | --attach BUILD | --core FILE)",
 		Short: "Debug a build in the terminal, with GDB's commands",
 		Long: `Debug the build program FILE, or stop the running build BUILD and debug it. Ctrl-C pauses the build.
+A BUILD that has failed opens as it was at its failure, and --core opens a file that dump has written.
 If stdin is not a terminal, it is a script with one command a line. If the build has ended when
 the debugger quits, the exit code is that of run.
 
@@ -31,18 +31,24 @@ the debugger quits, the exit code is that of run.
   printf 'stacks\nwaits\n' | allstop debug --attach b-12`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if (len(arguments) == 1) == (attachedBuild != "") {
-				return newUsageError("expected either FILE or --attach BUILD")
+			if targets := slices.DeleteFunc([]string{attachedBuild, corePath}, func(target string) bool { return target == "" }); len(targets)+len(arguments) != 1 {
+				return newUsageError("expected either FILE or --attach BUILD or --core FILE")
 			}
 			for _, name := range []string{"param", "workspace", "nodes", "max-nodes"} {
-				if attachedBuild != "" && command.Flags().Changed(name) {
-					return newUsageError("--%s applies to FILE, so it excludes --attach", name)
+				if len(arguments) == 0 && command.Flags().Changed(name) {
+					return newUsageError("--%s applies to FILE, so it excludes --attach and --core", name)
 				}
 			}
 			app.hasStarted = true
 			// SIGINT belongs to the debugger, so only SIGTERM and the loss of the terminal end it.
 			ctx, stop := signal.NotifyContext(command.Context(), listTerminationSignals()...)
 			defer stop()
+			if corePath != "" {
+				return app.runDebugger(ctx, func(_ context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
+					session, err := debugger.OpenDumpFile(corePath, handle)
+					return session, withExitCode(exitUsage, err)
+				})
+			}
 			if attachedBuild != "" {
 				return app.attachDebugger(ctx, attachedBuild)
 			}
@@ -51,6 +57,7 @@ the debugger quits, the exit code is that of run.
 	}
 	flags.registerFlags(command)
 	command.Flags().StringVar(&attachedBuild, "attach", "", "attach to `BUILD`")
+	command.Flags().StringVar(&corePath, "core", "", "open the dump `FILE`, without a pool")
 	_ = command.RegisterFlagCompletionFunc("attach", app.completeBuildID)
 	return command
 }
@@ -68,15 +75,8 @@ func (app *application) attachDebugger(ctx context.Context, buildID string) erro
 		return err
 	}
 	defer closePool()
-	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
-		session, err := debugger.AttachToBuild(ctx, pool, build, handle)
-		// An error with a status code, such as that of an unreachable pool, has its exit code already.
-		if err != nil && status.Code(err) == codes.Unknown {
-			if buildStatus, statusErr := pool.GetBuild(ctx, build); statusErr == nil && buildStatus.End != nil {
-				return nil, withExitCode(exitUsage, err)
-			}
-		}
-		return session, err
+	return app.runDebugger(ctx, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
+		return debugger.AttachToBuild(ctx, pool, build, handle)
 	})
 }
 
@@ -94,7 +94,7 @@ func (app *application) launchDebugger(ctx context.Context, file string, flags *
 	}
 	defer closePool()
 	submission.Options.CancelOnSessionExpiry = true
-	return app.runDebugger(ctx, pool, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
+	return app.runDebugger(ctx, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
 		if app.getConfigPath() == "" {
 			handle = debugger.KeepOutputsAtEnd(ctx, pool, handle)
 		}
@@ -102,11 +102,11 @@ func (app *application) launchDebugger(ctx context.Context, file string, flags *
 	})
 }
 
-func (app *application) runDebugger(ctx context.Context, pool *client.Client, open func(context.Context, func(debugger.Event)) (*debugger.Session, error)) error {
+func (app *application) runDebugger(ctx context.Context, open func(context.Context, func(debugger.Event)) (*debugger.Session, error)) error {
 	interrupts := make(chan os.Signal, 1)
 	signal.Notify(interrupts, os.Interrupt)
 	defer signal.Stop(interrupts)
-	options := terminal.Options{Pool: pool, Open: open, Input: app.Stdin, Output: app.Stdout, ErrorOutput: app.Stderr, Interrupts: interrupts}
+	options := terminal.Options{Open: open, Input: app.Stdin, Output: app.Stdout, ErrorOutput: app.Stderr, Interrupts: interrupts}
 	options.IsClusterTemporary = app.getConfigPath() == ""
 	if directory, err := os.UserCacheDir(); err == nil {
 		options.HistoryPath = filepath.Join(directory, "allstop", "history")

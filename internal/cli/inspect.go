@@ -25,8 +25,8 @@ func (app *application) newInspectCommand() *cobra.Command {
 	}
 	command := &cobra.Command{
 		Use:   "inspect BUILD [REPORT [ARGUMENT]...]",
-		Short: "Show the threads, stacks and messages of a stopped build",
-		Long: "Show the summary and the merged stacks of a stopped build, or one REPORT:\n\n" + reportHelp.String() + "\n" + debugger.FilterHelp + `
+		Short: "Show the threads, stacks and messages of a stopped or failed build",
+		Long: "Show the summary and the merged stacks of a stopped or failed build, or one REPORT:\n\n" + reportHelp.String() + "\n" + debugger.FilterHelp + `
 
 With --json, print the whole snapshot. Two inspections of one revision are identical.`,
 		Example: `  allstop inspect b-12 waits
@@ -38,10 +38,7 @@ With --json, print the whole snapshot. Two inspections of one revision are ident
 		if len(arguments) > 0 && (app.json || htmlPath != "") {
 			return newUsageError("--json and --html show the whole snapshot, so they exclude the report %q", arguments[0])
 		}
-		stop, err := debugger.GetStop(ctx, pool, build)
-		if status.Code(err) == codes.FailedPrecondition {
-			return explainMissingStop(ctx, pool, build, err)
-		}
+		stop, err := openStop(ctx, pool, build)
 		if err != nil {
 			return err
 		}
@@ -71,6 +68,15 @@ With --json, print the whole snapshot. Two inspections of one revision are ident
 	command.Flags().StringVar(&htmlPath, "html", "", "write a self-contained page with charts of the stop to `FILE`")
 	app.addJSONFlag(command)
 	return command
+}
+
+// openStop returns the stop of a stopped build, or the cut of a failed one.
+func openStop(ctx context.Context, pool *client.Client, build uint64) (*debugger.Stop, error) {
+	stop, err := debugger.OpenStop(ctx, pool, build)
+	if status.Code(err) == codes.FailedPrecondition {
+		return nil, explainMissingStop(ctx, pool, build, err)
+	}
+	return stop, err
 }
 
 // explainMissingStop adds the commands that help to err, which reports that build is not stopped.

@@ -14,7 +14,7 @@ import (
 // commandPrefix starts a console command. No Starlark expression starts with it.
 const commandPrefix = ":"
 
-var consoleCommands = slices.Concat(debugger.Reports, []debugger.Report{
+var consoleCommands = slices.Concat(debugger.Reports, pastCommands, []debugger.Report{
 	{Name: "filter", Arguments: "[FILTER]", Summary: "show only matching threads in the editor; without FILTER, show all"},
 	{Name: "refresh", Summary: "add the threads that confirmed late"},
 	{Name: "restart", Arguments: "[THREAD]", Summary: "restart a thread, by default the selected one, from its checkpoint"},
@@ -46,15 +46,17 @@ func (a *adapter) runConsoleCommand(request *request, arguments godap.EvaluateAr
 		return a.runFilter(request, argument)
 	case name == "refresh":
 		return a.runRefresh(request)
+	case name == "restart":
+		return a.runRestart(request, arguments.FrameId, argument)
 	}
-	return a.runRestart(request, arguments.FrameId, argument)
+	return a.runPastCommand(request, arguments.FrameId, name, argument)
 }
 
 func formatConsoleHelp() string {
 	var text strings.Builder
 	text.WriteString("Enter a Starlark expression, or a command:\n")
 	for _, command := range consoleCommands {
-		fmt.Fprintf(&text, "  %-20s%s\n", commandPrefix+command.Name+" "+command.Arguments, command.Summary)
+		fmt.Fprintf(&text, "  %-19s %s\n", commandPrefix+command.Name+" "+command.Arguments, command.Summary)
 	}
 	return text.String() + debugger.FilterHelp
 }
@@ -90,7 +92,8 @@ func (a *adapter) runRefresh(request *request) (any, error) {
 	}
 	session := a.session
 	return enqueueTask(a.commands, request, func(ctx context.Context) (any, error) {
-		return newTextResult("Refreshed."), session.RefreshStop(ctx)
+		_, err := session.RefreshStop(ctx)
+		return newTextResult("Refreshed."), err
 	})
 }
 

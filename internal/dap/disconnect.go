@@ -73,10 +73,12 @@ func (a *adapter) shutDown(reason closeRequest) error {
 	if state.session == nil {
 		return nil
 	}
-	defer state.pool.ReleasePool()
+	if state.pool != nil {
+		defer state.pool.ReleasePool()
+	}
 	defer a.removeSourceCopies()
 	defer state.session.Close()
-	if state.hasEnded {
+	if state.hasEnded || state.session.IsPostMortem() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(a.ctx), releaseTimeout)
@@ -114,6 +116,10 @@ func (a *adapter) handleTerminate(request *request) (any, error) {
 		}
 		if err != nil {
 			return nil, err
+		}
+		if session.IsPostMortem() {
+			a.updateState(func() { a.endSession("Closed the recording.") })
+			return nil, nil
 		}
 		if !session.IsLaunched() && a.editor.terminatesOnExit {
 			return nil, a.leaveBuild(ctx, session, "was not launched by this session")

@@ -77,6 +77,7 @@ var capabilities = godap.Capabilities{
 	SupportsCompletionsRequest:        true,
 	CompletionTriggerCharacters:       []string{".", commandPrefix},
 	SupportsExceptionInfoRequest:      true,
+	SupportsStepBack:                  true,
 	SupportsRestartFrame:              true,
 	SupportsDelayedStackTraceLoading:  true,
 	SupportsTerminateRequest:          true,

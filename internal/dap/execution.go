@@ -44,9 +44,9 @@ func (a *adapter) handlePause(request *request) (any, error) {
 	})
 }
 
-func (a *adapter) handleContinue(request *request) (any, error) {
+func (a *adapter) handleContinue(request *request, arguments godap.ContinueArguments) (any, error) {
 	return a.enqueueResume(request, func(ctx context.Context, session *debugger.Session, stop *debugger.Stop) error {
-		return session.ResumeBuild(ctx, stop)
+		return session.ContinueThread(ctx, stop, uint32(arguments.ThreadId))
 	})
 }
 
@@ -108,8 +108,11 @@ func (a *adapter) respondToResume(err error) {
 		return
 	}
 	var body any
-	if a.pendingResume.Command == "continue" {
+	switch a.pendingResume.Command {
+	case "continue":
 		body = godap.ContinueResponseBody{AllThreadsContinued: true}
+	case "evaluate":
+		body = newTextResult("")
 	}
 	a.sendResponse(a.pendingResume, body, err)
 	a.pendingResume = nil

@@ -30,7 +30,7 @@ type lifecycle struct {
 	// cancelOpening is set while a launch or attach request opens the session.
 	cancelOpening context.CancelFunc
 
-	// The following are set together, by a successful launch or attach.
+	// The following are set together, by a successful launch or attach. A dump file has no pool.
 	pool    *watchdog.Pool
 	session *debugger.Session
 	sources *sourceMap
@@ -43,6 +43,8 @@ type buildArguments struct {
 	// Cwd is the base of relative paths in the other arguments.
 	Cwd          string `json:"cwd"`
 	ThreadFilter string `json:"threadFilter"`
+	// Core is a dump file to open instead of a build.
+	Core string `json:"core"`
 }
 
 func (b buildArguments) resolvePath(path string) string {
@@ -68,6 +70,9 @@ type attachArguments struct {
 }
 
 func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any, error) {
+	if arguments.Core != "" {
+		return a.requestDump(request, arguments.buildArguments)
+	}
 	if arguments.Program == "" {
 		return nil, errors.New("launch needs the argument program, the path of a .star file")
 	}
@@ -107,6 +112,9 @@ func (a *adapter) preparePool(ctx context.Context, configPath string, nodeCount 
 }
 
 func (a *adapter) handleAttach(request *request, arguments attachArguments) (any, error) {
+	if arguments.Core != "" {
+		return a.requestDump(request, arguments.buildArguments)
+	}
 	build, err := client.ParseBuildID(string(arguments.Build))
 	if err != nil {
 		return nil, fmt.Errorf("argument build of attach: %w", err)
@@ -122,6 +130,14 @@ func (a *adapter) handleAttach(request *request, arguments attachArguments) (any
 		pool.AnnounceWaits(a.announceWait)
 		session, err := debugger.AttachToBuild(ctx, pool, build, handle)
 		return pool, session, err
+	})
+}
+
+// requestDump opens a session that has no pool.
+func (a *adapter) requestDump(request *request, arguments buildArguments) (any, error) {
+	return a.requestBuild(request, arguments, func(_ context.Context, _ string, handle func(debugger.Event)) (*watchdog.Pool, *debugger.Session, error) {
+		session, err := debugger.OpenDumpFile(arguments.resolvePath(arguments.Core), handle)
+		return nil, session, err
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	godap "github.com/google/go-dap"
@@ -129,7 +130,11 @@ func (a *adapter) adoptSession(o *opening) {
 	if !a.editor.cachesThreads {
 		session.AcceptSummaries()
 	}
-	a.sources = newSourceMap(session.NewCheckout(cmp.Or(o.arguments.resolvePath(o.arguments.Workspace), o.arguments.Cwd)), o.pool.CreateTemporaryDirectory)
+	createDirectory := func(pattern string) (string, error) { return os.MkdirTemp("", pattern) }
+	if o.pool != nil {
+		createDirectory = o.pool.CreateTemporaryDirectory
+	}
+	a.sources = newSourceMap(session.NewCheckout(cmp.Or(o.arguments.resolvePath(o.arguments.Workspace), o.arguments.Cwd)), createDirectory)
 	a.writer.writeEvent("allstop/build", client.NewBuildSummary(session.GetInitialStatus()))
 	a.writeConsole(fmt.Sprintf("Debugging build %s. Enter %shelp in the debug console for whole-build reports.", client.FormatBuildID(session.GetBuild()), commandPrefix))
 	a.verifyEarlyBreakpoints()

@@ -123,6 +123,8 @@ func (a *adapter) describeThreads() []godap.Thread {
 		name := safetext.EscapeLine(thread.Name)
 		if !thread.IsStopped() {
 			name = "[" + debugger.FormatState(thread.State) + "] " + name
+		} else if a.stop.IsInPast(thread.ID) {
+			name += " [past]"
 		} else if thread.Hit && a.shouldMarkHits() {
 			name += " [hit]"
 		}

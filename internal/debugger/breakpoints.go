@@ -60,6 +60,14 @@ func (s *Session) restoreBreakpoints(ctx context.Context) error {
 }
 
 func (s *Session) installBreakpointsLocked(ctx context.Context, breakpoints Breakpoints) error {
+	if s.IsPostMortem() {
+		installed := &installedBreakpoints{Breakpoints: breakpoints}
+		for _, breakpoint := range breakpoints.List {
+			installed.coordinatorIDs = append(installed.coordinatorIDs, breakpoint.Id)
+		}
+		s.breakpoints.Store(installed)
+		return nil
+	}
 	previous := s.breakpoints.Swap(&installedBreakpoints{Breakpoints: breakpoints})
 	response, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.SetBreakpoints, &pb.SetBreakpointsRequest{
 		Build: s.GetBuild(), Session: s.id, Breakpoints: breakpoints.List,

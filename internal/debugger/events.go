@@ -64,6 +64,8 @@ type Event struct {
 	Thread uint32
 	Status *pb.BuildStatus
 	Err    error
+	// IsReplayed is set in an EventStopped that follows a move through the past. The build has not run.
+	IsReplayed bool
 }
 
 // eventStream turns the coordinator's streams, one for each connection, into a session's events.
@@ -84,30 +86,18 @@ type eventStream struct {
 
 // openStream returns once the coordinator knows the session.
 func (s *Session) openStream(ctx context.Context, handle func(Event)) error {
-	streamContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	s.cancelStream = cancel
-	stream := &eventStream{session: s, attached: make(chan error, 1), lineCounts: map[uint32]uint64{}}
-	var handleMutex sync.Mutex
-	stream.handle = func(event Event) {
-		handleMutex.Lock()
-		defer handleMutex.Unlock()
-		if streamContext.Err() == nil {
-			handle(event)
-		}
-		if event.Kind == EventEnded || event.Kind == EventDisconnected {
-			cancel()
-		}
-	}
+	streamContext := s.startEvents(ctx, handle)
+	stream := &eventStream{session: s, handle: s.events.deliverEvent, attached: make(chan error, 1), lineCounts: map[uint32]uint64{}}
 	s.watchStatus = sync.OnceFunc(func() { go s.reportWaitingReasons(streamContext, stream.handle) })
 	go stream.runStream(streamContext)
 	select {
 	case err := <-stream.attached:
 		if err != nil {
-			cancel()
+			s.Close()
 		}
 		return err
 	case <-ctx.Done():
-		cancel()
+		s.Close()
 		return ctx.Err()
 	}
 }

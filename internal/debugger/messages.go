@@ -71,7 +71,10 @@ func formatLocation(message *pb.PendingMessage) string {
 }
 
 func (s *Stop) fetchMessages(ctx context.Context, thread uint32) ([]*pb.PendingMessage, error) {
-	return s.messages.getValue(thread, func() (messages []*pb.PendingMessage, err error) {
+	if s.dump != nil {
+		return s.selectDumpMessages(thread), nil
+	}
+	return s.GetPresent().messages.getValue(thread, func() (messages []*pb.PendingMessage, err error) {
 		err = s.callInEpoch(ctx, func(id revisionID) error {
 			request := &pb.ListMessagesRequest{Build: s.snapshot.Build, Epoch: id.epoch, Revision: id.revision, Thread: thread}
 			return s.caller.CallBuild(ctx, request.Build, func(ctx context.Context, connection grpc.ClientConnInterface) error {

@@ -74,6 +74,7 @@ type revisionID struct {
 // callInEpoch passes call the numbers under which the coordinator knows this stop. If the call is
 // refused because a successor has renumbered the stop, it is repeated with the new numbers.
 func (s *Stop) callInEpoch(ctx context.Context, call func(revisionID) error) error {
+	s = s.GetPresent()
 	id := revisionID{s.snapshot.Epoch, s.snapshot.Revision}
 	if renumbered := s.renumbered.Load(); renumbered != nil {
 		id = *renumbered

@@ -122,6 +122,9 @@ func (s *Stop) writeSummary(text *strings.Builder) {
 // DescribeHazards returns one line for each finding that the user must not miss: a deadlock, wait
 // cycles and violations of the cut. It is empty if there is none.
 func (s *Stop) DescribeHazards() string {
+	if s.present != nil {
+		return ""
+	}
 	var text strings.Builder
 	for _, violation := range s.snapshot.CutViolations {
 		fmt.Fprintf(&text, "INCONSISTENT CUT, a defect in Allstop: %s\n", safetext.EscapeLine(violation))

@@ -9,6 +9,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/pb"
+	"allstop/internal/replay"
 )
 
 // Pool is the part of *client.Client that a Session uses.
@@ -26,12 +27,12 @@ type Pool interface {
 //
 // The usual order is LaunchBuild or AttachToBuild, SetBreakpoints, StartBuild, and finally DetachFromBuild.
 type Session struct {
-	pool         Pool
-	id           string
-	program      *pb.Program
-	status       *pb.BuildStatus
-	workspace    string
-	cancelStream context.CancelFunc
+	pool      Pool
+	id        string
+	program   *pb.Program
+	status    *pb.BuildStatus
+	workspace string
+	events    *eventDelivery
 	// watchStatus starts reportWaitingReasons, once.
 	watchStatus func()
 
@@ -76,15 +77,19 @@ func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, h
 	return session, nil
 }
 
-// AttachToBuild opens a session on a build that has not ended. If the build is stopped, the first event
-// reports this. handle and ctx are as for LaunchBuild.
+// AttachToBuild opens a session on a build, or on the cut of its failure if it has ended. If the build is stopped,
+// or has failed, the first event reports this. handle and ctx are as for LaunchBuild.
 func AttachToBuild(ctx context.Context, pool Pool, build uint64, handle func(Event)) (*Session, error) {
 	status, err := pool.GetBuild(ctx, build)
 	if err != nil {
 		return nil, err
 	}
 	if status.End != nil {
-		return nil, fmt.Errorf("build %s has already ended", client.FormatBuildID(build))
+		stop, err := openFailureCut(ctx, pool, status)
+		if err != nil {
+			return nil, err
+		}
+		return newDumpSession(stop, handle), nil
 	}
 	session := &Session{pool: pool, id: rand.Text(), status: status}
 	if session.program, err = fetchProgram(ctx, pool, build); err != nil {
@@ -145,6 +150,9 @@ func (s *Session) StartBuild(ctx context.Context) error {
 
 // PauseBuild stops the build. The stop arrives as an event, unless the build was stopped already.
 func (s *Session) PauseBuild(ctx context.Context) error {
+	if s.IsPostMortem() {
+		return nil
+	}
 	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Pause, &pb.SessionRequest{Build: s.GetBuild(), Session: s.id})
 	return err
 }
@@ -156,10 +164,14 @@ func (s *Session) ResumeBuild(ctx context.Context, stop *Stop) error {
 }
 
 // StepThread ends the epoch of stop for one thread. The next stop arrives as an event.
+// A thread in its past steps by replay instead, and at most to the present.
 func (s *Session) StepThread(ctx context.Context, stop *Stop, thread uint32, kind pb.StepKind) error {
+	if stop.IsInPast(thread) {
+		return s.moveThread(ctx, stop, thread, replay.Motion{Kind: kind})
+	}
 	s.resumeMutex.Lock()
 	defer s.resumeMutex.Unlock()
-	resume := &resumeRequest{stop, thread, kind}
+	resume := &resumeRequest{stop.GetPresent(), thread, kind}
 	err := s.sendResume(ctx, resume)
 	if err == nil {
 		s.lastResume = resume
@@ -195,10 +207,13 @@ func (s *Session) WaitForCoordinator(ctx context.Context) error {
 	return err
 }
 
-// RefreshStop admits the threads that confirmed late. A resulting revision arrives as an event.
-func (s *Session) RefreshStop(ctx context.Context) error {
-	_, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: s.GetBuild()})
-	return err
+// RefreshStop admits the threads that confirmed late. It returns the resulting revision, which also arrives as an event.
+func (s *Session) RefreshStop(ctx context.Context) (*Stop, error) {
+	snapshot, err := callMethod(ctx, s.pool, s.GetBuild(), pb.DebugServiceClient.Refresh, &pb.BuildRequest{Build: s.GetBuild()})
+	if err != nil {
+		return nil, err
+	}
+	return NewStop(s.pool, s.program, snapshot), nil
 }
 
 // RestartThread restarts a thread from its checkpoint. In a stopped build it takes effect at the resume.
@@ -220,7 +235,9 @@ func (s *Session) KillBuild(ctx context.Context) (*pb.BuildStatus, error) {
 // DetachFromBuild removes the session and its breakpoints, and closes it. If it was the last one, a stopped
 // build resumes, unless stayStopped is set or the pause command holds it.
 func (s *Session) DetachFromBuild(ctx context.Context, stayStopped bool) error {
-	s.Close()
+	if s.Close(); s.IsPostMortem() {
+		return nil
+	}
 	request := &pb.DetachRequest{Build: s.GetBuild(), Session: s.id, StayStopped: stayStopped}
 	s.pool.SetCleanup(client.Cleanup{Detach: request})
 	return DetachSession(ctx, s.pool, request)
@@ -228,4 +245,4 @@ func (s *Session) DetachFromBuild(ctx context.Context, stayStopped bool) error {
 
 // Close ends the events without telling the coordinator, which suffices once the build has ended.
 // A call of the handler may still be in progress.
-func (s *Session) Close() { s.cancelStream() }
+func (s *Session) Close() { s.events.cancel() }

@@ -241,9 +241,6 @@ func TestSessionReportsEndThatItMissed(t *testing.T) {
 	pool.end.Store(&pb.BuildEnd{})
 	pool.sendEvents(nil)
 	expectSequence(t, events, "stopped 1", "running", "ended")
-
-	_, err := AttachToBuild(t.Context(), pool, 12, func(Event) {})
-	require.ErrorContains(t, err, "b-12 has already ended")
 }
 
 func TestHitNamesOnlyOwnBreakpoints(t *testing.T) {

@@ -33,6 +33,7 @@ type threadDocument struct {
 // MarshalSnapshot returns the JSON of `inspect --json` and allstop/snapshot, without a final
 // newline. Equal revisions give equal bytes.
 func (s *Stop) MarshalSnapshot(ctx context.Context) ([]byte, error) {
+	s = s.GetPresent()
 	messages, err := s.ListMessages(ctx, 0)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"allstop/internal/dump"
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
 )
@@ -99,6 +100,13 @@ type Stop struct {
 
 	queries  cache[queryKey, *pb.QueryResult]
 	messages cache[uint32, []*pb.PendingMessage]
+
+	// dump is nil unless it stands in for the nodes.
+	dump      *dump.Dump
+	timelines timelines
+	// present is nil unless the stop is derived from that one, and shows the view past of it.
+	present *Stop
+	past    pastView
 }
 
 // NewStop wraps a snapshot in constant time. Only methods that take a context use caller.

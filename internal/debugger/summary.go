@@ -55,6 +55,9 @@ func (s *Stop) GetPrimaryHit() *pb.Hit {
 }
 
 func (s *Stop) describeCause() string {
+	if s.IsInPast(s.snapshot.FocusThread) {
+		return "Paused in the past"
+	}
 	switch hit := s.GetPrimaryHit(); hit.GetReason() {
 	case pb.HitReason_HIT_REASON_BREAKPOINT:
 		return "Paused on breakpoint"

@@ -134,6 +134,9 @@ func (s *Stop) runQuery(ctx context.Context, selector Selector, query *pb.Query)
 	if len(thread.Frames) == 0 {
 		return nil, fmt.Errorf("thread %d has no frames; it is %s", thread.ID, thread.DescribeState())
 	}
+	if s.dump != nil || s.IsInPast(thread.ID) {
+		return s.replayQuery(ctx, query)
+	}
 	var result *pb.QueryResult
 	err = s.callInEpoch(ctx, func(id revisionID) (err error) {
 		request := &pb.QueryThreadRequest{Build: s.snapshot.Build, Epoch: id.epoch, Query: query}

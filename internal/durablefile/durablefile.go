@@ -1,9 +1,10 @@
-// Package durablefile writes small files so that a crash leaves either the old or the new content.
+// Package durablefile writes files so that a crash leaves either the old or the new content.
 // When a function returns nil, the content and the name survive a power loss.
 package durablefile
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,24 +13,35 @@ import (
 
 // ReplaceFile writes content to path, whether or not that exists.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
-	return writeFile(path, content, mode, os.Rename)
+	return ReplaceFileWith(path, mode, newContentWriter(content))
+}
+
+// ReplaceFileWith is ReplaceFile for the content that write produces. If write fails, path does not change.
+func ReplaceFileWith(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	return writeFile(path, write, mode, os.Rename)
+}
+
+func newContentWriter(content []byte) func(io.Writer) error {
+	return func(file io.Writer) error {
+		_, err := file.Write(content)
+		return err
+	}
 }
 
 // CreateFile writes content to path, and returns an error that wraps fs.ErrExist if that exists.
 func CreateFile(path string, content []byte, mode fs.FileMode) error {
-	return writeFile(path, content, mode, os.Link)
+	return writeFile(path, newContentWriter(content), mode, os.Link)
 }
 
-// writeFile syncs content to a temporary file, which publish gives the name path.
-func writeFile(path string, content []byte, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
+// writeFile syncs the output of write to a temporary file, which publish gives the name path.
+func writeFile(path string, write func(io.Writer) error, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, ".allstop-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(file), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := publish(file.Name(), path); err != nil {

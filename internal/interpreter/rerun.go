@@ -95,6 +95,9 @@ func (r *Rerun) GetCallDepth() int { return r.thread.meter.Thread.CallStackDepth
 // StartUndoLog makes SaveMoment valid, and all earlier moments invalid.
 func (r *Rerun) StartUndoLog() { r.thread.meter.UndoLog = &guard.UndoLog{} }
 
+// StopUndoLog discards the log, and makes all moments invalid.
+func (r *Rerun) StopUndoLog() { r.thread.meter.UndoLog = nil }
+
 // CountSavedElements returns the size of the moments since StartUndoLog, in units of about 16 bytes.
 func (r *Rerun) CountSavedElements() int { return r.thread.meter.UndoLog.CountSavedElements() }
 
@@ -108,7 +111,7 @@ func (r *Rerun) SaveMoment() Moment {
 	if len(frames) > 0 {
 		r.outermostPosition = frames[len(frames)-1].Position
 	}
-	return Moment{frames: frames, mark: log.GetMark()}
+	return Moment{frames: frames, mark: log.AddMark()}
 }
 
 // RestoreMoment selects the state that the following methods show. It is valid once RunToEnd has returned.

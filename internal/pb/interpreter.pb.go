@@ -1933,16 +1933,15 @@ type CommandResult struct {
 	TimedOut bool   `protobuf:"varint,2,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
 	Stdout   []byte `protobuf:"bytes,3,opt,name=stdout,proto3" json:"stdout,omitempty"`
 	Stderr   []byte `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
-	// The declared outputs that exist.
+	// The declared outputs that exist. With a view, every file that the command wrote in it, by its absolute path,
+	// and the encoded AccessList with an empty path.
 	Outputs        []*CommandFile `protobuf:"bytes,5,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	Node           string         `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
 	OutOfMemory    bool           `protobuf:"varint,7,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	MemoryLimitMib uint32         `protobuf:"varint,8,opt,name=memory_limit_mib,json=memoryLimitMib,proto3" json:"memory_limit_mib,omitempty"`
-	// What the command wrote and removed in its view, parents first.
+	// The directories and links that the command made in its view, and what it removed there. Parents come first.
 	Changes []*TreeEntry `protobuf:"bytes,16,rep,name=changes,proto3" json:"changes,omitempty"`
-	// An encoded AccessList, if the view asked for it.
-	Accesses *ArtifactRef `protobuf:"bytes,17,opt,name=accesses,proto3" json:"accesses,omitempty"`
-	Cached   bool         `protobuf:"varint,18,opt,name=cached,proto3" json:"cached,omitempty"`
+	Cached  bool         `protobuf:"varint,18,opt,name=cached,proto3" json:"cached,omitempty"`
 	// Why the cache did not answer a request that allowed it.
 	RunReason     string `protobuf:"bytes,19,opt,name=run_reason,json=runReason,proto3" json:"run_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2038,13 +2037,6 @@ func (x *CommandResult) GetMemoryLimitMib() uint32 {
 func (x *CommandResult) GetChanges() []*TreeEntry {
 	if x != nil {
 		return x.Changes
-	}
-	return nil
-}
-
-func (x *CommandResult) GetAccesses() *ArtifactRef {
-	if x != nil {
-		return x.Accesses
 	}
 	return nil
 }
@@ -2853,7 +2845,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\bH\x00R\adeleted\x12\x1f\n" +
 	"\vmodified_ns\x18\x06 \x01(\x03R\n" +
 	"modifiedNsB\x06\n" +
-	"\x04kind\"\xab\x03\n" +
+	"\x04kind\"\xf6\x02\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +
 	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\x12\x16\n" +
@@ -2863,8 +2855,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x04node\x18\x06 \x01(\tR\x04node\x12\"\n" +
 	"\rout_of_memory\x18\a \x01(\bR\voutOfMemory\x12(\n" +
 	"\x10memory_limit_mib\x18\b \x01(\rR\x0ememoryLimitMib\x12/\n" +
-	"\achanges\x18\x10 \x03(\v2\x15.allstop.v1.TreeEntryR\achanges\x123\n" +
-	"\baccesses\x18\x11 \x01(\v2\x17.allstop.v1.ArtifactRefR\baccesses\x12\x16\n" +
+	"\achanges\x18\x10 \x03(\v2\x15.allstop.v1.TreeEntryR\achanges\x12\x16\n" +
 	"\x06cached\x18\x12 \x01(\bR\x06cached\x12\x1d\n" +
 	"\n" +
 	"run_reason\x18\x13 \x01(\tR\trunReason\"\xec\x03\n" +
@@ -3033,20 +3024,19 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	11, // 35: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
 	22, // 36: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
 	23, // 37: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
-	11, // 38: allstop.v1.CommandResult.accesses:type_name -> allstop.v1.ArtifactRef
-	12, // 39: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
-	10, // 40: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
-	11, // 41: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
-	24, // 42: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	33, // 43: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
-	27, // 44: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	30, // 45: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	30, // 46: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 38: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
+	10, // 39: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
+	11, // 40: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
+	24, // 41: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
+	33, // 42: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	27, // 43: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
+	30, // 44: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	30, // 45: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }

@@ -774,7 +774,6 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.Node = m.Node
 	r.OutOfMemory = m.OutOfMemory
 	r.MemoryLimitMib = m.MemoryLimitMib
-	r.Accesses = m.Accesses.CloneVT()
 	r.Cached = m.Cached
 	r.RunReason = m.RunReason
 	if rhs := m.Stdout; rhs != nil {
@@ -2335,9 +2334,6 @@ func (this *CommandResult) EqualVT(that *CommandResult) bool {
 				return false
 			}
 		}
-	}
-	if !this.Accesses.EqualVT(that.Accesses) {
-		return false
 	}
 	if this.Cached != that.Cached {
 		return false
@@ -4500,18 +4496,6 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.Accesses != nil {
-		size, err := m.Accesses.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x8a
-	}
 	if len(m.Changes) > 0 {
 		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Changes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6021,10 +6005,6 @@ func (m *CommandResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Accesses != nil {
-		l = m.Accesses.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Cached {
 		n += 3
@@ -10663,42 +10643,6 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Changes = append(m.Changes, &TreeEntry{})
 			if err := m.Changes[len(m.Changes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 17:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Accesses", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Accesses == nil {
-				m.Accesses = &ArtifactRef{}
-			}
-			if err := m.Accesses.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

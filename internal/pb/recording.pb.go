@@ -101,7 +101,9 @@ type ThreadRecording struct {
 	// For a thread that has failed: the messages that it had not received.
 	Mailbox []*PendingMessage `protobuf:"bytes,10,rep,name=mailbox,proto3" json:"mailbox,omitempty"`
 	// The command that the thread is in, or that has made it fail.
-	Command       *RecordedCommand `protobuf:"bytes,11,opt,name=command,proto3" json:"command,omitempty"`
+	Command *RecordedCommand `protobuf:"bytes,11,opt,name=command,proto3" json:"command,omitempty"`
+	// Set if entry is that of a continue_as, and not that of the spawn.
+	HasContinued  bool `protobuf:"varint,12,opt,name=has_continued,json=hasContinued,proto3" json:"has_continued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *ThreadRecording) GetCommand() *RecordedCommand {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *ThreadRecording) GetHasContinued() bool {
+	if x != nil {
+		return x.HasContinued
+	}
+	return false
 }
 
 // ExecutionPoint locates a moment in one run of the interpreter.
@@ -421,7 +430,7 @@ var File_allstop_v1_recording_proto protoreflect.FileDescriptor
 const file_allstop_v1_recording_proto_rawDesc = "" +
 	"\n" +
 	"\x1aallstop/v1/recording.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/tiered_log.proto\"\xb4\x04\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/tiered_log.proto\"\xd9\x04\n" +
 	"\x0fThreadRecording\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12/\n" +
@@ -435,7 +444,8 @@ const file_allstop_v1_recording_proto_rawDesc = "" +
 	"\x05error\x18\t \x01(\tR\x05error\x124\n" +
 	"\amailbox\x18\n" +
 	" \x03(\v2\x1a.allstop.v1.PendingMessageR\amailbox\x125\n" +
-	"\acommand\x18\v \x01(\v2\x1b.allstop.v1.RecordedCommandR\acommand\x1a=\n" +
+	"\acommand\x18\v \x01(\v2\x1b.allstop.v1.RecordedCommandR\acommand\x12#\n" +
+	"\rhas_continued\x18\f \x01(\bR\fhasContinued\x1a=\n" +
 	"\x0fSentCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8f\x02\n" +

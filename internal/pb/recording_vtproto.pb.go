@@ -33,6 +33,7 @@ func (m *ThreadRecording) CloneVT() *ThreadRecording {
 	r.Attempt = m.Attempt
 	r.Error = m.Error
 	r.Command = m.Command.CloneVT()
+	r.HasContinued = m.HasContinued
 	if rhs := m.SentCounts; rhs != nil {
 		tmpContainer := make(map[uint32]uint64, len(rhs))
 		for k, v := range rhs {
@@ -203,6 +204,9 @@ func (this *ThreadRecording) EqualVT(that *ThreadRecording) bool {
 	if !this.Command.EqualVT(that.Command) {
 		return false
 	}
+	if this.HasContinued != that.HasContinued {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -347,6 +351,16 @@ func (m *ThreadRecording) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasContinued {
+		i--
+		if m.HasContinued {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Command != nil {
 		size, err := m.Command.MarshalToSizedBufferVT(dAtA[:i])
@@ -725,6 +739,9 @@ func (m *ThreadRecording) SizeVT() (n int) {
 	if m.Command != nil {
 		l = m.Command.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasContinued {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1273,6 +1290,26 @@ func (m *ThreadRecording) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasContinued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasContinued = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

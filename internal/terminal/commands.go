@@ -49,17 +49,18 @@ func listCommands() []command {
 		{name: "interrupt", summary: "pause a build that another session has resumed", run: (*shell).pauseBuild, awaitsStop: true},
 		{name: "restart", arguments: "[THREAD]", summary: "restart a thread from its checkpoint, at the next continue", run: (*shell).restartThread, needsStop: true},
 		{name: "refresh", summary: "add the threads that confirmed the stop late", run: (*shell).refreshStop, needsStop: true},
-		{name: "thread", aliases: []string{"t"}, arguments: "[N | apply THREADS COMMAND]", summary: "select thread N, or run COMMAND in each of THREADS", run: (*shell).runThreadCommand, needsStop: true},
+		{name: "thread", aliases: []string{"t"}, arguments: "[N | apply THREADS COMMAND]", summary: "select thread N, which may have ended, or run COMMAND in each of THREADS", run: (*shell).runThreadCommand, needsStop: true},
 		{name: "backtrace", aliases: []string{"bt", "where"}, arguments: "[full]", summary: "show the stack of the selected thread; full adds the locals", run: (*shell).printBacktrace, needsStop: true},
 		{name: "frame", aliases: []string{"f"}, arguments: "[N]", summary: "select frame N; 0 is the innermost", run: (*shell).selectFrame, needsStop: true},
 		{name: "up", arguments: "[COUNT]", summary: "select the caller's frame", run: newFrameMoveCommand(1), needsStop: true, repeats: true},
 		{name: "down", arguments: "[COUNT]", summary: "select the callee's frame", run: newFrameMoveCommand(-1), needsStop: true, repeats: true},
-		{name: "print", aliases: []string{"p", "call"}, arguments: "EXPRESSION", summary: "evaluate in the selected frame; cannot change the build", run: (*shell).printExpression, needsStop: true},
+		{name: "print", aliases: []string{"p", "pr", "call"}, arguments: "EXPRESSION", summary: "evaluate in the selected frame; cannot change the build", run: (*shell).printExpression, needsStop: true},
 		{name: "display", arguments: "EXPRESSION", summary: "print EXPRESSION at every stop", run: (*shell).addDisplay},
 		{name: "undisplay", summary: "remove all display expressions", run: (*shell).removeDisplays},
 		{name: "list", aliases: []string{"l"}, arguments: "[LOCATION]", summary: "show the submitted source", run: (*shell).listSource, repeats: true},
 		{name: "info", aliases: []string{"i"}, arguments: "TOPIC", summary: "show " + strings.Join(listNames(listInfoTopics()), ", "), run: (*shell).printInfo},
 	}
+	commands = append(commands, listReverseCommands()...)
 	for _, report := range debugger.Reports {
 		commands = append(commands, command{name: report.Name, arguments: report.Arguments, summary: report.Summary, run: newReportCommand(report.Name), needsStop: true})
 	}
@@ -156,6 +157,11 @@ func (s *shell) runLine(ctx context.Context, line string) error {
 			return err
 		}
 	}
+	return s.runInterruptibly(ctx, func(ctx context.Context) error { return command.run(s, ctx, arguments) })
+}
+
+// runInterruptibly lets Ctrl-C cancel the context of run.
+func (s *shell) runInterruptibly(ctx context.Context, run func(context.Context) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -165,7 +171,7 @@ func (s *shell) runLine(ctx context.Context, line string) error {
 		case <-ctx.Done():
 		}
 	}()
-	if err = command.run(s, ctx, arguments); errors.Is(err, context.Canceled) {
+	if err = run(ctx); errors.Is(err, context.Canceled) {
 		return errors.New("interrupted")
 	}
 	return err
@@ -191,8 +197,9 @@ func (s *shell) printHelp(_ context.Context, word string) error {
 // FormatHelp returns the reference of the debugger's commands.
 func FormatHelp() string {
 	return formatCommands(listCommands()) + `
-Any unique prefix abbreviates a command. An empty line repeats continue, next, step, finish, up,
-down and list. Tab completes. A LOCATION is FILE:LINE, FUNCTION, or a LINE of the file last shown.
+Any unique prefix abbreviates a command. An empty line repeats continue, next, step, finish, their
+reverse forms, up, down and list. A thread in its past steps and continues by replay, at most to the present.
+Tab completes. A LOCATION is FILE:LINE, FUNCTION, or a LINE of the file last shown.
 THREADS is "all", a list of ids, or a FILTER without a WORD.
 ` + debugger.FilterHelp + "\n"
 }

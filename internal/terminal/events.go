@@ -16,6 +16,13 @@ func (s *shell) handleEvent(ctx context.Context, event debugger.Event) {
 	switch event.Kind {
 	case debugger.EventStopped:
 		s.handleStop(ctx, event.Stop)
+		// A return to the present shows hits that have been counted.
+		if event.IsReplayed && event.Stop == event.Stop.GetPresent() {
+			return
+		}
+		if err := s.countBreakpointHits(ctx); err != nil {
+			s.printErrorf("%v\n", err)
+		}
 	case debugger.EventRevised:
 		s.adoptRevision(event.Stop)
 	case debugger.EventRenumbered:
@@ -49,7 +56,7 @@ func (s *shell) adoptRevision(revised *debugger.Stop) (isAdopted bool) {
 	if s.stop == nil || snapshot.Epoch != s.stop.GetSnapshot().Epoch || snapshot.Revision <= s.stop.GetSnapshot().Revision {
 		return false
 	}
-	s.stop = revised
+	s.stop = revised.KeepPastOf(s.stop)
 	s.printf("Revision %d: %s.\n", snapshot.Revision, revised.DescribeStop())
 	return true
 }
@@ -66,7 +73,8 @@ func (s *shell) inspectStop(ctx context.Context, inspect func() error) error {
 
 // handleStop selects the thread that explains the stop, and shows why and where it stopped.
 func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
-	previousThread, previousFunction := s.thread, s.listing.function
+	previousThread, previousFunction, wasInPast := s.thread, s.listing.function, s.isInPast
+	s.isInPast = stop.IsInPast(stop.GetSnapshot().FocusThread)
 	s.stop, s.thread, s.frameIndex = stop, stop.GetSnapshot().FocusThread, 0
 	hit := stop.GetPrimaryHit()
 	if rootFailures := stop.ListRootFailures(); debugger.IsPropagatedFailure(hit) && len(rootFailures) > 0 {
@@ -84,14 +92,11 @@ func (s *shell) handleStop(ctx context.Context, stop *debugger.Stop) {
 		s.printf("This thread joined a failed thread; `catch failure root` skips such stops.\n")
 	}
 	s.printf("%s", stop.DescribeHazards())
-	if !isPlainStep || s.thread != previousThread || frame.Function != previousFunction {
+	if !isPlainStep || s.thread != previousThread || frame.Function != previousFunction || s.isInPast != wasInPast {
 		s.printThread()
 	}
 	s.printSourceLine()
 	s.printDisplays(ctx)
-	if err := s.countBreakpointHits(ctx); err != nil {
-		s.printErrorf("%v\n", err)
-	}
 }
 
 func (s *shell) describeHitBreakpoints(hit *pb.Hit) string {

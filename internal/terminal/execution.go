@@ -70,7 +70,7 @@ func (s *shell) continueBuild(ctx context.Context, _ string) error {
 		return s.startBuild(ctx, false)
 	}
 	if s.stop != nil {
-		if err := s.session.ResumeBuild(ctx, s.stop); err != nil {
+		if err := s.session.ContinueThread(ctx, s.stop, s.thread); err != nil {
 			return err
 		}
 	}
@@ -81,26 +81,40 @@ func (s *shell) continueBuild(ctx context.Context, _ string) error {
 
 func newStepCommand(kind pb.StepKind) func(*shell, context.Context, string) error {
 	return func(s *shell, ctx context.Context, countText string) error {
-		count, err := parseCount(countText)
-		if err != nil {
-			return err
-		}
-		if !s.isStarted {
-			return s.requireStop(ctx)
-		}
-		for range count {
-			if err := s.stepThread(ctx, kind); err != nil {
-				return err
+		return s.repeatMove(ctx, countText, func(ctx context.Context, thread uint32) error {
+			step := func(ctx context.Context) error { return s.session.StepThread(ctx, s.stop, thread, kind) }
+			if s.stop.IsInPast(thread) {
+				return s.runInterruptibly(ctx, step)
 			}
-			if s.stop == nil || s.stop.GetPrimaryHit().GetReason() != pb.HitReason_HIT_REASON_STEP {
-				break
-			}
-		}
-		return nil
+			return step(ctx)
+		})
 	}
 }
 
-func (s *shell) stepThread(ctx context.Context, kind pb.StepKind) error {
+// threadMove asks the session to step thread, or to move through the past. A stop follows as an event.
+type threadMove func(ctx context.Context, thread uint32) error
+
+// repeatMove ends early at any stop that needs the user's attention.
+func (s *shell) repeatMove(ctx context.Context, countText string, move threadMove) error {
+	count, err := parseCount(countText)
+	if err != nil {
+		return err
+	}
+	if !s.isStarted {
+		return s.requireStop(ctx)
+	}
+	for range count {
+		if err := s.moveThread(ctx, move); err != nil || s.stop == nil {
+			return err
+		}
+		if hit := s.stop.GetPrimaryHit(); hit.GetReason() != pb.HitReason_HIT_REASON_STEP || hit.Text != "" {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *shell) moveThread(ctx context.Context, move threadMove) error {
 	if err := s.requireStop(ctx); err != nil {
 		return err
 	}
@@ -108,7 +122,7 @@ func (s *shell) stepThread(ctx context.Context, kind pb.StepKind) error {
 	if err != nil {
 		return err
 	}
-	if err := s.session.StepThread(ctx, s.stop, thread.ID, kind); err != nil {
+	if err := move(ctx, thread.ID); err != nil {
 		return err
 	}
 	s.stop = nil
@@ -135,7 +149,7 @@ func (s *shell) applyEventsUntilStop(ctx context.Context, skipsPropagatedFailure
 		select {
 		case event := <-s.events:
 			// A stop from which the resume is refused is shown like any other.
-			isSkipped := skipsPropagatedFailures && event.Kind == debugger.EventStopped &&
+			isSkipped := skipsPropagatedFailures && event.Kind == debugger.EventStopped && !event.IsReplayed &&
 				event.Stop.HasOnlyPropagatedFailures() && s.session.ResumeBuild(ctx, event.Stop) == nil
 			if !isSkipped {
 				s.handleEvent(ctx, event)
@@ -170,7 +184,7 @@ func (s *shell) restartThread(ctx context.Context, threadText string) (err error
 
 func (s *shell) refreshStop(ctx context.Context, _ string) error {
 	// The answer, unlike the session's event, is certain to precede the next command.
-	stop, err := debugger.RefreshStop(ctx, s.options.Pool, s.session.GetBuild())
+	stop, err := s.session.RefreshStop(ctx)
 	if err == nil && !s.adoptRevision(stop) {
 		s.printf("No thread has confirmed the stop late.\n")
 	}

@@ -52,7 +52,9 @@ func (s *shell) printThread() {
 		return
 	}
 	activity := ""
-	if thread.Activity != pb.Activity_ACTIVITY_CODE {
+	if s.stop.IsInPast(thread.ID) {
+		activity = " [past]"
+	} else if thread.Activity != pb.Activity_ACTIVITY_CODE {
 		activity = " [" + debugger.FormatActivity(thread.Activity) + "]"
 	}
 	s.printf("Thread %s on %s, %s%s\n", s.stop.FormatThread(thread.ID), thread.Node, safetext.EscapeLine(frame.String()), activity)
@@ -63,11 +65,14 @@ func (s *shell) runThreadCommand(ctx context.Context, arguments string) error {
 		return s.applyToThreads(ctx, rest)
 	}
 	if arguments != "" {
-		thread, err := s.parseThread(arguments)
+		id, err := debugger.ParseThreadID(arguments)
 		if err != nil {
 			return err
 		}
-		s.thread, s.frameIndex = thread.ID, 0
+		if _, err := s.stop.GetThread(id); err != nil {
+			return s.showEndedThread(ctx, id)
+		}
+		s.thread, s.frameIndex = id, 0
 	}
 	if _, err := s.getSelectedThread(); err != nil {
 		return err

@@ -20,7 +20,6 @@ import (
 
 // Options configure RunDebugger.
 type Options struct {
-	Pool debugger.Caller
 	// Open launches or attaches to the build. For a launched build, `run` calls it again after the end.
 	Open func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error)
 	// Input is edited interactively if it and Output are terminals, and is otherwise a script.
@@ -65,6 +64,8 @@ type shell struct {
 	thread     uint32
 	frameIndex int
 	listing    listing
+	// isInPast is set if the last stop showed its thread in the past.
+	isInPast bool
 
 	breakpoints        []*breakpoint
 	lastBreakpointID   uint32
@@ -132,14 +133,18 @@ func (s *shell) announceBuild(ctx context.Context) error {
 		s.printf("Loaded %s as build %s. Set breakpoints, then type `run`; `help` lists the commands.\n", s.session.GetProgram().MainFile, s.getBuildID())
 		return nil
 	}
-	s.printf("Attached to build %s (%s). `help` lists the commands.\n", s.getBuildID(), s.session.GetProgram().MainFile)
+	action := "Attached to"
+	if s.session.IsPostMortem() {
+		action = "Opened the recording of"
+	}
+	s.printf("%s build %s (%s). `help` lists the commands.\n", action, s.getBuildID(), s.session.GetProgram().MainFile)
 	return s.pauseBuild(ctx, "")
 }
 
 func (s *shell) closeSession(ctx context.Context) error {
 	defer s.session.Close()
 	switch {
-	case s.endStatus != nil || s.isDetached || s.connectionErr != nil:
+	case s.endStatus != nil || s.isDetached || s.connectionErr != nil || s.session.IsPostMortem():
 		return nil
 	case s.session.IsLaunched():
 		s.printf("Killing build %s.\n", s.getBuildID())

@@ -125,7 +125,7 @@ def main():
 		cluster.InspectBuild(build)
 		require.Equal(t, 1, runScript(t, cluster.NewCommand("debug", "--attach", build), "kill").ExitCode)
 		requireFailure(t, cluster.RunAllstop("inspect", build), 2, "`allstop wait "+build+"` prints its outcome")
-		requireFailure(t, cluster.RunAllstop("debug", "--attach", build), 2, "has already ended")
+		requireFailure(t, cluster.RunAllstop("debug", "--attach", build), 2, "only a failed build keeps its threads")
 	})
 }
 

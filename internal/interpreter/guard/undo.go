@@ -16,13 +16,32 @@ type UndoLog struct {
 	// undoneCount is the number of the last swaps whose mutations are undone.
 	undoneCount int
 	savedCount  int
+	// isWhollySaved holds the containers that have been copied since the last mark, and so need no further swap before the next.
+	isWhollySaved map[starlark.Value]bool
 }
 
 // swapOverhead is the size of a swap or of a saved frame, in elements.
 const swapOverhead = 8
 
-// GetMark returns the argument of SeekMark for the present state of the execution.
-func (l *UndoLog) GetMark() int { return len(l.swaps) }
+// AddMark returns the argument of SeekMark for the present state of the execution.
+func (l *UndoLog) AddMark() int {
+	l.isWhollySaved = nil
+	return len(l.swaps)
+}
+
+// needsSwap reports whether a part of container is yet to be saved. If isWhole, the caller then saves all of it.
+func (l *UndoLog) needsSwap(container starlark.Value, isWhole bool) bool {
+	if l.isWhollySaved[container] {
+		return false
+	}
+	if isWhole && l.isWhollySaved == nil {
+		l.isWhollySaved = map[starlark.Value]bool{}
+	}
+	if isWhole {
+		l.isWhollySaved[container] = true
+	}
+	return true
+}
 
 // CountSavedElements returns the size of the log and of its frames, in units of about 16 bytes.
 func (l *UndoLog) CountSavedElements() int { return l.savedCount }
@@ -89,6 +108,9 @@ func unlockTable(table starlark.Value) {
 
 // saveSuffix saves the elements of list from index start.
 func (l *UndoLog) saveSuffix(list *starlark.List, start int) {
+	if !l.needsSwap(list, start == 0) {
+		return
+	}
 	elements := getElements(list)
 	addSwap(l, list.Len()-start,
 		func() []starlark.Value { return slices.Clone((*elements)[start:]) },
@@ -98,6 +120,9 @@ func (l *UndoLog) saveSuffix(list *starlark.List, start int) {
 // saveEntry saves the entry of a dict or set for key. The state of an absent entry is nil.
 // Errors for a frozen table or an unhashable key are ignored, since the mutation itself has failed then.
 func (l *UndoLog) saveEntry(table, key starlark.Value) {
+	if !l.needsSwap(table, false) {
+		return
+	}
 	addSwap(l, 0, func() (entry starlark.Value) {
 		if dict, isDict := table.(*starlark.Dict); isDict {
 			if element, isPresent, _ := dict.Get(key); isPresent {
@@ -129,6 +154,9 @@ func writeEntry(table, key, entry starlark.Value) {
 
 // saveTable saves a whole dict or set, as alternating keys and entries.
 func (l *UndoLog) saveTable(table starlark.Value) {
+	if !l.needsSwap(table, true) {
+		return
+	}
 	addSwap(l, 2*starlark.Len(table), func() []starlark.Value {
 		pairs := make([]starlark.Value, 0, 2*starlark.Len(table))
 		if dict, isDict := table.(*starlark.Dict); isDict {
@@ -157,7 +185,7 @@ type loggedList struct {
 }
 
 func (list loggedList) SetIndex(index int, element starlark.Value) error {
-	if l := list.meter.UndoLog; l != nil {
+	if l := list.meter.UndoLog; l != nil && l.needsSwap(list.List, false) {
 		addSwap(l, 0, func() starlark.Value { return list.Index(index) }, func(saved starlark.Value) { (*getElements(list.List))[index] = saved })
 	}
 	return list.List.SetIndex(index, element)

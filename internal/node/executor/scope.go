@@ -1,45 +1,21 @@
 package executor
 
 import (
-	"strconv"
-
-	"go.starlark.net/starlark"
-
-	"allstop/internal/interpreter/value"
+	"allstop/internal/interpreter"
 	"allstop/internal/pb"
 )
 
-// outputTailSize bounds the end of a command's output that the scope shows before the output is expanded.
-const outputTailSize = 16 << 10
+// RecordJob returns the command of job with its output so far. It returns nil if job is nil.
+func (e *Executor) RecordJob(job *Job) *pb.RecordedCommand {
+	if job == nil {
+		return nil
+	}
+	command := &pb.RecordedCommand{Argv: job.Request.Argv, Node: e.Node.Peer.Name}
+	command.Stdout, command.Stderr = job.readOutput()
+	return command
+}
 
 // QueryJob answers a query of the debugger's scope Command. job is nil for a thread without a command.
 func (e *Executor) QueryJob(job *Job, query *pb.Query) *pb.QueryResult {
-	if job == nil {
-		return value.InspectVariable(value.Variable{}, query)
-	}
-	stdout, stderr := job.readOutput()
-	arguments := make([]starlark.Value, len(job.Request.Argv))
-	for index, argument := range job.Request.Argv {
-		arguments[index] = starlark.String(argument)
-	}
-	result := value.InspectVariable(value.Variable{Members: []value.Variable{
-		{Name: "argv", Value: starlark.NewList(arguments)},
-		{Name: "node", Value: starlark.String(e.Node.Peer.Name)},
-		{Name: "stdout", Value: starlark.String(stdout)},
-		{Name: "stderr", Value: starlark.String(stderr)},
-	}}, query)
-	for _, child := range result.Children {
-		if output := map[string][]byte{"stdout": stdout, "stderr": stderr}[child.Name]; child.Abbreviated && output != nil {
-			child.Value = quoteTail(output)
-		}
-	}
-	return result
-}
-
-// quoteTail returns the end of a command's output, which is the newest part, as a string literal.
-func quoteTail(output []byte) string {
-	if len(output) > outputTailSize {
-		return "..." + strconv.Quote(string(output[len(output)-outputTailSize:]))
-	}
-	return strconv.Quote(string(output))
+	return interpreter.QueryCommand(e.RecordJob(job), query)
 }

@@ -1,0 +1,35 @@
+package controller
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/pb"
+)
+
+// dumpService gives those who may debug a build the recordings of its threads.
+type dumpService struct {
+	pb.UnimplementedDumpServiceServer
+	controller *controller
+}
+
+func (s *dumpService) GetFailureCut(ctx context.Context, request *pb.BuildRequest) (*pb.ArtifactRef, error) {
+	access, err := s.controller.readBuild(ctx, request.Build)
+	switch end := access.record.GetEnd(); {
+	case err != nil:
+		return nil, err
+	case end == nil:
+		return nil, status.Errorf(codes.FailedPrecondition, "build b-%d has not ended", request.Build)
+	case end.State != pb.BuildState_BUILD_STATE_FAILED:
+		_, err = requireRunning(access, nil)
+		return nil, status.Errorf(codes.FailedPrecondition, "%s, and only a failed build keeps its threads", status.Convert(err).Message())
+	case end.FailureCut == nil:
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"build b-%d has ended in the state failed without a cut of its threads: the pool could not store one, or had an earlier version", request.Build)
+	default:
+		s.controller.audit.addRecord(access.user, "open failure", request.Build, "")
+		return end.FailureCut, nil
+	}
+}

@@ -1,0 +1,152 @@
+package debugger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/artifact"
+	"allstop/internal/client"
+	"allstop/internal/dump"
+	"allstop/internal/pb"
+	"allstop/internal/replay"
+)
+
+// OpenStop is GetStop, but for a build that has failed it returns the cut of that failure.
+func OpenStop(ctx context.Context, pool Pool, build uint64) (*Stop, error) {
+	stop, err := GetStop(ctx, pool, build)
+	if status.Code(err) == codes.FailedPrecondition {
+		if buildStatus, statusErr := pool.GetBuild(ctx, build); statusErr == nil && buildStatus.End != nil {
+			return openFailureCut(ctx, pool, buildStatus)
+		}
+	}
+	return stop, err
+}
+
+func openFailureCut(ctx context.Context, caller Caller, buildStatus *pb.BuildStatus) (*Stop, error) {
+	build := buildStatus.Build
+	var ref *pb.ArtifactRef
+	err := caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		ref, err = pb.NewDumpServiceClient(connection).GetFailureCut(ctx, &pb.BuildRequest{Build: build})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	opened, err := dump.OpenFailureCut(ctx, buildStatus, ref, newArtifactReader(caller, build))
+	if err != nil {
+		return nil, fmt.Errorf("read the cut of the failure of build %s: %w", client.FormatBuildID(build), err)
+	}
+	return newDumpStop(opened), nil
+}
+
+func newArtifactReader(caller Caller, build uint64) replay.ArtifactReader {
+	return dump.CacheArtifacts(func(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
+		err = caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+			content, err = artifact.DownloadContent(ctx, connection, ref)
+			return err
+		})
+		return content, err
+	})
+}
+
+func newDumpStop(opened *dump.Dump) *Stop {
+	stop := NewStop(dumpPool{build: opened.Content.Status.Build}, opened.Content.Program, opened.Content.Snapshot)
+	stop.dump = opened
+	return stop
+}
+
+// OpenDumpFile opens a session on the stop in a file. The first event reports that stop. handle is as for LaunchBuild.
+func OpenDumpFile(path string, handle func(Event)) (*Session, error) {
+	opened, err := dump.OpenFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return newDumpSession(newDumpStop(opened), handle), nil
+}
+
+func newDumpSession(stop *Stop, handle func(Event)) *Session {
+	content := stop.dump.Content
+	session := &Session{pool: dumpPool{build: content.Status.Build}, program: content.Program, status: content.Status, watchStatus: func() {}}
+	session.stop.Store(stop)
+	context.AfterFunc(session.startEvents(context.Background(), handle), stop.dump.Close)
+	go session.events.deliverEvent(Event{Kind: EventStopped, Stop: stop})
+	return session
+}
+
+// IsPostMortem reports whether the session is on a dump or on a build that has ended, so that nothing can run.
+func (s *Session) IsPostMortem() bool {
+	_, isDump := s.pool.(dumpPool)
+	return isDump
+}
+
+// dumpPool refuses whatever needs a running build. Sessions on a dump call none of the other methods of Pool.
+type dumpPool struct {
+	Pool
+	build uint64
+}
+
+func (p dumpPool) CallBuild(context.Context, uint64, client.Call) error {
+	return fmt.Errorf("this is a recording of build %s, which cannot run or change; step a thread backwards to replay its past", client.FormatBuildID(p.build))
+}
+
+func (p dumpPool) KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error) {
+	return nil, p.CallBuild(ctx, build, nil)
+}
+
+// WriteDumpFile saves the stop, whose build has the status buildStatus, to the file at path.
+func (s *Stop) WriteDumpFile(ctx context.Context, buildStatus *pb.BuildStatus, path string) error {
+	if s.dump != nil {
+		return s.dump.WriteFile(ctx, path)
+	}
+	content, err := s.fetchRecordings(ctx, 0)
+	if err != nil {
+		return err
+	}
+	if content.Messages, err = s.fetchMessages(ctx, 0); err != nil {
+		return err
+	}
+	content.Status, content.Program, content.Snapshot = buildStatus, s.program, s.snapshot
+	return dump.New(content, newArtifactReader(s.caller, s.snapshot.Build)).WriteFile(ctx, path)
+}
+
+// fetchRecordings asks the stopped nodes for the recording of thread, or for all recordings if that is 0.
+func (s *Stop) fetchRecordings(ctx context.Context, thread uint32) (*pb.Dump, error) {
+	build := s.snapshot.Build
+	// A thread that has ended is not listed, and may be on any node.
+	listed, _ := s.GetThread(thread)
+	nodes := slices.DeleteFunc(slices.Clone(s.snapshot.Nodes), func(node *pb.SnapshotNode) bool {
+		return node.State != pb.ThreadState_THREAD_STATE_STOPPED || listed != nil && node.Name != listed.Node
+	})
+	readArtifact := newArtifactReader(s.caller, build)
+	parts, err := dump.FetchAll(ctx, nodes, func(ctx context.Context, node *pb.SnapshotNode) (*pb.NodeDump, error) {
+		var part *pb.StoredPart
+		err := s.callInEpoch(ctx, func(id revisionID) error {
+			return s.caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+				part, err = pb.NewDumpServiceClient(connection).GetNodeDump(ctx, &pb.GetNodeDumpRequest{Build: build, Epoch: id.epoch, Node: node.Name, Thread: thread})
+				return err
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		return dump.DecodeNodeDump(ctx, part, readArtifact)
+	})
+	content := &pb.Dump{}
+	dump.AddNodeDumps(content, parts)
+	return content, err
+}
+
+// selectDumpMessages is fetchMessages for a dump.
+func (s *Stop) selectDumpMessages(thread uint32) (messages []*pb.PendingMessage) {
+	for _, message := range s.dump.Content.Messages {
+		if thread == 0 || message.To == thread || message.From == thread {
+			messages = append(messages, message)
+		}
+	}
+	return messages
+}
