@@ -21,6 +21,10 @@ type Process struct {
 	MemoryLimit int64
 	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
 	HandlePrepared func()
+
+	// session is nil unless the process examines another command. streams, unless nil, are its stdout, stderr and stdin.
+	session *sessionView
+	streams []*os.File
 }
 
 // KilledExitCode is the exit code after SIGKILL.
@@ -44,6 +48,11 @@ type Command struct {
 	directoryMutex  sync.Mutex
 	directory       commandDirectory
 	unlockDirectory func()
+	// directoryUserCount counts the command, until Close, and the calls of RetainDirectory.
+	directoryUserCount int
+	// holdRequested and held belong to HoldProcesses.
+	holdRequested wakeup.Signal
+	held          chan struct{}
 	// freezeRequested notifies controlTree that Group.freeze may have been set.
 	freezeRequested wakeup.Signal
 	killed          chan struct{}
@@ -55,6 +64,10 @@ type Command struct {
 	slots               *slotRequest
 	tree                processTree
 	exit                Exit
+	process             Process
+	// frozen is nil unless a freeze is confirmed.
+	frozen *stableState
+	ended  stableState
 }
 
 // CreateDirectory must precede GetDirectory and StartProcess. If commands are not isolated, the path derives from
@@ -120,7 +133,7 @@ func (c *Command) releaseSlotsLocked() {
 // StartProcess runs process, after waiting while the group is frozen; ctx bounds that wait only.
 // If StartProcess fails, Done closes.
 func (c *Command) StartProcess(ctx context.Context, process Process) error {
-	if err := c.markStarted(); err != nil {
+	if err := c.markStarted(process); err != nil {
 		return err
 	}
 	tree, err := c.startTree(ctx, process)
@@ -139,7 +152,7 @@ func (c *Command) StartProcess(ctx context.Context, process Process) error {
 	return nil
 }
 
-func (c *Command) markStarted() error {
+func (c *Command) markStarted(process Process) error {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
 	if c.isKilled {
@@ -148,7 +161,7 @@ func (c *Command) markStarted() error {
 	if c.isStarted {
 		return errors.New("command was already started")
 	}
-	c.isStarted = true
+	c.isStarted, c.process = true, process
 	return nil
 }
 
@@ -184,30 +197,43 @@ func (c *Command) controlTree(tree processTree) Exit {
 			return <-tree.getExit()
 		case <-c.freezeRequested:
 			if request := c.group.getFreezeRequest(); request != nil {
-				if exit, hasExited := c.holdFrozen(tree, request); hasExited {
+				if exit, hasExited := c.holdFrozen(tree, request.thawed, func() { c.group.confirmFreezeLocked(request, c) }); hasExited {
 					return exit
 				}
+			}
+		case <-c.holdRequested:
+			if exit, hasExited := c.holdUntilKilled(tree); hasExited {
+				return exit
 			}
 		}
 	}
 }
 
-// holdFrozen keeps tree frozen until request is thawed, or tree has exited or been killed.
-func (c *Command) holdFrozen(tree processTree, request *freezeRequest) (exit Exit, hasExited bool) {
+// holdFrozen keeps tree frozen until thawed closes, or tree has exited or been killed.
+func (c *Command) holdFrozen(tree processTree, thawed <-chan struct{}, confirmLocked func()) (exit Exit, hasExited bool) {
 	defer tree.thawProcesses()
-	tree.freezeProcesses(request.thawed, c.killed, func() {
+	defer c.endFrozen()
+	var operations <-chan func()
+	tree.freezeProcesses(thawed, c.killed, func() {
 		c.group.runner.mutex.Lock()
 		defer c.group.runner.mutex.Unlock()
-		c.group.confirmFreezeLocked(request, c)
+		operations = c.beginFrozenLocked(tree).operations
+		confirmLocked()
 	})
-	select {
-	case <-request.thawed:
-	case exit = <-tree.getExit():
-		hasExited = true
-	case <-c.killed:
-		tree.killFrozenProcesses()
+	for {
+		select {
+		case operation := <-operations:
+			operation()
+		case <-thawed:
+			return exit, false
+		case exit = <-tree.getExit():
+			return exit, true
+		case <-c.killed:
+			c.endFrozen()
+			tree.killFrozenProcesses()
+			return exit, false
+		}
 	}
-	return exit, hasExited
 }
 
 func (c *Command) recordExit(exit Exit) {
@@ -276,17 +302,18 @@ func (c *Command) Close() {
 	c.closeOnce.Do(func() {
 		c.KillProcesses()
 		<-c.done
-		c.removeDirectory()
+		c.releaseDirectory()
 		c.group.runner.mutex.Lock()
 		defer c.group.runner.mutex.Unlock()
 		delete(c.group.commands, c)
 	})
 }
 
-func (c *Command) removeDirectory() {
+// releaseDirectory removes the directory when its last user calls it.
+func (c *Command) releaseDirectory() {
 	c.directoryMutex.Lock()
 	defer c.directoryMutex.Unlock()
-	if c.directory == "" {
+	if c.directoryUserCount--; c.directory == "" || c.directoryUserCount > 0 {
 		return
 	}
 	defer c.unlockDirectory()

@@ -117,11 +117,14 @@ func (g *Group) ListSurvivors() []string {
 // NewCommand creates a command, which takes no disk space yet. The caller must close it.
 func (g *Group) NewCommand() (*Command, error) {
 	command := &Command{
-		group:           g,
-		freezeRequested: wakeup.NewSignal(),
-		killed:          make(chan struct{}),
-		done:            make(chan struct{}),
-		exit:            Exit{Code: -1},
+		group:              g,
+		freezeRequested:    wakeup.NewSignal(),
+		holdRequested:      wakeup.NewSignal(),
+		held:               make(chan struct{}),
+		directoryUserCount: 1,
+		killed:             make(chan struct{}),
+		done:               make(chan struct{}),
+		exit:               Exit{Code: -1},
 	}
 	g.runner.mutex.Lock()
 	closed := g.closed

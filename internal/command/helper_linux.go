@@ -30,13 +30,14 @@ type helper struct {
 }
 
 // RunHelperIfRequested must be the first statement of main, and of TestMain in every package that runs
-// commands. It returns unless this process was started as a supervisor.
+// commands. It returns unless this process was started as a supervisor or an unwinder.
 func RunHelperIfRequested() {
-	if len(os.Args) != 1 || os.Args[0] != supervisorName {
+	helpers := map[string]func() error{supervisorName: runSupervisor, unwinderName: runUnwinder}
+	if len(os.Args) != 1 || helpers[os.Args[0]] == nil {
 		return
 	}
-	if err := runSupervisor(); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", supervisorName, err)
+	if err := helpers[os.Args[0]](); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", os.Args[0], err)
 		os.Exit(1)
 	}
 	// os.Exit(0) sleeps for a second under the race detector.
@@ -104,8 +105,8 @@ func (h *helper) startLauncher() {
 }
 
 // sendReply ignores errors, because the next receive fails as well.
-func (h *helper) sendReply(reply supervisorReply) {
-	_ = h.socket.sendMessage(reply)
+func (h *helper) sendReply(reply supervisorReply, files ...*os.File) {
+	_ = h.socket.sendMessage(reply, files...)
 }
 
 // serveRequests returns when the socket has closed and no descendant can run.

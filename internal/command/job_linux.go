@@ -21,8 +21,10 @@ const (
 type job struct {
 	*helper
 	request *prepareRequest
-	// outputs are stdout and stderr.
+	// outputs are stdout and stderr, followed by the stdin of a session.
 	outputs []*os.File
+	// replyFiles accompany the reply to the preparation.
+	replyFiles []*os.File
 	// started and killed close at the agent's request, and done after the last reply.
 	started, killed, done chan struct{}
 	// firstExit delivers the end of the first process, or the failure to create it.
@@ -59,7 +61,8 @@ func (j *job) superviseCommand() {
 		j.sendReply(supervisorReply{Error: err.Error()})
 		return
 	}
-	j.sendReply(supervisorReply{})
+	j.sendReply(supervisorReply{}, j.replyFiles...)
+	closeFiles(j.replyFiles)
 	select {
 	case <-j.started:
 	case <-j.killed:
@@ -96,6 +99,9 @@ func (j *job) mountView() error {
 		return err
 	}
 	j.memory.watchSharedMemory(sharedMemoryPath)
+	if j.request.Session != nil {
+		return j.completeSessionView()
+	}
 	return nil
 }
 

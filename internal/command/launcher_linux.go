@@ -30,11 +30,14 @@ func (j *job) startProcess() (pid int, err error) {
 	if j.cgroupDirectory != nil {
 		attributes.Sys.UseCgroupFD, attributes.Sys.CgroupFD = true, int(j.cgroupDirectory.Fd())
 	}
+	if request.Session != nil {
+		j.configureSession(attributes)
+	}
 	path, err := resolveProgram(request)
 	if err != nil {
 		return 0, err
 	}
-	if err := lowerPriority(unix.Gettid()); err != nil {
+	if err := errors.Join(lowerPriority(unix.Gettid()), j.limitCoreSize()); err != nil {
 		return 0, err
 	}
 	err = retryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {

@@ -1,6 +1,11 @@
 package command
 
-import "io/fs"
+import (
+	"context"
+	"io/fs"
+
+	"allstop/internal/pb"
+)
 
 // platform is the operating system's part of a Runner.
 type platform interface {
@@ -11,6 +16,11 @@ type platform interface {
 	prepareTree(directory commandDirectory, process Process) (processTree, error)
 	// checkOutput refuses a file that a command cannot have written.
 	checkOutput(info fs.FileInfo) error
+	newUnwinder(ctx context.Context) Unwinder
+	// The next three examine c during state.
+	describeProcesses(ctx context.Context, c *Command, state *stableState, detail pb.NativeDetail, unwinder Unwinder) (*pb.NativeCommand, error)
+	saveProcesses(ctx context.Context, c *Command, state *stableState) ([]savedProcess, error)
+	prepareSession(ctx context.Context, c *Command, state *stableState, session Session, directory commandDirectory) (argv []string, err error)
 	// close requires that every processTree was released.
 	close()
 }

@@ -28,7 +28,7 @@ type supervisorRequest struct {
 	Start   bool
 }
 
-// prepareRequest is accompanied by the descriptors of stdout and stderr.
+// prepareRequest is accompanied by the descriptors of stdout and stderr, and for a session by that of stdin.
 type prepareRequest struct {
 	Argv, Env []string
 	Directory commandDirectory
@@ -36,6 +36,8 @@ type prepareRequest struct {
 	WorkPath    string
 	Account     *account
 	MemoryLimit int64
+	// Session is nil for a command of a build.
+	Session *sessionView
 }
 
 type supervisorReply struct {

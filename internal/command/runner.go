@@ -50,6 +50,9 @@ type ProgramError struct {
 	ExitCode int
 }
 
+// NoProcessError is an error of RunSession: there is no process for GDB.
+type NoProcessError struct{ error }
+
 // Config configures a Runner.
 type Config struct {
 	// Directory holds the commands' directories. The Runner owns its whole content.

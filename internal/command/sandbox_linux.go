@@ -162,7 +162,11 @@ func enterNamespaces() error {
 // mountView follows enterNamespaces, and gives the calling thread the view of the command of request.
 func (s *sandbox) mountView(request *prepareRequest) error {
 	var namedEntries []*os.File
-	for _, path := range findNamedEntries(slices.Concat(request.Argv, request.Env)) {
+	argv := request.Argv
+	if request.Session != nil {
+		argv = request.Session.Argv
+	}
+	for _, path := range findNamedEntries(slices.Concat(argv, request.Env)) {
 		if handle, err := openPath(path); err == nil {
 			defer handle.Close()
 			namedEntries = append(namedEntries, handle)
@@ -204,7 +208,7 @@ func findNamedEntries(texts []string) []string {
 }
 
 func mountPrivatePaths(request *prepareRequest) error {
-	if err := bindPath(string(request.Directory), sandboxPath); err != nil {
+	if err := mountDirectory(request); err != nil {
 		return err
 	}
 	for _, path := range privatePaths {

@@ -77,35 +77,43 @@ func requestNamespaces(attributes *syscall.SysProcAttr) {
 	}
 }
 
-func (s *supervisor) startProcess(isIsolated bool) error {
+func (s *supervisor) startProcess(isIsolated bool) (err error) {
+	// The supervisor must survive a signal to the agent's process group.
+	attributes := &syscall.SysProcAttr{Setpgid: true}
+	if isIsolated {
+		requestNamespaces(attributes)
+	}
+	s.process, s.socket, err = startHelper(supervisorName, attributes, "GOMAXPROCS=2")
+	return err
+}
+
+// startHelper runs this executable under name, and returns the agent's end of its socket.
+func startHelper(name string, attributes *syscall.SysProcAttr, env ...string) (*exec.Cmd, *messageSocket, error) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return os.NewSyscallError("socketpair", err)
+		return nil, nil, os.NewSyscallError("socketpair", err)
 	}
-	supervisorEnd := os.NewFile(uintptr(descriptors[1]), "agent socket")
-	defer supervisorEnd.Close()
-	if s.socket, err = newMessageSocket(os.NewFile(uintptr(descriptors[0]), "supervisor socket")); err != nil {
-		return err
+	helperEnd := os.NewFile(uintptr(descriptors[1]), "agent socket")
+	defer helperEnd.Close()
+	socket, err := newMessageSocket(os.NewFile(uintptr(descriptors[0]), name+" socket"))
+	if err != nil {
+		return nil, nil, err
 	}
-	s.process = &exec.Cmd{
+	process := &exec.Cmd{
 		// This path stays valid when an upgrade replaces the executable.
-		Path:       "/proc/self/exe",
-		Args:       []string{supervisorName},
-		Env:        []string{"GOMAXPROCS=2"},
-		Dir:        "/",
-		Stderr:     os.Stderr,
-		ExtraFiles: []*os.File{supervisorEnd},
-		// The supervisor must survive a signal to the agent's process group.
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+		Path:        "/proc/self/exe",
+		Args:        []string{name},
+		Env:         env,
+		Dir:         "/",
+		Stderr:      os.Stderr,
+		ExtraFiles:  []*os.File{helperEnd},
+		SysProcAttr: attributes,
 	}
-	if isIsolated {
-		requestNamespaces(s.process.SysProcAttr)
+	if err := process.Start(); err != nil {
+		socket.connection.Close()
+		return nil, nil, err
 	}
-	if err := s.process.Start(); err != nil {
-		s.socket.connection.Close()
-		return err
-	}
-	return nil
+	return process, socket, nil
 }
 
 func (s *supervisor) destroyCgroup() error {

@@ -2,10 +2,10 @@ package command
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -54,12 +54,16 @@ func (t *supervisedTree) acquireResources(process Process) (err error) {
 	if t.stderr, err = newOutputPipe(); err != nil {
 		return err
 	}
+	streams := process.streams
+	if streams == nil {
+		streams = []*os.File{t.stdout.writer, t.stderr.writer}
+	}
 	if account := t.platform.account; account != nil {
 		// Only the owner of a pipe can open it as /dev/stdout.
-		err := errors.Join(t.stdout.writer.Chown(int(account.Uid), int(account.Gid)),
-			t.stderr.writer.Chown(int(account.Uid), int(account.Gid)))
-		if err != nil {
-			return fmt.Errorf("give the command's pipes to uid %d: %w", account.Uid, err)
+		for _, stream := range streams {
+			if err := stream.Chown(int(account.Uid), int(account.Gid)); err != nil {
+				return fmt.Errorf("give the command's pipes to uid %d: %w", account.Uid, err)
+			}
 		}
 	}
 	if t.supervisor, err = t.platform.acquireSupervisor(); err != nil {
@@ -68,9 +72,9 @@ func (t *supervisedTree) acquireResources(process Process) (err error) {
 	view := t.directory.getView(t.platform.isIsolated())
 	request := &prepareRequest{
 		Argv: process.Argv, Env: view.buildEnvironment(process.Env), Directory: t.directory, WorkPath: view.workPath,
-		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64),
+		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
 	}
-	if err := t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, t.stdout.writer, t.stderr.writer); err != nil {
+	if err := t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, streams...); err != nil {
 		t.isSupervisorBroken = true
 		return fmt.Errorf("prepare %q: %w", t.program, err)
 	}

@@ -112,3 +112,22 @@ const (
 	// BreakpointCount bounds the breakpoints of one client, unverified ones included.
 	BreakpointCount = 2000
 )
+
+// Limits on the inspection of native commands, which bound its memory and the disk space of failures.
+const (
+	// NativeThreadCount bounds the threads of one command whose stacks are shown.
+	NativeThreadCount = 2000
+	// NativeFrameCount bounds the innermost frames of a native thread.
+	NativeFrameCount = 256
+	// NativeSourceSize bounds the source files that accompany the stacks of one command.
+	NativeSourceSize = 4 << 20
+	// CoreFileSize bounds the core file of a crash.
+	CoreFileSize = 2 << 30
+	// SavedMemorySize bounds the memory of a timed-out command whose core files are written, which delays the end of its thread.
+	SavedMemorySize = 256 << 20
+	// RetainedCommandCount and RetainedSize bound the commands of failed threads whose files one node keeps.
+	RetainedCommandCount = 16
+	RetainedSize         = 4 << 30
+	// CommandSessionCount bounds the shells, GDB sessions and exports on one node.
+	CommandSessionCount = 32
+)

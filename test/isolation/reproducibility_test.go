@@ -87,12 +87,13 @@ func TestLocalClusterWithoutNamespacesSurvivesNodeLoss(t *testing.T) {
 // stateProgram returns what a command sees of its process and its files, and the digest of an archive of them.
 const stateProgram = shellFunction + `
 SCRIPT = """
-pwd; echo $HOME $TMPDIR $$; umask; uname -n; ulimit -Ss; ulimit -Sc; ulimit -Sf; cat /proc/self/personality
+pwd; echo $HOME $TMPDIR $$; umask; uname -n; ulimit -Ss; ulimit -Sf; cat /proc/self/personality
 ionice | grep -cv idle
 grep -E '^Sig(Blk|Ign)' /proc/self/status
 stat -c '%n %a %Y' . a a/input out
 touch new; mkdir directory; stat -c '%n %a' new directory
 tar cf out/archive a
+ulimit -Sc >> out/archive  # It depends on the kernel.core_pattern of the host.
 """
 
 def describe():
@@ -110,7 +111,6 @@ func TestCommandInheritsNothingFromItsAgent(t *testing.T) {
 0022
 localhost
 8192
-0
 unlimited
 00000000
 1

@@ -1,0 +1,199 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"allstop/internal/native"
+	"allstop/internal/pb"
+	"allstop/internal/wakeup"
+)
+
+// holdTimeout bounds the wait for the freeze of HoldProcesses, which a process in uninterruptible sleep delays.
+const holdTimeout = time.Second
+
+// ErrRunning is returned by inspections of a command that is neither frozen nor has ended, or is thawed meanwhile.
+var ErrRunning = errors.New("the command is running")
+
+// Unwinder is a helper process that computes stacks. It starts on first use, and parses each program once for all the
+// commands that it serves, which must belong to one build. It is safe for concurrent use.
+type Unwinder interface {
+	Close()
+}
+
+// stableState is a period in which no process of a command can run: one confirmed freeze, or the time after its end.
+type stableState struct {
+	startTime time.Time
+	// tree, operations and thawed are nil after the end. The goroutine that controls tree runs the operations.
+	tree       processTree
+	operations chan func()
+	thawed     chan struct{}
+	// earlierFreezes holds the start and end times of the command's earlier freezes.
+	earlierFreezes [][2]time.Time
+	// saved replaces the search for core files after the end, if SaveProcesses has succeeded.
+	saved []savedProcess
+	// reports maps a pb.NativeDetail to a *pb.NativeCommand, so that two inspections are equal.
+	reports sync.Map
+}
+
+// savedProcess is a process with a core file, whose path is relative to the command's directory.
+type savedProcess struct {
+	summary  *pb.NativeProcess
+	image    *native.Image
+	corePath string
+}
+
+// NewUnwinder returns an Unwinder that ends with ctx. The caller must close it.
+func (r *Runner) NewUnwinder(ctx context.Context) Unwinder {
+	return r.platform.newUnwinder(ctx)
+}
+
+// GetRunner returns the runner of the command.
+func (c *Command) GetRunner() *Runner {
+	return c.group.runner
+}
+
+// beginFrozenLocked records that the kernel has confirmed the freeze of tree.
+func (c *Command) beginFrozenLocked(tree processTree) *stableState {
+	c.frozen = &stableState{
+		startTime: time.Now(), tree: tree, operations: make(chan func()), thawed: make(chan struct{}), earlierFreezes: c.ended.earlierFreezes,
+	}
+	return c.frozen
+}
+
+// endFrozen must precede a thaw.
+func (c *Command) endFrozen() {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	if c.frozen != nil {
+		close(c.frozen.thawed)
+		c.ended.earlierFreezes = append(c.ended.earlierFreezes, [2]time.Time{c.frozen.startTime, time.Now()})
+		c.frozen = nil
+	}
+}
+
+func (c *Command) getStableState() (*stableState, error) {
+	c.group.runner.mutex.Lock()
+	defer c.group.runner.mutex.Unlock()
+	switch {
+	case c.frozen != nil:
+		return c.frozen, nil
+	case wakeup.IsClosed(c.done):
+		return &c.ended, nil
+	case c.tree == nil:
+		return nil, ErrNotStarted
+	}
+	return nil, ErrRunning
+}
+
+// ErrNotStarted is returned by inspections of a command that has no process yet.
+var ErrNotStarted = errors.New("the command has not started")
+
+// HoldProcesses freezes the command until KillProcesses, whatever its group does, and frees its slots. It never blocks, and may be called once.
+// Held closes once no process can run. If the command ends first or cannot be frozen, it is killed and Done closes instead.
+func (c *Command) HoldProcesses() {
+	c.group.runner.mutex.Lock()
+	hasProcess := c.tree != nil
+	c.group.runner.mutex.Unlock()
+	if hasProcess {
+		c.holdRequested.NotifyReceiver()
+	} else {
+		c.KillProcesses()
+	}
+}
+
+// Held returns the channel of HoldProcesses.
+func (c *Command) Held() <-chan struct{} {
+	return c.held
+}
+
+// holdUntilKilled implements HoldProcesses in the goroutine that controls tree.
+func (c *Command) holdUntilKilled(tree processTree) (exit Exit, hasExited bool) {
+	timer := time.AfterFunc(holdTimeout, c.KillProcesses)
+	defer timer.Stop()
+	return c.holdFrozen(tree, nil, func() {
+		timer.Stop()
+		c.releaseSlotsLocked()
+		delete(c.group.running, c)
+		c.group.confirmFreezeLocked(c.group.freeze, c)
+		close(c.held)
+	})
+}
+
+// DescribeProcesses returns the processes of a frozen command, or those that left a core file if it has ended.
+// It lets no process run. unwinder is needed for stacks. The result is shared, and has no thread, node or failure.
+func (c *Command) DescribeProcesses(ctx context.Context, detail pb.NativeDetail, unwinder Unwinder) (*pb.NativeCommand, error) {
+	state, err := c.getStableState()
+	if err != nil {
+		return nil, err
+	}
+	report, isCached := state.reports.Load(detail)
+	if !isCached {
+		release, err := c.RetainDirectory()
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		report, err = c.group.runner.platform.describeProcesses(ctx, c, state, detail, unwinder)
+		if err = state.checkStable(err); err != nil {
+			return nil, err
+		}
+		report, _ = state.reports.LoadOrStore(detail, report)
+	}
+	return report.(*pb.NativeCommand), nil
+}
+
+// checkStable returns ErrRunning if the period has ended, so that what was read may be torn, and otherwise err.
+func (s *stableState) checkStable(err error) error {
+	if wakeup.IsClosed(s.thawed) {
+		return ErrRunning
+	}
+	return err
+}
+
+// SaveProcesses makes the processes of a held command available to inspections after its end. It writes their core files,
+// or if those would exceed limits.SavedMemorySize, keeps only their stacks. It must return before KillProcesses is called.
+func (c *Command) SaveProcesses(ctx context.Context) error {
+	state, err := c.getStableState()
+	if err != nil || state.tree == nil {
+		return err
+	}
+	saved, err := c.group.runner.platform.saveProcesses(ctx, c, state)
+	if err = state.checkStable(err); err == nil {
+		c.group.runner.mutex.Lock()
+		defer c.group.runner.mutex.Unlock()
+		if !wakeup.IsClosed(c.done) {
+			c.ended.saved = saved
+		}
+		return nil
+	}
+	unwinder := c.group.runner.NewUnwinder(ctx)
+	defer unwinder.Close()
+	notice := "no core file was saved: " + err.Error()
+	for detail := pb.NativeDetail_NATIVE_DETAIL_PROCESSES; detail <= pb.NativeDetail_NATIVE_DETAIL_SOURCES; detail++ {
+		report, err := c.DescribeProcesses(ctx, detail, unwinder)
+		if err != nil {
+			return err
+		}
+		report = report.CloneVT()
+		for _, process := range report.Processes {
+			process.HostPid = 0
+		}
+		report.Notice = notice
+		c.ended.reports.Store(detail, report)
+	}
+	return nil
+}
+
+// RetainDirectory postpones the removal of the command's directory by Close until release is called.
+func (c *Command) RetainDirectory() (release func(), err error) {
+	c.directoryMutex.Lock()
+	defer c.directoryMutex.Unlock()
+	if c.directory == "" || c.directoryUserCount == 0 {
+		return nil, ErrKilled
+	}
+	c.directoryUserCount++
+	return sync.OnceFunc(c.releaseDirectory), nil
+}

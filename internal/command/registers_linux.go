@@ -1,0 +1,94 @@
+package command
+
+import (
+	"bytes"
+	"debug/elf"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/native"
+	"allstop/internal/wakeup"
+)
+
+// traceStopTimeout bounds the wait for frozen threads to get the processor and enter a ptrace stop.
+const traceStopTimeout = 2 * time.Second
+
+// readRegisters returns the registers of the threads of a frozen tree, by tid.
+//
+// The signal freezer's tracer holds them already. Under the cgroup freezer, PTRACE_INTERRUPT moves a thread from the freezer
+// into a ptrace stop, and the detach moves it back, both within the kernel. PTRACE_ATTACH, which debuggers
+// use, would wait for a SIGSTOP that a frozen thread never takes.
+func readRegisters(s *supervisor, threads []threadStatus, killed <-chan struct{}) map[int]native.Thread {
+	var t *tracer
+	if freezer, hasTracer := s.freezer.(*signalFreezer); hasTracer {
+		t = freezer.tracer
+	} else {
+		t = startTracer()
+		defer t.releaseThreads(s.process.Process.Pid)
+	}
+	if t.batchDone != nil {
+		<-t.batchDone //nolint:errcheck // A batch records its failures in outcomes.
+		t.batchDone = nil
+	}
+	registers := map[int]native.Thread{}
+	isRead := func(thread threadStatus) bool {
+		general := readRegisterSet(thread.tid, elf.NT_PRSTATUS)
+		if general != nil {
+			registers[thread.tid] = native.Thread{Registers: general, FloatRegisters: readRegisterSet(thread.tid, elf.NT_FPREGSET)}
+		}
+		return general != nil
+	}
+	<-t.thread.submitOperation(func() error { //nolint:errcheck // The operation cannot fail.
+		pending := slices.DeleteFunc(slices.Clone(threads), func(thread threadStatus) bool {
+			isBlocked := thread.state == stateInVfork || thread.state == stateUninterruptible
+			return isRead(thread) || isBlocked || unix.PtraceSeize(thread.tid) != nil || unix.PtraceInterrupt(thread.tid) != nil
+		})
+		for startTime := time.Now(); len(pending) > 0 && time.Since(startTime) < traceStopTimeout && !wakeup.IsClosed(killed); {
+			sleepBetweenPolls(time.Since(startTime))
+			pending = slices.DeleteFunc(pending, isRead)
+		}
+		return nil
+	})
+	for _, thread := range threads {
+		if _, found := registers[thread.tid]; !found {
+			registers[thread.tid] = readSystemCallRegisters(thread)
+		}
+	}
+	return registers
+}
+
+// readRegisterSet returns nil unless the calling thread holds tid in a ptrace stop.
+func readRegisterSet(tid int, kind elf.NType) []byte {
+	var buffer [1024]byte
+	vector := unix.Iovec{Base: &buffer[0]}
+	vector.SetLen(len(buffer))
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETREGSET, uintptr(tid), uintptr(kind), uintptr(unsafe.Pointer(&vector)), 0, 0); errno != 0 {
+		return nil
+	}
+	return bytes.Clone(buffer[:vector.Len])
+}
+
+// readSystemCallRegisters serves a thread that waits in vfork or has another tracer. Its stack ends at the first
+// function that needs a frame pointer.
+func readSystemCallRegisters(thread threadStatus) native.Thread {
+	content, err := readKernelFile(thread.getPath() + "syscall")
+	var words []uint64
+	for _, field := range strings.Fields(string(content)) {
+		word, _ := strconv.ParseUint(field, 0, 64)
+		words = append(words, word)
+	}
+	// The words are the number of the call, its arguments if there is one, the stack pointer and the program counter.
+	if err != nil || len(words) < 3 {
+		return native.Thread{Error: "the node may not trace this process"}
+	}
+	count := len(words)
+	return native.Thread{
+		Registers: native.BuildRegisters(words[1:count-2], words[count-2], words[count-1]),
+		Error:     "the other frames need registers that cannot be read, because the thread is in vfork or has a tracer",
+	}
+}

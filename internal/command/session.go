@@ -1,0 +1,75 @@
+package command
+
+import (
+	"context"
+	"os"
+	"slices"
+)
+
+// Session describes a program that examines a frozen or ended command. It runs as a command of its own, with the account,
+// environment and memory limit of the examined one, in a copy-on-write view of its files, and cannot see its processes.
+type Session struct {
+	// Argv is the program. With IsDebugger, it holds further arguments of GDB.
+	Argv []string
+	// IsDebugger runs GDB on a core file of the process PID, or of the innermost process if PID is 0.
+	IsDebugger bool
+	PID        int
+	// Env holds additional NAME=value entries.
+	Env []string
+	// Stdin, Stdout and Stderr are pipes, or one terminal if IsTerminal. The caller closes them after the start.
+	Stdin, Stdout, Stderr *os.File
+	IsTerminal            bool
+}
+
+// sessionView is what a supervisor must know about the examined command.
+type sessionView struct {
+	Directory  commandDirectory
+	Argv       []string
+	IsTerminal bool
+	// NeedsRoot requests the view's root directory with the reply to the preparation.
+	NeedsRoot bool
+}
+
+// newSessionProcess returns a process that has the view of c.
+func (c *Command) newSessionProcess() Process {
+	process := c.process
+	process.HandlePrepared, process.session = nil, &sessionView{Directory: c.directory, Argv: process.Argv}
+	return process
+}
+
+// RunSession runs session to its end, or to that of ctx. handleStarted is called once its process exists.
+func (c *Command) RunSession(ctx context.Context, session Session, handleStarted func()) (Exit, error) {
+	state, err := c.getStableState()
+	if err != nil {
+		return Exit{}, err
+	}
+	release, err := c.RetainDirectory()
+	if err != nil {
+		return Exit{}, err
+	}
+	defer release()
+	runner := c.group.runner
+	group := runner.NewGroup("a session of " + c.group.name)
+	defer group.Close()
+	program, err := group.NewCommand()
+	if err != nil {
+		return Exit{}, err
+	}
+	defer context.AfterFunc(ctx, program.KillProcesses)()
+	if err := program.CreateDirectory(func() []byte { return []byte(c.directory) }); err != nil {
+		return Exit{}, err
+	}
+	process := c.newSessionProcess()
+	process.Env, process.session.IsTerminal = slices.Concat(session.Env, process.Env), session.IsTerminal
+	process.streams = []*os.File{session.Stdout, session.Stderr, session.Stdin}
+	process.Argv, err = runner.platform.prepareSession(ctx, c, state, session, program.directory)
+	if err = state.checkStable(err); err == nil {
+		err = program.StartProcess(ctx, process)
+	}
+	if err != nil {
+		return Exit{}, err
+	}
+	handleStarted()
+	<-program.Done()
+	return program.GetExit(), ctx.Err()
+}
