@@ -76,7 +76,7 @@ func (app *application) runWithFailureReport(ctx context.Context, pool *client.C
 			_ = writeText(app.Stderr, err.Error())
 		}
 	}
-	return app.reportResult(ctx, pool, status, flags.outputDirectory)
+	return app.finishRun(ctx, pool, status, flags)
 }
 
 func (app *application) writeFailureReport(path string, pages []failurePage, end *pb.BuildEnd) error {

@@ -18,6 +18,7 @@ type runFlags struct {
 	submissionFlags
 	outputDirectory string
 	reportPath      string
+	dumpPath        string
 	detach          bool
 }
 
@@ -49,6 +50,7 @@ succeeded, failed or cancelled. An artifact in result is {"digest", "size"}.`,
 	addOutputDirectoryFlag(command, &flags.outputDirectory)
 	command.Flags().BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and leave it running")
 	command.Flags().StringVar(&flags.reportPath, "report-on-failure", "", "if the build fails, write the page of \"inspect --html\" at its failure to `FILE`")
+	command.Flags().StringVar(&flags.dumpPath, "dump-on-failure", "", "if the build fails, write its dump to `FILE`, which also outlives a temporary cluster")
 	app.addJSONFlag(command)
 	return command
 }
@@ -61,6 +63,8 @@ func (app *application) validateRunFlags(flags *runFlags) error {
 		return newUsageError("--detach writes no outputs: pass --output-directory to `allstop wait` instead")
 	case flags.detach && flags.reportPath != "":
 		return newUsageError("--report-on-failure needs this command to stay attached, so it excludes --detach")
+	case flags.detach && flags.dumpPath != "":
+		return newUsageError("--dump-on-failure needs this command to stay attached, so it excludes --detach; use `allstop dump` later")
 	default:
 		return nil
 	}
@@ -98,7 +102,19 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 	if status, err = app.superviseBuild(ctx, pool, status.Build); err != nil {
 		return err
 	}
-	return app.reportResult(ctx, pool, status, flags.outputDirectory)
+	return app.finishRun(ctx, pool, status, flags)
+}
+
+// finishRun reports a build that this command has run to its end.
+func (app *application) finishRun(ctx context.Context, pool *client.Client, status *pb.BuildStatus, flags *runFlags) error {
+	err := app.reportResult(ctx, pool, status, flags.outputDirectory)
+	if flags.dumpPath != "" && status.State == pb.BuildState_BUILD_STATE_FAILED {
+		// The exit code stays that of the failure.
+		if err := app.writeDump(ctx, pool, status.Build, flags.dumpPath); err != nil {
+			app.printNotice("No dump was written: " + err.Error())
+		}
+	}
+	return err
 }
 
 // superviseBuild follows a build that this command has started, and kills it if ctx ends.
@@ -158,6 +174,9 @@ func (app *application) reportResult(ctx context.Context, pool *client.Client, s
 		formatDuration(getBuildDuration(status, time.Now())), debugger.FormatCount(int(status.End.GetThreadCount()), "thread"))
 	if count := status.End.GetDroppedMessageCount(); count > 0 {
 		fmt.Fprintf(app.Stderr, "%s: dropped %s to threads that had ended\n", summary.Build, debugger.FormatCount(int(count), "message"))
+	}
+	if status.End.GetFailureCut() != nil && app.getConfigPath() != "" {
+		fmt.Fprintf(app.Stderr, "%s: `allstop debug --attach %[1]s` opens the build at its failure\n", summary.Build)
 	}
 	result := status.End.GetResult()
 	var outputErr, printErr error

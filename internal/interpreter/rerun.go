@@ -104,6 +104,7 @@ func (r *Rerun) CountSavedElements() int { return r.thread.meter.UndoLog.CountSa
 // SaveMoment returns the present state. A method of the host calls it.
 func (r *Rerun) SaveMoment() Moment {
 	log := r.thread.meter.UndoLog
+	mark := log.AddMark()
 	var frames []guard.Frame
 	for frame := range r.thread.listFrames() {
 		frames = append(frames, log.SaveFrame(frame))
@@ -111,7 +112,7 @@ func (r *Rerun) SaveMoment() Moment {
 	if len(frames) > 0 {
 		r.outermostPosition = frames[len(frames)-1].Position
 	}
-	return Moment{frames: frames, mark: log.AddMark()}
+	return Moment{frames: frames, mark: mark}
 }
 
 // RestoreMoment selects the state that the following methods show. It is valid once RunToEnd has returned.

@@ -191,7 +191,7 @@ func (list loggedList) SetIndex(index int, element starlark.Value) error {
 	return list.List.SetIndex(index, element)
 }
 
-// SaveFrame returns a copy of a running frame, whose variables are valid at the next mark.
+// SaveFrame returns a copy of a running frame, whose variables are valid at the mark that was just added.
 func (l *UndoLog) SaveFrame(frame Frame) Frame {
 	saved := &savedFrame{function: frame.Function, position: frame.Position, locals: make([]savedLocal, frame.CountLocals())}
 	for index := range saved.locals {
