@@ -1,0 +1,77 @@
+package command
+
+import (
+	"io/fs"
+	"time"
+
+	"allstop/internal/wakeup"
+	"allstop/test/simulation/kernel"
+)
+
+// simulatedPlatform runs kernel.RunProgram in place of native processes. Slots, groups and freeze requests are the real ones.
+type simulatedPlatform struct {
+	// platform is nil. It stands for the methods that no simulated build calls.
+	platform
+	directory string
+}
+
+func (simulatedPlatform) getFreezer() string            { return FreezerCgroup }
+func (simulatedPlatform) checkOutput(fs.FileInfo) error { return nil }
+func (simulatedPlatform) close()                        {}
+
+func (p simulatedPlatform) createDirectory(func() []byte) (commandDirectory, func(), error) {
+	directory, err := createCommandDirectory(p.directory)
+	return directory, func() {}, err
+}
+
+func (simulatedPlatform) prepareTree(directory commandDirectory, process Process) (processTree, error) {
+	time.Sleep(kernel.DrawDuration(time.Millisecond))
+	return &simulatedTree{directory: directory, argv: process.Argv, exit: make(chan Exit, 1), changed: wakeup.NewSignal()}, nil
+}
+
+type simulatedTree struct {
+	// processTree is nil, like simulatedPlatform.platform.
+	processTree
+	directory          commandDirectory
+	argv               []string
+	exit               chan Exit
+	changed            wakeup.Signal
+	isFrozen, isKilled bool
+}
+
+func (t *simulatedTree) startProcess(<-chan struct{}) error {
+	go func() { t.exit <- Exit{Code: kernel.RunProgram(t.directory.getWorkPath(), t.argv, t.waitForThaw)} }()
+	return nil
+}
+
+func (t *simulatedTree) waitForThaw() (isAlive bool) {
+	for t.isFrozen && !t.isKilled {
+		<-t.changed
+	}
+	return !t.isKilled
+}
+
+func (t *simulatedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm func()) {
+	select {
+	case <-time.After(kernel.DrawDiskDelay()): // A process does not freeze while it waits for the disk.
+		t.isFrozen = true
+		confirm()
+	case <-thawed:
+	case <-killed:
+	}
+}
+
+func (t *simulatedTree) thawProcesses() {
+	t.isFrozen = false
+	t.changed.NotifyReceiver()
+}
+
+func (t *simulatedTree) killProcesses() {
+	t.isKilled = true
+	t.changed.NotifyReceiver()
+}
+
+func (t *simulatedTree) killFrozenProcesses()                { t.killProcesses() }
+func (t *simulatedTree) getExit() <-chan Exit                { return t.exit }
+func (t *simulatedTree) readOutput() (stdout, stderr []byte) { return nil, nil }
+func (t *simulatedTree) releaseResources()                   {}

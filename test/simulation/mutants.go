@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"allstop/test/simulation/report"
+)
+
+// mutants maps the name of a defect to the patches that build it into the product.
+var mutants = map[string][]patch{}
+
+// findMutantPatches returns no patches for the name "".
+func findMutantPatches(name string) ([]patch, error) {
+	if name != "" && mutants[name] == nil {
+		return nil, fmt.Errorf("--mutant is %q, expected all or one of %q", name, slices.Sorted(maps.Keys(mutants)))
+	}
+	return mutants[name], nil
+}
+
+// checkMutants runs the selected seeds on each mutant, until one fails.
+func checkMutants(ctx context.Context, directory string, options runOptions) (err error) {
+	var misses []error
+	for _, name := range slices.Sorted(maps.Keys(mutants)) {
+		if options.binaryPath, err = buildSimulator(ctx, directory, mutants[name]...); err != nil {
+			return fmt.Errorf("mutant %s: %w", name, err)
+		}
+		searchContext, endSearch := context.WithCancel(ctx)
+		passedCount := 0
+		options.runSeeds(searchContext, *firstSeed, *seedCount, *parallelCount, func(result seedResult) {
+			if passedCount += result.Counts[report.Schedules]; result.Violation != "" {
+				fmt.Printf("found %s after %d schedules, with seed %d: %.200s\n", name, passedCount+1, result.seed, result.Violation)
+				endSearch()
+			}
+		})
+		if searchContext.Err() == nil {
+			misses = append(misses, fmt.Errorf("mutant %s passed %d schedules", name, passedCount))
+		}
+		endSearch()
+	}
+	return errors.Join(append(misses, ctx.Err())...)
+}

@@ -1,0 +1,84 @@
+package main
+
+import _ "embed"
+
+var (
+	//go:embed _overlay/runtime.go
+	runtimeSource string
+	//go:embed _overlay/maps.go
+	mapsSource string
+	//go:embed _overlay/command.go
+	commandSource string
+)
+
+// basePatches remove every source of nondeterminism from a Go program, and connect it to package kernel.
+var basePatches = []patch{
+	// Scheduling. Without the monitor thread, nothing preempts a goroutine, not even in a system call.
+	addFile("runtime", runtimeSource),
+	replaceText("runtime", `const haveSysmon = GOARCH != "wasm"`, "const haveSysmon = false"),
+	replaceMatches("runtime", `labels +unsafe.Pointer // profiler labels`, "simulated simulatedState; ${0}"),
+	replaceText("runtime", "newg.startpc = fn.fn", "${0}; inheritSimulatedState(newg, callergp)"),
+	prependStatement("runtime", "runqput(", "if gp.simulated.isSimulated { enqueueSimulated(gp, faketime); return }"),
+	prependStatement("runtime", "findRunnable(", "if gp := findSimulated(); gp != nil { return gp, false, false }"),
+	prependStatement("runtime", "gopark(", "getg().simulated.ignoresPause = reason.isMutexWait()"),
+	prependStatement("runtime", "Gosched(", "if getg().simulated.isSimulated { return }"),
+	prependStatement("runtime", "GOMAXPROCS(", "if simulation.isRunning { return 3 }"),
+	prependStatement("runtime", "NumCPU(", "return 3"),
+	addFile("sync", `package sync; import "runtime"; func preemptSimulated() { runtime.PreemptSimulated() }`),
+	prependStatement("sync", "(m *Mutex) Lock(", "preemptSimulated()"),
+	addFile("time", `package time; import "runtime"
+		func bindToProcess(f func()) func() {
+			id := runtime.GetSimulatedProcessID()
+			return func() { runtime.EnterSimulatedProcess(id); f() }
+		}`),
+	prependStatement("time", "AfterFunc(", "f = bindToProcess(f)"),
+	// As on a real machine, two readings of the clock differ.
+	prependStatement("runtime", "time_runtimeNow(", "faketime++"),
+	prependStatement("runtime", "time_runtimeNano(", "faketime++"),
+
+	// Randomness: math/rand, hash seeds, select, map order and crypto/rand.
+	prependStatement("runtime", "rand(", "return DrawSimulatedRandom()"),
+	prependStatement("runtime", "bootstrapRand(", "return mixBits(1)"),
+	replaceText("runtime", "mp.cheaprand = rand()", "mp.cheaprand = uint64(mp.id)"),
+	replaceText("runtime", "cheaprandn(uint32(norder + 1))", "drawBelow(int64(norder + 1))"),
+	prependStatement("runtime", "maps_rand(", "return simulation.digest"),
+	replaceText("internal/runtime/maps", "typ.Hasher(", "hashKey(typ, "),
+	// A table of keys with one hash cannot split.
+	replaceText("internal/runtime/maps", "const maxTableCapacity = 1024", "const maxTableCapacity = 8192"),
+	addFile("internal/runtime/maps", mapsSource),
+	addFile("crypto/internal/sysrand", `package sysrand; import "runtime"; func drawByte() byte { return byte(runtime.DrawSimulatedRandom()) }`),
+	prependStatement("crypto/internal/sysrand", "Read(", "for index := range b { b[index] = drawByte() }; return"),
+
+	// The program cannot start or observe a garbage collection.
+	prependStatement("runtime", "GC(", "if simulation.isRunning { return }"),
+	prependStatement("runtime", "(ts *timers) check(", "if !simulation.isRunning { return now, 0, false }"),
+	prependStatement("runtime", "AddCleanup[", "return Cleanup{}"),
+	prependStatement("runtime", "(s *scavengerState) wake(", "return"),
+	prependStatement("sync", "poolCleanup(", "return"),
+	prependStatement("runtime/metrics", "(v Value) Uint64(", "return 0"),
+	addFile("weak", "package weak; var retained []any"),
+	prependStatement("weak", "Make[", "retained = append(retained, ptr)"),
+
+	// Sockets are simulated. Files are real, but a sync only takes virtual time, and the host's /proc is hidden.
+	addFile("net", `package net; import ("context"; "time")
+		var DialSimulated func(context.Context, string, time.Duration) (Conn, error)
+		var ListenSimulated func(string) (Listener, error)`),
+	prependStatement("net", "(d *Dialer) DialContext(", "return DialSimulated(ctx, address, d.Timeout)"),
+	prependStatement("net", "(lc *ListenConfig) Listen(", "return ListenSimulated(address)"),
+	addFile("syscall", "package syscall; var SyncSimulated func()"),
+	prependStatement("syscall", "Fsync(", "SyncSimulated(); return nil"),
+	prependStatement("syscall", "Fdatasync(", "SyncSimulated(); return nil"),
+	prependStatement("os", "OpenFile(", `if len(name) > 6 && name[:6] == "/proc/" { return nil, ErrNotExist }`),
+	// The tag faketime would put a binary header before each write to stdout and stderr.
+	replaceText("runtime", "if !(fd == 1 || fd == 2) {", "if true {"),
+
+	// For speed alone: TLS handshakes skip their elliptic curves, and stacks start large.
+	prependStatement("crypto/ecdsa", "SignASN1(", "return hash, nil"),
+	prependStatement("crypto/ecdsa", "VerifyASN1(", "return string(sig) == string(hash)"),
+	prependStatement("crypto/ecdh", "x25519ScalarMult(", "dst[0] = 1; return"),
+	prependStatement("runtime", "gcComputeStartingStackSize(", "startingStackSize = 16 << 10; return"),
+
+	// Native processes. This is the only patch of the product.
+	addFile("allstop/internal/command", commandSource),
+	prependStatement("allstop/internal/command", "newPlatform(", "return simulatedPlatform{directory: config.Directory}, nil"),
+}

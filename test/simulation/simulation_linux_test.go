@@ -1,0 +1,45 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSimulation(t *testing.T) {
+	binaryPath, err := buildSimulator(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	options := runOptions{binaryPath: binaryPath, scheduleCount: 40}
+
+	t.Run("KeepsPromises", func(t *testing.T) {
+		totals := map[string]int{}
+		options.runSeeds(t.Context(), 1, 12, *parallelCount, func(result seedResult) {
+			assert.Empty(t, result.Violation, "replay with: go run ./test/simulation --verbose --schedules %d --seed %d", options.scheduleCount, result.seed)
+			for key, count := range result.Counts {
+				totals[key] += count
+			}
+		})
+		for _, key := range []string{
+			"event: stopped, complete=true", "event: stopped, complete=false", "threads moved or recovered", "request: step",
+			"check: pending message", "check: variable", "check: synced artifact", "fault: kill", "builds",
+		} {
+			assert.Positive(t, totals[key], "count of %q", key)
+		}
+	})
+
+	t.Run("ReplaysExactly", func(t *testing.T) {
+		first := options.runSeed(t.Context(), 1)
+		withCollections := options
+		withCollections.extraArguments = []string{"--heap-growth=8000000", "--verbose"}
+		assert.Equal(t, first.Report, withCollections.runSeed(t.Context(), 1).Report)
+		assert.NotEqual(t, first.TraceDigest, options.runSeed(t.Context(), 2).TraceDigest)
+	})
+}
+
+func TestMutantsApply(t *testing.T) {
+	for name, patches := range mutants {
+		_, err := writeOverlay(t.Context(), t.TempDir(), patches)
+		assert.NoError(t, err, "mutant %s", name)
+	}
+}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
+)
+
+// This file has the user's requests that control a build. Each does nothing once the build has ended.
+
+// maxStopCount is the number of stops after which a build that has not ended counts as hung.
+const maxStopCount = 1000
+
+// repeatRequest sends a request until it succeeds or the build has ended.
+func (b *build) repeatRequest(name string, send func(context.Context) error) {
+	retryUntilSuccess("the request "+name, func(context.Context) error {
+		if b.hasEnded() {
+			return nil
+		}
+		return sendRequest(name, send)
+	})
+}
+
+// startBuild does not always wait for the answer, so that a pause can precede the placement of main.
+func (b *build) startBuild() {
+	b.isStarted = true
+	if rand.N(2) == 0 {
+		go b.repeatRequest("start", b.session.StartBuild)
+	} else {
+		b.repeatRequest("start", b.session.StartBuild)
+	}
+}
+
+func (b *build) setBreakpoints(breakpoints debugger.Breakpoints) {
+	b.hasBreakpoints = len(breakpoints.List) > 0
+	b.repeatRequest("set breakpoints", func(ctx context.Context) error { return b.session.SetBreakpoints(ctx, breakpoints) })
+}
+
+// stopBuild uses a breakpoint, which all peers hit at the same time, or a pause.
+func (b *build) stopBuild() {
+	if rand.N(3) == 0 {
+		breakpoint := &pb.Breakpoint{Id: 1, Function: "begin_round", HitCondition: drawElement([]string{"", "", ">=2"})}
+		b.setBreakpoints(debugger.Breakpoints{List: []*pb.Breakpoint{requireValue(b.session.ResolveBreakpoint(breakpoint))}, StopOnFailure: rand.N(2) == 0})
+		b.waitUntil(2*time.Duration(b.workload.roundMs)*time.Millisecond, b.isStopped)
+	}
+	b.pauseBuild()
+}
+
+// pauseBuild returns once the build is stopped. Unless a controller has a fault, one request and verdictTimeout must suffice.
+func (b *build) pauseBuild() {
+	retryUntilSuccess("a pause", func(context.Context) error {
+		if b.isStopped() || b.hasEnded() {
+			return nil
+		}
+		requestTime := time.Now()
+		err := sendRequest("pause", func(ctx context.Context) error {
+			if rand.N(4) > 0 {
+				return b.session.PauseBuild(ctx)
+			}
+			_, err := debugger.PauseBuild(ctx, b.pool.client, b.session.GetBuild())
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		hasStopped := b.waitUntil(verdictTimeout-time.Since(requestTime), b.isStopped)
+		if time.Since(requestTime) >= verdictTimeout && !b.hasEnded() && requestTime.After(b.pool.controlRecoveryTime) {
+			reportViolation("P3 late stop", "a pause gave no stop within %v", verdictTimeout)
+		}
+		if !hasStopped {
+			return errors.New("no stop followed the request")
+		}
+		return nil
+	})
+}
+
+// resumeBuild ends the present stop. Another may follow at once.
+func (b *build) resumeBuild() {
+	if b.stopCount > maxStopCount {
+		reportViolation("P0 hang", "the build has not ended after %d stops", b.stopCount)
+	}
+	if b.hasBreakpoints && rand.N(4) > 0 {
+		b.setBreakpoints(debugger.Breakpoints{})
+	}
+	b.repeatRequest("resume", func(ctx context.Context) error {
+		stop := b.session.GetStop()
+		if stop == nil {
+			return nil
+		}
+		b.stop, b.resumeTime = nil, time.Now()
+		err := b.session.ResumeBuild(ctx, stop)
+		b.hasStepped = b.hasStepped && err != nil
+		return err
+	})
+}
+
+// stepThread steps a random thread, and pauses the build if the step takes long.
+func (b *build) stepThread() {
+	if !b.isStopped() {
+		return
+	}
+	for _, thread := range b.stop.stoppedThreads {
+		revision, kind := b.stop.revision, drawElement([]pb.StepKind{pb.StepKind_STEP_KIND_IN, pb.StepKind_STEP_KIND_OVER, pb.StepKind_STEP_KIND_OUT})
+		b.stop, b.hasStepped = nil, true
+		logEvent("step %s: %v", thread.Name, kind)
+		if sendRequest("step", func(ctx context.Context) error { return b.session.StepThread(ctx, revision, thread.ID, kind) }) != nil {
+			b.resumeBuild()
+		}
+		b.waitUntil(time.Duration(b.workload.roundMs)*time.Millisecond, b.isStopped)
+		b.pauseBuild()
+		return
+	}
+}
+
+func (b *build) refreshStop(ctx context.Context) error {
+	_, err := b.session.RefreshStop(ctx)
+	return err
+}
+
+func (b *build) restartTask(ctx context.Context) error {
+	for name, thread := range b.stop.stoppedThreads {
+		if strings.HasPrefix(name, "task-") {
+			counts["tasks restarted"]++
+			return b.session.RestartThread(ctx, thread.ID)
+		}
+	}
+	return nil
+}
+
+// inspectStop sends a random selection of the requests that leave the build stopped.
+func (b *build) inspectStop() {
+	for name, send := range map[string]func(context.Context) error{
+		"snapshot": b.inspectSnapshot, "variables": b.inspectVariables, "log": b.inspectLog, "refresh": b.refreshStop, "restart": b.restartTask,
+	} {
+		if b.isStopped() && rand.N(4) == 0 && (name != "restart" || rand.N(8) == 0) {
+			_ = sendRequest(name, send) // It has logged and counted the error.
+		}
+	}
+}

@@ -1,0 +1,226 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"allstop/internal/client"
+	"allstop/internal/pb"
+	"allstop/test/simulation/kernel"
+)
+
+const (
+	// maxDisturbanceDuration is below the silence after which a node is unreachable.
+	maxDisturbanceDuration = 1400 * time.Millisecond
+	maxFailureDuration     = 7 * time.Second
+	// logRepairDuration and artifactRepairDuration are the times that docs/guarantees.md requires between two failures.
+	logRepairDuration      = time.Second
+	artifactRepairDuration = 30 * time.Second
+)
+
+// fault is one occurrence of a faultKind.
+type fault struct {
+	pool     *pool
+	target   *member
+	duration time.Duration
+	endTime  time.Time
+	// repairDuration is the time that the pool needs once all members are ready again.
+	repairDuration time.Duration
+}
+
+type faultKind struct {
+	name string
+	// inject may return before the fault's endTime.
+	inject func(*fault)
+}
+
+// disturbances lose no state and are too short for a verdict, so any number of them may overlap.
+var disturbances = []faultKind{
+	{"stall connections", (*fault).stallConnections},
+	{"reset connections", (*fault).resetConnections},
+	{"stall, then reset connections", func(f *fault) { f.stallConnections(); time.Sleep(f.duration); f.resetConnections() }},
+	{"stall disk", func(f *fault) { extendTime(&f.target.DiskResumeTime, f.endTime) }},
+	{"stall controllers' disks", (*fault).stallControllerDisks},
+	{"slow process", (*fault).slowProcess},
+	{"short pause", (*fault).pauseProcess},
+	{"short partition", (*fault).cutRandomRoutes},
+	{"latency", func(f *fault) { f.degradeRoutes(kernel.DrawDuration(100*time.Millisecond), 0) }},
+	{"packet loss", func(f *fault) { f.degradeRoutes(0, 0.1) }},
+}
+
+// failures affect at most one node and one controller at a time.
+var failures = []faultKind{
+	{"kill", func(f *fault) { f.restartDaemon(f.target.getDataDirectory(f.target.runCount)) }},
+	{"power loss", (*fault).cutPower},
+	{"pause", (*fault).pauseProcess},
+	{"isolate", (*fault).isolateMember},
+	{"cut from nodes", func(f *fault) { f.cutRoutes(f.pool.nodes) }},
+	{"cut from controllers", func(f *fault) { f.cutRoutes(f.pool.controllers) }},
+	{"cut from random members", (*fault).cutRandomRoutes},
+	{"block dials", func(f *fault) { f.target.AcceptResumeTime = f.endTime }},
+}
+
+// diskFailures are drawn less often than failures, because a node's takes artifactRepairDuration to repair.
+var diskFailures = []faultKind{
+	{"empty disk", func(f *fault) { f.replaceDisk("") }},
+	{"old disk", func(f *fault) { f.replaceDisk(f.target.getBackupDirectory()) }},
+}
+
+var drain = faultKind{"drain", (*fault).drainNode}
+
+// injectFault returns once the fault has ended.
+func (p *pool) injectFault(kind faultKind, target *member, duration time.Duration) (repairDuration time.Duration) {
+	logEvent("FAULT %s: %s for %v", kind.name, target.Name, duration)
+	counts["fault: "+kind.name]++
+	f := &fault{pool: p, target: target, duration: duration, endTime: time.Now().Add(duration)}
+	if target.isController {
+		f.noteControlFault()
+	}
+	if duration > maxDisturbanceDuration {
+		// A node that is cut off from a build's coordinator counts as dead for that build.
+		for _, node := range p.nodes {
+			if node == target || target.isController && strings.HasPrefix(kind.name, "cut from") {
+				extendTime(&node.rejoinTime, f.getRecoveryTime())
+			}
+		}
+	}
+	kind.inject(f)
+	time.Sleep(time.Until(f.endTime))
+	return f.repairDuration
+}
+
+// getRecoveryTime allows for a retransmission that comes as long after the fault as that has lasted.
+func (f *fault) getRecoveryTime() time.Time { return f.endTime.Add(f.duration) }
+
+// noteControlFault allows verdictTimeout for a failover.
+func (f *fault) noteControlFault() {
+	extendTime(&f.pool.controlRecoveryTime, f.getRecoveryTime().Add(verdictTimeout))
+}
+
+func extendTime(deadline *time.Time, minimum time.Time) {
+	if deadline.Before(minimum) {
+		*deadline = minimum
+	}
+}
+
+func drawElement[T any](elements []T) T { return elements[rand.N(len(elements))] }
+
+func drawSubset[T any](elements []T) []T {
+	return slices.DeleteFunc(slices.Clone(elements), func(T) bool { return rand.N(2) == 0 })
+}
+
+// stallConnections lets the frames of some connections overtake those of others between the same members.
+func (f *fault) stallConnections() {
+	var sockets []*kernel.Socket
+	for _, socket := range f.target.process.ListSockets() {
+		sockets = append(sockets, socket, socket.GetPeer())
+	}
+	for _, socket := range drawSubset(sockets) {
+		extendTime(&socket.ResumeTime, f.endTime)
+	}
+}
+
+func (f *fault) resetConnections() {
+	for _, socket := range drawSubset(f.target.process.ListSockets()) {
+		socket.ResetConnection()
+	}
+	f.endTime = time.Now()
+}
+
+func (f *fault) stallControllerDisks() {
+	f.noteControlFault()
+	for _, m := range f.pool.controllers {
+		extendTime(&m.DiskResumeTime, f.endTime)
+	}
+}
+
+func (f *fault) slowProcess() {
+	process, interval := f.target.process, 1<<rand.N(7)
+	process.SetStalls(interval, time.Duration(interval)*5*time.Millisecond)
+	time.Sleep(f.duration)
+	process.SetStalls(0, 0)
+}
+
+func (f *fault) pauseProcess() {
+	if !f.target.process.IsKilled {
+		f.target.process.PauseFor(f.duration)
+		f.noteSilence()
+	}
+}
+
+func (f *fault) noteSilence() { f.target.silenceStart, f.target.silenceEnd = time.Now(), f.endTime }
+
+func (f *fault) degradeRoutes(delay time.Duration, lossRate float64) {
+	setConditions := func(delay time.Duration, lossRate float64) {
+		for _, other := range f.pool.listMembers() {
+			for _, route := range []*kernel.Route{f.target.GetRoute(other.Host), other.GetRoute(f.target.Host)} {
+				route.Delay, route.LossRate = delay, lossRate
+			}
+		}
+	}
+	setConditions(delay, lossRate)
+	time.Sleep(f.duration)
+	setConditions(0, 0)
+}
+
+// cutRoutes drops the target's packets to others, those from them, or both.
+func (f *fault) cutRoutes(others []*member) {
+	direction := drawElement([]string{"outgoing", "incoming", "both"})
+	for _, other := range others {
+		logEvent("cut %s and %s: %s", f.target.Name, other.Name, direction)
+		if direction != "incoming" {
+			extendTime(&f.target.GetRoute(other.Host).ResumeTime, f.endTime)
+		}
+		if direction != "outgoing" {
+			extendTime(&other.GetRoute(f.target.Host).ResumeTime, f.endTime)
+		}
+	}
+}
+
+func (f *fault) cutRandomRoutes() { f.cutRoutes(drawSubset(f.pool.listMembers())) }
+
+func (f *fault) isolateMember() {
+	f.noteSilence()
+	for _, other := range append(f.pool.listMembers(), &member{Host: f.pool.clientHost}) {
+		extendTime(&f.target.GetRoute(other.Host).ResumeTime, f.endTime)
+		extendTime(&other.GetRoute(f.target.Host).ResumeTime, f.endTime)
+	}
+}
+
+// restartDaemon takes the argument of member.killDaemon.
+func (f *fault) restartDaemon(sourceDirectory string) {
+	f.target.killDaemon(sourceDirectory)
+	f.noteSilence()
+	time.Sleep(f.duration)
+	f.target.startDaemon()
+}
+
+// cutPower also saves the disk for a later fault "old disk".
+func (f *fault) cutPower() {
+	f.target.BootTime = f.endTime
+	copyDirectory(f.target.getBackupDirectory(), f.target.getDataDirectory(f.target.runCount))
+	f.restartDaemon(f.target.getBackupDirectory())
+}
+
+func (f *fault) replaceDisk(sourceDirectory string) {
+	if f.restartDaemon(sourceDirectory); !f.target.isController {
+		f.repairDuration = artifactRepairDuration
+	}
+}
+
+func (f *fault) drainNode() {
+	setDraining := func(isDraining bool) {
+		retryUntilSuccess("the drain of "+f.target.Name, func(ctx context.Context) error {
+			request := &pb.DrainNodeRequest{Node: f.target.Name, Draining: isDraining}
+			_, err := client.CallMethod(ctx, f.pool.client, pb.NewAdministrationServiceClient, pb.AdministrationServiceClient.DrainNode, request)
+			return err
+		})
+	}
+	extendTime(&f.target.rejoinTime, f.endTime.Add(verdictTimeout))
+	setDraining(true)
+	time.Sleep(f.duration)
+	setDraining(false)
+}

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"os"
+	"slices"
+	"strings"
+
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
+)
+
+// This file has the user's requests that only read, each with the check of its answer.
+
+// inspectSnapshot fetches the stop again, as a second client does, and compares its pending messages with the ground truth.
+func (b *build) inspectSnapshot(ctx context.Context) error {
+	s := b.stop
+	revision := s.revision
+	fetched, err := debugger.GetStop(ctx, b.pool.client, b.session.GetBuild())
+	if err != nil {
+		return err
+	}
+	inspection, err := fetched.MarshalSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	messages, err := fetched.ListMessages(ctx, 0)
+	expected, actual := revision.GetSnapshot(), fetched.GetSnapshot()
+	if err != nil || s.revision != revision || actual.Epoch != expected.Epoch || actual.Revision != expected.Revision {
+		return err
+	}
+	if first, second := describeRevision(revision), describeRevision(fetched); first != second {
+		reportViolation("P1 inspections differ", "the event had %s, and a request returned %s", first, second)
+	}
+	if s.inspection != nil && !bytes.Equal(s.inspection, inspection) {
+		reportViolation("P1 inspections differ", "first %s, then %s", s.inspection, inspection)
+	}
+	s.inspection = inspection
+	s.forEachPeerPair(func(sender, receiver stoppedThread, sent, received []string) {
+		var pending []string
+		for _, message := range messages {
+			if message.From == sender.ID && message.To == receiver.ID {
+				pending = append(pending, strings.Trim(message.Value, `"`))
+			}
+		}
+		if counts["check: pending message"] += len(pending); !slices.Equal(sent, slices.Concat(received, pending)) {
+			reportViolation("P2 pending messages", "%s has sent %q, %s has received %q, and %q are listed as pending", sender.Name, sent, receiver.Name, received, pending)
+		}
+	})
+	return nil
+}
+
+// inspectVariables evaluates an expression in a peer.
+func (b *build) inspectVariables(ctx context.Context) error {
+	for _, peer := range b.stop.listStoppedPeers() {
+		frame := slices.IndexFunc(peer.Frames, func(frame debugger.Frame) bool { return frame.Function == "run_peer" })
+		if frame < 0 || len(peer.run.received) == 0 {
+			continue
+		}
+		expected := digestHistory(peer.run.received)
+		selector := debugger.Selector{Scope: debugger.ScopeExpression, Thread: peer.ID, Frame: uint32(frame), Expression: "digest_history(history)"}
+		result, err := b.stop.revision.InspectValue(ctx, selector, 0, 0)
+		if err != nil {
+			return err
+		}
+		if shown := strings.Trim(result.Variable.GetValue(), `"`); shown != expected {
+			reportViolation("P1 wrong variable", "the history of %s is shown as %q (error %q), expected %q", peer.Name, shown, result.Error, expected)
+		}
+		counts["check: variable"]++
+		b.shownHistories[peer.Name] = append(b.shownHistories[peer.Name], expected)
+		break
+	}
+	return nil
+}
+
+// inspectLog reads the log of a running, stopped or ended build.
+func (b *build) inspectLog(ctx context.Context) error {
+	s := b.stop
+	var lines []string
+	_, err := b.pool.client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: b.session.GetBuild(), Logs: true}, func(progress *pb.BuildProgress) {
+		for _, line := range progress.Lines {
+			lines = append(lines, string(line.Text))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if !hasPrefix(lines, b.savedLines) {
+		reportViolation("P1 log lost lines", "the log was %q, and is now %q", b.savedLines, lines)
+	}
+	if b.savedLines = lines; s == nil || s != b.stop || b.hasEnded() {
+		return nil
+	}
+	if s.lines != nil && !slices.Equal(*s.lines, lines) {
+		reportViolation("P1 log changed", "during one stop the log was %q, and then %q", *s.lines, lines)
+	}
+	s.lines = &lines
+	keys := listLineKeys(lines)
+	for _, key := range s.printedKeys {
+		if !slices.Contains(keys, key) {
+			reportViolation("P1 log incomplete", "the line %s was printed before a complete stop, and the log has only %q", key, keys)
+		}
+	}
+	return nil
+}
+
+// listLineKeys returns the sorted first words of lines.
+func listLineKeys(lines []string) []string {
+	keys := make([]string, len(lines))
+	for index, line := range lines {
+		keys[index], _, _ = strings.Cut(line, " ")
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// downloadSyncedArtifacts reads every artifact whose sync the session's log has confirmed.
+func (b *build) downloadSyncedArtifacts(ctx context.Context) error {
+	const path = "download"
+	contents := b.workload.computeCleanRun().syncedContents
+	for _, key := range listLineKeys(b.sessionLines) {
+		expected, isSynced := contents[key]
+		if !isSynced {
+			continue
+		}
+		digest := sha256.Sum256([]byte(expected))
+		if err := b.pool.client.DownloadArtifact(ctx, &pb.ArtifactRef{Digest: digest[:], Size: int64(len(expected))}, path); err != nil {
+			return err
+		}
+		if content := requireValue(os.ReadFile(path)); string(content) != expected {
+			reportViolation("P4 corrupt artifact", "the output of %s is %q, expected %q", key, content, expected)
+		}
+		counts["check: synced artifact"]++
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"allstop/internal/client"
+	"allstop/internal/controller"
+	"allstop/internal/identity"
+	"allstop/internal/node"
+	"allstop/internal/pb"
+	"allstop/test/simulation/kernel"
+)
+
+const (
+	controllerCount = 3
+	minNodeCount    = 4
+	maxNodeCount    = 6
+	// hangTimeout is the virtual time after which a wait for the product counts as a hang.
+	hangTimeout  = 90 * time.Second
+	pollInterval = 250 * time.Millisecond
+)
+
+// member is a controller or a node.
+type member struct {
+	*kernel.Host
+	isController bool
+	// runDaemon serves from dataDirectory until ctx ends.
+	runDaemon func(ctx context.Context, dataDirectory string) error
+
+	// The following describe the present run of the daemon. Each run has a data directory of its own.
+	runCount     int
+	process      *kernel.Process
+	cancelDaemon context.CancelFunc
+
+	killTime time.Time
+	// The member sends no packet from silenceStart to silenceEnd.
+	silenceStart, silenceEnd time.Time
+	// rejoinTime is when the member has learned of any verdict that its faults so far have caused.
+	rejoinTime time.Time
+}
+
+// mayBeFenced reports whether the member may still run threads that have been recovered elsewhere.
+func (m *member) mayBeFenced() bool { return time.Now().Before(m.rejoinTime) }
+
+func (m *member) getAddress() string         { return m.Name + ":7000" }
+func (m *member) getCredentialsPath() string { return m.Name + ".pem" }
+func (m *member) getBackupDirectory() string { return m.Name + "-backup" }
+
+func (m *member) getDataDirectory(run int) string { return fmt.Sprintf("%s-run-%d", m.Name, run) }
+
+func (m *member) startDaemon() {
+	m.runCount++
+	ctx, cancel := context.WithCancel(context.Background())
+	process, directory := m.NewProcess(), m.getDataDirectory(m.runCount)
+	m.process, m.cancelDaemon = process, cancel
+	process.StartGoroutine(func() {
+		if err := m.runDaemon(ctx, directory); !process.IsKilled {
+			reportViolation("P0 daemon exit", "%s exited: %v", m.Name, err)
+		}
+		_ = os.RemoveAll(directory) // A goroutine of the daemon may still be writing there.
+	})
+}
+
+// killDaemon is SIGKILL. The next run starts with a copy of sourceDirectory, or with an empty disk if that is "".
+func (m *member) killDaemon(sourceDirectory string) {
+	m.killTime = time.Now()
+	m.process.KillProcess()
+	if sourceDirectory != "" {
+		copyDirectory(m.getDataDirectory(m.runCount+1), sourceDirectory)
+	}
+	m.process.StartGoroutine(m.cancelDaemon)
+}
+
+// copyDirectory replaces destination with the state of source at one instant.
+func copyDirectory(destination, source string) {
+	requireSuccess(os.RemoveAll(destination))
+	requireSuccess(os.CopyFS(destination, os.DirFS(source)))
+}
+
+type pool struct {
+	controllers, nodes []*member
+	clientHost         *kernel.Host
+	client             *client.Client
+	// controlRecoveryTime is when the controllers and their links to the client have recovered from all faults so far.
+	controlRecoveryTime time.Time
+}
+
+func (p *pool) listMembers() []*member { return slices.Concat(p.controllers, p.nodes) }
+
+// findMember returns nil if no member has name.
+func (p *pool) findMember(name string) *member {
+	for _, m := range p.listMembers() {
+		if m.Name == name {
+			return m
+		}
+	}
+	return nil
+}
+
+// startPool creates its files in the working directory, and returns once all members are ready.
+func startPool(clientHost *kernel.Host) *pool {
+	const validity = 365 * 24 * time.Hour
+	p := &pool{clientHost: clientHost}
+	authority := requireValue(identity.CreateAuthority("authority"))
+	newMember := func(role identity.Role, name string) *member {
+		m := &member{Host: kernel.NewHost(name), isController: role == identity.RoleController}
+		requireSuccess(identity.WriteCredentials(m.getCredentialsPath(), requireValue(authority.IssueBundle(role, name, validity))))
+		return m
+	}
+	var addresses []string
+	addressesByName := map[string]string{}
+	for index := range controllerCount {
+		m := newMember(identity.RoleController, fmt.Sprint("ctl-", index))
+		addresses, addressesByName[m.Name] = append(addresses, m.getAddress()), m.getAddress()
+		m.runDaemon = func(ctx context.Context, dataDirectory string) error {
+			return controller.RunDaemon(ctx, controller.Config{
+				ListenAddress: m.getAddress(), DataDirectory: dataDirectory, CredentialsFile: m.getCredentialsPath(),
+				Controllers: addressesByName, Bootstrap: m.runCount == 1,
+			})
+		}
+		p.controllers = append(p.controllers, m)
+	}
+	for index := range minNodeCount + rand.N(maxNodeCount-minNodeCount+1) {
+		m := newMember(identity.RoleNode, fmt.Sprint("node-", index))
+		m.runDaemon = func(ctx context.Context, dataDirectory string) error {
+			return node.RunDaemon(ctx, node.Config{
+				ListenAddress: m.getAddress(), DataDirectory: dataDirectory, CredentialsFile: m.getCredentialsPath(),
+				Controllers: addresses, Slots: 1, Labels: map[string]string{"zone": strconv.Itoa(index % 2)},
+			})
+		}
+		p.nodes = append(p.nodes, m)
+	}
+	for _, m := range p.listMembers() {
+		m.startDaemon()
+	}
+	bundle := requireValue(authority.IssueBundle(identity.RoleAdministrator, "engineer", validity))
+	p.client = requireValue(client.New(&client.Config{Controllers: addresses, Credentials: string(bundle)}))
+	p.waitForMembers()
+	for _, m := range p.listMembers() {
+		copyDirectory(m.getBackupDirectory(), m.getDataDirectory(m.runCount))
+	}
+	return p
+}
+
+func (p *pool) listControllers(ctx context.Context) ([]*pb.ControllerStatus, error) {
+	list, err := client.CallMethod(ctx, p.client, pb.NewPoolServiceClient, pb.PoolServiceClient.ListControllers, &pb.Empty{})
+	return list.GetControllers(), err
+}
+
+func (p *pool) waitForMembers() {
+	retryUntilSuccess("the pool's recovery", func(ctx context.Context) error {
+		controllers, err := p.listControllers(ctx)
+		if err != nil {
+			return err
+		}
+		if len(controllers) < len(p.controllers) || slices.ContainsFunc(controllers, func(c *pb.ControllerStatus) bool { return !c.Ready || c.Learner }) {
+			return fmt.Errorf("the controllers are %v", controllers)
+		}
+		nodes, err := p.client.ListNodes(ctx)
+		isUnhealthy := func(n *pb.NodeStatus) bool { return n.Health != pb.NodeHealth_NODE_HEALTH_ALIVE || n.Impairment != nil }
+		if err == nil && (len(nodes) < len(p.nodes) || slices.ContainsFunc(nodes, isUnhealthy)) {
+			return fmt.Errorf("the nodes are %v", nodes)
+		}
+		return err
+	})
+}
+
+// retryUntilSuccess reports a violation if attempt has not succeeded after hangTimeout.
+func retryUntilSuccess(description string, attempt func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
+	defer cancel()
+	for err := attempt(ctx); err != nil; err = attempt(ctx) {
+		if time.Sleep(pollInterval); ctx.Err() != nil {
+			reportViolation("P0 hang", "%s did not succeed within %v: %v", description, hangTimeout, err)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"allstop/test/simulation/kernel"
+	"allstop/test/simulation/report"
+)
+
+// phase is a point of a schedule at which faults start.
+type phase int
+
+const (
+	phaseRunning phase = iota
+	phaseStopping
+	phaseStopped
+	phaseStepping
+	phaseResuming
+)
+
+// plannedFault starts a random delay after its phase.
+type plannedFault struct {
+	kind     faultKind
+	target   *member
+	phase    phase
+	duration time.Duration
+}
+
+// driver is the user of the pool, and the source of its faults.
+type driver struct {
+	pool  *pool
+	build *build
+	// One in failureInterval schedules has a failure. The others have only disturbances, and cost a tenth as much.
+	failureInterval int
+
+	// The following belong to the present schedule.
+	plan           []plannedFault
+	activeFaults   sync.WaitGroup
+	repairDuration time.Duration
+}
+
+// runSchedule stops, inspects, steps and resumes a build under a random plan of faults, and waits for their repair.
+func (d *driver) runSchedule() {
+	if d.build == nil || d.build.hasEnded() {
+		d.finishBuild()
+		d.build = launchBuild(d.pool)
+	}
+	b, stopCount := d.build, d.build.stopCount
+	logEvent("SCHEDULE %d", counts[report.Schedules]+1)
+	d.drawPlan()
+
+	if d.enterPhase(phaseResuming); b.isStarted {
+		b.resumeBuild()
+	} else {
+		b.startBuild()
+	}
+	d.enterPhase(phaseRunning)
+	b.waitUntil(kernel.DrawDuration(300*time.Millisecond), b.isStopped)
+	d.enterPhase(phaseStopping)
+	b.stopBuild()
+	b.inspectStop()
+	d.enterPhase(phaseStopped)
+	b.inspectStop()
+	d.enterPhase(phaseStepping)
+	for range rand.N(2) * rand.N(4) {
+		b.stepThread()
+		b.inspectStop()
+	}
+	d.waitForRepair()
+	b.inspectStop()
+	if b.stopCount > stopCount {
+		counts[report.Schedules]++
+	}
+}
+
+// drawPlan selects at least one fault. Half of them affect the same node or the coordinator, so that they interact.
+func (d *driver) drawPlan() {
+	d.plan, d.repairDuration = nil, 0
+	node, coordinator := drawElement(d.pool.nodes), d.findCoordinator()
+	addFault := func(kind faultKind, target *member, duration time.Duration) {
+		phases := []phase{phaseRunning, phaseRunning, phaseStopping, phaseStopping, phaseStopped, phaseStepping, phaseResuming}
+		d.plan = append(d.plan, plannedFault{kind, target, drawElement(phases), duration})
+	}
+	addFailure := func(target *member) {
+		kind, duration := drawElement(failures), rand.N(maxFailureDuration)
+		if rand.N(16) == 0 {
+			kind = drawElement(diskFailures)
+		} else if rand.N(3) == 0 {
+			kind, duration = failures[0], kernel.DrawDuration(time.Second)
+		}
+		addFault(kind, target, duration)
+		d.repairDuration = logRepairDuration
+	}
+	if rand.N(d.failureInterval) == 0 {
+		controller := drawElement([]*member{coordinator, drawElement(d.pool.controllers)})
+		for _, target := range drawElement([][]*member{{node}, {node}, {controller}, {controller}, {node, controller}}) {
+			addFailure(target)
+		}
+	}
+	if rand.N(4*d.failureInterval) == 0 {
+		addFault(drain, drawElement(d.pool.nodes), kernel.DrawDuration(2*time.Second))
+	}
+	for len(d.plan) == 0 || len(d.plan) < 5 && rand.N(2) == 0 {
+		duration := kernel.DrawDuration(maxDisturbanceDuration)
+		if d.repairDuration > 0 {
+			duration = rand.N(maxDisturbanceDuration)
+		}
+		addFault(drawElement(disturbances), drawElement([]*member{node, node, coordinator, drawElement(d.pool.listMembers())}), duration)
+	}
+}
+
+// findCoordinator returns any controller if the build has no coordinator.
+func (d *driver) findCoordinator() *member {
+	status, _ := d.pool.client.GetBuild(context.Background(), d.build.session.GetBuild())
+	if coordinator := d.pool.findMember(status.GetCoordinator()); coordinator != nil {
+		return coordinator
+	}
+	return drawElement(d.pool.controllers)
+}
+
+// enterPhase starts the faults of a phase, shortly before or after it returns.
+func (d *driver) enterPhase(entered phase) {
+	const maxDelay = 20 * time.Millisecond
+	for _, planned := range d.plan {
+		if planned.phase != entered {
+			continue
+		}
+		d.activeFaults.Go(func() {
+			time.Sleep(kernel.DrawDuration(maxDelay))
+			if d.repairDuration > 0 && rand.N(3) == 0 {
+				time.Sleep(rand.N(verdictTimeout)) // The fault may coincide with another's failover or recovery.
+			}
+			defer time.AfterFunc(verdictTimeout, func() { d.build.checkVerdict(planned.target) }).Stop()
+			repairDuration := d.pool.injectFault(planned.kind, planned.target, planned.duration)
+			d.repairDuration = max(d.repairDuration, repairDuration)
+		})
+		time.Sleep(kernel.DrawDuration(maxDelay))
+	}
+}
+
+// waitForRepair returns once the pool tolerates another failure. Meanwhile the user may resume and stop the build again.
+func (d *driver) waitForRepair() {
+	b := d.build
+	for d.repairDuration > 0 && rand.N(2) == 0 {
+		time.Sleep(kernel.DrawDuration(3 * time.Second))
+		b.inspectStop()
+		b.resumeBuild()
+		b.waitUntil(kernel.DrawDuration(time.Second), b.isStopped)
+		b.stopBuild()
+		b.inspectStop()
+	}
+	if d.activeFaults.Wait(); d.repairDuration == 0 {
+		return
+	}
+	d.pool.waitForMembers()
+	if err := sendRequest("download", b.downloadSyncedArtifacts); err != nil {
+		reportViolation("P4 synced artifact unreadable", "%v", err)
+	}
+	time.Sleep(d.repairDuration)
+}
+
+// finishBuild lets the present build, if any, run to its end, and checks its outcome.
+func (d *driver) finishBuild() {
+	b := d.build
+	if b == nil {
+		return
+	}
+	for !b.hasEnded() {
+		b.resumeBuild()
+		if !b.waitUntil(hangTimeout, b.isStopped) {
+			reportViolation("P0 hang", "the build did not end within %v", hangTimeout)
+		}
+	}
+	b.checkOutcome()
+}

@@ -1,0 +1,165 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
+	"allstop/test/simulation/kernel"
+)
+
+// verdictTimeout is the promised time within which a silent node's threads are unreachable or lost.
+const verdictTimeout = 5 * time.Second
+
+// reportedStop is a stop that the debugger has reported, joined with the ground truth.
+type reportedStop struct {
+	// revision is the newest one.
+	revision *debugger.Stop
+	// stoppedThreads holds the threads that revision shows as stopped, by name.
+	stoppedThreads map[string]stoppedThread
+	// printedKeys holds the keys of the lines that must be in the log, if the first revision was complete.
+	printedKeys []string
+	// inspection is the first result of an inspection of revision, and lines the log when it was first read.
+	inspection []byte
+	lines      *[]string
+}
+
+type stoppedThread struct {
+	*debugger.Thread
+	// run is nil if the thread is queued, or if its node has been killed, which makes the reported run ambiguous.
+	run *threadRun
+}
+
+// checkRevision compares a revision of b.stop with the ground truth at the instant at which the session receives it.
+func (b *build) checkRevision(revision *debugger.Stop) {
+	s, snapshot := b.stop, revision.GetSnapshot()
+	isFirst := s.revision == nil
+	s.revision, s.inspection, s.stoppedThreads = revision, nil, map[string]stoppedThread{}
+	listedNames := map[string]bool{}
+	for _, thread := range revision.ListThreads(debugger.Filter{}) {
+		listedNames[thread.Name] = true
+		if _, isDuplicate := s.stoppedThreads[thread.Name]; isDuplicate && thread.IsStopped() {
+			reportViolation("P2 duplicate thread", "%s is stopped twice", thread.Name)
+		}
+		if thread.IsStopped() {
+			s.stoppedThreads[thread.Name] = stoppedThread{thread, b.findStoppedRun(thread)}
+			b.checkConfirmation(thread, snapshot)
+		} else if snapshot.Complete {
+			reportViolation("P1 falsely complete", "%s is %s", thread.Name, debugger.FormatState(thread.State))
+		}
+	}
+	if snapshot.Complete {
+		if printedKeys := b.checkDescendantsListed("main", listedNames); isFirst {
+			s.printedKeys = printedKeys
+		}
+	}
+	if len(snapshot.CutViolations) > 0 {
+		reportViolation("P2 inconsistent cut", "the coordinator reports %q", snapshot.CutViolations)
+	}
+	s.forEachPeerPair(func(sender, receiver stoppedThread, sent, received []string) {
+		if !hasPrefix(sent, received) {
+			reportViolation("P2 inconsistent cut", "%s has received %q, and %s has sent %q", receiver.Name, received, sender.Name, sent)
+		}
+	})
+}
+
+func (b *build) findStoppedRun(thread *debugger.Thread) *threadRun {
+	node := b.pool.findMember(thread.Node)
+	if thread.Activity == pb.Activity_ACTIVITY_QUEUED || node.killTime.After(b.resumeTime) {
+		return nil
+	}
+	return b.getThread(thread.Name).findLastRun(func(run *threadRun) bool { return run.process == node.process })
+}
+
+// checkDescendantsListed requires that a thread, and all that it has spawned, is listed or has ended.
+// It returns the keys of the lines that they have printed.
+func (b *build) checkDescendantsListed(name string, listedNames map[string]bool) (printedKeys []string) {
+	run := b.stop.stoppedThreads[name].run
+	if !listedNames[name] {
+		if run = b.getThread(name).findLastRun(func(run *threadRun) bool { return run.hasEnded }); run == nil {
+			reportViolation("P1 falsely complete", "the stop omits %s, which has been spawned and has not ended", name)
+		}
+	}
+	if run == nil {
+		return nil
+	}
+	printedKeys = slices.Clone(run.printed)
+	for _, child := range run.children {
+		printedKeys = append(printedKeys, b.checkDescendantsListed(child, listedNames)...)
+	}
+	return printedKeys
+}
+
+// checkConfirmation requires that the node of a stopped thread has been able to answer. A step reuses earlier answers.
+func (b *build) checkConfirmation(thread *debugger.Thread, snapshot *pb.Snapshot) {
+	node := b.pool.findMember(thread.Node)
+	openTime := time.Unix(0, snapshot.Timing.GetOpenUnixNs())
+	if !b.hasStepped && node.silenceStart.Before(openTime) && node.silenceEnd.After(time.Now()) {
+		reportViolation("P3 falsely stopped", "%s is shown as stopped, but %s has been silent since before the epoch", thread.Name, node.Name)
+	}
+}
+
+// checkVerdict requires that no thread is shown as stopped on a node that nobody has heard for verdictTimeout.
+func (b *build) checkVerdict(node *member) {
+	lastContactTime := node.LastContactTime
+	if !b.isStopped() || time.Since(lastContactTime) < verdictTimeout || b.pool.controlRecoveryTime.After(lastContactTime) {
+		return
+	}
+	counts["check: verdict on a silent node"]++
+	for _, thread := range b.stop.stoppedThreads {
+		if thread.Node == node.Name {
+			reportViolation("P3 late verdict", "%s is shown as stopped, but %s has been silent for %v", thread.Name, node.Name, time.Since(lastContactTime))
+		}
+	}
+}
+
+// checkThreadMayRun is called at each event of a thread. Of a stopped thread, only two kinds of runs may have events:
+// a replay that begins during the stop, and an earlier run on a node that has been declared dead.
+func (b *build) checkThreadMayRun(run *threadRun, event string, isReplay bool) {
+	if b.stop == nil {
+		return
+	}
+	thread, isStopped := b.stop.stoppedThreads[run.thread.name]
+	if isStopped && (run == thread.run || !isReplay && !b.pool.findMember(run.process.Host.Name).mayBeFenced()) {
+		reportViolation("P1 stopped thread ran", "%s is shown as stopped on %s, and had the event %q on %s", thread.Name, thread.Node, event, run.process.Host.Name)
+	}
+}
+
+// checkCommandMayRun is called whenever the command of the named thread makes progress.
+func (b *build) checkCommandMayRun(name string) {
+	if b.stop == nil {
+		return
+	}
+	if thread := b.stop.stoppedThreads[name]; thread.run != nil && thread.run.process == kernel.GetProcess() {
+		reportViolation("P1 stopped command ran", "%s is shown as stopped on %s, and its command runs", name, thread.Node)
+	}
+}
+
+// forEachPeerPair passes visit the messages that one stopped peer has really sent to another, and those that it has received.
+func (s *reportedStop) forEachPeerPair(visit func(sender, receiver stoppedThread, sent, received []string)) {
+	peers := s.listStoppedPeers()
+	for _, sender := range peers {
+		for _, receiver := range peers {
+			visit(sender, receiver, selectMessages(sender.run.sent, sender.Name, receiver.Name), selectMessages(receiver.run.received, sender.Name, receiver.Name))
+		}
+	}
+}
+
+func (s *reportedStop) listStoppedPeers() (peers []stoppedThread) {
+	for name, thread := range s.stoppedThreads {
+		if strings.HasPrefix(name, "peer-") && thread.run != nil {
+			peers = append(peers, thread)
+		}
+	}
+	return peers
+}
+
+func selectMessages(messages []string, sender, receiver string) []string {
+	return slices.DeleteFunc(slices.Clone(messages), func(message string) bool { return !strings.HasPrefix(message, sender+" "+receiver+" ") })
+}
+
+func hasPrefix(elements, prefix []string) bool {
+	return len(prefix) <= len(elements) && slices.Equal(elements[:len(prefix)], prefix)
+}

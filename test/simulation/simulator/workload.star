@@ -1,0 +1,131 @@
+"""The build of the simulation. The simulator predeclares begin_run, observe, compute_for_ms and is_first_call.
+
+Each builtin with an effect is an argument of observe. No stop falls inside a statement, so the simulator knows
+exactly which effects each thread has had.
+"""
+
+BUILD = get_param("build", 0)
+PEER_COUNT = get_param("peer_count", 0)
+CHAIN_COUNT = get_param("chain_count", 0)
+JOB_COUNT = get_param("job_count", 0)
+TASK_COUNT = get_param("task_count", 0)
+ROUND_COUNT = get_param("round_count", 0)
+ROUND_MS = get_param("round_ms", 0)
+STEP_COUNT = 2
+
+def draw_number(label, limit):
+    return int(compute_sha256("%d %s" % (BUILD, label))[:8], 16) % limit
+
+def run_thread(function, name, arguments):
+    begin_run(BUILD, name)
+    return observe("end", "", function(name, *arguments))
+
+def start_thread(function, name, *arguments, **options):
+    return observe("spawn", name, spawn_thread(run_thread, function, name, arguments, name = name, **options))
+
+def print_line(key, text = ""):
+    observe("print", key, print(key, text))
+
+def begin_round(index):
+    return index
+
+# Peers exchange numbered messages. Each message and line has a digest of its sender's order of receipt.
+
+def digest_history(history):
+    return "%d:%s" % (len(history), compute_sha256(",".join(history))[:8])
+
+def receive_numbered(history, timeout_ms):
+    history.extend([message for message in [observe("receive", receive_message(timeout_ms, ""))] if message])
+
+def run_peer(name, directory):
+    peers = observe("join", "", join_thread(directory))
+    history = []
+    for index in range(ROUND_COUNT):
+        observe("sleep", "", sleep_until_ms((index + 1) * ROUND_MS))
+        begin_round(index)
+        for peer_name, peer in peers.items():
+            message = "%s %s %d %s" % (name, peer_name, index, digest_history(history))
+            if peer_name != name:
+                observe("send", message, send_message(peer, message))
+        receive_numbered(history, 1)
+        if index % 3 == 0:
+            print_line("%s/%d" % (name, index), digest_history(history))
+    while len(history) < ROUND_COUNT * (PEER_COUNT - 1):
+        receive_numbered(history, None)
+    return history
+
+def run_directory(_):
+    return observe("directory", "", receive_message())
+
+# Each thread of a chain spawns the next and ends, so that shards alternate between empty and occupied.
+
+def run_chain(name, chain, index, parent):
+    duration_ms = draw_number(name, 2 * ROUND_MS)
+    if draw_number(name + " is slow", 16) == 0:
+        observe("compute", "", compute_for_ms(6 * duration_ms))
+    else:
+        observe("sleep", "", sleep_ms(duration_ms))
+    if index + 1 < ROUND_COUNT:
+        labels = [{}, {}, {"zone": "0"}, {"zone": "1"}][draw_number(name + " labels", 4)]
+        start_thread(run_chain, "chain-%d.%d" % (chain, index + 1), chain, index + 1, parent, labels = labels)
+    else:
+        observe("report", "", send_message(parent, name))
+    begin_round(index)
+    print_line(name)
+
+# Jobs compete for CPU slots, so some of them move.
+
+def compile_file(name, label, inputs):
+    argv = ["compile", str(BUILD), name, label, "%dms" % draw_number(label, 4 * ROUND_MS)]
+    return observe("command", label, run_command(argv, inputs = inputs, outputs = ["output"])).outputs["output"]
+
+def run_job(name):
+    if draw_number(name + " prints", 2) == 0:
+        print_line(name)
+    return compile_file(name, name, {})
+
+# Tasks sync artifacts, fail once after each checkpoint, and are restarted by the debugger.
+
+def run_reader(name, artifact, parent):
+    content = observe("read", "", read_artifact(artifact))
+    observe("report", "", send_message(parent, "%s %s" % (name, content)))
+
+def run_task(name, parent):
+    artifact = observe("write", "", write_artifact(name))
+    for step in range(STEP_COUNT):
+        begin_round(step)
+        label = "%s.%d" % (name, step)
+        artifact = compile_file(name, label, {"input": artifact})
+        observe("sync", "", sync_artifact(artifact))
+        print_line(label, "synced")
+        start_thread(run_reader, "reader-" + label, artifact, parent)
+        observe("report", "", send_message(parent, label))
+        if is_first_call(label):
+            fail("intended failure")
+        observe("checkpoint", "", save_checkpoint())
+    return artifact
+
+def run_main(_):
+    self = get_current_thread()
+    peers = {}
+    if PEER_COUNT:
+        directory = start_thread(run_directory, "directory")
+        peers = {"peer-%d" % index: start_thread(run_peer, "peer-%d" % index, directory) for index in range(PEER_COUNT)}
+        observe("directory", "", send_message(directory, peers))
+    for index in range(CHAIN_COUNT):
+        start_thread(run_chain, "chain-%d.0" % index, index, 0, self)
+    producers = [start_thread(run_task, "task-%d" % index, self, retries = STEP_COUNT) for index in range(TASK_COUNT)]
+    producers += [start_thread(run_job, "job-%d" % index) for index in range(JOB_COUNT)]
+    reports = []
+    for _ in range(CHAIN_COUNT + 2 * STEP_COUNT * TASK_COUNT):
+        reports.append(observe("collect", "", receive_message()))
+    for producer in producers:
+        artifact = observe("join", "", join_thread(producer))
+        reports.append(observe("read", "", read_artifact(artifact)))
+    histories = {}
+    for name, peer in peers.items():
+        histories[name] = observe("join", "", join_thread(peer))
+    return {"reports": sorted(reports), "histories": histories, "surplus": receive_message(0, "")}
+
+def main():
+    return run_thread(run_main, "main", ())
