@@ -34,15 +34,27 @@ func (f *cgroupFreezer) advanceFreeze() (bool, []int, error) {
 		}
 		f.isRequested = true
 	}
-	events, err := readKernelFile(f.cgroup.getFilePath("cgroup.events"))
+	isFrozen, err := f.readFrozen()
 	if err != nil {
 		return false, nil, err
 	}
-	if bytes.Contains(events, []byte("frozen 1")) || bytes.Contains(events, []byte("populated 0")) {
-		return true, nil, nil
-	}
 	tids, err := readIntegers(f.cgroup.getFilePath("cgroup.threads"))
-	return false, tids, err
+	// A thread that its tracer has just continued counts as frozen until it is scheduled, and then completes its system call.
+	if err != nil || !isFrozen || slices.ContainsFunc(tids, isRunnable) {
+		return false, tids, err
+	}
+	isFrozen, err = f.readFrozen()
+	return isFrozen, tids, err
+}
+
+func (f *cgroupFreezer) readFrozen() (bool, error) {
+	events, err := readKernelFile(f.cgroup.getFilePath("cgroup.events"))
+	return bytes.Contains(events, []byte("frozen 1")) || bytes.Contains(events, []byte("populated 0")), err
+}
+
+func isRunnable(tid int) bool {
+	letter, _ := readStateLetter(threadStatus{pid: tid, tid: tid}.getPath())
+	return letter == 'R'
 }
 
 func (f *cgroupFreezer) thawProcesses() error {

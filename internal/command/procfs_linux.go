@@ -105,18 +105,26 @@ func listThreadIDs(pid int) ([]int, error) {
 	return parseIntegers(names)
 }
 
-// readThreadState examines the thread whose /proc directory, with a final slash, is path.
-func readThreadState(path string) (threadState, error) {
+// readStateLetter returns the kernel's state of the thread whose /proc directory, with a final slash, is path.
+func readStateLetter(path string) (byte, error) {
 	stat, err := readKernelFile(path + "stat")
 	if err != nil {
-		return stateRunning, err
+		return 0, err
 	}
 	// The state follows the name, which is in parentheses and may contain any character.
 	stateIndex := bytes.LastIndexByte(stat, ')') + 2
 	if stateIndex >= len(stat) {
-		return stateRunning, fmt.Errorf("%sstat has no state: %q", path, stat)
+		return 0, fmt.Errorf("%sstat has no state: %q", path, stat)
 	}
-	switch stat[stateIndex] {
+	return stat[stateIndex], nil
+}
+
+func readThreadState(path string) (threadState, error) {
+	letter, err := readStateLetter(path)
+	if err != nil {
+		return stateRunning, err
+	}
+	switch letter {
 	case 'T', 't':
 		return stateStopped, nil
 	case 'Z', 'X':
