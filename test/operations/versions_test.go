@@ -173,7 +173,7 @@ def main(): join_thread(spawn_thread(work, 1, labels = {"name": "n3"}))
 		recovered.waitForProgress()
 		node.killProcess()
 		node.restartWith(binary)
-		require.Regexp(t, `shard \d+ has format version 1, expected 99`, p.waitForBuild(recovered.build).Error)
+		require.Regexp(t, `shard \d+ has format version 2, expected 99`, p.waitForBuild(recovered.build).Error)
 		require.Regexp(t, `value has format version (1, expected 99|99, expected 1)`, p.waitForBuild(p.submitProgram(`
 def echo(argument): return argument
 def relay(): return join_thread(spawn_thread(echo, 1, labels = {"name": "n3"}))
