@@ -7,7 +7,7 @@ import (
 )
 
 // propagatedFailurePattern matches the error with which join_thread passes on the failure of another thread.
-var propagatedFailurePattern = regexp.MustCompile(`^join_thread: thread \d+ .* failed( in attempt \d+)?: `)
+var propagatedFailurePattern = regexp.MustCompile(`^join_thread: (\.{3} )?thread \d+ .* failed( in attempt \d+)?: `)
 
 // IsPropagatedFailure reports whether the thread of hit failed only because it joined a failed thread. hit may be nil.
 func IsPropagatedFailure(hit *pb.Hit) bool {

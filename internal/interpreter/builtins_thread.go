@@ -127,8 +127,7 @@ func joinThread(t *Thread, c call) (starlark.Value, error) {
 	}
 	if failure := outcome.GetThreadError(); failure != "" {
 		if check {
-			// The indentation separates the stack of the joined thread from the one that follows.
-			return nil, errors.New(strings.ReplaceAll(failure, "\n", "\n    "))
+			return nil, errors.New(quoteFailure(failure))
 		}
 		return newRecord(starlark.StringDict{"value": starlark.None, "error": starlark.String(failure)}), t.meter.ChargeBytes(len(failure))
 	}
@@ -137,6 +136,22 @@ func joinThread(t *Thread, c call) (starlark.Value, error) {
 		return result, err
 	}
 	return newRecord(starlark.StringDict{"value": result, "error": starlark.None}), nil
+}
+
+// maxQuotedJoinCount bounds the threads that a failure names between its own and the one that failed first.
+const maxQuotedJoinCount = 8
+
+// quoteFailure returns the failure of a joined thread as the message of its joiner. If it has already passed
+// through maxQuotedJoinCount joins, an ellipsis replaces the joined thread, so a long chain keeps its cause.
+func quoteFailure(failure string) string {
+	const joinMarker, ellipsis = ": join_thread: ", "... "
+	if firstLine, _, _ := strings.Cut(failure, "\n"); strings.Count(firstLine, joinMarker) <= maxQuotedJoinCount {
+		// The indentation separates the stack of the joined thread from the one that follows.
+		return strings.ReplaceAll(failure, "\n", "\n    ")
+	}
+	_, quoted, _ := strings.Cut(failure, joinMarker)
+	quoted, _, _ = strings.Cut(quoted, "\n  at ")
+	return ellipsis + strings.TrimPrefix(quoted, ellipsis)
 }
 
 func cancelThread(t *Thread, c call) (starlark.Value, error) {

@@ -44,3 +44,23 @@ def main():
 		}
 	}
 }
+
+func TestFailureAtTheEndOfALongChainOfJoinsKeepsItsCause(t *testing.T) {
+	t.Parallel()
+	text := harness.StartCluster(t, 3, "--controllers", "1").RunProgram(`
+def compile_unit():
+    fail("cannot compile\nsecond line")
+
+def link(dependency):
+    join_thread(dependency)
+
+def main():
+    thread = spawn_thread(compile_unit)
+    for _ in range(1500):
+        thread = spawn_thread(link, thread, labels = {"os": "windows"})
+    join_thread(thread)
+`).Error
+	require.Equal(t, 1, strings.Count(text, "cannot compile"), text)
+	require.Regexp(t, `^thread 1 \(main\) on \S+ failed: join_thread: \.{3} thread \d+ .*\n +second line\n +at compile_unit .*(\n +at link .*){8}\n  at main `, text)
+	require.Contains(t, text, "1492 further threads only passed on a failure above")
+}
