@@ -95,8 +95,8 @@ func (c *controller) ListNodes() []*pb.NodeStatus {
 	return c.registry.ListNodes()
 }
 
-func (c *controller) SendFrame(node string, frame *pb.ControllerFrame) {
-	c.registry.SendFrame(node, frame)
+func (c *controller) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
+	c.registry.SendFrame(frame, nodes...)
 }
 
 func (c *controller) PingNode(node string, lane transport.Lane) { c.registry.PingNode(node, lane) }

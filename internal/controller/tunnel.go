@@ -5,7 +5,7 @@ import "allstop/internal/pb"
 // offerTunnel asks node to dial this controller with token. It returns false if the node has no session.
 func (c *controller) offerTunnel(node, token string) bool {
 	offer := &pb.TunnelOffer{ControllerAddress: c.config.AdvertiseAddress, Token: token}
-	c.registry.SendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_TunnelOffer{TunnelOffer: offer}})
+	c.registry.SendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TunnelOffer{TunnelOffer: offer}}, node)
 	return c.registry.HasSession(node)
 }
 

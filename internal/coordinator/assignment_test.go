@@ -23,7 +23,7 @@ func TestEveryNodeDecodesAllOwnersAndOnlyItsOwnBackups(t *testing.T) {
 	p.c.leaseRequests = []leaseRequest{{&pb.LeaseRequest{Count: 50, Selector: map[string]string{"os": "linux"}}, "node-0"}}
 	require.NoError(t, p.runRound(t.Context()))
 	tables["node-7"], programCounts["node-7"] = nil, 0
-	p.c.HandleSessionStart("node-7")
+	p.c.loop.RunEvent(func() { p.c.resendState("node-7") })
 
 	require.Len(t, tables, 50)
 	for node, table := range tables {

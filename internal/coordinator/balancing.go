@@ -17,18 +17,18 @@ type slotState struct {
 	movableCounts            map[uint32]uint32
 }
 
-func (c *Coordinator) applySlotStatusLocked(m *member, status *pb.SlotStatus) {
+func (c *Coordinator) applySlotStatus(m *member, status *pb.SlotStatus) {
 	m.slots = slotState{freeCount: status.FreeSlots, movableCounts: status.MovableCounts}
 	if len(status.MovableCounts) > 0 {
 		c.hasMovableThreads = true
 	}
 	if status.SizeVT() > 0 {
-		c.balanceThreadsLocked()
+		c.balanceThreads()
 	}
 }
 
-// balanceThreadsLocked gives every free CPU slot a thread from the longest queue with the same selector.
-func (c *Coordinator) balanceThreadsLocked() {
+// balanceThreads gives every free CPU slot a thread from the longest queue with the same selector.
+func (c *Coordinator) balanceThreads() {
 	if !c.hasMovableThreads {
 		return
 	}
@@ -55,7 +55,7 @@ func (c *Coordinator) balanceThreadsLocked() {
 			continue
 		}
 		for free.reservedCount < free.freeCount {
-			source := c.findLongestQueueLocked(sources, target.Selector)
+			source := c.findLongestQueue(sources, target.Selector)
 			if source == nil {
 				break
 			}
@@ -67,7 +67,7 @@ func (c *Coordinator) balanceThreadsLocked() {
 	}
 }
 
-func (c *Coordinator) findLongestQueueLocked(sources []*pb.Shard, selector map[string]string) *pb.Shard {
+func (c *Coordinator) findLongestQueue(sources []*pb.Shard, selector map[string]string) *pb.Shard {
 	var longest *pb.Shard
 	var longestCount uint32
 	for _, source := range sources {

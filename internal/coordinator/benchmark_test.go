@@ -23,10 +23,12 @@ type encodingPool struct {
 
 func (p *encodingPool) ListNodes() []*pb.NodeStatus { return p.nodes }
 
-func (p *encodingPool) SendFrame(node string, frame *pb.ControllerFrame) {
+func (p *encodingPool) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
 	p.buffer, _ = transport.AppendMessage(p.buffer[:0], frame)
 	if p.handleFrame != nil {
-		p.handleFrame(node, p.buffer)
+		for _, node := range nodes {
+			p.handleFrame(node, p.buffer)
+		}
 	}
 }
 
@@ -51,6 +53,8 @@ func runLeaseRound(t testing.TB, p *placer, count uint32) {
 // growBuild spreads a new build over all nodes of pool, with the lease sizes that one spawning node requests.
 func growBuild(t testing.TB, pool *encodingPool) *placer {
 	c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1, Program: &pb.Program{}}, Pool: pool})
+	t.Cleanup(c.stop)
+	go c.loop.ServeEvents(c.done, c)
 	p := &placer{c: c, planner: newPlanner(len(pool.nodes))}
 	for _, count := range []uint32{4, 32, 256, 2048} {
 		runLeaseRound(t, p, count)

@@ -4,8 +4,8 @@
 // What must survive the coordinator is in the build's record in Raft, which changes only when the
 // build grows or a node fails. The rest is soft state, which the nodes send again to a successor.
 //
-// A coordinator handles one event at a time, under one mutex that its debug half shares: a frame, a timer, a request,
-// or the result of a write. Writes to Raft and to nodes' stores run outside the mutex, in the goroutines of RunBuild.
+// One event loop owns the state of both halves. Each frame, timeout and request is an event, and events.go executes
+// its effects. Writes to Raft and to nodes' stores run in the workers of RunBuild, which pass their results in as events.
 package coordinator
 
 import (
@@ -17,8 +17,11 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/debugserver"
+	"allstop/internal/eventloop"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
+	"allstop/internal/snapshot"
 	"allstop/internal/trace"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -31,8 +34,8 @@ var ErrDeposed = errors.New("the build's coordinator has changed")
 type Pool interface {
 	// ListNodes returns the registered nodes, sorted by name, with this controller's verdicts.
 	ListNodes() []*pb.NodeStatus
-	// SendFrame encodes frame before it returns, and never blocks. It drops frame if node has no session.
-	SendFrame(node string, frame *pb.ControllerFrame)
+	// SendFrame encodes frame once, before it returns, and never blocks. It skips the nodes without a session.
+	SendFrame(frame *pb.ControllerFrame, nodes ...string)
 	// PingNode exchanges an empty frame with node on its link of that lane. It never blocks.
 	PingNode(node string, lane transport.Lane)
 	// UpdateBuild retries until update is applied, it is refused with ErrDeposed, or ctx ends.
@@ -45,17 +48,18 @@ type Config struct {
 	Pool            Pool
 	Artifacts       *artifact.Remote
 	MaxStopDuration time.Duration
-	// RecordStopExpiry is described in debugserver.Config.
+	// RecordStopExpiry runs when a stop reaches MaxStopDuration. The build resumes once it has succeeded.
 	RecordStopExpiry func() error
 }
 
 // Coordinator coordinates one build for one term.
 type Coordinator struct {
 	// record is the build as of the start of the term.
-	record    *pb.BuildRecord
-	pool      Pool
-	artifacts *artifact.Remote
-	debug     *debugserver.Server
+	record           *pb.BuildRecord
+	pool             Pool
+	artifacts        *artifact.Remote
+	recordStopExpiry func() error
+	loop             *eventloop.Loop
 
 	// done ends when RunBuild returns or a node reveals a higher term.
 	done context.Context
@@ -67,8 +71,8 @@ type Coordinator struct {
 	// endDecided closes when pendingEnd is set.
 	endDecided chan struct{}
 
-	// mu guards the following fields and the debug server.
-	mu sync.Mutex
+	// The event loop owns the following fields.
+	debug *debugserver.Server
 	// topologyNodes are those that the debug server was last given.
 	topologyNodes []*pb.NodeStatus
 	// shards is replaced, never modified.
@@ -76,48 +80,46 @@ type Coordinator struct {
 	members map[string]*member
 	// leaseRequests, readyGenerations and recoveryErrors are the inputs of the next placement round.
 	leaseRequests    []leaseRequest
-	readyGenerations map[uint32]uint32
-	recoveryErrors   map[uint32]recoveryError
+	readyGenerations map[ids.Shard]uint32
+	recoveryErrors   map[ids.Shard]recoveryError
 	waitingReason    string
 	// nodes is the pool as of the last placement round.
 	nodes nodeIndex
 	// hasMovableThreads is false only if no member has one.
 	hasMovableThreads bool
-	threads           threadTable
+	threads           *snapshot.ThreadTable
+	termination       terminationDetector
 	log               buildLog
 	trace             *trace.Collector
 	// pendingEnd is how the build is going to end, and end is set once Raft has recorded that.
 	pendingEnd, end *pb.BuildEnd
 	// awaitedShards holds the shards whose last log lines an ending build waits for.
-	awaitedShards map[uint32]bool
+	awaitedShards map[ids.Shard]bool
 	// abandonLog cancels the saving of the last log lines.
 	abandonLog context.CancelFunc
-	// changed closes, and is replaced, when a watcher has something new to send.
-	changed chan struct{}
+	// progressVersion rises when a watcher has something new to send.
+	progressVersion uint64
 }
 
 // New returns a coordinator that does nothing until RunBuild.
 func New(config Config) *Coordinator {
 	c := &Coordinator{
-		record: config.Record, pool: config.Pool, artifacts: config.Artifacts,
+		record: config.Record, pool: config.Pool, artifacts: config.Artifacts, recordStopExpiry: config.RecordStopExpiry, loop: eventloop.New(),
 		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), endDecided: make(chan struct{}),
 		logFlushSignal:   wakeup.NewSignal(),
 		members:          map[string]*member{},
-		awaitedShards:    map[uint32]bool{},
-		readyGenerations: map[uint32]uint32{},
-		recoveryErrors:   map[uint32]recoveryError{},
-		threads:          newThreadTable(),
+		awaitedShards:    map[ids.Shard]bool{},
+		readyGenerations: map[ids.Shard]uint32{},
+		recoveryErrors:   map[ids.Shard]recoveryError{},
+		threads:          snapshot.NewThreadTable(),
+		termination:      newTerminationDetector(),
 		log:              newBuildLog(config.Record),
 		trace:            trace.NewCollector(config.Record.TraceSegments),
-		changed:          make(chan struct{}),
 	}
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
-	c.threads.placeThread(shard.NewMainInfo(), 0)
+	c.threads.PlaceThread(shard.NewMainInfo(), ids.MainShard)
 	c.done, c.stop = context.WithCancel(context.Background())
-	c.debug = debugserver.New(debugserver.Config{
-		Record: config.Record, Host: debugHost{c}, Mutex: &c.mu, ObserveEvent: c.addEpochSpansLocked,
-		MaxStopDuration: config.MaxStopDuration, RecordStopExpiry: config.RecordStopExpiry,
-	})
+	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Loop: c.loop, Threads: c.threads, MaxStopDuration: config.MaxStopDuration})
 	return c
 }
 
@@ -132,7 +134,12 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	if c.record.Term > 1 {
 		c.revokeShardsOfOtherNodes()
 	}
-	group.Go(func() { c.debug.RunStateSaver(c.done) })
+	group.Go(func() { c.loop.ServeEvents(c.done, c) })
+	group.Go(func() {
+		if err := c.debug.RunStateSaver(c.done, c.updateBuild); err != nil && !c.isEnding() {
+			c.stop()
+		}
+	})
 	running, stopRunning := context.WithCancel(c.done)
 	var workers sync.WaitGroup
 	workers.Go(func() { c.runPlacement(running) })
@@ -156,25 +163,35 @@ func (c *Coordinator) GetDebugServer() *debugserver.Server { return c.debug }
 func (c *Coordinator) HandleNodeChange() { c.placementSignal.NotifyReceiver() }
 
 func (c *Coordinator) sendFrame(node string, frame *pb.ControllerFrame) {
-	frame.Build, frame.Term = c.record.Id, c.record.Term
-	c.pool.SendFrame(node, frame)
+	c.broadcastFrame([]string{node}, frame)
 }
 
-func (c *Coordinator) updateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
+func (c *Coordinator) broadcastFrame(nodes []string, frame *pb.ControllerFrame) {
+	frame.Build, frame.Term = c.record.Id, c.record.Term
+	c.pool.SendFrame(frame, nodes...)
+}
+
+func (c *Coordinator) updateBuild(ctx context.Context, update *pb.BuildUpdate) error {
 	update.Build, update.Term = c.record.Id, c.record.Term
-	record, err := c.pool.UpdateBuild(ctx, update)
+	_, err := c.pool.UpdateBuild(ctx, update)
 	if errors.Is(err, ErrDeposed) && !c.isEnding() {
 		slog.Info("coordinator deposed", "build", c.record.Id, "term", c.record.Term)
 		c.stop()
 	}
-	return record, err
+	return err
 }
 
 func (c *Coordinator) isEnding() bool {
 	return wakeup.IsClosed(c.endDecided)
 }
 
-func (c *Coordinator) notifyWatchersLocked() {
-	close(c.changed)
-	c.changed = make(chan struct{})
+// waitForRound returns true at the next tick of ticker or notification of signal, and false when ctx ends.
+func waitForRound(ctx context.Context, ticker *time.Ticker, signal wakeup.Signal) bool {
+	select {
+	case <-ticker.C:
+	case <-signal:
+	case <-ctx.Done():
+		return false
+	}
+	return true
 }

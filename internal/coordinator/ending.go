@@ -3,10 +3,13 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"allstop/internal/eventloop"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -20,50 +23,45 @@ const (
 	endTimeout = 3 * time.Second
 )
 
-// checkTerminationLocked ends the build if main has failed, if all threads have ended, or if the
+// checkTermination ends the build if main has failed, if all threads have ended, or if the
 // remaining ones are permanently blocked after an uncollected failure. A build that is
 // blocked without a failure stays, so that a debugger can show why.
-func (c *Coordinator) checkTerminationLocked(isStopped bool) {
-	main := c.threads.mainResult
+func (c *Coordinator) checkTermination(isStopped bool) {
+	main := c.termination.mainResult
 	if main.GetError() != "" {
-		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: main.Error})
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: main.Error})
 	}
-	if !c.threads.isQuiescent() {
+	if !c.termination.isQuiescent() {
 		return
 	}
-	blockedCount, failures := c.threads.countBlockedThreads(), c.threads.listUncollectedFailures()
+	blockedCount, failures := c.termination.countBlockedThreads(), c.termination.listUncollectedFailures()
 	switch {
 	case blockedCount > 0 && (isStopped || len(failures) == 0):
 	case len(failures) > 0:
-		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: describeFailures(failures)})
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: describeFailures(failures)})
 	default:
-		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_SUCCEEDED, Result: main.GetValue()})
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_SUCCEEDED, Result: main.GetValue()})
 	}
 }
 
-// decideEndLocked sets pendingEnd, unless that is set already.
-func (c *Coordinator) decideEndLocked(pendingEnd *pb.BuildEnd) {
+// decideEnd sets pendingEnd, unless that is set already.
+func (c *Coordinator) decideEnd(pendingEnd *pb.BuildEnd) {
 	if c.pendingEnd == nil {
 		if pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
-			otherFailures := describeOtherFailures(pendingEnd.Error, c.threads.failures)
+			otherFailures := describeOtherFailures(pendingEnd.Error, c.termination.failures)
 			pendingEnd.Error += otherFailures
 			pendingEnd.OtherFailuresSize = uint32(len(otherFailures))
 		}
-		pendingEnd.ThreadCount = uint64(len(c.threads.ended) + len(c.threads.locations))
-		pendingEnd.DroppedMessageCount = c.threads.countDroppedMessages()
+		liveCount, endedCount := c.threads.CountThreads()
+		pendingEnd.ThreadCount = uint64(liveCount + endedCount)
+		pendingEnd.DroppedMessageCount = c.termination.countDroppedMessages()
 		c.pendingEnd = pendingEnd
 		close(c.endDecided)
 	}
 }
 
 func (c *Coordinator) failBuild(reason string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
-}
-
-func (h debugHost) CancelBuild(reason string) {
-	h.c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: reason})
+	c.loop.RunEvent(func() { c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason}) })
 }
 
 // finishBuild records pendingEnd in Raft before the nodes drop their state, since a successor would
@@ -73,10 +71,8 @@ func (c *Coordinator) finishBuild() {
 	waitForTraceUpdate := c.startLastTraceWrite()
 	logContext, abandonLog := context.WithCancel(c.done)
 	defer abandonLog()
-	c.mu.Lock()
-	pendingEnd := c.pendingEnd.CloneVT()
-	c.abandonLog = abandonLog
-	c.mu.Unlock()
+	var pendingEnd *pb.BuildEnd
+	c.loop.RunEvent(func() { pendingEnd, c.abandonLog = c.pendingEnd.CloneVT(), abandonLog })
 	if pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
 		defer time.AfterFunc(failedLogTimeout, abandonLog).Stop()
 	}
@@ -91,40 +87,36 @@ func (c *Coordinator) finishBuild() {
 		slog.Warn("the outcome of a build stays in its record, because no node has stored it", "build", c.record.Id, "error", err)
 		update.End = pendingEnd
 	}
-	if _, err := c.updateBuild(c.done, update); err != nil {
+	if err := c.updateBuild(c.done, update); err != nil {
 		return
 	}
 	getEndedBuildCounter(pendingEnd.State).Inc()
 	slog.Info("build ended", "build", c.record.Id, "state", pendingEnd.State.String(), "thread_count", pendingEnd.ThreadCount)
 	c.endMembers()
-	c.mu.Lock()
-	c.end = pendingEnd
-	c.notifyWatchersLocked()
-	c.debug.FinishSessionsLocked(c.getStatusLocked())
-	c.mu.Unlock()
+	c.loop.RunEvent(func() {
+		c.end = pendingEnd
+		c.progressVersion++
+		c.debug.FinishSessions(c.describeStatus())
+	})
 }
 
 // collectLastLines takes the lines that are still on their way when a build fails or is killed. A build
 // that succeeds has none, since each shard's passive state follows its lines.
 func (c *Coordinator) collectLastLines() {
 	nodes := newNodeIndex(c.pool.ListNodes())
-	c.mu.Lock()
-	c.debug.PrepareEndLocked()
-	if c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
-		for _, record := range c.shards {
-			if owner := record.Current.GetOwner(); !nodes.isSilent(owner) && record.Current.Generation == record.Active.Generation {
-				c.awaitedShards[record.Id] = true
+	c.loop.RunEvent(func() {
+		c.debug.EndBuild()
+		if c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
+			for _, record := range c.shards {
+				if owner := record.Current.GetOwner(); !nodes.isSilent(owner) && record.Current.Generation == record.Active.Generation {
+					c.awaitedShards[ids.Shard(record.Id)] = true
+				}
 			}
+			// A node answers an assignment that has the program with the whole state of its shards.
+			c.broadcastFrame(slices.Sorted(maps.Keys(c.members)), &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Program: c.record.Program}}})
 		}
-		// A node answers an assignment that has the program with the whole state of its shards.
-		for name := range c.members {
-			c.sendFrame(name, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Program: c.record.Program}}})
-		}
-	}
-	c.mu.Unlock()
-	ctx, cancel := context.WithTimeout(c.done, lastLinesTimeout)
-	defer cancel()
-	if !c.waitUntil(ctx, func() bool { return len(c.awaitedShards) == 0 }) {
+	})
+	if c.loop.WaitUntil(c.done, eventloop.Condition{IsMet: func() bool { return len(c.awaitedShards) == 0 }, Timeout: lastLinesTimeout}) != nil {
 		slog.Warn("a build ends before all live nodes have sent their log lines", "build", c.record.Id)
 	}
 }
@@ -134,44 +126,45 @@ func (c *Coordinator) collectLastLines() {
 func (c *Coordinator) endMembers() {
 	nodes := newNodeIndex(c.pool.ListNodes())
 	var pending []*member
-	c.mu.Lock()
-	for name, m := range c.members {
-		c.sendFrame(name, &pb.ControllerFrame{Kind: &pb.ControllerFrame_End{End: true}})
-		if nodes.byName[name].GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE {
-			pending = append(pending, m)
+	c.loop.RunEvent(func() {
+		for name, m := range c.members {
+			c.sendFrame(name, &pb.ControllerFrame{Kind: &pb.ControllerFrame_End{End: true}})
+			if nodes.byName[name].GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE {
+				pending = append(pending, m)
+			}
 		}
-	}
-	c.mu.Unlock()
-	ctx, cancel := context.WithTimeout(c.done, endTimeout)
-	defer cancel()
-	c.waitUntil(ctx, func() bool {
+	})
+	// describeSurvivors names the nodes that have not confirmed by the timeout.
+	_ = c.loop.WaitUntil(c.done, eventloop.Condition{Timeout: endTimeout, IsMet: func() bool {
 		for len(pending) > 0 && pending[0].ended {
 			pending = pending[1:]
 		}
 		return len(pending) == 0
-	})
+	}})
 }
 
 // KillBuild cancels the build, and returns once it has ended and its commands are dead.
 func (c *Coordinator) KillBuild(ctx context.Context, user string) (*pb.BuildStatus, error) {
-	c.mu.Lock()
-	c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: "killed by " + user})
-	if c.abandonLog != nil {
-		time.AfterFunc(failedLogTimeout, c.abandonLog)
-	}
-	c.mu.Unlock()
-	if !c.waitUntil(ctx, func() bool { return c.end != nil }) {
-		return nil, getInterruptionError(ctx)
-	}
-	status := c.GetStatus()
-	status.WaitingReason = c.describeSurvivors()
-	return status, nil
+	c.loop.RunEvent(func() {
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: "killed by " + user})
+		if c.abandonLog != nil {
+			time.AfterFunc(failedLogTimeout, c.abandonLog)
+		}
+	})
+	err := c.loop.WaitUntil(ctx, eventloop.Condition{IsMet: func() bool { return c.end != nil }})
+	var status *pb.BuildStatus
+	c.loop.RunEvent(func() {
+		// The loop stops when the build has ended, so err does not imply that it has not.
+		if c.end != nil {
+			status, err = c.describeStatus(), nil
+			status.WaitingReason = c.describeSurvivors()
+		}
+	})
+	return status, err
 }
 
 // describeSurvivors has a line for each reason to think that a command of the ended build still has a process.
 func (c *Coordinator) describeSurvivors() string {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	var lines []string
 	for name, m := range c.members {
 		if !m.ended {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
-	"allstop/internal/shard"
 )
 
 func TestErrorOfAFailedBuildEndsWithTheOtherFailures(t *testing.T) {
@@ -43,10 +43,10 @@ func TestErrorOfAFailedBuildEndsWithTheOtherFailures(t *testing.T) {
 			for _, thread := range test.failed {
 				events.Results = append(events.Results, &pb.ThreadResult{Thread: thread, Error: formatFailure(thread)})
 			}
-			events.Results = append(events.Results, &pb.ThreadResult{Thread: shard.MainThreadID, Error: test.mainError})
+			events.Results = append(events.Results, &pb.ThreadResult{Thread: uint32(ids.MainThread), Error: test.mainError})
 			c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1}})
-			c.threads.applyEvents(events)
-			c.checkTerminationLocked(false)
+			c.termination.applyEvents(events)
+			c.checkTermination(false)
 
 			require.NotNil(t, c.pendingEnd)
 			require.Equal(t, test.expectedCause+test.expectedSuffix, c.pendingEnd.Error)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -26,7 +27,7 @@ func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeS
 	}
 	kind := owner.Impairment.GetKind()
 	isDiskFull := kind == pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
-	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || isDiskFull && p.diskEvictionCounts[record.Id] >= maxDiskEvictionCount {
+	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || isDiskFull && p.diskEvictionCounts[ids.Shard(record.Id)] >= maxDiskEvictionCount {
 		return owner
 	}
 	successor := p.chooseOwner(record.Selector)
@@ -34,7 +35,7 @@ func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeS
 		return owner
 	}
 	if isDiskFull {
-		p.diskEvictionCounts[record.Id]++
+		p.diskEvictionCounts[ids.Shard(record.Id)]++
 	}
 	return successor
 }

@@ -8,9 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"allstop/internal/eventloop"
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -78,7 +77,7 @@ func (l *buildLog) appendLines(lines []*pb.LogLine) {
 	}
 }
 
-func (c *Coordinator) appendLinesLocked(lines []*pb.LogLine) {
+func (c *Coordinator) appendLines(lines []*pb.LogLine) {
 	if len(lines) == 0 {
 		return
 	}
@@ -89,12 +88,12 @@ func (c *Coordinator) appendLinesLocked(lines []*pb.LogLine) {
 	}
 	if c.log.totalSize > limits.BuildLogSize {
 		reason := fmt.Sprintf("the build's log has %d bytes; the limit is %d", c.log.totalSize, limits.BuildLogSize)
-		c.decideEndLocked(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: reason})
 	}
 }
 
-// flushLinesLocked returns the unsaved lines, and has them saved without the pause of logSaveSpacing.
-func (c *Coordinator) flushLinesLocked() []*pb.LogLine {
+// flushLines returns the unsaved lines, and has them saved without the pause of logSaveSpacing.
+func (c *Coordinator) flushLines() []*pb.LogLine {
 	unsaved := c.log.tail[c.log.savedTailCount:]
 	if len(unsaved) > 0 {
 		c.logFlushSignal.NotifyReceiver()
@@ -104,22 +103,22 @@ func (c *Coordinator) flushLinesLocked() []*pb.LogLine {
 
 // waitForSavedLines returns nil once the lines so far are saved.
 func (c *Coordinator) waitForSavedLines(ctx context.Context) error {
-	c.mu.Lock()
-	unsaved := c.flushLinesLocked()
-	c.mu.Unlock()
+	var unsaved []*pb.LogLine
+	c.loop.RunEvent(func() { unsaved = c.flushLines() })
 	if len(unsaved) == 0 {
 		return nil
 	}
-	saveContext, cancel := context.WithTimeout(ctx, logSaveTimeout)
-	defer cancel()
 	last := unsaved[len(unsaved)-1]
-	switch {
-	case c.waitUntil(saveContext, func() bool { return c.log.savedCounts[last.Shard] >= last.Sequence }):
-		return nil
-	case ctx.Err() != nil || c.done.Err() != nil:
-		return getInterruptionError(ctx)
-	}
-	return status.Errorf(codes.DeadlineExceeded, "timed out after %v waiting for the pool to save the last %d lines of the log", logSaveTimeout, len(unsaved))
+	return c.loop.WaitUntil(ctx, eventloop.Condition{
+		IsMet:   func() bool { return c.log.savedCounts[last.Shard] >= last.Sequence },
+		Timeout: logSaveTimeout, Reason: fmt.Sprintf("the pool to save the last %d lines of the log", len(unsaved)),
+	})
+}
+
+// copyLog returns the log for use outside the event loop, which must not read its maps.
+func (c *Coordinator) copyLog() (log buildLog) {
+	c.loop.RunEvent(func() { log = c.log })
+	return log
 }
 
 func (c *Coordinator) runLogSaver(ctx context.Context) {
@@ -152,7 +151,7 @@ func (c *Coordinator) saveAllLines(ctx context.Context) error {
 		case maxTailSize == 0:
 			maxTailSize = maxRecordTailSize
 		default:
-			c.setWaitingReason("waiting for nodes to store the build's log: " + err.Error())
+			c.loop.RunEvent(func() { c.waitingReason = "waiting for nodes to store the build's log: " + err.Error() })
 			if !wakeup.SleepFor(ctx, logRetryDelay) {
 				return err
 			}
@@ -163,9 +162,7 @@ func (c *Coordinator) saveAllLines(ctx context.Context) error {
 // saveLines adds the unsaved lines to the record if the tail has at most maxTailSize bytes, and otherwise moves the start
 // of the tail into a segment. It returns the number of lines written. Only one goroutine at a time calls it.
 func (c *Coordinator) saveLines(ctx context.Context, maxTailSize int) (int, error) {
-	c.mu.Lock()
-	log := c.log
-	c.mu.Unlock()
+	log := c.copyLog()
 	update := &pb.BuildUpdate{SavedLineCounts: map[uint32]uint64{}}
 	content, segmentSize := &pb.LogSegment{FormatVersion: logFormatVersion}, 0
 	if log.tailSize <= maxTailSize {
@@ -187,17 +184,15 @@ func (c *Coordinator) saveLines(ctx context.Context, maxTailSize int) (int, erro
 		update.SavedLineCounts[line.Shard] = line.Sequence
 	}
 	// An update that was abandoned halfway could still be applied after its replacement.
-	if _, err := c.updateBuild(c.done, update); err != nil {
+	if err := c.updateBuild(c.done, update); err != nil {
 		return 0, err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.noteSavedLinesLocked(update, content.Lines, segmentSize)
+	c.loop.RunEvent(func() { c.noteSavedLines(update, content.Lines, segmentSize) })
 	return len(content.Lines), nil
 }
 
-// noteSavedLinesLocked shows the lines that update has saved to the clients, and lets their shards discard them.
-func (c *Coordinator) noteSavedLinesLocked(update *pb.BuildUpdate, lines []*pb.LogLine, segmentSize int) {
+// noteSavedLines shows the lines that update has saved to the clients, and lets their shards discard them.
+func (c *Coordinator) noteSavedLines(update *pb.BuildUpdate, lines []*pb.LogLine, segmentSize int) {
 	log := &c.log
 	if update.LogSegment == nil {
 		log.savedTailCount += len(lines)
@@ -211,16 +206,16 @@ func (c *Coordinator) noteSavedLinesLocked(update *pb.BuildUpdate, lines []*pb.L
 	for id, count := range update.SavedLineCounts {
 		if count > log.savedCounts[id] {
 			log.savedCounts[id] = count
-			c.acknowledgeLinesLocked(id)
+			c.acknowledgeLines(ids.Shard(id))
 		}
 	}
-	c.debug.SendLinesLocked(lines)
-	c.notifyWatchersLocked()
+	c.debug.SendLines(lines)
+	c.progressVersion++
 }
 
-func (c *Coordinator) acknowledgeLinesLocked(shardID uint32) {
-	if count := c.log.savedCounts[shardID]; count > 0 {
-		acknowledgement := &pb.LogAcknowledgement{Shard: shardID, SavedLineCount: count}
+func (c *Coordinator) acknowledgeLines(shardID ids.Shard) {
+	if count := c.log.savedCounts[uint32(shardID)]; count > 0 {
+		acknowledgement := &pb.LogAcknowledgement{Shard: uint32(shardID), SavedLineCount: count}
 		c.sendFrame(c.shards[shardID].Current.GetOwner().GetName(),
 			&pb.ControllerFrame{Kind: &pb.ControllerFrame_LogAcknowledgement{LogAcknowledgement: acknowledgement}})
 	}

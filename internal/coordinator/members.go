@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
+	"allstop/internal/eventloop"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -22,16 +24,19 @@ type member struct {
 
 // HandleSessionStart brings node up to date. It is called before any frame of a new node session.
 func (c *Coordinator) HandleSessionStart(node string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.loop.PostEvent(eventloop.Control, func() { c.resendState(node) })
+}
+
+func (c *Coordinator) resendState(node string) {
 	switch m := c.members[node]; {
 	case c.end != nil:
 	case m != nil:
 		// The sequences of a restarted node are lower if its wall clock was set back.
 		m.eventSequence, m.heldReport = 0, nil
 		c.sendFrame(node, newAssignmentEncoder(c.shards).newFrame(node, c.record.Program))
-		c.refreshTopologyLocked(c.pool.ListNodes())
-		c.debug.HandleSessionStartLocked(node)
+		c.refreshTopology(c.pool.ListNodes())
+		c.debug.HandleSessionStart(node, time.Now())
+		c.debug.RepeatRequests(node)
 	case len(c.shards) > 0:
 		c.revokeShards(node)
 	}
@@ -43,10 +48,7 @@ func (c *Coordinator) revokeShards(node string) {
 }
 
 func (c *Coordinator) revokeShardsOfOtherNodes() {
-	nodes := c.pool.ListNodes()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, status := range nodes {
+	for _, status := range c.pool.ListNodes() {
 		if name := status.Record.Peer.Name; c.members[name] == nil {
 			c.revokeShards(name)
 		}
@@ -55,14 +57,12 @@ func (c *Coordinator) revokeShardsOfOtherNodes() {
 
 // publishShards adopts a shard table that Raft holds, and notifies the nodes and the debug server.
 func (c *Coordinator) publishShards(shards []*pb.Shard) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	var changed []*pb.Shard
 	owners, formerOwners := map[string]bool{}, map[string]bool{}
 	for index, record := range shards {
 		if index >= len(c.shards) || c.shards[index] != record {
 			changed = append(changed, record)
-			c.threads.updateShard(record)
+			c.termination.updateShard(record)
 		}
 		if index < len(c.shards) {
 			if previous := c.shards[index].Active.GetOwner(); previous != nil && !previous.EqualVT(record.Active.Owner) {
@@ -94,19 +94,19 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 		}
 	}
 	c.topologyNodes = c.pool.ListNodes()
-	c.debug.SetTopologyLocked(shards, c.topologyNodes)
+	c.debug.SetTopology(shards, c.topologyNodes, time.Now())
 	// The lines of a shard that has left a node no longer hold its report.
 	for name, m := range c.members {
-		c.releaseReportLocked(name, m)
+		c.releaseReport(name, m)
 	}
 }
 
-// refreshTopologyLocked gives the debug server the verdicts in nodes, unless it has them.
-func (c *Coordinator) refreshTopologyLocked(nodes []*pb.NodeStatus) {
+// refreshTopology gives the debug server the verdicts in nodes, unless it has them.
+func (c *Coordinator) refreshTopology(nodes []*pb.NodeStatus) {
 	if !slices.EqualFunc(c.topologyNodes, nodes, func(left, right *pb.NodeStatus) bool {
 		return left.Health == right.Health && left.Record.Peer.EqualVT(right.Record.Peer)
 	}) {
 		c.topologyNodes = nodes
-		c.debug.SetTopologyLocked(c.shards, nodes)
+		c.debug.SetTopology(c.shards, nodes, time.Now())
 	}
 }

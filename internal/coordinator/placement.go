@@ -9,9 +9,9 @@ import (
 	"math"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
-	"allstop/internal/shard"
 )
 
 const (
@@ -32,15 +32,15 @@ type placer struct {
 	c       *Coordinator
 	planner *planner
 	// The thread ids above lastThreadID and up to threadIDLimit are reserved and unused.
-	lastThreadID, threadIDLimit uint32
+	lastThreadID, threadIDLimit ids.Thread
 }
 
 func (c *Coordinator) runPlacement(ctx context.Context) {
 	p := &placer{
 		c:             c,
 		planner:       newPlanner(cmp.Or(int(c.record.Options.GetMaxNodes()), limits.DefaultNodeCount)),
-		lastThreadID:  max(c.record.ThreadIdLimit, shard.MainThreadID),
-		threadIDLimit: c.record.ThreadIdLimit,
+		lastThreadID:  max(ids.Thread(c.record.ThreadIdLimit), ids.MainThread),
+		threadIDLimit: ids.Thread(c.record.ThreadIdLimit),
 	}
 	ticker := time.NewTicker(placementInterval)
 	defer ticker.Stop()
@@ -54,17 +54,19 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 // runRound makes at most one write to Raft, however many shards it changes and leases it grants.
 func (p *placer) runRound(ctx context.Context) error {
 	c := p.c
-	c.mu.Lock()
-	nodes := c.pool.ListNodes()
-	c.refreshTopologyLocked(nodes)
-	isStopped := c.debug.IsStoppedLocked()
-	plan := p.planner.newPlan(c.shards, nodes)
-	requests, readyGenerations := c.leaseRequests, maps.Clone(c.readyGenerations)
-	plan.recoveryErrors = maps.Clone(c.recoveryErrors)
-	c.leaseRequests, c.nodes = nil, plan.nodes
-	c.checkTerminationLocked(isStopped)
-	c.balanceThreadsLocked()
-	c.mu.Unlock()
+	var plan *plan
+	var requests []leaseRequest
+	var readyGenerations map[ids.Shard]uint32
+	var isStopped bool
+	c.loop.RunEvent(func() {
+		nodes := c.pool.ListNodes()
+		c.refreshTopology(nodes)
+		plan, isStopped = p.planner.newPlan(c.shards, nodes), c.debug.IsStopped()
+		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
+		c.leaseRequests, c.nodes = nil, plan.nodes
+		c.checkTermination(isStopped)
+		c.balanceThreads()
+	})
 
 	plan.repairShards(readyGenerations, isStopped, time.Now())
 	if plan.fatalError != "" {
@@ -89,32 +91,34 @@ func (p *placer) runRound(ctx context.Context) error {
 		}
 		return err
 	}
-	for index, request := range requests {
-		c.sendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: leases[index]}})
-	}
-	c.setWaitingReason(plan.waitingReason)
+	c.loop.RunEvent(func() {
+		for index, request := range requests {
+			c.sendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: leases[index]}})
+		}
+		c.waitingReason = plan.waitingReason
+	})
 	return nil
 }
 
 func (p *placer) grantLease(plan *plan, request *pb.LeaseRequest) *pb.Lease {
-	lease := &pb.Lease{Id: request.Id, FirstThreadId: p.lastThreadID + 1}
+	lease := &pb.Lease{Id: request.Id, FirstThreadId: uint32(p.lastThreadID + 1)}
 	lease.Shards, lease.Error = plan.placeThreads(request.Selector, int(min(max(request.Count, 1), maxLeaseSize)))
-	p.lastThreadID += uint32(max(len(lease.Shards), 1))
+	p.lastThreadID += ids.Thread(max(len(lease.Shards), 1))
 	return lease
 }
 
 func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
 	update := &pb.BuildUpdate{Shards: plan.changed}
 	if p.lastThreadID > p.threadIDLimit {
-		update.ThreadIdLimit = p.lastThreadID + threadIDBlockSize
+		update.ThreadIdLimit = uint32(p.lastThreadID + threadIDBlockSize)
 	}
 	if update.SizeVT() == 0 {
 		return nil
 	}
-	if _, err := p.c.updateBuild(ctx, update); err != nil {
+	if err := p.c.updateBuild(ctx, update); err != nil {
 		return err
 	}
-	p.threadIDLimit = max(p.threadIDLimit, update.ThreadIdLimit)
+	p.threadIDLimit = max(p.threadIDLimit, ids.Thread(update.ThreadIdLimit))
 	for _, record := range plan.changed {
 		if current, active := record.Current, record.Active; current.GetGeneration() != active.GetGeneration() {
 			reassignmentCount.Inc()
@@ -123,7 +127,7 @@ func (p *placer) commitPlan(ctx context.Context, plan *plan) error {
 		}
 	}
 	if len(plan.changed) > 0 {
-		p.c.publishShards(plan.shards)
+		p.c.loop.RunEvent(func() { p.c.publishShards(plan.shards) })
 		// A shard that was activated in this round may need another backup.
 		p.c.placementSignal.NotifyReceiver()
 	}

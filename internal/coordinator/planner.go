@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -21,9 +22,9 @@ type planner struct {
 	// cursors holds, for each selector, the position of the round robin over its shards.
 	cursors map[string]int
 	// unrecoverableTimes holds since when a shard has lacked both its owner and a backup.
-	unrecoverableTimes map[uint32]time.Time
+	unrecoverableTimes map[ids.Shard]time.Time
 	// diskEvictionCounts holds how often each shard has left a node whose disk was full.
-	diskEvictionCounts map[uint32]int
+	diskEvictionCounts map[ids.Shard]int
 	silences           silenceTracker
 }
 
@@ -39,7 +40,7 @@ type plan struct {
 	// rotations holds the shards of each selector that cannot grow further in this round.
 	rotations map[string][]uint32
 	// recoveryErrors holds, by shard, the last failure of an owner to recover it.
-	recoveryErrors map[uint32]recoveryError
+	recoveryErrors map[ids.Shard]recoveryError
 	// waitingReason explains why some shard cannot run, and fatalError why it never will.
 	waitingReason, fatalError string
 }
@@ -51,7 +52,7 @@ type recoveryError struct {
 }
 
 func newPlanner(maxNodeCount int) *planner {
-	return &planner{maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[uint32]time.Time{}, diskEvictionCounts: map[uint32]int{}}
+	return &planner{maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[ids.Shard]time.Time{}, diskEvictionCounts: map[ids.Shard]int{}}
 }
 
 func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {
@@ -137,16 +138,16 @@ func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
 
 // repairShards activates the generations that are ready, moves shards off dead, draining and impaired nodes,
 // and replaces failed backups. A stopped build is not drained, since its threads would show as lost.
-func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, now time.Time) {
+func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped bool, now time.Time) {
 	if p.isMassSilence(now) {
 		return
 	}
 	for _, record := range p.shards {
 		current, changedCount := record.Current, len(p.changed)
-		if p.handleUnreadableLog(record, readyGenerations[record.Id], now) {
+		if p.handleUnreadableLog(record, readyGenerations[ids.Shard(record.Id)], now) {
 			continue
 		}
-		delete(p.unrecoverableTimes, record.Id)
+		delete(p.unrecoverableTimes, ids.Shard(record.Id))
 		if p.nodes.isDead(current.GetOwner()) {
 			p.reassignShard(record, p.chooseOwner(record.Selector))
 			continue
@@ -160,7 +161,7 @@ func (p *plan) repairShards(readyGenerations map[uint32]uint32, isStopped bool, 
 		if isActive && !isStopped && !slices.ContainsFunc(current.Backups, p.nodes.isSilent) {
 			owner = p.chooseSuccessor(record, owner)
 		}
-		if !isActive && readyGenerations[record.Id] == current.Generation && !slices.ContainsFunc(current.Backups, p.nodes.isDead) {
+		if !isActive && readyGenerations[ids.Shard(record.Id)] == current.Generation && !slices.ContainsFunc(current.Backups, p.nodes.isDead) {
 			p.setShard(&pb.Shard{Id: record.Id, Selector: record.Selector, Current: current, Active: current})
 		}
 		if len(p.changed) == changedCount {
@@ -177,7 +178,7 @@ func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now
 	if active == nil {
 		return false
 	}
-	deadIndex, failure := slices.IndexFunc(active.Backups, p.nodes.isDead), p.recoveryErrors[record.Id]
+	deadIndex, failure := slices.IndexFunc(active.Backups, p.nodes.isDead), p.recoveryErrors[ids.Shard(record.Id)]
 	isOwnerDead, hasMoved := p.nodes.isDead(current.Owner), !current.Owner.EqualVT(active.Owner)
 	hasFailed := failure.generation == current.Generation && !isOwnerDead
 	needsLog := isOwnerDead || hasMoved && readyGeneration != current.Generation
@@ -186,15 +187,15 @@ func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now
 	case !hasFailed && (deadIndex < 0 || !needsLog):
 		return false
 	case hasMoved && !p.nodes.isSilent(active.Owner):
-		delete(p.unrecoverableTimes, record.Id)
+		delete(p.unrecoverableTimes, ids.Shard(record.Id))
 		p.reassignShard(record, previousOwner)
 	case hasFailed:
-		p.waitForReturn(record.Id, active.Owner.Name, hasMoved && previousOwner != nil, failure.text, now)
+		p.waitForReturn(ids.Shard(record.Id), active.Owner.Name, hasMoved && previousOwner != nil, failure.text, now)
 	case isOwnerDead:
 		backup := active.Backups[deadIndex]
 		reason := fmt.Sprintf("cannot recover the threads of %s: its backup %s has failed too, so their event log cannot be proved complete",
 			active.Owner.Name, backup.Name)
-		p.waitForReturn(record.Id, active.Owner.Name+" or its backup "+backup.Name, previousOwner != nil || p.nodes.findStatus(backup) != nil, reason, now)
+		p.waitForReturn(ids.Shard(record.Id), active.Owner.Name+" or its backup "+backup.Name, previousOwner != nil || p.nodes.findStatus(backup) != nil, reason, now)
 	default:
 		// The new owner may have sealed the log before the backup failed.
 		return false
@@ -203,7 +204,7 @@ func (p *plan) handleUnreadableLog(record *pb.Shard, readyGeneration uint32, now
 }
 
 // waitForReturn fails the build with reason once nodeNames cannot return or have not within unrecoverableTimeout.
-func (p *plan) waitForReturn(shardID uint32, nodeNames string, canReturn bool, reason string, now time.Time) {
+func (p *plan) waitForReturn(shardID ids.Shard, nodeNames string, canReturn bool, reason string, now time.Time) {
 	if p.unrecoverableTimes[shardID].IsZero() {
 		p.unrecoverableTimes[shardID] = now
 	}

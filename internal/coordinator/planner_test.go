@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"allstop/internal/ids"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 )
@@ -24,12 +25,12 @@ type testPool struct {
 	planner *planner
 	nodes   []*pb.NodeStatus
 	shards  []*pb.Shard
-	ready   map[uint32]uint32
+	ready   map[ids.Shard]uint32
 	now     time.Time
 }
 
 func newTestPool(nodeCount, maxNodeCount int) *testPool {
-	pool := &testPool{planner: newPlanner(maxNodeCount), ready: map[uint32]uint32{}, now: time.Unix(1, 0)}
+	pool := &testPool{planner: newPlanner(maxNodeCount), ready: map[ids.Shard]uint32{}, now: time.Unix(1, 0)}
 	for index := range nodeCount {
 		record := &pb.NodeRecord{Peer: &pb.Peer{Name: fmt.Sprintf("node-%d", index), Incarnation: 1}, Slots: 1}
 		pool.nodes = append(pool.nodes, &pb.NodeStatus{Record: record, Health: healthAlive})
@@ -62,7 +63,7 @@ func (p *testPool) repairShards(isStopped bool) *plan {
 
 func (p *testPool) reportReady() {
 	for _, record := range p.shards {
-		p.ready[record.Id] = record.Current.GetGeneration()
+		p.ready[ids.Shard(record.Id)] = record.Current.GetGeneration()
 	}
 }
 
@@ -233,7 +234,7 @@ func TestRecoveryErrorIsFatalOnlyWithoutThePreviousOwner(t *testing.T) {
 		pool, first := startDrain(t)
 		test.changeOwner(pool.findNode(first.Owner))
 		plan := pool.planner.newPlan(pool.shards, pool.nodes)
-		plan.recoveryErrors = map[uint32]recoveryError{0: {generation: 2, text: "log dropped"}}
+		plan.recoveryErrors = map[ids.Shard]recoveryError{0: {generation: 2, text: "log dropped"}}
 		plan.repairShards(pool.ready, false, pool.now)
 		require.Equal(t, test.expectedError, plan.fatalError, name)
 		require.Contains(t, plan.waitingReason, test.expectedWaitText, name)
@@ -301,7 +302,7 @@ func (p *testPool) checkTransition(t *rapid.T, old, record *pb.Shard) {
 	current := record.Current
 	if record.Active != old.GetActive() {
 		require.Same(t, current, record.Active)
-		require.True(t, current.Generation == 1 || p.ready[record.Id] == current.Generation, "a generation is active before it is ready")
+		require.True(t, current.Generation == 1 || p.ready[ids.Shard(record.Id)] == current.Generation, "a generation is active before it is ready")
 	}
 	if current == old.GetCurrent() {
 		return

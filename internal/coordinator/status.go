@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"allstop/internal/pb"
@@ -22,53 +21,37 @@ func describeBuild(record *pb.BuildRecord, end *pb.BuildEnd) *pb.BuildStatus {
 }
 
 // GetStatus returns the present status of the build.
-func (c *Coordinator) GetStatus() *pb.BuildStatus {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.getStatusLocked()
+func (c *Coordinator) GetStatus() (status *pb.BuildStatus) {
+	c.loop.RunEvent(func() { status = c.describeStatus() })
+	return status
 }
 
-func (c *Coordinator) getStatusLocked() *pb.BuildStatus {
-	debugState := c.debug.GetStateLocked()
+func (c *Coordinator) describeStatus() *pb.BuildStatus {
 	result := describeBuild(c.record, c.end)
-	result.NodeCount, result.FailedThreadCount = uint32(len(c.members)), uint32(len(c.threads.failures))
+	result.NodeCount, result.FailedThreadCount = uint32(len(c.members)), uint32(len(c.termination.failures))
 	if c.end != nil {
 		return result
 	}
-	result.LiveThreadCount, result.EndedThreadCount = uint32(len(c.threads.locations)), uint64(len(c.threads.ended))
-	result.Debuggers = debugState.Debuggers
-	result.WaitingReason = cmp.Or(c.waitingReason, debugState.WaitingReason)
-	switch {
-	case debugState.Stopped:
-		result.State, result.Epoch = pb.BuildState_BUILD_STATE_STOPPED, debugState.Epoch
-		result.StoppedBy, result.StopTimeUnixMs = debugState.StoppedBy, debugState.StopTime.UnixMilli()
-	case result.WaitingReason == "" && c.pendingEnd == nil && c.threads.isQuiescent():
+	liveCount, endedCount := c.threads.CountThreads()
+	result.LiveThreadCount, result.EndedThreadCount = uint32(liveCount), uint64(endedCount)
+	c.debug.FillStatus(result)
+	result.WaitingReason = cmp.Or(c.waitingReason, result.WaitingReason)
+	if result.WaitingReason == "" && !c.debug.IsStopped() && c.pendingEnd == nil && c.termination.isQuiescent() {
 		result.WaitingReason = fmt.Sprintf("no thread can make progress; `allstop pause b-%[1]d` and `allstop inspect b-%[1]d` show why", c.record.Id)
 	}
 	return result
 }
 
 // IsStopped reports whether a stop is published.
-func (c *Coordinator) IsStopped() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.debug.IsStoppedLocked()
-}
-
-func (c *Coordinator) setWaitingReason(reason string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.waitingReason = reason
+func (c *Coordinator) IsStopped() (isStopped bool) {
+	c.loop.RunEvent(func() { isStopped = c.debug.IsStopped() })
+	return isStopped
 }
 
 // ListThreads returns the threads last known to be alive, sorted by id.
 func (c *Coordinator) ListThreads() *pb.ThreadList {
 	list := &pb.ThreadList{}
-	c.mu.Lock()
-	for _, entry := range c.threads.shards {
-		list.Threads = slices.AppendSeq(list.Threads, maps.Values(entry.threads))
-	}
-	c.mu.Unlock()
+	c.loop.RunEvent(func() { list.Threads = c.threads.ListThreads() })
 	slices.SortFunc(list.Threads, func(left, right *pb.ThreadInfo) int { return cmp.Compare(left.Id, right.Id) })
 	return list
 }

@@ -23,7 +23,7 @@ const (
 	lastTraceTimeout = 2 * time.Second
 )
 
-func (c *Coordinator) addSpansLocked(node string, batch *pb.SpanBatch) {
+func (c *Coordinator) addSpans(node string, batch *pb.SpanBatch) {
 	batch.Node = node
 	if !c.trace.AddBatch(batch) {
 		c.acknowledgeSpans(node, trace.GetSequenceLimit(batch))
@@ -33,19 +33,13 @@ func (c *Coordinator) addSpansLocked(node string, batch *pb.SpanBatch) {
 	}
 }
 
-func (c *Coordinator) addEpochSpansLocked(event *pb.DebugEvent) {
-	c.trace.AddDebugEvent(event)
-	c.traceSignal.NotifyReceiver()
-}
-
 func (c *Coordinator) acknowledgeSpans(node string, sequenceLimit uint64) {
 	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_SavedSpanLimit{SavedSpanLimit: sequenceLimit}})
 }
 
-func (c *Coordinator) getTraceContent() ([]*pb.ArtifactRef, *pb.TraceSegment) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.trace.GetContent()
+func (c *Coordinator) getTraceContent() (segments []*pb.ArtifactRef, tail *pb.TraceSegment) {
+	c.loop.RunEvent(func() { segments, tail = c.trace.GetContent() })
+	return segments, tail
 }
 
 func (c *Coordinator) runTraceSaver(ctx context.Context) {
@@ -67,21 +61,21 @@ func (c *Coordinator) saveTraceSegment(ctx context.Context) error {
 		return err
 	}
 	// An update that was abandoned halfway could still be applied after its replacement.
-	if _, err := c.updateBuild(c.done, update); err != nil {
+	if err := c.updateBuild(c.done, update); err != nil {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.trace.NoteSaved(tail, update.TraceSegment)
 	sequenceLimits := map[string]uint64{}
 	for _, batch := range tail.Batches {
 		sequenceLimits[batch.Node] = trace.GetSequenceLimit(batch)
 	}
-	for node := range c.members {
-		if limit := sequenceLimits[node]; limit > 0 {
-			c.acknowledgeSpans(node, limit)
+	c.loop.RunEvent(func() {
+		c.trace.NoteSaved(tail, update.TraceSegment)
+		for node := range c.members {
+			if limit := sequenceLimits[node]; limit > 0 {
+				c.acknowledgeSpans(node, limit)
+			}
 		}
-	}
+	})
 	return nil
 }
 

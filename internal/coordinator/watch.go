@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/artifact"
+	"allstop/internal/eventloop"
 	"allstop/internal/pb"
 )
 
@@ -77,24 +78,20 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 	reader := newLogReader(c.record.Id, c.artifacts, request, send)
 	if request.Logs && !request.Follow {
 		// The debug server holds lines until it knows whether the build is stopped.
-		c.mu.Lock()
-		err := c.debug.WaitForTakeoverLocked(ctx)
-		c.mu.Unlock()
+		err := c.debug.WaitForTakeover(ctx)
 		if err != nil && c.done.Err() == nil && status.Code(err) != codes.FailedPrecondition {
 			return err
 		}
 	}
-	ticker := time.NewTicker(statusInterval)
-	defer ticker.Stop()
 	var sent *pb.BuildStatus
 	for {
 		isOver := c.done.Err() != nil
 		// The status is read first, so that the log is complete if the status has a stop or an end.
-		c.mu.Lock()
-		changed, current := c.changed, c.getStatusLocked()
-		c.mu.Unlock()
+		var version uint64
+		var current *pb.BuildStatus
+		c.loop.RunEvent(func() { version, current = c.progressVersion, c.describeStatus() })
 		if isOver && current.End == nil {
-			return getInterruptionError(ctx)
+			return eventloop.ErrStopped
 		}
 		// saveErr follows the lines that are saved.
 		var saveErr error
@@ -102,10 +99,7 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 			if current.End == nil && (!request.Follow || current.State == pb.BuildState_BUILD_STATE_STOPPED) {
 				saveErr = c.waitForSavedLines(ctx)
 			}
-			c.mu.Lock()
-			log := c.log
-			c.mu.Unlock()
-			if err := reader.sendNewLines(ctx, log); err != nil {
+			if err := reader.sendNewLines(ctx, c.copyLog()); err != nil {
 				return err
 			}
 		}
@@ -118,12 +112,10 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 		if current.End != nil || !request.Follow {
 			return saveErr
 		}
-		select {
-		case <-changed:
-		case <-ticker.C:
-		case <-c.done.Done():
-		case <-ctx.Done():
-			return getInterruptionError(ctx)
+		// The next iteration handles a timeout and a stopped loop.
+		_ = c.loop.WaitUntil(ctx, eventloop.Condition{IsMet: func() bool { return c.progressVersion != version }, Timeout: statusInterval})
+		if ctx.Err() != nil {
+			return status.FromContextError(ctx.Err()).Err()
 		}
 	}
 }

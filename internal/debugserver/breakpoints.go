@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/eventloop"
 	"allstop/internal/hitcondition"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
@@ -17,8 +18,8 @@ import (
 const (
 	// maxAnswerCount bounds the answers to hit count requests that are kept for each node.
 	maxAnswerCount = 256
-	// breakpointTimeout bounds the wait for nodes to confirm breakpoints, so that an attach takes under a second.
-	breakpointTimeout = 500 * time.Millisecond
+	// breakpointTimeout bounds the wait for nodes to confirm breakpoints. An attach sets them up to three times, and must take under a second.
+	breakpointTimeout = 250 * time.Millisecond
 )
 
 // activeBreakpoint is a breakpoint of a session.
@@ -41,34 +42,30 @@ func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.Se
 	if err := validateBreakpoints(request); err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.WaitForTakeoverLocked(ctx); err != nil {
-		return nil, err
-	}
-	session, err := s.findSessionLocked(user, request.Session)
-	if err != nil {
-		return nil, err
-	}
-	session.saved = &pb.DebugSession{
-		Id: request.Session, User: user, StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
-		Breakpoints: s.assignBreakpointIDsLocked(request.Breakpoints, session.saved.Breakpoints),
-	}
 	response := &pb.SetBreakpointsResponse{}
-	for _, breakpoint := range session.saved.Breakpoints {
-		response.Ids = append(response.Ids, breakpoint.Id)
-	}
-	s.applyBreakpointsLocked()
-	version := s.requestSaveLocked()
-	nodeContext, cancel := context.WithTimeout(ctx, breakpointTimeout)
-	defer cancel()
-	// The notice reports a timeout, and the next wait any other error.
-	_ = s.waitUntilLocked(nodeContext, "the nodes to confirm the breakpoints", func() bool { return s.hasEndedLocked() || s.machine.AreBreakpointsApplied() })
-	s.applyEventLocked(func(time.Time) { s.machine.AnnounceMissingBreakpoints() })
-	if err := s.waitForSaveLocked(ctx, version); err != nil {
+	var version uint64
+	if err := s.runAfterTakeover(ctx, func() error {
+		session, err := s.findSession(user, request.Session)
+		if err != nil {
+			return err
+		}
+		session.saved = &pb.DebugSession{
+			Id: request.Session, User: user, StopOnFailure: request.StopOnFailure, StopOnEntry: request.StopOnEntry,
+			Breakpoints: s.assignBreakpointIDs(request.Breakpoints, session.saved.Breakpoints),
+		}
+		for _, breakpoint := range session.saved.Breakpoints {
+			response.Ids = append(response.Ids, breakpoint.Id)
+		}
+		s.applyBreakpoints()
+		version = s.requestSave()
+		return nil
+	}); err != nil {
 		return nil, err
 	}
-	return response, nil
+	// The notice reports a timeout, and the next wait any other error.
+	_ = s.loop.WaitUntil(ctx, eventloop.Condition{IsMet: func() bool { return s.hasEnded() || s.AreBreakpointsApplied() }, Timeout: breakpointTimeout})
+	s.loop.PostEvent(eventloop.Control, s.AnnounceMissingBreakpoints)
+	return response, s.runAfterSave(ctx, version, doNothing)
 }
 
 func validateBreakpoints(request *pb.SetBreakpointsRequest) error {
@@ -88,7 +85,7 @@ func validateBreakpoints(request *pb.SetBreakpointsRequest) error {
 	return nil
 }
 
-func (s *Server) assignBreakpointIDsLocked(requested, previous []*pb.Breakpoint) []*pb.Breakpoint {
+func (s *Server) assignBreakpointIDs(requested, previous []*pb.Breakpoint) []*pb.Breakpoint {
 	type definition struct {
 		file, function, condition, hitCondition, logMessage string
 		line                                                uint32
@@ -114,14 +111,13 @@ func (s *Server) assignBreakpointIDsLocked(requested, previous []*pb.Breakpoint)
 	return assigned
 }
 
-// applyBreakpointsLocked passes a change of the sessions on to the nodes.
-func (s *Server) applyBreakpointsLocked() {
-	s.indexBreakpointsLocked()
-	s.machine.SetBreakpoints(s.mergeBreakpointsLocked(), time.Now())
-	s.flushLocked()
+// applyBreakpoints passes a change of the sessions on to the nodes.
+func (s *Server) applyBreakpoints() {
+	s.indexBreakpoints()
+	s.ReplaceBreakpoints(s.mergeBreakpoints(), time.Now())
 }
 
-func (s *Server) indexBreakpointsLocked() {
+func (s *Server) indexBreakpoints() {
 	previous := s.breakpoints
 	s.breakpoints = map[uint32]*activeBreakpoint{}
 	for _, session := range s.sessions {
@@ -137,10 +133,10 @@ func (s *Server) indexBreakpointsLocked() {
 	}
 }
 
-func (s *Server) mergeBreakpointsLocked() *pb.BreakpointSet {
+func (s *Server) mergeBreakpoints() *pb.BreakpointSet {
 	merged := &pb.BreakpointSet{}
 	for id, session := range s.sessions {
-		merged.Attached = merged.Attached || id != s.launchSession || !s.options.GetNoDebug()
+		merged.Attached = merged.Attached || id != s.options.GetDebugSession() || !s.options.GetNoDebug()
 		merged.StopOnFailure = merged.StopOnFailure || session.saved.StopOnFailure
 		merged.StopOnEntry = merged.StopOnEntry || session.saved.StopOnEntry
 		merged.Breakpoints = append(merged.Breakpoints, session.saved.Breakpoints...)
@@ -149,8 +145,8 @@ func (s *Server) mergeBreakpointsLocked() *pb.BreakpointSet {
 	return merged
 }
 
-func (s *Server) answerHitCountLocked(node string, request *pb.HitCountRequest) {
-	incarnation, history := s.machine.GetIncarnation(node), s.hitCountAnswers[node]
+func (s *Server) answerHitCount(node string, request *pb.HitCountRequest) {
+	incarnation, history := s.GetIncarnation(node), s.hitCountAnswers[node]
 	if history == nil || history.incarnation != incarnation {
 		history = &answerHistory{incarnation: incarnation}
 		s.hitCountAnswers[node] = history
@@ -165,5 +161,5 @@ func (s *Server) answerHitCountLocked(node string, request *pb.HitCountRequest) 
 		history.answers = append(history.answers[max(len(history.answers)-maxAnswerCount+1, 0):], answer)
 		index = len(history.answers) - 1
 	}
-	s.host.SendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_HitCountResponse{HitCountResponse: history.answers[index]}})
+	s.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_HitCountResponse{HitCountResponse: history.answers[index]}})
 }

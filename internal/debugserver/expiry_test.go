@@ -8,18 +8,19 @@ import (
 
 	"allstop/internal/debugserver"
 	"allstop/internal/epoch"
+	"allstop/internal/pb"
 )
 
 func TestAutomaticResumeWaitsForItsRecord(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
 		const maxStopDuration = time.Minute
-		saved := make(chan error)
-		h.config = debugserver.Config{MaxStopDuration: maxStopDuration, RecordStopExpiry: func() error { return <-saved }}
+		recordExpiry := func() { h.loop.RunEvent(func() { h.server.ExpireStop(<-h.expiredEpochs, time.Now()) }) }
+		h.config = debugserver.Config{MaxStopDuration: maxStopDuration}
 		h.startNextTerm()
 		h.pauseBuild()
 		time.Sleep(2 * maxStopDuration)
-		require.True(t, h.getState().Stopped)
-		saved <- nil
+		require.Equal(t, pb.BuildState_BUILD_STATE_STOPPED, h.getState().State)
+		recordExpiry()
 		h.requireGates(epoch.GateOpen)
 
 		h.pauseBuild()
@@ -27,10 +28,10 @@ func TestAutomaticResumeWaitsForItsRecord(t *testing.T) {
 		h.resumeBuild()
 		h.pauseBuild()
 		time.Sleep(2 * maxStopDuration)
-		saved <- nil
+		recordExpiry()
 		time.Sleep(time.Second)
-		require.True(t, h.getState().Stopped, "the record of an earlier stop does not end this one")
-		saved <- nil
+		require.Equal(t, pb.BuildState_BUILD_STATE_STOPPED, h.getState().State, "the record of an earlier stop does not end this one")
+		recordExpiry()
 		h.requireGates(epoch.GateOpen)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -16,6 +17,8 @@ import (
 
 	"allstop/internal/debugserver"
 	"allstop/internal/epoch"
+	"allstop/internal/eventloop"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -32,7 +35,7 @@ type fakeNode struct {
 	pageMemorySize uint32
 }
 
-// harness is the Host of a server, with Raft and two nodes. It runs in a synctest bubble.
+// harness is the rest of a coordinator, with Raft and two nodes. It runs in a synctest bubble.
 type harness struct {
 	t      *testing.T
 	server *debugserver.Server
@@ -40,8 +43,10 @@ type harness struct {
 	frames chan func()
 	// config has the options of the next term.
 	config debugserver.Config
-	// serverMutex guards the server and savedLineCount.
-	serverMutex    sync.Mutex
+	// expiredEpochs receives each Effects.ExpiredEpoch.
+	expiredEpochs chan uint64
+	// loop owns the server, lines and savedLineCount.
+	loop           *eventloop.Loop
 	savedLineCount int
 
 	mutex       sync.Mutex
@@ -56,7 +61,7 @@ type harness struct {
 func runTest(t *testing.T, options *pb.BuildOptions, test func(t *testing.T, h *harness)) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	synctest.Test(t, func(t *testing.T) {
-		h := &harness{t: t, frames: make(chan func(), 10_000), record: &pb.BuildRecord{Id: 12, Owner: "ada", Options: options}}
+		h := &harness{t: t, expiredEpochs: make(chan uint64, 10), frames: make(chan func(), 10_000), record: &pb.BuildRecord{Id: 12, Owner: "ada", Options: options}}
 		for index := range uint32(2) {
 			peer := &pb.Peer{Name: fmt.Sprintf("node-%d", index), Incarnation: 1}
 			configuration := &pb.LogConfiguration{Generation: 1, Owner: peer}
@@ -90,23 +95,48 @@ func (h *harness) startNextTerm() {
 	h.lines, h.savedLineCount = nil, 0
 	var ctx context.Context
 	ctx, h.cancel = context.WithCancel(h.t.Context())
-	h.config.Record, h.config.Host, h.config.Mutex = h.record.CloneVT(), h, &h.serverMutex
+	h.loop = eventloop.New()
+	h.config.Record, h.config.Loop, h.config.Threads = h.record.CloneVT(), h.loop, snapshot.NewThreadTable()
+	for index := range h.nodes {
+		h.config.Threads.PlaceThread(newThreadInfo(index), ids.Shard(index))
+	}
 	h.server = debugserver.New(h.config)
+	go h.loop.ServeEvents(ctx, h)
 	h.applyTopology()
 	for _, shard := range h.record.Shards {
-		h.runLocked(func() { h.server.HandleShardStateLocked(shard.Id) })
+		h.loop.RunEvent(func() { h.server.HandleShardState(ids.Shard(shard.Id), time.Now()) })
 	}
-	go h.server.RunStateSaver(ctx)
+	go func() { _ = h.server.RunStateSaver(ctx, h.updateBuild) }() // It fails only when ctx ends.
 	synctest.Wait()
 }
 
-func (h *harness) SendDirectives(directives []epoch.NodeDirective) {
-	for _, outgoing := range directives {
-		h.SendFrame(outgoing.Node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: outgoing.Directive}})
+func (h *harness) HandleTimeout() { h.server.HandleTimeout(time.Now()) }
+
+func (h *harness) ExecuteEffects() time.Time {
+	effects := h.server.TakeEffects()
+	for _, broadcast := range effects.Directives {
+		for _, node := range broadcast.Nodes {
+			h.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: broadcast.Directive}})
+		}
 	}
+	for _, outgoing := range effects.Frames {
+		h.sendFrame(outgoing.Node, outgoing.Frame)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(effects.Lines) > 0 {
+		h.lines = append(h.lines, effects.Lines...)
+	}
+	if effects.CancelReason != "" {
+		h.record.End = &pb.BuildEnd{Error: effects.CancelReason}
+	}
+	if effects.ExpiredEpoch != 0 {
+		h.expiredEpochs <- effects.ExpiredEpoch
+	}
+	return h.server.GetDeadline()
 }
 
-func (h *harness) SendFrame(name string, frame *pb.ControllerFrame) {
+func (h *harness) sendFrame(name string, frame *pb.ControllerFrame) {
 	index := slices.IndexFunc(h.statuses, func(status *pb.NodeStatus) bool { return status.Record.Peer.Name == name })
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -139,7 +169,7 @@ func (h *harness) applyDirective(index int, directive *pb.Directive) {
 	}
 	if effects.ReportDue {
 		report := node.participant.NewReport(0)
-		thread := &pb.ThreadReport{Info: h.ListThreads(uint32(index))[0], State: pb.ThreadState_THREAD_STATE_STOPPED, MailboxCount: uint32(node.messageCount)}
+		thread := &pb.ThreadReport{Info: newThreadInfo(index), State: pb.ThreadState_THREAD_STATE_STOPPED, MailboxCount: uint32(node.messageCount)}
 		report.Shards = []*pb.ShardReport{{Shard: uint32(index), Generation: 1, Threads: []*pb.ThreadReport{thread}}}
 		h.sendToServer(index, &pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report.CloneVT()}})
 	}
@@ -169,52 +199,50 @@ func (h *harness) answerRequest(index int, request *pb.NodeRequest) {
 }
 
 func (h *harness) sendToServer(index int, frame *pb.NodeFrame) {
-	server := h.server
-	frame.Term = h.record.Term
+	server, loop := h.server, h.loop
 	h.frames <- func() {
-		h.serverMutex.Lock()
-		defer h.serverMutex.Unlock()
-		if node := fmt.Sprintf("node-%d", index); frame.GetReport() != nil {
-			server.HandleReportLocked(node, snapshot.PrepareReport(frame.GetReport()))
-		} else {
-			server.HandleFrameLocked(node, frame)
-		}
+		loop.PostEvent(eventloop.Control, func() {
+			if node := fmt.Sprintf("node-%d", index); frame.GetReport() != nil {
+				server.HandleReport(node, snapshot.PrepareReport(frame.GetReport()), time.Now())
+			} else {
+				server.HandleFrame(node, frame, time.Now())
+			}
+		})
 	}
 }
 
-func (h *harness) runLocked(function func()) {
-	h.serverMutex.Lock()
-	defer h.serverMutex.Unlock()
-	function()
-}
-
 func (h *harness) applyTopology() {
-	h.runLocked(func() { h.server.SetTopologyLocked(h.record.Shards, h.statuses) })
+	h.loop.RunEvent(func() { h.server.SetTopology(h.record.Shards, h.statuses, time.Now()) })
 }
 
 func (h *harness) startNodeSession(node string) {
-	h.runLocked(func() { h.server.HandleSessionStartLocked(node) })
+	h.loop.RunEvent(func() {
+		h.server.HandleSessionStart(node, time.Now())
+		h.server.RepeatRequests(node)
+	})
+	synctest.Wait()
 }
 
-func (h *harness) getState() (state debugserver.State) {
-	h.runLocked(func() { state = h.server.GetStateLocked() })
+func (h *harness) getState() *pb.BuildStatus {
+	state := &pb.BuildStatus{}
+	h.loop.RunEvent(func() { h.server.FillStatus(state) })
 	return state
 }
 
 // admitLines saves those of lines that the server does not hold.
 func (h *harness) admitLines(lines []*pb.LogLine) {
-	h.runLocked(func() { h.server.AdmitLinesLocked(lines) })
+	h.loop.RunEvent(func() { h.lines = append(h.lines, h.server.AdmitLines(lines)...) })
 	h.saveLines()
 }
 
 func (h *harness) saveLines() {
-	h.runLocked(func() {
-		h.server.SendLinesLocked(h.FlushLines())
+	h.loop.RunEvent(func() {
+		h.server.SendLines(h.lines[h.savedLineCount:])
 		h.savedLineCount = len(h.lines)
 	})
 }
 
-func (h *harness) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error) {
+func (h *harness) updateBuild(ctx context.Context, update *pb.BuildUpdate) error {
 	h.mutex.Lock()
 	stalled := h.raftStalled
 	h.mutex.Unlock()
@@ -222,29 +250,19 @@ func (h *harness) UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.
 		select {
 		case <-stalled:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.writeCount++
 	h.record.DebugState, h.record.EpochLimit = update.DebugState, max(h.record.EpochLimit, update.EpochLimit)
-	return h.record.CloneVT(), nil
+	return nil
 }
 
-func (h *harness) ListThreads(shard uint32) []*pb.ThreadInfo {
-	return []*pb.ThreadInfo{{Id: shard + 1, Shard: shard}}
+func newThreadInfo(index int) *pb.ThreadInfo {
+	return &pb.ThreadInfo{Id: uint32(index + 1), Shard: uint32(index)}
 }
-
-func (h *harness) FindThread(id uint32) (uint32, bool) { return id - 1, id == 1 || id == 2 }
-
-func (h *harness) AppendLines(lines []*pb.LogLine) { h.lines = append(h.lines, lines...) }
-
-func (h *harness) FlushLines() []*pb.LogLine { return h.lines[h.savedLineCount:] }
-
-func (h *harness) PingNode(string) {}
-
-func (h *harness) HandleStateChange() {}
 
 // modifyState changes the fakes while nothing else runs, and waits for the consequences.
 func (h *harness) modifyState(change func()) {

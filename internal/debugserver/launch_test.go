@@ -10,12 +10,6 @@ import (
 	"allstop/internal/pb"
 )
 
-func (h *harness) CancelBuild(reason string) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.record.End = &pb.BuildEnd{Error: reason}
-}
-
 func TestExpiredLauncherCancelsItsBuildUnlessAnotherSessionHasIt(t *testing.T) {
 	for _, hasSuccessor := range []bool{false, true} {
 		runTest(t, &pb.BuildOptions{DebugSession: "a", CancelOnSessionExpiry: true}, func(t *testing.T, h *harness) {

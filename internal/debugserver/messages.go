@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -35,15 +36,20 @@ func choosePageSize(pageCount int) int {
 // ListMessages sends the pending messages of a revision in batches, sorted by receiver, sender and
 // sequence. It asks the nodes for pages as fast as send takes them, so a list of any size needs bounded memory.
 func (s *Server) ListMessages(ctx context.Context, user string, request *pb.ListMessagesRequest, send func(*pb.MessageList) error) error {
-	release, err := s.acquireInspectionSlot(ctx, user)
-	if err != nil {
+	if err := s.beginInspection(ctx, user); err != nil {
 		return err
 	}
-	defer release()
-	revision, pagers, err := s.openPagers(ctx, request)
+	defer s.endInspection(user)
+	var revision *snapshot.Revision
+	var pagers []*messagePager
+	err := s.runInStop(ctx, request.Epoch, func(published *snapshot.Revision) (err error) {
+		revision = published
+		pagers, err = s.openPagers(revision, request)
+		return err
+	})
 	readers := map[uint32]snapshot.PageReader{}
 	for _, pager := range pagers {
-		readers[pager.node] = func() ([]*pb.PendingMessage, error) { return pager.readPage(ctx) }
+		readers[pager.nodeIndex] = func() ([]*pb.PendingMessage, error) { return pager.readPage(ctx) }
 	}
 	defer func() {
 		for _, pager := range pagers {
@@ -74,34 +80,29 @@ func (s *Server) ListMessages(ctx context.Context, user string, request *pb.List
 }
 
 // openPagers asks every holder of messages for its first page. The caller releases the memory of the pagers, also after an error.
-func (s *Server) openPagers(ctx context.Context, request *pb.ListMessagesRequest) (*snapshot.Revision, []*messagePager, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	revision, err := s.waitForRevisionLocked(ctx, request.Epoch)
-	if err != nil {
-		return nil, nil, err
-	}
+func (s *Server) openPagers(revision *snapshot.Revision, request *pb.ListMessagesRequest) ([]*messagePager, error) {
 	if present := revision.Snapshot.Revision; request.Revision != 0 && request.Revision != present {
-		return nil, nil, status.Errorf(codes.Aborted, "revision %d was replaced by revision %d", request.Revision, present)
+		return nil, status.Errorf(codes.Aborted, "revision %d was replaced by revision %d", request.Revision, present)
 	}
 	var pagers []*messagePager
 	holders := revision.ListMessageHolders()
 	pageSize := choosePageSize(2 * len(holders))
 	for _, node := range holders {
-		pager := &messagePager{server: s, node: node, thread: request.Thread, revisionEnded: s.requests.revisionEnded}
+		pager := &messagePager{server: s, nodeIndex: node, thread: ids.Thread(request.Thread), shown: revision.Snapshot}
 		pagers = append(pagers, pager)
-		if err := pager.requestPageLocked(nil, pageSize); err != nil {
-			return nil, pagers, err
+		if err := pager.requestPage(nil, pageSize); err != nil {
+			return pagers, err
 		}
 	}
-	return revision, pagers, nil
+	return pagers, nil
 }
 
 // messagePager reads the messages of one node, one page ahead of its caller.
 type messagePager struct {
-	server        *Server
-	node, thread  uint32
-	revisionEnded chan struct{}
+	server    *Server
+	nodeIndex uint32
+	thread    ids.Thread
+	shown     *pb.Snapshot
 	// nextPage is nil after the last page.
 	nextPage *nodeRequest
 	// reservedSize is the pager's part of reservedPageMemory: the page that its caller has, and nextPage.
@@ -114,13 +115,13 @@ func (p *messagePager) reserveMemory(size int) {
 	p.reservedSize = size
 }
 
-func (p *messagePager) requestPageLocked(after *pb.PendingMessage, pageSize int) (err error) {
-	if p.server.requests.revisionEnded != p.revisionEnded {
+func (p *messagePager) requestPage(after *pb.PendingMessage, pageSize int) (err error) {
+	if p.server.requests.shown != p.shown {
 		return errRevisionEnded
 	}
 	p.reserveMemory(p.reservedSize + pageSize)
-	filter := &pb.MessageFilter{Thread: p.thread, After: after}
-	p.nextPage, err = p.server.inspectLocked(p.node, &pb.NodeRequest{Kind: &pb.NodeRequest_Messages{Messages: filter}}, pageSize)
+	filter := &pb.MessageFilter{Thread: uint32(p.thread), After: after}
+	p.nextPage, err = p.server.inspectNode(p.nodeIndex, &pb.NodeRequest{Kind: &pb.NodeRequest_Messages{Messages: filter}}, pageSize)
 	return err
 }
 
@@ -130,7 +131,7 @@ func (p *messagePager) readPage(ctx context.Context) ([]*pb.PendingMessage, erro
 		p.reserveMemory(0)
 		return nil, nil
 	}
-	if err := p.server.waitForAnswer(ctx, page, p.revisionEnded); err != nil {
+	if _, err := p.server.waitForAnswer(ctx, page); err != nil {
 		return nil, err
 	}
 	p.reserveMemory(page.memorySize)
@@ -139,7 +140,9 @@ func (p *messagePager) readPage(ctx context.Context) ([]*pb.PendingMessage, erro
 		return messages, nil
 	}
 	last := messages[len(messages)-1]
-	p.server.mutex.Lock()
-	defer p.server.mutex.Unlock()
-	return messages, p.requestPageLocked(&pb.PendingMessage{To: last.To, From: last.From, Sequence: last.Sequence}, choosePageSize(1))
+	var err error
+	p.server.loop.RunEvent(func() {
+		err = p.requestPage(&pb.PendingMessage{To: last.To, From: last.From, Sequence: last.Sequence}, choosePageSize(1))
+	})
+	return messages, err
 }

@@ -2,6 +2,8 @@ package debugserver
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,18 +22,26 @@ const (
 	maxPendingRequestCount = 50_000
 )
 
-// nodeRequest is a request to a node. Its results are immutable once done is closed.
+// nodeRequest is a request to a node. It is immutable once it is answered.
 type nodeRequest struct {
 	node    string
 	request *pb.NodeRequest
-	// key is the zero value for a request that is not an inspection.
-	key  requestKey
-	done chan struct{}
+	// key and shown, the snapshot to which the request refers, are set only for an inspection.
+	key   requestKey
+	shown *pb.Snapshot
 
-	err      error
 	response *pb.NodeResponse
 	// memorySize is that of response.
 	memorySize int
+}
+
+func (r *nodeRequest) isAnswered() bool { return r.response != nil }
+
+func (r *nodeRequest) getError() error {
+	if r.response.Error == "" {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "node %s: %s", r.node, r.response.Error)
 }
 
 // requestKey identifies an inspection: the encoded request includes the node's run count.
@@ -47,13 +57,12 @@ type requestTable struct {
 	inspections map[requestKey]*nodeRequest
 	// cachedSize is the memory of the answered inspections.
 	cachedSize int
-	// revisionEnded is closed when shown is no longer the published snapshot.
-	shown         *pb.Snapshot
-	revisionEnded chan struct{}
+	// shown is the published snapshot; nil while the build runs.
+	shown *pb.Snapshot
 }
 
 func newRequestTable() requestTable {
-	return requestTable{pending: map[uint64]*nodeRequest{}, inspections: map[requestKey]*nodeRequest{}, revisionEnded: make(chan struct{})}
+	return requestTable{pending: map[uint64]*nodeRequest{}, inspections: map[requestKey]*nodeRequest{}}
 }
 
 // retainRevision drops the inspections of other revisions. revision is nil while the build runs.
@@ -65,8 +74,7 @@ func (t *requestTable) retainRevision(revision *snapshot.Revision) {
 	if shown == t.shown {
 		return
 	}
-	close(t.revisionEnded)
-	t.shown, t.revisionEnded = shown, make(chan struct{})
+	t.shown = shown
 	for _, request := range t.inspections {
 		t.removePending(request)
 	}
@@ -74,25 +82,14 @@ func (t *requestTable) retainRevision(revision *snapshot.Revision) {
 }
 
 func (t *requestTable) removePending(request *nodeRequest) {
-	if t.pending[request.request.Id] == request {
-		delete(t.pending, request.request.Id)
-	}
+	delete(t.pending, request.request.Id)
 }
 
-func (t *requestTable) evictAnswers() {
-	for key, request := range t.inspections {
-		if t.pending[request.request.Id] != request {
-			delete(t.inspections, key)
-		}
-	}
-	t.cachedSize = 0
-}
-
-// inspectLocked returns the request for an inspection of a stopped node, and sends it unless it is cached.
+// inspectNode returns the request for an inspection of a stopped node, and sends it unless it is cached.
 // pageMemorySize applies to a request for messages. It is not part of the key, since a page of any size serves.
-func (s *Server) inspectLocked(nodeIndex uint32, request *pb.NodeRequest, pageMemorySize int) (*nodeRequest, error) {
+func (s *Server) inspectNode(nodeIndex uint32, request *pb.NodeRequest, pageMemorySize int) (*nodeRequest, error) {
 	t := &s.requests
-	request.RunCount = s.machine.GetRunCount(nodeIndex)
+	request.RunCount = s.GetRunCount(nodeIndex)
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
@@ -107,60 +104,50 @@ func (s *Server) inspectLocked(nodeIndex uint32, request *pb.NodeRequest, pageMe
 	if filter := request.GetMessages(); filter != nil {
 		filter.PageMemorySize = uint32(pageMemorySize)
 	}
-	inspection := &nodeRequest{node: key.node, request: request, key: key, done: make(chan struct{})}
+	inspection := &nodeRequest{node: key.node, request: request, key: key, shown: t.shown}
 	t.inspections[key] = inspection
-	s.sendRequestLocked(inspection)
+	s.sendRequest(inspection)
 	return inspection, nil
 }
 
-// sendRequestLocked sends the request under a new id, so that an earlier answer is ignored.
-func (s *Server) sendRequestLocked(request *nodeRequest) {
+// sendRequest sends the request under a new id, so that an earlier answer is ignored.
+func (s *Server) sendRequest(request *nodeRequest) {
 	t := &s.requests
 	t.removePending(request)
 	t.lastID++
 	request.request = &pb.NodeRequest{Id: t.lastID, RunCount: request.request.RunCount, Kind: request.request.Kind}
 	t.pending[t.lastID] = request
-	s.host.SendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Request{Request: request.request}})
+	s.sendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Request{Request: request.request}})
 }
 
-func (s *Server) repeatRequestsLocked(node string) {
-	var lost []*nodeRequest
-	for _, request := range s.requests.pending {
-		if request.node == node {
-			lost = append(lost, request)
+// RepeatRequests sends the node its unanswered requests again, in a new node session.
+func (s *Server) RepeatRequests(node string) {
+	for _, id := range slices.Sorted(maps.Keys(s.requests.pending)) {
+		if request := s.requests.pending[id]; request.node == node {
+			s.sendRequest(request)
 		}
 	}
-	for _, request := range lost {
-		s.sendRequestLocked(request)
-	}
 }
 
-func (s *Server) handleResponseLocked(node string, response *pb.NodeResponse) {
-	t := &s.requests
-	request := t.pending[response.Id]
-	if request == nil || request.node != node {
-		return
-	}
-	if response.Error != "" {
-		request.err = status.Errorf(codes.FailedPrecondition, "node %s: %s", node, response.Error)
-	} else {
+func (t *requestTable) handleResponse(node string, response *pb.NodeResponse) {
+	if request := t.pending[response.Id]; request != nil && request.node == node {
 		request.response, request.memorySize = response, estimateResponseMemory(response)
+		t.removePending(request)
+		t.cacheAnswer(request)
 	}
-	t.cacheAnswer(request)
-	t.removePending(request)
-	close(request.done)
 }
 
-// cacheAnswer keeps the answer to a request that is still pending, or drops the request from the inspections.
+// cacheAnswer keeps the answer to request, or drops the request from the inspections.
 // The pages of a list that has several would only evict each other, so they are not kept.
 func (t *requestTable) cacheAnswer(request *nodeRequest) {
 	size := request.memorySize + len(request.key.encoded)
-	if request.err != nil || size > maxCacheSize || request.response.More || request.request.GetMessages().GetAfter() != nil {
+	if request.response.Error != "" || size > maxCacheSize || request.response.More || request.request.GetMessages().GetAfter() != nil {
 		delete(t.inspections, request.key)
 		return
 	}
 	if t.cachedSize+size > maxCacheSize {
-		t.evictAnswers()
+		maps.DeleteFunc(t.inspections, func(_ requestKey, other *nodeRequest) bool { return other != request && other.isAnswered() })
+		t.cachedSize = 0
 	}
 	t.cachedSize += size
 }
@@ -173,18 +160,14 @@ func estimateResponseMemory(response *pb.NodeResponse) int {
 	return size
 }
 
-// waitForAnswer ends early if the node falls silent, since a new revision then replaces this one.
-func (s *Server) waitForAnswer(ctx context.Context, request *nodeRequest, revisionEnded <-chan struct{}) error {
-	ctx, cancel := limitWait(ctx, waitTimeout, "node "+request.node+", which is overloaded or cannot replicate its event log")
-	defer cancel()
-	select {
-	case <-request.done:
-		return request.err
-	case <-revisionEnded:
-		return errRevisionEnded
-	case <-s.closed:
-		return s.closeError
-	case <-ctx.Done():
-		return getWaitError(ctx)
-	}
+// waitForAnswer fails with errRevisionEnded if the node falls silent, since a new revision then replaces that of the inspection.
+func (s *Server) waitForAnswer(ctx context.Context, inspection *nodeRequest) (response *pb.NodeResponse, err error) {
+	isOver := func() bool { return inspection.isAnswered() || inspection.shown != s.requests.shown }
+	err = s.runWhen(ctx, "node "+inspection.node+", which is overloaded or cannot replicate its event log", isOver, func() error {
+		if response = inspection.response; response == nil {
+			return errRevisionEnded
+		}
+		return inspection.getError()
+	})
+	return response, err
 }

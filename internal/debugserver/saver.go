@@ -6,6 +6,7 @@ import (
 	"maps"
 	"time"
 
+	"allstop/internal/eventloop"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -23,12 +24,10 @@ type saver struct {
 	// holdVersion is the version that records the present hold.
 	holdVersion uint64
 	epochLimit  uint64
-	// wake starts a write. delay is the pending timer that signals it.
-	wake  wakeup.Signal
-	delay *time.Timer
+	// wake starts a write. dueTime, unless zero, is when it is signalled.
+	wake    wakeup.Signal
+	dueTime time.Time
 }
-
-func (s *saver) requestUrgentSave() { s.wake.NotifyReceiver() }
 
 // loadState returns the saved state, or that of a new build.
 func loadState(record *pb.BuildRecord) (*pb.DebugState, error) {
@@ -51,75 +50,62 @@ func loadState(record *pb.BuildRecord) (*pb.DebugState, error) {
 	return state, nil
 }
 
-// markChangedLocked has the state saved soon.
-func (s *Server) markChangedLocked() {
+// scheduleSave has the state saved within saveDelay.
+func (s *Server) scheduleSave() {
 	s.saver.version++
-	if s.saver.delay == nil {
-		s.saver.delay = time.AfterFunc(saveDelay, s.saver.requestUrgentSave)
-	}
+	s.saver.dueTime = chooseEarlier(s.saver.dueTime, time.Now().Add(saveDelay))
 }
 
-// requestSaveLocked has the state saved now, and returns the version to wait for.
-func (s *Server) requestSaveLocked() uint64 {
+// requestSave has the state saved now, and returns the version to wait for.
+func (s *Server) requestSave() uint64 {
 	s.saver.version++
-	s.saver.requestUrgentSave()
+	s.saver.wake.NotifyReceiver()
 	return s.saver.version
 }
 
-// isSavedLocked is also true once the build is ending, when no successor will need the state.
-func (s *Server) isSavedLocked(version uint64) bool {
-	return s.saver.savedVersion >= version || s.hasEndedLocked()
+// isSaved is also true once the build is ending, when no successor will need the state.
+func (s *Server) isSaved(version uint64) bool {
+	return s.saver.savedVersion >= version || s.hasEnded()
 }
 
-// runSaver returns when ctx ends or Raft refuses a write.
-func (s *Server) runSaver(ctx context.Context) {
+// RunStateSaver saves the debug state with updateBuild, outside the event loop, until ctx ends or a write fails.
+func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Context, *pb.BuildUpdate) error) error {
 	for {
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-s.saver.wake:
 		}
-		if err := s.writeState(ctx); err != nil {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			if !s.hasEndedLocked() {
-				s.closeLocked()
+		var version, epochLimit uint64
+		var computeState func() *pb.DebugState
+		s.loop.RunEvent(func() {
+			version, epochLimit, s.saver.dueTime = s.saver.version, s.GetRequiredEpochLimit(), time.Time{}
+			if !s.hasEnded() && (version > s.saver.savedVersion || epochLimit > s.saver.epochLimit) {
+				s.saver.epochLimit, computeState = max(s.saver.epochLimit, epochLimit), s.exportState()
 			}
-			return
+		})
+		if computeState == nil || ctx.Err() != nil {
+			continue
 		}
+		encoded, _ := computeState().MarshalVT() // The generated encoder has no failure path.
+		if err := updateBuild(ctx, &pb.BuildUpdate{EpochLimit: epochLimit, DebugState: encoded}); err != nil {
+			return err
+		}
+		s.loop.PostEvent(eventloop.Control, func() {
+			s.saver.savedVersion = version
+			s.HandleReservation(epochLimit, time.Now())
+		})
 	}
 }
 
-func (s *Server) writeState(ctx context.Context) error {
-	s.mutex.Lock()
-	if s.saver.delay != nil {
-		s.saver.delay.Stop()
-		s.saver.delay = nil
-	}
-	version, epochLimit := s.saver.version, s.machine.GetRequiredEpochLimit()
-	if s.closeError != nil || s.hasEndedLocked() || version == s.saver.savedVersion && epochLimit <= s.saver.epochLimit {
-		s.mutex.Unlock()
-		return nil
-	}
-	s.saver.epochLimit = max(s.saver.epochLimit, epochLimit)
-	state, computeEpochState := s.exportSessionsLocked(), s.machine.ExportState()
-	if s.output.closed {
+// exportState returns a function that computes the present state outside the event loop.
+func (s *Server) exportState() func() *pb.DebugState {
+	state, computeEpochState := s.exportSessions(), s.ExportState()
+	if s.output.isHolding {
 		state.PublishedLineCounts = maps.Clone(s.output.publishedLineCounts)
 	}
-	s.mutex.Unlock()
-
-	state.FormatVersion, state.Epoch = stateFormatVersion, computeEpochState()
-	encoded, err := state.MarshalVT()
-	if err != nil {
-		return err
+	return func() *pb.DebugState {
+		state.FormatVersion, state.Epoch = stateFormatVersion, computeEpochState()
+		return state
 	}
-	if _, err := s.host.UpdateBuild(ctx, &pb.BuildUpdate{EpochLimit: epochLimit, DebugState: encoded}); err != nil {
-		return err
-	}
-	s.applyEvent(func(now time.Time) {
-		s.saver.savedVersion = version
-		s.machine.HandleReservation(epochLimit, now)
-		s.signalChangeLocked()
-	})
-	return nil
 }

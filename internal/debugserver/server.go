@@ -1,371 +1,225 @@
-// Package debugserver is the debug half of a build's coordinator. It drives an epoch.Coordinator with
-// frames, timers and requests, and adds debug sessions, breakpoints, inspection and saved state.
+// Package debugserver is the debug half of a build's coordinator. It adds debug sessions, breakpoints,
+// inspection and saved state to an epoch.Coordinator.
 //
-// The server shares one mutex with the rest of the coordinator, so a build handles one event at a time. Nothing
-// waits while holding it: a session that does not read, a silent node and Raft delay only the requests that need
-// them, and each of those waits has a deadline (wait.go). All errors are gRPC status errors.
+// The coordinator's event loop owns a Server. A method that takes a context serves a client's request: it runs
+// in the client's goroutine, passes events to the loop, and waits for conditions, each with a timeout (wait.go).
+// Every other method runs in the loop, and leaves what it needs from the coordinator in Effects.
+// All errors are gRPC status errors.
 package debugserver
 
 import (
-	"context"
+	"cmp"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/epoch"
+	"allstop/internal/eventloop"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 	"allstop/internal/wakeup"
 )
 
-// Host is the rest of the coordinator. The server calls all methods but UpdateBuild with the mutex held.
-type Host interface {
-	// SendFrame sets the build and term. It never blocks.
-	SendFrame(node string, frame *pb.ControllerFrame)
-	// SendDirectives sends the directives of one transition. It never blocks.
-	SendDirectives(directives []epoch.NodeDirective)
-	// PingNode exchanges an empty frame with the node on its control link. It never blocks.
-	PingNode(node string)
-	// UpdateBuild sets the build and term, and retries until the update is applied or refused.
-	UpdateBuild(ctx context.Context, update *pb.BuildUpdate) (*pb.BuildRecord, error)
-	// ListThreads returns the threads last known to be alive in the shard, or in transit from it.
-	ListThreads(shard uint32) []*pb.ThreadInfo
-	FindThread(id uint32) (shard uint32, found bool)
-	// AppendLines adds lines to the build's log. The host passes them to SendLinesLocked once they are saved.
-	AppendLines(lines []*pb.LogLine)
-	// FlushLines has the log saved at once, and returns the lines that are not saved yet.
-	FlushLines() []*pb.LogLine
-	// HandleStateChange signals that GetStateLocked has changed. It never blocks.
-	HandleStateChange()
-	// CancelBuild ends the build as cancelled, for the given reason. It never blocks.
-	CancelBuild(reason string)
-}
-
 // Config describes one term of one build.
 type Config struct {
-	Record *pb.BuildRecord
-	Host   Host
-	// Mutex guards the server and the host. A method whose name ends in Locked needs it held.
-	Mutex *sync.Mutex
-	// MaxStopDuration is the time after which a stop ends by itself; 0 for no limit.
+	Record  *pb.BuildRecord
+	Loop    *eventloop.Loop
+	Threads *snapshot.ThreadTable
+	// MaxStopDuration is the time after which a stop expires; 0 for no limit.
 	MaxStopDuration time.Duration
-	// RecordStopExpiry, unless nil, runs without the mutex when a stop reaches MaxStopDuration. The build resumes once it has succeeded.
-	RecordStopExpiry func() error
-	// ObserveEvent, unless nil, sees each event of the state machine after the sessions have. It runs with the mutex held.
-	ObserveEvent func(*pb.DebugEvent)
 }
 
-// State is the debugger's part of a build's status.
-type State struct {
-	Stopped       bool
-	Epoch         uint64
-	StoppedBy     string
-	StopTime      time.Time
-	Debuggers     []string
-	WaitingReason string
+// Effects is what the coordinator must carry out. The sessions have already been sent its events.
+type Effects struct {
+	epoch.Effects
+	Frames []OutgoingFrame
+	// Lines were held during a stop, and now join the build's log.
+	Lines []*pb.LogLine
+	// CancelReason, unless empty, ends the build as cancelled.
+	CancelReason string
+}
+
+// OutgoingFrame is a frame to send, without its build and term.
+type OutgoingFrame struct {
+	Node  string
+	Frame *pb.ControllerFrame
 }
 
 // Server serves DebugService for one term of one build.
 type Server struct {
-	host             Host
-	term             uint64
-	log              *slog.Logger
-	observeEvent     func(*pb.DebugEvent)
-	recordStopExpiry func() error
-	// closed is closed with closeError set, when the server stops serving.
-	closed chan struct{}
+	// The coordinator passes the events of the all-stop protocol straight to the state machine.
+	*epoch.Coordinator
 
-	mutex      *sync.Mutex
-	closeError error
-	machine    *epoch.Coordinator
-	// changed is closed and replaced when a condition of waitUntilLocked may have become true.
-	changed  chan struct{}
-	timer    *time.Timer
-	deadline time.Time
-	// expiredDeadline is that of the last stop for which expireStop was started.
-	expiredDeadline time.Time
-	// phase and broadcastDuration describe the last transition whose effects were executed.
-	phase             epoch.Phase
-	broadcastDuration time.Duration
-	finalStatus       *pb.BuildStatus
+	loop    *eventloop.Loop
+	threads *snapshot.ThreadTable
+	options *pb.BuildOptions
+	log     *slog.Logger
+	effects Effects
+	// loadError fails every request if the saved state is unreadable.
+	loadError   error
+	finalStatus *pb.BuildStatus
 
 	sessions         map[string]*session
-	launchSession    string // the session that main waits for
-	options          *pb.BuildOptions
 	breakpoints      map[uint32]*activeBreakpoint
 	lastBreakpointID uint32
 	hitCountAnswers  map[string]*answerHistory
 
-	output          outputGate
-	requests        requestTable
-	inspectionSlots map[string]chan struct{}
-	saver           saver
+	output   heldOutput
+	requests requestTable
+	// inspectionCounts holds the number of inspections in progress for each user.
+	inspectionCounts map[string]int
+	saver            saver
 }
 
 // New returns a server that continues from the debug state in config.Record.
 func New(config Config) *Server {
 	record := config.Record
 	s := &Server{
-		host: config.Host, mutex: config.Mutex, term: record.Term, log: slog.With("build", record.Id, "term", record.Term),
-		observeEvent: config.ObserveEvent, recordStopExpiry: config.RecordStopExpiry,
-		closed: make(chan struct{}), changed: make(chan struct{}),
-		sessions: map[string]*session{}, launchSession: record.Options.GetDebugSession(), options: record.Options,
-		hitCountAnswers: map[string]*answerHistory{}, inspectionSlots: map[string]chan struct{}{},
+		loop: config.Loop, threads: config.Threads, options: record.Options, log: slog.With("build", record.Id, "term", record.Term),
+		sessions: map[string]*session{}, hitCountAnswers: map[string]*answerHistory{}, inspectionCounts: map[string]int{},
 		requests: newRequestTable(), saver: saver{wake: wakeup.NewSignal(), epochLimit: record.EpochLimit},
+		output: heldOutput{isHolding: record.Term > 1, publishedLineCounts: map[uint32]uint64{}},
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	state, err := loadState(record)
 	if err != nil {
-		// Without the state it is unknown whether the build may run, so its nodes stay as they are.
 		s.log.Error("cannot load the debug state", "error", err)
-		s.closeError = status.Error(codes.FailedPrecondition, err.Error())
-		close(s.closed)
-		state = &pb.DebugState{Epoch: &pb.EpochState{}}
+		s.loadError, state = status.Error(codes.FailedPrecondition, err.Error()), &pb.DebugState{Epoch: &pb.EpochState{}}
 	}
-	s.restoreSessionsLocked(state)
-	s.output = newOutputGate(state, record.Term)
-	s.machine = epoch.NewCoordinator(epoch.Config{
+	s.restoreSessions(state)
+	maps.Copy(s.output.publishedLineCounts, state.PublishedLineCounts)
+	s.Coordinator = epoch.NewCoordinator(epoch.Config{
 		Build: record.Id, Term: record.Term, EpochLimit: record.EpochLimit, State: state.Epoch,
-		Breakpoints: s.mergeBreakpointsLocked(), MaxStopDuration: config.MaxStopDuration,
-		ListThreads: config.Host.ListThreads,
+		Breakpoints: s.mergeBreakpoints(), MaxStopDuration: config.MaxStopDuration, Threads: config.Threads,
 	}, time.Now())
-	s.phase = s.machine.GetPhase()
-	s.timer = time.AfterFunc(time.Hour, s.handleTimeout)
-	s.timer.Stop()
+	if err != nil {
+		// Without the state it is unknown whether the build may run, so its nodes get no directive.
+		s.EndBuild()
+	}
 	return s
 }
 
-// RunStateSaver saves the debug state until ctx ends. Afterwards every call fails with UNAVAILABLE.
-func (s *Server) RunStateSaver(ctx context.Context) {
-	s.runSaver(ctx)
-	<-ctx.Done()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.closeLocked()
-}
-
-// SetTopologyLocked makes the owners in shards[i].current the nodes of the build.
-func (s *Server) SetTopologyLocked(shards []*pb.Shard, nodes []*pb.NodeStatus) {
-	s.applyEventLocked(func(now time.Time) {
-		s.machine.SetTopology(shards, nodes, now)
-		s.signalChangeLocked()
-	})
-}
-
-// HandleSessionStartLocked repeats the node's directive and requests. SetTopologyLocked must already have given
-// the incarnation of the new node session.
-func (s *Server) HandleSessionStartLocked(node string) {
-	s.applyEventLocked(func(now time.Time) {
-		s.machine.HandleSessionStart(node, now)
-		s.flushLocked()
-		s.repeatRequestsLocked(node)
-	})
-}
-
-// HandleReportLocked takes a report of this term whose log lines have been admitted.
-func (s *Server) HandleReportLocked(node string, report *snapshot.Report) {
-	s.applyEventLocked(func(now time.Time) { s.machine.HandleReport(node, report, now) })
-}
-
-// HandleShardStateLocked notes that the thread table has the whole state of the shard, and that its lines have been admitted.
-func (s *Server) HandleShardStateLocked(shard uint32) {
-	s.applyEventLocked(func(now time.Time) { s.machine.HandleShardState(shard, now) })
-}
-
-// HandleFrameLocked takes ownership of a frame other than a report.
-func (s *Server) HandleFrameLocked(node string, frame *pb.NodeFrame) {
-	s.applyEventLocked(func(now time.Time) {
-		if frame.Term > s.term {
-			s.closeLocked()
-		}
-		if frame.Term != s.term {
-			return
-		}
-		switch kind := frame.Kind.(type) {
-		case *pb.NodeFrame_StopRequest:
-			s.machine.HandleStopRequest(node, kind.StopRequest, now)
-		case *pb.NodeFrame_StepBlocked:
-			s.machine.HandleStepBlocked(kind.StepBlocked, now)
-		case *pb.NodeFrame_GateStatus:
-			s.machine.HandleGateStatus(node, kind.GateStatus, now)
-			s.signalChangeLocked()
-		case *pb.NodeFrame_Response:
-			s.handleResponseLocked(node, kind.Response)
-		case *pb.NodeFrame_HitCountRequest:
-			s.answerHitCountLocked(node, kind.HitCountRequest)
-		}
-	})
-}
-
-// IsStoppedLocked reports whether a stop is published.
-func (s *Server) IsStoppedLocked() bool { return s.machine.GetPhase() == epoch.PhaseStopped }
-
-// GetStateLocked returns the debugger's part of the build's status.
-func (s *Server) GetStateLocked() State {
-	state := State{Debuggers: s.listDebuggersLocked()}
-	if revision := s.machine.GetRevision(); revision != nil {
-		state.Stopped, state.Epoch, state.StopTime = true, revision.Snapshot.Epoch, s.machine.GetStopTime()
-		state.StoppedBy = revision.Snapshot.PausedBy
-		if state.StoppedBy == "" {
-			state.StoppedBy = s.machine.GetHolder()
-		}
-		if state.StoppedBy == "" {
-			state.StoppedBy = strings.Join(state.Debuggers, ", ")
-		}
+// TakeEffects publishes the state machine's events, and returns the effects of all events since the last call.
+func (s *Server) TakeEffects() Effects {
+	s.effects.Effects = s.Coordinator.TakeEffects()
+	for _, event := range s.effects.Events {
+		s.publishEvent(event)
+		s.scheduleSave()
 	}
-	if status.Code(s.closeError) == codes.FailedPrecondition {
-		state.WaitingReason = status.Convert(s.closeError).Message()
-	} else if !s.machine.IsStarted() {
-		state.WaitingReason = "waiting for the debugger to start the build"
+	if !s.IsStopped() && !s.IsTakingOver() {
+		s.releaseOutput()
 	}
-	return state
+	s.requests.retainRevision(s.GetRevision())
+	if s.GetRequiredEpochLimit() > s.saver.epochLimit {
+		s.saver.wake.NotifyReceiver()
+	}
+	effects := s.effects
+	s.effects = Effects{}
+	return effects
 }
 
-// PrepareEndLocked releases the held log lines and opens no more epochs.
-func (s *Server) PrepareEndLocked() {
-	s.machine.EndBuild()
-	s.releaseOutputLocked()
-	s.flushLocked()
-}
-
-// FinishSessionsLocked sends the last event to all sessions. PrepareEndLocked precedes it.
-func (s *Server) FinishSessionsLocked(finalStatus *pb.BuildStatus) {
-	s.finalStatus = finalStatus
-	s.broadcastLocked(s.describeStateLocked())
-}
-
-func (s *Server) handleTimeout() {
-	s.applyEvent(func(now time.Time) {
-		deadline := s.machine.GetDeadline()
-		isStopExpired := s.machine.GetPhase() == epoch.PhaseStopped && !deadline.IsZero() && !now.Before(deadline)
-		if !isStopExpired || s.recordStopExpiry == nil {
-			s.deadline = time.Time{}
-			s.machine.HandleTimeout(now)
-		} else if !deadline.Equal(s.expiredDeadline) {
-			s.expiredDeadline = deadline
-			go s.expireStop(deadline)
-		}
-	})
-}
-
-// expireStop records the expiry and then ends the stop with this deadline, unless a user has. No client waits for
-// this resume, so it can wait for its record, and a crash cannot leave it unexplained.
-func (s *Server) expireStop(deadline time.Time) {
-	if err := s.recordStopExpiry(); err != nil {
-		s.log.Warn("cannot record the expiry of the stop, so the build stays stopped", "error", err)
-		return
-	}
-	s.applyEvent(func(now time.Time) {
-		if !s.machine.GetDeadline().Equal(deadline) {
-			return
-		}
-		if now.Before(deadline) {
-			now = deadline // The wall clock was set back.
-		}
-		s.machine.HandleTimeout(now)
-	})
-}
-
-func (s *Server) applyEvent(handle func(now time.Time)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.applyEventLocked(handle)
-}
-
-// applyEventLocked runs handle, which gives the state machine an event, and executes the effects.
-func (s *Server) applyEventLocked(handle func(now time.Time)) {
-	if s.closeError == nil {
-		handle(time.Now())
-		s.flushLocked()
-	}
-}
-
-// flushLocked executes the state machine's effects.
-func (s *Server) flushLocked() {
-	effects := s.machine.TakeEffects()
-	if s.closeError != nil {
-		return
-	}
-	start := time.Now()
-	s.host.SendDirectives(effects.Directives)
-	for _, node := range effects.Pings {
-		s.host.PingNode(node)
-	}
-	phase, previousPhase := s.machine.GetPhase(), s.phase
-	s.phase = phase
-	if phase == epoch.PhaseStopping && previousPhase != phase {
-		s.broadcastDuration = time.Since(start)
-	}
-	for _, event := range effects.Events {
-		s.publishEventLocked(event)
-	}
-	if phase != epoch.PhaseStopped && !s.machine.IsTakingOver() {
-		s.releaseOutputLocked()
-	}
-	if phase != previousPhase || len(effects.Events) > 0 {
-		s.requests.retainRevision(s.machine.GetRevision())
-		s.signalChangeLocked()
-		s.host.HandleStateChange()
-	}
-	if len(effects.Events) > 0 {
-		s.markChangedLocked()
-	}
-	if s.machine.GetRequiredEpochLimit() > s.saver.epochLimit {
-		s.saver.requestUrgentSave()
-	}
-	if deadline := s.machine.GetDeadline(); !deadline.Equal(s.deadline) {
-		s.deadline = deadline
-		s.timer.Stop()
-		if !deadline.IsZero() {
-			s.timer.Reset(time.Until(deadline))
-		}
-	}
-}
-
-func (s *Server) publishEventLocked(event *pb.DebugEvent) {
+func (s *Server) publishEvent(event *pb.DebugEvent) {
 	if stopped := event.GetStopped(); stopped != nil {
-		// Only the first publication of an epoch lacks this duration, and no other goroutine has the snapshot yet.
+		// PublishNs is 0 only in the first revision of an epoch, which no other goroutine has yet.
 		if timing := stopped.Timing; timing.PublishNs == 0 {
-			s.releaseOutputLocked()
-			s.SendLinesLocked(s.host.FlushLines())
-			timing.BroadcastNs, timing.PublishNs = int64(s.broadcastDuration), max(time.Now().UnixNano()-timing.OpenUnixNs, 1)
+			s.releaseOutput()
+			s.SendLines(s.output.unsentLines)
+			timing.PublishNs = max(time.Now().UnixNano()-timing.OpenUnixNs, 1)
 			observeStop(stopped)
 		}
-		s.output.closed = true
+		s.output.isHolding = true
 		if len(stopped.CutViolations) > 0 {
 			cutViolationCounter.Inc()
 			s.log.Error("the stop is not a consistent cut", "epoch", stopped.Epoch, "violations", stopped.CutViolations)
 		}
 	}
-	s.broadcastLocked(event)
-	if s.observeEvent != nil {
-		s.observeEvent(event)
+	s.broadcastEvent(event)
+}
+
+// GetDeadline returns the time at which HandleTimeout is due; zero if it is not.
+func (s *Server) GetDeadline() time.Time {
+	deadline := chooseEarlier(s.Coordinator.GetDeadline(), s.saver.dueTime)
+	for _, session := range s.sessions {
+		deadline = chooseEarlier(deadline, session.expiryTime)
+	}
+	return deadline
+}
+
+// HandleTimeout handles the deadlines that have passed.
+func (s *Server) HandleTimeout(now time.Time) {
+	s.Coordinator.HandleTimeout(now)
+	if clearIfPassed(&s.saver.dueTime, now) {
+		s.saver.wake.NotifyReceiver()
+	}
+	for _, session := range s.sessions {
+		if clearIfPassed(&session.expiryTime, now) {
+			s.expireSession(session)
+		}
 	}
 }
 
-func (s *Server) closeLocked() {
-	if s.closeError != nil {
-		return
+// chooseEarlier takes the zero time for no deadline.
+func chooseEarlier(left, right time.Time) time.Time {
+	if left.IsZero() || !right.IsZero() && right.Before(left) {
+		return right
 	}
-	s.closeError = status.Error(codes.Unavailable, "this controller no longer coordinates the build")
-	close(s.closed)
-	s.timer.Stop()
-	for _, session := range s.sessions {
-		session.cancelExpiry()
+	return left
+}
+
+func clearIfPassed(deadline *time.Time, now time.Time) bool {
+	if deadline.IsZero() || now.Before(*deadline) {
+		return false
+	}
+	*deadline = time.Time{}
+	return true
+}
+
+// HandleFrame takes ownership of a frame of this term, other than a report.
+func (s *Server) HandleFrame(node string, frame *pb.NodeFrame, now time.Time) {
+	switch kind := frame.Kind.(type) {
+	case *pb.NodeFrame_StopRequest:
+		s.HandleStopRequest(node, kind.StopRequest, now)
+	case *pb.NodeFrame_StepBlocked:
+		s.HandleStepBlocked(kind.StepBlocked, now)
+	case *pb.NodeFrame_GateStatus:
+		s.HandleGateStatus(node, kind.GateStatus, now)
+	case *pb.NodeFrame_Response:
+		s.requests.handleResponse(node, kind.Response)
+	case *pb.NodeFrame_HitCountRequest:
+		s.answerHitCount(node, kind.HitCountRequest)
 	}
 }
 
-func (s *Server) listDebuggersLocked() []string {
-	var users []string
-	for _, session := range s.sessions {
-		users = append(users, session.saved.User)
-	}
-	slices.Sort(users)
-	return slices.Compact(users)
+func (s *Server) sendFrame(node string, frame *pb.ControllerFrame) {
+	s.effects.Frames = append(s.effects.Frames, OutgoingFrame{node, frame})
 }
+
+// FillStatus adds the debuggers, the stop and the reason for a wait to the status of a running build.
+func (s *Server) FillStatus(result *pb.BuildStatus) {
+	for _, session := range s.sessions {
+		result.Debuggers = append(result.Debuggers, session.saved.User)
+	}
+	slices.Sort(result.Debuggers)
+	result.Debuggers = slices.Compact(result.Debuggers)
+	if revision := s.GetRevision(); revision != nil {
+		result.State, result.Epoch, result.StopTimeUnixMs = pb.BuildState_BUILD_STATE_STOPPED, revision.Snapshot.Epoch, s.GetStopTime().UnixMilli()
+		result.StoppedBy = cmp.Or(revision.Snapshot.PausedBy, s.GetHolder(), strings.Join(result.Debuggers, ", "))
+	}
+	if s.loadError != nil {
+		result.WaitingReason = status.Convert(s.loadError).Message()
+	} else if !s.IsStarted() {
+		result.WaitingReason = "waiting for the debugger to start the build"
+	}
+}
+
+// FinishSessions sends the last event to all sessions. EndBuild precedes it.
+func (s *Server) FinishSessions(finalStatus *pb.BuildStatus) {
+	s.finalStatus = finalStatus
+	s.broadcastEvent(s.describeState())
+}
+
+func (s *Server) hasEnded() bool { return s.GetPhase() == epoch.PhaseEnded }

@@ -215,7 +215,7 @@ func TestOutputWaitsForResume(t *testing.T) {
 		h.admitLines([]*pb.LogLine{{Sequence: 1}})
 		h.pauseBuild()
 		h.admitLines([]*pb.LogLine{{Sequence: 2}})
-		h.runLocked(func() { h.server.AdmitLogpointOutputLocked(&pb.LogpointOutput{BreakpointId: ids[0], Text: "x"}) })
+		h.loop.RunEvent(func() { h.server.AdmitLogpointOutput(&pb.LogpointOutput{BreakpointId: ids[0], Text: "x"}) })
 		require.Equal(t, []string{"running 0", "lines to 1", "stopped 1.1"}, a.readEvents())
 		require.Len(t, h.lines, 1)
 		require.NoError(t, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{Session: "a"}))
@@ -326,15 +326,6 @@ func TestStopSurvivesFailover(t *testing.T) {
 	})
 }
 
-func TestHigherTermDeposesServer(t *testing.T) {
-	runTest(t, nil, func(t *testing.T, h *harness) {
-		h.pauseBuild()
-		h.runLocked(func() { h.server.HandleFrameLocked("node-0", &pb.NodeFrame{Term: 2}) })
-		requireCode(t, codes.Unavailable, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{}))
-		h.requireGates(epoch.GateClosed)
-	})
-}
-
 func TestUnknownStateFormatIsRefused(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
 		h.pauseBuild()
@@ -352,11 +343,11 @@ func TestEndReachesSessionsAfterServerCloses(t *testing.T) {
 		a := h.attachSession("ada", "a")
 		h.pauseBuild()
 		h.admitLines([]*pb.LogLine{{Sequence: 1}})
-		h.runLocked(h.server.PrepareEndLocked)
+		h.loop.RunEvent(h.server.EndBuild)
 		h.saveLines()
 		_, err := h.server.Pause(t.Context(), "ada", &pb.SessionRequest{})
 		requireCode(t, codes.FailedPrecondition, err)
-		h.runLocked(func() { h.server.FinishSessionsLocked(&pb.BuildStatus{}) })
+		h.loop.RunEvent(func() { h.server.FinishSessions(&pb.BuildStatus{}) })
 		h.cancel()
 		require.Equal(t, []string{"running 0", "stopped 1.1", "lines to 1", "ended"}, a.readEvents())
 		require.NoError(t, <-a.result)

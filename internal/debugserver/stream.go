@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/eventloop"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -20,8 +21,8 @@ const (
 	snapshotThreadSize = 256
 )
 
-// eventStream is the queue of one Attach call. A producer holds both mutexes. The consumer takes only the
-// stream's, so that it sends a summary while the server lists the threads.
+// eventStream is the queue of one Attach call. The event loop fills it. The call's goroutine empties it
+// independently, so that a summary is on its way while the loop lists the threads.
 type eventStream struct {
 	carriesLogs bool
 
@@ -59,20 +60,24 @@ func estimateEventSize(event *pb.DebugEvent) int {
 	return eventOverhead + event.SizeVT()
 }
 
-// broadcastLocked sends event to all sessions, and after a summary its snapshot.
-func (s *Server) broadcastLocked(event *pb.DebugEvent) {
+// broadcastEvent sends event to all sessions, and after a summary its snapshot.
+func (s *Server) broadcastEvent(event *pb.DebugEvent) {
 	for _, session := range s.sessions {
-		s.enqueueLocked(session, event)
+		s.enqueueEvent(session, event)
+		if session.resumeNotice != nil {
+			s.enqueueEvent(session, session.resumeNotice)
+			session.resumeNotice = nil
+		}
 	}
 	if stopped := event.GetStopped(); stopped.GetIsSummary() {
-		s.broadcastLocked(s.describeStateLocked())
+		s.broadcastEvent(s.describeState())
 	} else if stopped != nil {
 		scheduleCollection(stopped)
 	}
 }
 
-// enqueueLocked never waits. At the limit it replaces the queue with a notice and the present state.
-func (s *Server) enqueueLocked(session *session, event *pb.DebugEvent) {
+// enqueueEvent never waits. At the limit it replaces the queue with a notice and the present state.
+func (s *Server) enqueueEvent(session *session, event *pb.DebugEvent) {
 	stream := session.stream
 	if stream == nil || stream.finished {
 		return
@@ -87,17 +92,17 @@ func (s *Server) enqueueLocked(session *session, event *pb.DebugEvent) {
 	notice := newNotice("This debugger reads too slowly: %d events were dropped at the limit of %d MiB.", len(stream.events)+1, maxQueueSize>>20)
 	stream.events, stream.size = nil, 0
 	stream.pushEventLocked(notice)
-	stream.pushEventLocked(s.describeStateLocked())
+	stream.pushEventLocked(s.describeState())
 }
 
-func (s *Server) describeStateLocked() *pb.DebugEvent {
+func (s *Server) describeState() *pb.DebugEvent {
 	if s.finalStatus != nil {
 		return &pb.DebugEvent{Kind: &pb.DebugEvent_Ended{Ended: s.finalStatus}}
 	}
-	if revision := s.machine.GetRevision(); revision != nil {
+	if revision := s.GetRevision(); revision != nil {
 		return &pb.DebugEvent{Kind: &pb.DebugEvent_Stopped{Stopped: revision.Snapshot}}
 	}
-	return &pb.DebugEvent{Kind: &pb.DebugEvent_Running{Running: s.machine.GetEndedEpoch()}}
+	return &pb.DebugEvent{Kind: &pb.DebugEvent_Running{Running: s.GetEndedEpoch()}}
 }
 
 // forwardEvents passes the stream's events to send until it ends. It delivers the end of the build even if the server has closed.
@@ -114,7 +119,7 @@ func (s *Server) forwardEvents(ctx context.Context, stream *eventStream, send fu
 		default:
 			select {
 			case <-stream.ready:
-			case <-s.closed:
+			case <-s.loop.GetStopped():
 			case <-ctx.Done():
 				return status.FromContextError(ctx.Err()).Err()
 			}
@@ -125,12 +130,8 @@ func (s *Server) forwardEvents(ctx context.Context, stream *eventStream, send fu
 func (s *Server) takeEvent(stream *eventStream) (event *pb.DebugEvent, done bool, err error) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	select {
-	case <-s.closed:
-		if !stream.finished {
-			return nil, true, s.closeError
-		}
-	default:
+	if !stream.finished && wakeup.IsClosed(s.loop.GetStopped()) {
+		return nil, true, eventloop.ErrStopped
 	}
 	if len(stream.events) == 0 {
 		return nil, stream.finished, stream.endError

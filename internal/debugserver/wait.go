@@ -8,69 +8,80 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/epoch"
+	"allstop/internal/eventloop"
+	"allstop/internal/snapshot"
 )
 
 // waitTimeout bounds each wait of a request. It is well above the time in which a silent node is declared dead
 // and its logs are replicated again, and above an election of the controllers.
 const waitTimeout = 15 * time.Second
 
-// limitWait returns a context that ends after timeout with an error that gives reason.
-func limitWait(ctx context.Context, timeout time.Duration, reason string) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, timeout, status.Errorf(codes.DeadlineExceeded, "timed out after %v waiting for %s", timeout, reason))
-}
+var errBuildEnded = status.Error(codes.FailedPrecondition, "the build has ended")
 
-// getWaitError returns why the context of limitWait has ended.
-func getWaitError(ctx context.Context) error {
-	if cause := context.Cause(ctx); status.Code(cause) == codes.DeadlineExceeded {
-		return cause
+// runWhen runs handle in the event loop as soon as isMet. After waitTimeout it fails with reason.
+func (s *Server) runWhen(ctx context.Context, reason string, isMet func() bool, handle func() error) error {
+	if s.loadError != nil {
+		return s.loadError
 	}
-	return status.FromContextError(ctx.Err()).Err()
+	return s.loop.RunEventWhen(ctx, eventloop.Condition{IsMet: isMet, Timeout: waitTimeout, Reason: reason}, handle)
 }
 
-func (s *Server) signalChangeLocked() {
-	close(s.changed)
-	s.changed = make(chan struct{})
+func doNothing() error { return nil }
+
+// runAfterTakeover waits until it is known whether an earlier coordinator left the build stopped.
+func (s *Server) runAfterTakeover(ctx context.Context, handle func() error) error {
+	return s.runWhen(ctx, "the new coordinator to learn whether the build is stopped", func() bool { return !s.IsTakingOver() }, handle)
 }
 
-// waitUntilLocked releases the mutex while it waits for isDone. It fails if the server has closed, and with reason after waitTimeout.
-func (s *Server) waitUntilLocked(ctx context.Context, reason string, isDone func() bool) error {
-	if s.closeError != nil || isDone() {
-		return s.closeError
-	}
-	ctx, cancel := limitWait(ctx, waitTimeout, reason)
-	defer cancel()
-	for s.closeError == nil && !isDone() {
-		if ctx.Err() != nil {
-			return getWaitError(ctx)
+// WaitForTakeover returns once it is known whether an earlier coordinator left the build stopped.
+func (s *Server) WaitForTakeover(ctx context.Context) error {
+	return s.runAfterTakeover(ctx, doNothing)
+}
+
+// runAfterSave waits until Raft holds version of the debug state.
+func (s *Server) runAfterSave(ctx context.Context, version uint64, handle func() error) error {
+	return s.runWhen(ctx, "a majority of the controllers to save the debug state", func() bool { return s.isSaved(version) }, handle)
+}
+
+// saveChange runs change after the takeover, and returns once Raft holds its result.
+func (s *Server) saveChange(ctx context.Context, change func() error) error {
+	var version uint64
+	if err := s.runAfterTakeover(ctx, func() (err error) {
+		if err = change(); err == nil {
+			version = s.requestSave()
 		}
-		changed := s.changed
-		s.mutex.Unlock()
-		select {
-		case <-changed:
-		case <-s.closed:
-		case <-ctx.Done():
-		}
-		s.mutex.Lock()
+		return err
+	}); err != nil {
+		return err
 	}
-	return s.closeError
+	return s.runAfterSave(ctx, version, doNothing)
 }
 
-// waitForSaveLocked returns once Raft holds version of the debug state.
-func (s *Server) waitForSaveLocked(ctx context.Context, version uint64) error {
-	return s.waitUntilLocked(ctx, "a majority of the controllers to save the debug state", func() bool { return s.isSavedLocked(version) })
-}
-
-// WaitForTakeoverLocked waits until the state that an earlier coordinator left is established.
-func (s *Server) WaitForTakeoverLocked(ctx context.Context) error {
-	return s.waitUntilLocked(ctx, "the new coordinator to learn whether the build is stopped", func() bool { return !s.machine.IsTakingOver() })
-}
-
-// waitForStopLocked waits while a stop is on its way to publication, or its hold to Raft: a
-// successor would not keep a stop that no user is known to hold.
-func (s *Server) waitForStopLocked(ctx context.Context) error {
+// runAfterStopping waits until an open epoch, if there is one, is published. It also waits until Raft
+// holds the user who paused without a session, since a successor would otherwise resume the build.
+func (s *Server) runAfterStopping(ctx context.Context, handle func() error) error {
 	// The state machine bounds the wait for nodes, so only the controllers can cause a timeout.
-	return s.waitUntilLocked(ctx, "a majority of the controllers to record the stop", func() bool {
-		phase := s.machine.GetPhase()
-		return phase != epoch.PhaseProbing && phase != epoch.PhaseStopping && s.isSavedLocked(s.saver.holdVersion)
+	return s.runWhen(ctx, "a majority of the controllers to record the stop", func() bool {
+		return s.GetPhase() != epoch.PhaseProbing && s.GetPhase() != epoch.PhaseStopping && s.isSaved(s.saver.holdVersion)
+	}, handle)
+}
+
+// runInStop passes handle the published revision, which must be of expectedEpoch unless that is 0.
+func (s *Server) runInStop(ctx context.Context, expectedEpoch uint64, handle func(*snapshot.Revision) error) error {
+	return s.runAfterStopping(ctx, func() error {
+		if err := s.requireStop(expectedEpoch); err != nil {
+			return err
+		}
+		return handle(s.GetRevision())
 	})
+}
+
+func (s *Server) requireStop(expectedEpoch uint64) error {
+	if s.hasEnded() {
+		return errBuildEnded
+	}
+	if err := s.CheckEpoch(expectedEpoch); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return nil
 }

@@ -19,8 +19,9 @@ func TestSetBreakpointsNamesASlowNodeAndWaitsForItOnce(t *testing.T) {
 			_, err := h.setBreakpoints("a", &pb.Breakpoint{Function: function})
 			require.NoError(t, err)
 		}
-		require.Equal(t, 500*time.Millisecond, time.Since(startTime))
+		require.Equal(t, 250*time.Millisecond, time.Since(startTime))
 		require.Equal(t, []string{"running 0", "The breakpoints are not confirmed on node-1. Threads there can pass them until they are."}, a.readEvents())
+		require.Contains(t, h.attachSession("bob", "b").readEvents()[1], "not confirmed on node-1", "a later session gets the notice too")
 
 		h.modifyState(func() { h.nodes[1].silent = false })
 		h.startNodeSession("node-1")
@@ -65,7 +66,7 @@ func TestEveryWaitEndsWithItsReason(t *testing.T) {
 func TestUnsavedLinesReachASessionOnlyWithAStop(t *testing.T) {
 	runTest(t, nil, func(t *testing.T, h *harness) {
 		a := h.attachSession("ada", "a")
-		h.runLocked(func() { h.server.AdmitLinesLocked([]*pb.LogLine{{Sequence: 1}}) })
+		h.loop.RunEvent(func() { h.server.AdmitLines([]*pb.LogLine{{Sequence: 1}}) })
 		require.Equal(t, []string{"running 0"}, a.readEvents())
 		h.pauseBuild()
 		h.saveLines()

@@ -9,8 +9,8 @@ import (
 	"allstop/internal/pb"
 )
 
-// SetBreakpoints replaces the breakpoints. When the last session has gone, the build resumes unless it is held.
-func (c *Coordinator) SetBreakpoints(breakpoints *pb.BreakpointSet, now time.Time) {
+// ReplaceBreakpoints sends the running nodes the breakpoints of all sessions. When the last session has gone, the build resumes unless it is held.
+func (c *Coordinator) ReplaceBreakpoints(breakpoints *pb.BreakpointSet, now time.Time) {
 	if c.phase == PhaseEnded || breakpoints.EqualVT(c.breakpoints) {
 		return
 	}
@@ -19,15 +19,11 @@ func (c *Coordinator) SetBreakpoints(breakpoints *pb.BreakpointSet, now time.Tim
 		m.invalidateBreakpoints()
 	}
 	if !c.isDebugged() && (c.stop != nil || c.step != nil) {
-		c.resumeAll(now)
+		c.ResumeBuild(now)
 		return
 	}
 	// A stopped node gets them with the directive that lets it run.
-	for _, m := range c.members {
-		if m.mayRun() {
-			c.sendDirective(m, now)
-		}
-	}
+	c.directMembers(c.selectMembers((*member).mayRun), now)
 }
 
 // mayMissBreakpoints reports whether the node's threads can run without the present breakpoints.
@@ -46,21 +42,31 @@ func (c *Coordinator) AreBreakpointsApplied() bool {
 // AnnounceMissingBreakpoints tells the sessions which nodes can run without the present breakpoints.
 // Another notice follows when all of them have confirmed.
 func (c *Coordinator) AnnounceMissingBreakpoints() {
+	unannounced := c.selectMembers(func(m *member) bool { return m.mayMissBreakpoints() && !m.isAnnouncedSlow })
+	for _, m := range unannounced {
+		m.isAnnouncedSlow = true
+	}
+	if len(unannounced) > 0 {
+		c.emitNotice("%s", c.DescribeMissingBreakpoints())
+	}
+}
+
+// DescribeMissingBreakpoints returns the notice about the announced nodes that have still not confirmed; "" if there are none.
+func (c *Coordinator) DescribeMissingBreakpoints() string {
 	var names []string
-	for _, m := range c.members {
-		if m.mayMissBreakpoints() && !m.isAnnouncedSlow {
-			m.isAnnouncedSlow, names = true, append(names, m.name)
-		}
+	for _, m := range c.selectMembers(func(m *member) bool { return m.isAnnouncedSlow }) {
+		names = append(names, m.name)
 	}
-	if len(names) > 0 {
-		c.emitNotice("The breakpoints are not confirmed on %s. Threads there can pass them until they are.", formatNodeNames(names))
+	if len(names) == 0 {
+		return ""
 	}
+	return "The breakpoints are not confirmed on " + formatNodeNames(names) + ". Threads there can pass them until they are."
 }
 
 func (c *Coordinator) confirmBreakpoints(m *member) {
 	wasAnnounced := m.isAnnouncedSlow
 	m.hasBreakpoints, m.isAnnouncedSlow = true, false
-	if wasAnnounced && !slices.ContainsFunc(c.members, func(other *member) bool { return other.isAnnouncedSlow }) {
+	if wasAnnounced && c.DescribeMissingBreakpoints() == "" {
 		c.emitNotice("The breakpoints are now confirmed on all nodes.")
 	}
 }

@@ -9,16 +9,10 @@ import (
 	"allstop/internal/pb"
 )
 
-// newPausedFixture pauses two nodes. The thread table has for shard 1 only what tableThreads points to.
-func newPausedFixture(t *testing.T, tableThreads *[]*pb.ThreadInfo) *fixture {
+// newPausedFixture pauses two nodes. The thread table has no thread of shard 1.
+func newPausedFixture(t *testing.T) *fixture {
 	f := newFixture(t, 2)
-	listThreads := f.config.ListThreads
-	f.config.ListThreads = func(shard uint32) []*pb.ThreadInfo {
-		if shard == 1 {
-			return *tableThreads
-		}
-		return listThreads(shard)
-	}
+	f.silentShards[1] = true
 	f.config.EpochLimit = 0
 	f.startCoordinator()
 	f.pauseBuild()
@@ -35,7 +29,7 @@ func (f *fixture) confirmSender(sentCounts ...uint64) {
 // The thread table can lack a spawn, and a shard without threads can run a regeneration.
 func TestStopIsIncompleteBesideUnreportedShardWithoutKnownThreads(t *testing.T) {
 	for _, sentCount := range []uint64{0, 1} {
-		f := newPausedFixture(t, new([]*pb.ThreadInfo))
+		f := newPausedFixture(t)
 		f.confirmSender(0, sentCount)
 		f.advanceTime(epoch.StopTimeout)
 		require.False(t, f.requireStop(1, 1, "s").Complete)
@@ -48,12 +42,11 @@ func TestStopIsIncompleteBesideUnreportedShardWithoutKnownThreads(t *testing.T) 
 
 // Both nodes miss the deadline. The first then spawns on the second, and confirms.
 func TestRefreshListsThreadThatLateNodeSpawnedOnUnconfirmedNode(t *testing.T) {
-	var tableThreads []*pb.ThreadInfo
-	f := newPausedFixture(t, &tableThreads)
+	f := newPausedFixture(t)
 	f.advanceTime(epoch.StopTimeout)
 	f.requireStop(1, 1, "?")
 
-	tableThreads = []*pb.ThreadInfo{{Id: 2, Shard: 1}}
+	f.config.Threads.PlaceThread(&pb.ThreadInfo{Id: 2, Shard: 1}, 1)
 	f.RefreshStop()
 	f.requireStop(1, 1, "?")
 	f.confirmSender(0, 1)

@@ -16,7 +16,9 @@ package epoch
 import (
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
+	"allstop/internal/snapshot"
 )
 
 const (
@@ -45,7 +47,7 @@ type Phase uint8
 const (
 	// PhaseProbing asks the nodes what an earlier coordinator left them doing.
 	PhaseProbing Phase = iota
-	// PhaseRunning includes the wait for Start, and a step that has blocked.
+	// PhaseRunning lets all threads run, once StartBuild has been called. A step whose thread had to wait continues in it.
 	PhaseRunning
 	// PhaseStepping lets one thread run.
 	PhaseStepping
@@ -66,26 +68,27 @@ type Config struct {
 	// State is the last saved result of ExportState, or the state of a new build.
 	State       *pb.EpochState
 	Breakpoints *pb.BreakpointSet
-	// MaxStopDuration is the time after which a stop ends by itself; 0 for no limit.
+	// MaxStopDuration is the time after which a stop expires; 0 for no limit.
 	MaxStopDuration time.Duration
-	// ListThreads returns the threads last known to be alive in a shard, or in transit from it.
-	// A revision displays them for a shard without a report. No decision depends on them.
-	ListThreads func(shard uint32) []*pb.ThreadInfo
+	// Threads is only read, to display the threads of a shard without a report.
+	Threads *snapshot.ThreadTable
 }
 
-// NodeDirective is a directive to send.
-type NodeDirective struct {
-	Node      string
+// Broadcast is one directive for several nodes.
+type Broadcast struct {
+	Nodes     []string
 	Directive *pb.Directive
 }
 
 // Effects is what the caller must carry out, in order.
 type Effects struct {
-	Directives []NodeDirective
+	Directives []Broadcast
 	// Pings names the nodes whose report is outstanding, with which to exchange an empty frame.
 	Pings []string
 	// Events go to every debug session.
 	Events []*pb.DebugEvent
+	// ExpiredEpoch, unless 0, has reached MaxStopDuration. The caller records that, and then calls ExpireStop.
+	ExpiredEpoch uint64
 }
 
 // Coordinator is the coordinator's side of the protocol for one term. The first event must be
@@ -99,7 +102,7 @@ type Coordinator struct {
 	membersByName map[string]*member
 	shards        []shardEntry
 	// unlistedShards holds the shards of earlier terms that have not sent their state in this one.
-	unlistedShards  map[uint32]bool
+	unlistedShards  map[ids.Shard]bool
 	listingDeadline time.Time
 	// consumedHits outlives membership, since a node keeps its hits if it leaves and returns.
 	consumedHits map[nodeRun]uint64
@@ -127,7 +130,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c := &Coordinator{
 		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
 		consumedHits:   map[nodeRun]uint64{},
-		unlistedShards: map[uint32]bool{}, listingDeadline: now.Add(ListingTimeout),
+		unlistedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
 		started: state.Started, heldBy: state.HeldBy,
 		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,
 		endedEpoch: state.ResumedEpoch, resumedEpoch: state.ResumedEpoch,
@@ -151,6 +154,9 @@ func (c *Coordinator) TakeEffects() Effects {
 // GetPhase returns the present phase.
 func (c *Coordinator) GetPhase() Phase { return c.phase }
 
+// IsStopped reports whether a stop is published.
+func (c *Coordinator) IsStopped() bool { return c.phase == PhaseStopped }
+
 // GetEndedEpoch returns the last epoch that a step or resume ended.
 func (c *Coordinator) GetEndedEpoch() uint64 { return c.endedEpoch }
 
@@ -172,7 +178,7 @@ func (c *Coordinator) GetDeadline() time.Time {
 			return c.stop.nextPingTime
 		}
 		return c.stop.deadline
-	case c.phase == PhaseStopped && c.config.MaxStopDuration > 0:
+	case c.phase == PhaseStopped && c.config.MaxStopDuration > 0 && !c.stop.expired:
 		return c.GetStopTime().Add(c.config.MaxStopDuration)
 	}
 	return time.Time{}
@@ -194,8 +200,7 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 		c.stop.overdue = true
 		c.publishIfReady(now)
 	default:
-		c.emitNotice("The build resumed because it was stopped for the pool's limit of %v.", c.config.MaxStopDuration)
-		c.resumeAll(now)
+		c.stop.expired, c.effects.ExpiredEpoch = true, c.stop.epoch
 	}
 }
 
@@ -229,5 +234,5 @@ func (c *Coordinator) EndBuild() {
 	c.phase, c.takeover, c.stop, c.step = PhaseEnded, nil, nil, nil
 }
 
-// isDebugged reports whether anybody would resume a stop.
+// isDebugged reports whether the build has a session or a holder. Without either, no user would resume a stop.
 func (c *Coordinator) isDebugged() bool { return c.breakpoints.Attached || c.heldBy != "" }

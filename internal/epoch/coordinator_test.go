@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -35,12 +36,6 @@ func newFixture(t testing.TB, nodeCount int) *fixture {
 	f.config = epoch.Config{
 		Term: 1, State: &pb.EpochState{Started: true}, MaxStopDuration: time.Hour,
 		Breakpoints: &pb.BreakpointSet{Attached: true, Breakpoints: []*pb.Breakpoint{{Id: 1}}},
-		ListThreads: func(shard uint32) []*pb.ThreadInfo {
-			if f.silentShards[shard] {
-				return nil
-			}
-			return []*pb.ThreadInfo{{Id: shard + 1}}
-		},
 	}
 	for range nodeCount {
 		f.addNode()
@@ -57,6 +52,7 @@ func (f *fixture) addNode() {
 }
 
 func (f *fixture) startCoordinator() {
+	f.config.Threads = snapshot.NewThreadTable()
 	f.Coordinator = epoch.NewCoordinator(f.config, f.now)
 	f.config.EpochLimit = f.GetRequiredEpochLimit()
 	f.HandleReservation(f.config.EpochLimit, f.now)
@@ -79,7 +75,8 @@ func (f *fixture) failOver(state *pb.EpochState, statuses ...*pb.GateStatus) {
 
 func (f *fixture) sendShardState(shard uint32) {
 	delete(f.silentShards, shard)
-	f.HandleShardState(shard, f.now)
+	f.placeThreads()
+	f.HandleShardState(ids.Shard(shard), f.now)
 	f.collectEffects()
 }
 
@@ -94,14 +91,26 @@ func (f *fixture) answerProbe(node int, status *pb.GateStatus) {
 func (f *fixture) collectEffects() {
 	effects := f.TakeEffects()
 	f.directedNodes, f.events = nil, effects.Events
-	for _, outgoing := range effects.Directives {
-		f.directives[outgoing.Node], f.directedNodes = outgoing.Directive, append(f.directedNodes, outgoing.Node)
+	for _, broadcast := range effects.Directives {
+		for _, node := range broadcast.Nodes {
+			f.directives[node], f.directedNodes = broadcast.Directive, append(f.directedNodes, node)
+		}
 	}
 }
 
 func (f *fixture) getDirective(node int) *pb.Directive { return f.directives[getNodeName(node)] }
 
+// placeThreads adds the threads of all but the silent shards to the thread table.
+func (f *fixture) placeThreads() {
+	for _, shard := range f.shards {
+		if !f.silentShards[shard.Id] {
+			f.config.Threads.PlaceThread(&pb.ThreadInfo{Id: shard.Id + 1}, ids.Shard(shard.Id))
+		}
+	}
+}
+
 func (f *fixture) applyTopology() {
+	f.placeThreads()
 	f.SetTopology(f.shards, f.nodes, f.now)
 	f.collectEffects()
 }
@@ -118,12 +127,13 @@ func (f *fixture) pauseBuild() {
 }
 
 func (f *fixture) resumeBuild() {
-	require.NoError(f.t, f.ResumeBuild(0, f.now))
+	require.True(f.t, f.IsStopped())
+	f.ResumeBuild(f.now)
 	f.collectEffects()
 }
 
 func (f *fixture) stepThread(thread uint32) *pb.Step {
-	require.NoError(f.t, f.StepThread(0, thread, pb.StepKind_STEP_KIND_OVER, f.now))
+	require.NoError(f.t, f.StepThread(ids.Thread(thread), pb.StepKind_STEP_KIND_OVER, f.now))
 	f.collectEffects()
 	return f.getDirective(int(thread - 1)).Step
 }
@@ -184,7 +194,7 @@ func TestStormOpensOneEpoch(t *testing.T) {
 	require.Len(t, f.events[0].GetStopped().Hits, 150)
 	require.Equal(t, "node-149", f.events[0].GetStopped().Timing.SlowestNode)
 
-	require.ErrorContains(t, f.ResumeBuild(2, f.now), "epoch 2 is not open")
+	require.ErrorContains(t, f.CheckEpoch(2), "epoch 2 is not open")
 	f.resumeBuild()
 	require.EqualValues(t, 9, f.getDirective(149).ConsumedHitId)
 	f.HandleStopRequest("node-149", &pb.StopRequest{Sequence: requestSequence}, f.now)
@@ -367,7 +377,7 @@ func TestStepInvolvesOnlyItsNode(t *testing.T) {
 	f.confirmNodes(0)
 	f.sendReport(1, f.newReport(1, newHit(1, 2)))
 	f.advanceTime(epoch.StopTimeout)
-	require.ErrorContains(t, f.StepThread(1, 3, pb.StepKind_STEP_KIND_IN, f.now), "thread 3 is not stopped")
+	require.ErrorContains(t, f.StepThread(3, pb.StepKind_STEP_KIND_IN, f.now), "thread 3 is not stopped")
 
 	step := f.stepThread(1)
 	require.Equal(t, []string{"node-0"}, f.directedNodes)
@@ -421,7 +431,9 @@ func TestStopEndsAtMaxStopDuration(t *testing.T) {
 	f.confirmNodes(0)
 	f.advanceTime(time.Hour - 1)
 	f.requireStop(1, 1, "s")
-	f.advanceTime(1)
+	f.HandleTimeout(f.now.Add(1))
+	f.ExpireStop(f.TakeEffects().ExpiredEpoch, f.now)
+	f.collectEffects()
 	require.Contains(t, f.events[0].GetNotice(), "limit of 1h")
 	require.Equal(t, pb.Mode_MODE_RUN, f.getDirective(0).Mode)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -82,9 +83,7 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 		c.stop.deadline = now.Add(StopTimeout)
 	}
 	c.updateOwnership(shards)
-	for _, m := range c.updateMembers(nodes) {
-		c.sendDirective(m, now)
-	}
+	c.directMembers(c.updateMembers(nodes), now)
 	if c.step != nil && c.stop == nil && !c.isStepReachable() {
 		c.openEpoch(&stop{required: true}, now)
 	}
@@ -97,7 +96,7 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 func (c *Coordinator) HandleSessionStart(node string, now time.Time) {
 	if m := c.findMember(node); m != nil {
 		m.invalidateBreakpoints()
-		c.sendDirective(m, now)
+		c.directMembers([]*member{m}, now)
 	}
 }
 
@@ -110,7 +109,7 @@ func (c *Coordinator) GetIncarnation(node string) uint64 {
 }
 
 // FindOwner returns the node that hosts the shard, if it is in contact.
-func (c *Coordinator) FindOwner(shard uint32) (node string, found bool) {
+func (c *Coordinator) FindOwner(shard ids.Shard) (node string, found bool) {
 	if m := c.findOwner(shard); m != nil && m.isAlive() {
 		return m.name, true
 	}
@@ -125,7 +124,7 @@ func (c *Coordinator) findMember(node string) *member {
 }
 
 // findOwner returns nil if the shard has no owner or its owner has restarted.
-func (c *Coordinator) findOwner(shard uint32) *member {
+func (c *Coordinator) findOwner(shard ids.Shard) *member {
 	if int(shard) >= len(c.shards) {
 		return nil
 	}
@@ -147,7 +146,7 @@ func (c *Coordinator) updateOwnership(shards []*pb.Shard) {
 			}
 			c.shards = append(c.shards, shardEntry{shardOwnership: ownership})
 			if inherited && shard.Active != nil {
-				c.unlistedShards[uint32(index)] = true
+				c.unlistedShards[ids.Shard(index)] = true
 			}
 		case c.shards[index].owner != ownership.owner:
 			c.shards[index].shardOwnership = ownership
@@ -203,50 +202,74 @@ func (c *Coordinator) chooseMode(m *member) pb.Mode {
 
 // directChangedMembers directs the members whose mode must change. The others keep their reports.
 func (c *Coordinator) directChangedMembers(now time.Time) {
-	c.effects.Directives = slices.Grow(c.effects.Directives, len(c.members))
-	for _, m := range c.members {
-		if c.chooseMode(m) != m.mode {
-			c.sendDirective(m, now)
+	c.directMembers(c.selectMembers(func(m *member) bool { return c.chooseMode(m) != m.mode }), now)
+}
+
+func (c *Coordinator) selectMembers(isSelected func(*member) bool) []*member {
+	return slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return !isSelected(m) })
+}
+
+// directiveVariant holds what can differ between the directives of one sequence.
+type directiveVariant struct {
+	mode             pb.Mode
+	consumedHitID    uint64
+	needsBreakpoints bool
+}
+
+// directMembers sends each of members its absolute state, under a new sequence. Equal directives form one Broadcast.
+func (c *Coordinator) directMembers(members []*member, now time.Time) {
+	c.sequence++
+	broadcastIndexes := map[directiveVariant]int{}
+	for _, m := range members {
+		variant := directiveVariant{c.chooseMode(m), c.consumedHits[m.nodeRun], !m.hasBreakpoints}
+		if variant.mode == pb.Mode_MODE_UNSPECIFIED {
+			continue
 		}
+		if variant.mode == pb.Mode_MODE_STOP && m.mayRun() {
+			// The directive that let the node run has consumed its hits, so all running nodes get the same one to stop.
+			variant.consumedHitID = 0
+		}
+		if variant.mode != m.mode {
+			m.mode, m.modeSequence, m.report, m.awaited = variant.mode, c.sequence, nil, false
+		}
+		m.awaited = c.phase == PhaseStopping && m.isAlive() && (m.report == nil || m.awaited)
+		if variant.needsBreakpoints && variant.mode != pb.Mode_MODE_PROBE {
+			m.breakpointSequence = cmp.Or(m.breakpointSequence, c.sequence)
+		}
+		index, found := broadcastIndexes[variant]
+		if !found {
+			index, broadcastIndexes[variant] = len(c.effects.Directives), len(c.effects.Directives)
+			c.effects.Directives = append(c.effects.Directives, Broadcast{Directive: c.newDirective(variant, now)})
+		}
+		c.effects.Directives[index].Nodes = append(c.effects.Directives[index].Nodes, m.name)
 	}
 }
 
-// sendDirective sends the member its absolute state, under a new sequence.
-func (c *Coordinator) sendDirective(m *member, now time.Time) {
-	mode := c.chooseMode(m)
-	if mode == pb.Mode_MODE_UNSPECIFIED {
-		return
+func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.Directive {
+	directive := &pb.Directive{Sequence: c.sequence, Mode: variant.mode, Epoch: c.endedEpoch}
+	if variant.mode == pb.Mode_MODE_PROBE {
+		return directive
 	}
-	c.sequence++
-	if mode != m.mode {
-		m.mode, m.modeSequence, m.report, m.awaited = mode, c.sequence, nil, false
-	}
-	directive := &pb.Directive{Sequence: c.sequence, Mode: mode, Epoch: c.endedEpoch}
-	c.effects.Directives = append(c.effects.Directives, NodeDirective{m.name, directive})
-	if mode == pb.Mode_MODE_PROBE {
-		return
-	}
-	directive.ConsumedHitId = c.consumedHits[m.nodeRun]
+	directive.ConsumedHitId = variant.consumedHitID
 	if c.step != nil {
 		directive.Step = c.step.request
 	}
-	if !m.hasBreakpoints {
+	if variant.needsBreakpoints {
 		directive.Breakpoints = c.breakpoints
-		m.breakpointSequence = cmp.Or(m.breakpointSequence, c.sequence)
 	}
 	switch {
-	case mode != pb.Mode_MODE_STOP:
+	case variant.mode != pb.Mode_MODE_STOP:
 		directive.ClockNs = c.clock.readNs(now)
 	case c.phase == PhaseStepping:
 		// A node that joins now is stopped for the epoch that the step leads to.
 		directive.Epoch = c.nextEpoch
 	default:
 		directive.Epoch = c.stop.epoch
-		m.awaited = c.phase == PhaseStopping && m.isAlive() && (m.report == nil || m.awaited)
-		if c.stop.coalesce {
-			directive.Coalesce, directive.ClockNs, directive.ReleasedFunction = true, c.stop.request.ClockNs, c.stop.request.ReleasedFunction
+		if request := c.stop.coalescedRequest; request != nil {
+			directive.Coalesce, directive.ClockNs, directive.ReleasedFunction = true, request.ClockNs, request.ReleasedFunction
 		}
 	}
+	return directive
 }
 
 func (c *Coordinator) consumeHits(cursors []*pb.HitCursor) {

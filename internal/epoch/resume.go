@@ -5,25 +5,25 @@ import (
 	"fmt"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // step is a step in progress.
 type step struct {
 	request   *pb.Step
-	shard     uint32
+	shard     ids.Shard
 	ownership shardOwnership
 	// blocked is set once the whole build runs for the step.
 	blocked bool
 }
 
-// ResumeBuild ends the published epoch, which must be epoch unless that is 0.
-func (c *Coordinator) ResumeBuild(epoch uint64, now time.Time) error {
-	if err := c.CheckEpoch(epoch); err != nil {
-		return err
+// ExpireStop resumes the build if it is still stopped in Effects.ExpiredEpoch.
+func (c *Coordinator) ExpireStop(epoch uint64, now time.Time) {
+	if c.IsStopped() && c.stop.epoch == epoch {
+		c.emitNotice("The build resumed because it was stopped for the pool's limit of %v.", c.config.MaxStopDuration)
+		c.ResumeBuild(now)
 	}
-	c.resumeAll(now)
-	return nil
 }
 
 // HasResumed reports whether the whole build is known to have run after epoch.
@@ -41,14 +41,14 @@ func (c *Coordinator) IsRenumbered(epoch uint64) bool {
 	return c.config.State.HeldBy != "" && len(c.stop.view.Snapshot.Hits) == 0
 }
 
-// StepThread ends the published epoch, as Resume does, for one thread. Only its node gets a directive;
+// StepThread ends the published epoch, as ResumeBuild does, for one thread. Only its node gets a directive;
 // the next epoch reuses the reports of all others.
-func (c *Coordinator) StepThread(epoch uint64, thread uint32, kind pb.StepKind, now time.Time) error {
-	if err := c.CheckEpoch(epoch); err != nil {
+func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, now time.Time) error {
+	if err := c.CheckEpoch(0); err != nil {
 		return err
 	}
 	v := c.stop.view
-	if v.FindThread(thread).GetState() != stateStopped {
+	if v.FindThread(uint32(thread)).GetState() != stateStopped {
 		return fmt.Errorf("thread %d is not stopped in epoch %d", thread, v.Snapshot.Epoch)
 	}
 	shard, found := v.FindReportingShard(thread)
@@ -58,7 +58,7 @@ func (c *Coordinator) StepThread(epoch uint64, thread uint32, kind pb.StepKind, 
 	c.endEpoch()
 	c.sequence++
 	id := c.config.Term<<40 | c.sequence
-	c.phase, c.step = PhaseStepping, &step{request: &pb.Step{Id: id, Thread: thread, Kind: kind}, shard: shard, ownership: v.ownerships[shard]}
+	c.phase, c.step = PhaseStepping, &step{request: &pb.Step{Id: id, Thread: uint32(thread), Kind: kind}, shard: shard, ownership: v.ownerships[shard]}
 	c.directChangedMembers(now)
 	return nil
 }
@@ -88,8 +88,8 @@ func (c *Coordinator) isStepReachable() bool {
 	return owner != nil && owner.isAlive() && c.shards[c.step.shard].shardOwnership == c.step.ownership
 }
 
-// resumeAll ends any stop and cancels any step.
-func (c *Coordinator) resumeAll(now time.Time) {
+// ResumeBuild ends any stop and cancels any step.
+func (c *Coordinator) ResumeBuild(now time.Time) {
 	if c.phase == PhaseStopped {
 		c.endEpoch()
 	}
@@ -111,9 +111,7 @@ func (c *Coordinator) runAll(now time.Time) {
 	if c.started {
 		c.clock.startAt(now)
 	}
-	for _, m := range c.members {
-		c.sendDirective(m, now)
-	}
+	c.directMembers(c.members, now)
 }
 
 // clearUnprobed notes that a user has ended whatever stop an earlier term published.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -132,7 +133,7 @@ func (c *Coordinator) reviseSilentShards() {
 	}
 	for shard, ownership := range previous.ownerships {
 		changed = changed || ownership != c.shards[shard].shardOwnership && previous.Shards[shard].State != stateLost ||
-			c.isNewlyListed(uint32(shard), previous.Shards[shard])
+			c.isNewlyListed(ids.Shard(shard), previous.Shards[shard])
 	}
 	if changed {
 		c.publishRevision(c.reviseView(nodes))
@@ -160,8 +161,8 @@ func (c *Coordinator) buildView() *view {
 			indexes[entry.owner] = index
 			v.nodes = append(v.nodes, viewNode{nodeRun: entry.owner, state: stateLost})
 		}
-		shards[id] = c.describeShard(uint32(id), index, v.nodes[index])
-		c.listKnownThreads(uint32(id), &shards[id])
+		shards[id] = c.describeShard(ids.Shard(id), index, v.nodes[index])
+		c.listKnownThreads(ids.Shard(id), &shards[id])
 	}
 	c.mergeView(v, shards, nil)
 	return v
@@ -180,11 +181,11 @@ func (c *Coordinator) reviseView(nodes []viewNode) *view {
 		case node.report == previous.nodes[old.Node].report:
 			shards[id].State = max(old.State, node.state)
 		default:
-			shards[id] = c.describeShard(uint32(id), old.Node, node)
+			shards[id] = c.describeShard(ids.Shard(id), old.Node, node)
 		}
 		// A late node may have spawned on the shard since the last listing.
-		if hasNewReport || c.isNewlyListed(uint32(id), shards[id]) {
-			c.listKnownThreads(uint32(id), &shards[id])
+		if hasNewReport || c.isNewlyListed(ids.Shard(id), shards[id]) {
+			c.listKnownThreads(ids.Shard(id), &shards[id])
 		}
 	}
 	last := previous.ListThreads().Snapshot
@@ -196,14 +197,14 @@ func (c *Coordinator) reviseView(nodes []viewNode) *view {
 }
 
 // listKnownThreads takes the threads of a shard without a report from the thread table.
-func (c *Coordinator) listKnownThreads(id uint32, shard *snapshot.Shard) {
+func (c *Coordinator) listKnownThreads(id ids.Shard, shard *snapshot.Shard) {
 	if shard.Report == nil {
-		shard.KnownThreads, shard.IsUnlisted = c.config.ListThreads(id), c.unlistedShards[id]
+		shard.KnownThreads, shard.IsUnlisted = c.config.Threads.ListShardThreads(id), c.unlistedShards[id]
 	}
 }
 
 // isNewlyListed reports whether the thread table has learned the threads of an unreachable or lost shard since they were listed.
-func (c *Coordinator) isNewlyListed(id uint32, shard snapshot.Shard) bool {
+func (c *Coordinator) isNewlyListed(id ids.Shard, shard snapshot.Shard) bool {
 	return shard.IsUnlisted && shard.State > stateUnconfirmed && !c.unlistedShards[id]
 }
 
@@ -218,12 +219,12 @@ func (v *view) listUnlistedNodes() (names []string) {
 }
 
 // describeShard takes a shard that its owner does not report as lost, unless it is new and so merely not open yet.
-func (c *Coordinator) describeShard(id, nodeIndex uint32, node viewNode) snapshot.Shard {
+func (c *Coordinator) describeShard(id ids.Shard, nodeIndex uint32, node viewNode) snapshot.Shard {
 	shard := snapshot.Shard{Node: nodeIndex, State: node.state}
 	if node.report == nil {
 		return shard
 	}
-	if report := node.report.FindShard(id); report != nil && report.Generation >= c.shards[id].firstGeneration {
+	if report := node.report.FindShard(uint32(id)); report != nil && report.Generation >= c.shards[id].firstGeneration {
 		shard.Report = report
 	} else if c.shards[id].generation > 1 {
 		shard.State = stateLost

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -250,13 +251,15 @@ func (s *simulation) applyEvent(c *simulatedCoordinator, handle func()) {
 	effects := c.TakeEffects()
 	for _, outgoing := range effects.Directives {
 		s.checkDirective(c, outgoing.Directive)
-		link, peer := c.links[outgoing.Node], c.peers[outgoing.Node]
-		s.transmitFrame(link, &link.toNodeTime, func() {
-			if node := s.findNode(peer); node != nil {
-				s.logEvent("%s receives from term %d: %v", peer.Name, c.term, outgoing.Directive)
-				s.applyDirective(node, c.term, outgoing.Directive)
-			}
-		})
+		for _, name := range outgoing.Nodes {
+			link, peer := c.links[name], c.peers[name]
+			s.transmitFrame(link, &link.toNodeTime, func() {
+				if node := s.findNode(peer); node != nil {
+					s.logEvent("%s receives from term %d: %v", peer.Name, c.term, outgoing.Directive)
+					s.applyDirective(node, c.term, outgoing.Directive)
+				}
+			})
+		}
 	}
 	for _, event := range effects.Events {
 		s.logEvent("term %d publishes: %v", c.term, event)
@@ -299,20 +302,20 @@ func (s *simulation) startCoordinator() {
 			s.partitionLink(c, name)
 		}
 	}
+	threads := snapshot.NewThreadTable()
+	for id, shard := range s.shards {
+		for _, thread := range shard.threads {
+			threads.PlaceThread(thread.info, ids.Shard(id))
+		}
+	}
 	c.Coordinator = epoch.NewCoordinator(epoch.Config{
-		Term: c.term, EpochLimit: s.savedEpochLimit, State: s.savedState, Breakpoints: c.breakpoints,
-		ListThreads: func(shard uint32) (infos []*pb.ThreadInfo) {
-			for _, thread := range s.shards[shard].threads {
-				infos = append(infos, thread.info)
-			}
-			return infos
-		},
+		Term: c.term, EpochLimit: s.savedEpochLimit, State: s.savedState, Breakpoints: c.breakpoints, Threads: threads,
 	}, s.now)
 	s.coordinators = append(s.coordinators, c)
 	s.scheduleEvent(epoch.TakeoverTimeout, func() { s.applyEvent(c, func() { c.HandleTimeout(s.now) }) })
 	s.setTopology(c)
 	for shard := range uint32(len(s.shards)) {
-		s.applyEvent(c, func() { c.HandleShardState(shard, s.now) })
+		s.applyEvent(c, func() { c.HandleShardState(ids.Shard(shard), s.now) })
 	}
 }
 
@@ -443,16 +446,18 @@ func (s *simulation) actAsUser() {
 	s.applyEvent(c, func() {
 		switch choice {
 		case 0, 1, 2:
-			_ = c.ResumeBuild(0, s.now) // It fails unless the build is stopped.
+			if c.IsStopped() {
+				c.ResumeBuild(s.now)
+			}
 		case 3, 4, 5:
-			_ = c.StepThread(0, uint32(1+s.random.IntN(2*len(s.shards))), pb.StepKind_STEP_KIND_OVER, s.now)
+			_ = c.StepThread(ids.Thread(1+s.random.IntN(2*len(s.shards))), pb.StepKind_STEP_KIND_OVER, s.now)
 		case 6:
 			c.PauseBuild("user", s.now)
 		case 7:
 			c.RefreshStop()
 		case 8:
 			c.breakpoints = s.newBreakpoints()
-			c.SetBreakpoints(c.breakpoints, s.now)
+			c.ReplaceBreakpoints(c.breakpoints, s.now)
 			s.saveState(c)
 		}
 	})

@@ -11,7 +11,7 @@ import (
 
 // stop is the open epoch.
 type stop struct {
-	// epoch is the number in directives. It differs from the snapshot's only if an earlier term's revision stands.
+	// epoch is the number in directives. After a failover, the snapshot may keep the number that the predecessor published.
 	epoch    uint64
 	openTime time.Time
 	// deadline ends the wait for reports, and overdue is set once it has passed.
@@ -22,7 +22,7 @@ type stop struct {
 	nextPingTime time.Time
 	// extendedDeadline is zero unless the stop waits beyond that for thread lists or for its requester.
 	extendedDeadline time.Time
-	// clock is the estimate from before the stop, which bounds the reported clocks that count.
+	// clock is the estimate as if the build had not stopped. advanceClock ignores reported clocks above it.
 	clock buildClock
 
 	// required is set if the stop is published even without a hit.
@@ -30,9 +30,8 @@ type stop struct {
 	pausedBy string
 	// requester is the node whose hit opened the epoch, if any.
 	requester *member
-	// coalesce is set only while the first directives go out.
-	coalesce bool
-	request  *pb.StopRequest
+	// coalescedRequest is the requester's, while the first directives go out. Later ones do not let a node coalesce.
+	coalescedRequest *pb.StopRequest
 	// inherited is set if an earlier term may have published this stop; record describes its revision, if known.
 	inherited bool
 	record    *pb.StopRecord
@@ -46,6 +45,8 @@ type stop struct {
 	view            *view // in PhaseStopped
 	// lateNoticeSent is set once the sessions know that a refresh would show more.
 	lateNoticeSent bool
+	// expired is set once the stop has reached MaxStopDuration.
+	expired bool
 }
 
 // HandleStopRequest opens an epoch for the first request of a running node, and folds the others into it.
@@ -55,7 +56,11 @@ func (c *Coordinator) HandleStopRequest(node string, request *pb.StopRequest, no
 	if m == nil || !m.isAlive() || !m.mayRun() || request.Sequence < m.modeSequence {
 		return
 	}
-	c.openEpoch(&stop{requester: m, coalesce: c.phase == PhaseRunning, request: request}, now)
+	s := &stop{requester: m}
+	if c.phase == PhaseRunning {
+		s.coalescedRequest = request
+	}
+	c.openEpoch(s, now)
 }
 
 // PauseBuild opens an epoch unless one is open. It must not be called in PhaseProbing.
@@ -96,8 +101,15 @@ func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 		m.awaited = false
 	}
 	c.directChangedMembers(now)
-	s.coalesce = false
+	s.coalescedRequest = nil
 	c.publishIfReady(now)
+}
+
+// HandleDirectivesSent notes the time that the first directives of an epoch took to send.
+func (c *Coordinator) HandleDirectivesSent(now time.Time) {
+	if c.phase == PhaseStopping && c.stop.timing.BroadcastNs == 0 {
+		c.stop.timing.BroadcastNs = int64(now.Sub(c.stop.openTime))
+	}
 }
 
 // pingAwaitedMembers makes TCP detect a lost directive or report. A repeated directive would too, but costs a slow node a second report.

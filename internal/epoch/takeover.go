@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -51,12 +52,12 @@ func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now t
 	case c.isDebugged() && c.isInterrupted(status):
 		c.openEpoch(&stop{inherited: true, stepCancelled: status.HasStep}, now)
 	default:
-		c.sendDirective(m, now)
+		c.directMembers([]*member{m}, now)
 	}
 }
 
 // HandleShardState notes that the shard has sent its whole state, with its threads and its unsaved log lines.
-func (c *Coordinator) HandleShardState(shard uint32, now time.Time) {
+func (c *Coordinator) HandleShardState(shard ids.Shard, now time.Time) {
 	if c.unlistedShards[shard] {
 		delete(c.unlistedShards, shard)
 		c.publishIfReady(now)

@@ -197,14 +197,21 @@ func (r *Registry) HasSession(node string) bool {
 	return r.nodes[node] != nil && r.nodes[node].session != nil
 }
 
-// SendFrame encodes frame and queues it on the link for its kind. It never blocks or calls a handler,
-// and drops the frame if the node has no session.
-func (r *Registry) SendFrame(node string, frame *pb.ControllerFrame) {
+// SendFrame encodes frame once, and queues it on each node's link for its kind. It never blocks or calls a handler,
+// and skips a node that has no session.
+func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
 	lane := transport.LaneBulk
 	if frame.GetDirective() != nil {
 		lane = transport.LaneControl
 	}
-	r.sendMessage(node, lane, &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}})
+	var message transport.Message = &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}}
+	if len(nodes) > 1 {
+		encoded, _ := transport.AppendMessage(nil, message) // The generated encoder has no failure path.
+		message = transport.RawMessage(encoded)
+	}
+	for _, node := range nodes {
+		r.sendMessage(node, lane, message)
+	}
 }
 
 // PingNode sends an empty frame on the node's link of that lane, which the node answers with one. The two packets

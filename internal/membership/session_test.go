@@ -131,9 +131,9 @@ func TestFramesArriveInOrderOnBothLinks(t *testing.T) {
 	_, controller, _ := startSession(t)
 	const frameCount = 500
 	for build := range uint64(frameCount) {
-		controller.SendFrame("node-0", buildDirective(build))
-		controller.SendFrame("node-0", &pb.ControllerFrame{Build: build, Kind: &pb.ControllerFrame_End{End: true}})
-		controller.SendFrame("unknown", buildDirective(build))
+		controller.SendFrame(buildDirective(build), "node-0")
+		controller.SendFrame(&pb.ControllerFrame{Build: build, Kind: &pb.ControllerFrame_End{End: true}}, "node-0")
+		controller.SendFrame(buildDirective(build), "unknown")
 	}
 	nextBuildByLink := map[bool]uint64{}
 	for range 2 * frameCount {
@@ -168,7 +168,7 @@ func TestAgentClosesSessionOfSilentController(t *testing.T) {
 
 func TestBlockedHandlerIsNotSilence(t *testing.T) {
 	_, controller, _ := startSession(t)
-	controller.SendFrame("node-0", buildDirective(1))
+	controller.SendFrame(buildDirective(1), "node-0")
 	time.Sleep(UnreachableTimeout + time.Second)
 	require.Equal(t, alive, controller.ListNodes()[0].Health)
 	<-controller.frames

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -85,12 +86,12 @@ func (r *Revision) FindThread(id uint32) *pb.SnapshotThread {
 }
 
 // FindReportingShard returns the shard whose report lists the thread. There is none for a spawn in flight.
-func (r *Revision) FindReportingShard(id uint32) (shard uint32, found bool) {
-	index, found := slices.BinarySearch(r.ListThreads().threadIDs, id)
+func (r *Revision) FindReportingShard(id ids.Thread) (shard ids.Shard, found bool) {
+	index, found := slices.BinarySearch(r.ListThreads().threadIDs, uint32(id))
 	if !found || !r.sources[index].reported {
 		return 0, false
 	}
-	return r.sources[index].shard, true
+	return ids.Shard(r.sources[index].shard), true
 }
 
 // isInFlight reports whether the receiver, as far as is known, has not accepted the envelope.

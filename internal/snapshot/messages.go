@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -93,8 +94,8 @@ func (r *Revision) isPending(node uint32, message *pb.PendingMessage) bool {
 		return r.isFrozenOn(node, message.FromShard) && r.FindThread(message.To) != nil &&
 			r.isInFlight(message.FromShard, message.ToShard, message.LinkSequence)
 	}
-	shard, found := r.FindReportingShard(message.To)
-	return found && r.isFrozenOn(node, shard)
+	shard, found := r.FindReportingShard(ids.Thread(message.To))
+	return found && r.isFrozenOn(node, uint32(shard))
 }
 
 func (r *Revision) isFrozenOn(node, shard uint32) bool {

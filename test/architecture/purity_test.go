@@ -12,7 +12,7 @@ import (
 // A simulation is deterministic only while its state machines have no I/O, clock, randomness or goroutine.
 func TestStateMachinesArePure(t *testing.T) {
 	allowedImports := []string{
-		"allstop/internal/limits", "allstop/internal/pb", "allstop/internal/snapshot", "allstop/internal/tieredlog",
+		"allstop/internal/ids", "allstop/internal/limits", "allstop/internal/pb", "allstop/internal/snapshot", "allstop/internal/tieredlog",
 		"github.com/klauspost/compress/s2", "hash/crc32", "sort", "google.golang.org/protobuf/encoding/protowire",
 		"bytes", "cmp", "crypto/sha256", "encoding/binary", "errors", "fmt", "hash/fnv", "iter", "maps", "slices", "strings", "time",
 	}

@@ -23,3 +23,15 @@ func TestOnlyOutstandingNodesArePingedAndAtMostFourTimes(t *testing.T) {
 	require.Equal(t, []string{"node-1", "node-1", "node-1", "node-1"}, pings)
 	f.requireStop(1, 1, "s?s")
 }
+
+func TestAllNodesShareTheDirectiveToStop(t *testing.T) {
+	f := newFixture(t, 2)
+	f.requestStop(0)
+	f.sendReport(0, f.newReport(0, newHit(5, 1)))
+	f.sendReport(1, f.newReport(1, newHit(9, 2)))
+	f.resumeBuild()
+	f.PauseBuild("ada", f.now)
+	broadcasts := f.TakeEffects().Directives
+	require.Len(t, broadcasts, 1)
+	require.Equal(t, []string{"node-0", "node-1"}, broadcasts[0].Nodes)
+}

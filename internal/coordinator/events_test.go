@@ -5,8 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/eventloop"
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
+	"allstop/internal/shard"
 )
 
 // A node that was paused during a recovery finds that its successor has dropped the log.
@@ -16,7 +19,7 @@ func TestRecoveryErrorOfAReplacedGenerationIsIgnored(t *testing.T) {
 	c.shards = []*pb.Shard{{Current: &pb.LogConfiguration{Generation: 4, Owner: &pb.Peer{Name: "node-1"}}}}
 	reportError := func(generation uint32) {
 		events := &pb.BuildEvents{Sequence: uint64(generation), Shards: []*pb.ShardEvents{{Generation: generation, RecoveryError: "log dropped"}}}
-		c.HandleFrame("node-1", &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_Events{Events: events}})
+		c.applyFrame("node-1", &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_Events{Events: events}})
 	}
 
 	reportError(2)
@@ -28,22 +31,22 @@ func TestRecoveryErrorOfAReplacedGenerationIsIgnored(t *testing.T) {
 func TestRestartedThreadKeepsABuildWithAnUncollectedFailureAlive(t *testing.T) {
 	c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1}})
 	blocked := &pb.PassiveState{ThreadCount: 1}
-	c.threads.applyEvents(&pb.ShardEvents{Results: []*pb.ThreadResult{{Thread: 2, Error: "failed"}}, Passive: blocked})
-	c.checkTerminationLocked(true)
-	c.threads.applyEvents(&pb.ShardEvents{Woken: true})
-	c.checkTerminationLocked(false)
+	c.termination.applyEvents(&pb.ShardEvents{Results: []*pb.ThreadResult{{Thread: 2, Error: "failed"}}, Passive: blocked})
+	c.checkTermination(true)
+	c.termination.applyEvents(&pb.ShardEvents{Woken: true})
+	c.checkTermination(false)
 	require.Nil(t, c.pendingEnd)
 
-	c.threads.applyEvents(&pb.ShardEvents{Passive: blocked})
-	c.checkTerminationLocked(false)
+	c.termination.applyEvents(&pb.ShardEvents{Passive: blocked})
+	c.checkTermination(false)
 	require.Equal(t, "failed", c.pendingEnd.GetError())
 }
 
 // emptyPool has no nodes and drops all frames.
 type emptyPool struct{ Pool }
 
-func (emptyPool) ListNodes() []*pb.NodeStatus           { return nil }
-func (emptyPool) SendFrame(string, *pb.ControllerFrame) {}
+func (emptyPool) ListNodes() []*pb.NodeStatus              { return nil }
+func (emptyPool) SendFrame(*pb.ControllerFrame, ...string) {}
 
 // recordingPool keeps the frames that are sent.
 type recordingPool struct {
@@ -51,7 +54,7 @@ type recordingPool struct {
 	frames []*pb.ControllerFrame
 }
 
-func (p *recordingPool) SendFrame(_ string, frame *pb.ControllerFrame) {
+func (p *recordingPool) SendFrame(frame *pb.ControllerFrame, _ ...string) {
 	p.frames = append(p.frames, frame)
 }
 
@@ -61,13 +64,13 @@ func TestLeaseIsRefusedAtTheLimitOfLiveThreads(t *testing.T) {
 	c.members["node-1"] = &member{}
 	request := &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: &pb.LeaseRequest{Id: 7, Count: 1}}}
 	for id := range uint32(limits.LiveThreadCount - 1) {
-		c.threads.placeThread(&pb.ThreadInfo{Id: id + 1}, 0)
+		c.threads.PlaceThread(&pb.ThreadInfo{Id: id + 1}, 0)
 	}
-	c.HandleFrame("node-1", request)
+	c.applyFrame("node-1", request)
 	require.Empty(t, pool.frames)
 
-	c.threads.placeThread(&pb.ThreadInfo{Id: limits.LiveThreadCount}, 0)
-	c.HandleFrame("node-1", request)
+	c.threads.PlaceThread(&pb.ThreadInfo{Id: limits.LiveThreadCount}, 0)
+	c.applyFrame("node-1", request)
 	require.Len(t, c.leaseRequests, 1)
 	require.Len(t, pool.frames, 1)
 	require.EqualValues(t, 7, pool.frames[0].GetLease().Id)
@@ -78,10 +81,29 @@ func TestEventSequencesMayFallInANewSession(t *testing.T) {
 	c := New(Config{Record: &pb.BuildRecord{Id: 1, Term: 1}, Pool: emptyPool{}})
 	c.members["node-1"] = &member{eventSequence: 100}
 	frame := &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_Events{Events: &pb.BuildEvents{Sequence: 1, FatalError: "no program"}}}
-	c.HandleFrame("node-1", frame)
+	c.applyFrame("node-1", frame)
 	require.Nil(t, c.pendingEnd)
 
-	c.HandleSessionStart("node-1")
-	c.HandleFrame("node-1", frame)
+	c.resendState("node-1")
+	c.applyFrame("node-1", frame)
 	require.NotNil(t, c.pendingEnd)
+}
+
+func TestHigherTermDeposesTheCoordinator(t *testing.T) {
+	c := growBuild(t, newEncodingPool(3)).c
+	c.HandleFrame("node-0", &pb.NodeFrame{Term: 2})
+	<-c.loop.GetStopped()
+	_, err := c.debug.Pause(t.Context(), "ada", &pb.SessionRequest{})
+	require.ErrorIs(t, err, eventloop.ErrStopped)
+}
+
+// A directive can overtake the assignment, and the node then confirms a stop without shard 0.
+func TestMainIsListedBeforeItsShardOpensInEveryTerm(t *testing.T) {
+	for _, term := range []uint64{1, 2} {
+		c := New(Config{Record: &pb.BuildRecord{Term: term}})
+		t.Cleanup(c.stop)
+		require.Equal(t, []*pb.ThreadInfo{shard.NewMainInfo()}, c.threads.ListShardThreads(0), "term %d", term)
+		c.threads.ApplyEvents(&pb.ShardEvents{Full: true, Ended: []uint32{uint32(ids.MainThread)}})
+		require.Empty(t, c.threads.ListShardThreads(0))
+	}
 }

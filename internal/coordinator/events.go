@@ -1,0 +1,182 @@
+package coordinator
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"allstop/internal/eventloop"
+	"allstop/internal/ids"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/snapshot"
+	"allstop/internal/transport"
+)
+
+// HandleFrame passes a frame from node to the event loop. The reader goroutines of all links call it concurrently.
+func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
+	if frame.Term > c.record.Term {
+		c.stop()
+	}
+	if frame.Term != c.record.Term {
+		return
+	}
+	switch kind := frame.Kind.(type) {
+	case *pb.NodeFrame_Report:
+		// The work that is linear in a report's threads runs in parallel, outside the loop.
+		report := snapshot.PrepareReport(kind.Report)
+		c.loop.PostEvent(eventloop.Control, func() {
+			if m := c.members[node]; m != nil {
+				m.heldReport = report
+				c.releaseReport(node, m)
+			}
+		})
+	case *pb.NodeFrame_Events, *pb.NodeFrame_Spans, *pb.NodeFrame_LeaseRequest, *pb.NodeFrame_SlotStatus:
+		c.loop.PostEvent(eventloop.Bulk, func() { c.applyFrame(node, frame) })
+	default:
+		c.loop.PostEvent(eventloop.Control, func() { c.applyFrame(node, frame) })
+	}
+}
+
+func (c *Coordinator) applyFrame(node string, frame *pb.NodeFrame) {
+	switch m := c.members[node]; {
+	case frame.GetSpans() != nil:
+		c.addSpans(node, frame.GetSpans())
+	case m != nil && frame.GetEvents() != nil:
+		c.applyEvents(node, m, frame.GetEvents())
+	case m != nil && frame.GetLeaseRequest() != nil:
+		c.admitLeaseRequest(node, frame.GetLeaseRequest())
+	case m != nil && frame.GetSlotStatus() != nil:
+		c.applySlotStatus(m, frame.GetSlotStatus())
+	case m != nil && frame.GetEnded():
+		m.ended, m.survivors = true, frame.Survivors
+	default:
+		c.debug.HandleFrame(node, frame, time.Now())
+	}
+}
+
+// HandleTimeout implements eventloop.Machine.
+func (c *Coordinator) HandleTimeout() { c.debug.HandleTimeout(time.Now()) }
+
+// ExecuteEffects implements eventloop.Machine.
+func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
+	effects := c.debug.TakeEffects()
+	for _, broadcast := range effects.Directives {
+		c.broadcastFrame(broadcast.Nodes, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: broadcast.Directive}})
+	}
+	if len(effects.Directives) > 0 {
+		c.debug.HandleDirectivesSent(time.Now())
+	}
+	for _, node := range effects.Pings {
+		lane := transport.LaneControl
+		if m := c.members[node]; m != nil && m.heldReport != nil {
+			lane = transport.LaneBulk // The report has arrived, but the log lines before it have not.
+		}
+		c.pool.PingNode(node, lane)
+	}
+	for _, outgoing := range effects.Frames {
+		c.sendFrame(outgoing.Node, outgoing.Frame)
+	}
+	c.appendLines(effects.Lines)
+	for _, event := range effects.Events {
+		if event.GetStopped() != nil {
+			c.flushLines()
+		}
+		c.trace.AddDebugEvent(event)
+		c.traceSignal.NotifyReceiver()
+		c.progressVersion++
+	}
+	if effects.CancelReason != "" {
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_CANCELLED, Error: effects.CancelReason})
+	}
+	if effects.ExpiredEpoch != 0 {
+		go c.expireStop(effects.ExpiredEpoch)
+	}
+	return c.debug.GetDeadline()
+}
+
+// expireStop records the expiry before it resumes the build, so that a crash cannot leave the resume unexplained.
+func (c *Coordinator) expireStop(epoch uint64) {
+	if err := c.recordStopExpiry(); err != nil {
+		slog.Warn("cannot record the expiry of the stop, so the build stays stopped", "build", c.record.Id, "error", err)
+		return
+	}
+	c.loop.PostEvent(eventloop.Control, func() { c.debug.ExpireStop(epoch, time.Now()) })
+}
+
+// admitLeaseRequest queues request for the next placement round, or refuses it at the limit of live threads.
+func (c *Coordinator) admitLeaseRequest(node string, request *pb.LeaseRequest) {
+	if liveCount, _ := c.threads.CountThreads(); liveCount >= limits.LiveThreadCount {
+		refusal := fmt.Sprintf("the build has %d threads that have not ended; the limit is %d", liveCount, limits.LiveThreadCount)
+		c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: &pb.Lease{Id: request.Id, Refusal: refusal}}})
+		return
+	}
+	c.leaseRequests = append(c.leaseRequests, leaseRequest{node: node, LeaseRequest: request})
+	c.placementSignal.NotifyReceiver()
+}
+
+// releaseReport passes the node's held report on once its output from before the cut has arrived, so that
+// the output reaches clients before the stop does. Output waits for the event log, and a report does not.
+func (c *Coordinator) releaseReport(node string, m *member) {
+	report := m.heldReport
+	if report == nil || report.LogpointSequence > m.eventSequence || slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
+		return shard.LineCount > c.log.receivedCounts[shard.Shard] && int(shard.Shard) < len(c.shards) && c.shards[shard.Shard].Current.GetOwner().GetName() == node
+	}) {
+		return
+	}
+	m.heldReport = nil
+	c.debug.HandleReport(node, report, time.Now())
+}
+
+func (c *Coordinator) applyEvents(node string, m *member, events *pb.BuildEvents) {
+	if events.Sequence <= m.eventSequence {
+		return
+	}
+	m.eventSequence = events.Sequence
+	if events.FatalError != "" {
+		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: events.FatalError})
+	}
+	if events.LogpointOutput != nil {
+		c.debug.AdmitLogpointOutput(events.LogpointOutput)
+	}
+	for _, shardEvents := range events.Shards {
+		// A build that is ending takes only a whole state, which has all unsaved lines (collectLastLines).
+		if c.pendingEnd == nil || shardEvents.Full {
+			c.applyShardEvents(node, shardEvents)
+		}
+	}
+	c.checkTermination(c.debug.IsStopped())
+	c.releaseReport(node, m)
+}
+
+// isCurrent reports whether events come from the present generation of their shard.
+func (c *Coordinator) isCurrent(node string, events *pb.ShardEvents) bool {
+	if int(events.Shard) >= len(c.shards) {
+		return false
+	}
+	current := c.shards[events.Shard].Current
+	return current.GetGeneration() == events.Generation && current.GetOwner().GetName() == node
+}
+
+func (c *Coordinator) applyShardEvents(node string, events *pb.ShardEvents) {
+	switch shard := ids.Shard(events.Shard); {
+	case !c.isCurrent(node, events):
+		// The shard's next generation starts by sending its whole state.
+	case events.RecoveryError != "":
+		c.recoveryErrors[shard] = recoveryError{generation: events.Generation, text: events.RecoveryError}
+		c.placementSignal.NotifyReceiver()
+	case events.Ready:
+		c.readyGenerations[shard] = events.Generation
+		c.placementSignal.NotifyReceiver()
+	default:
+		c.threads.ApplyEvents(events)
+		c.termination.applyEvents(events)
+		c.appendLines(c.debug.AdmitLines(c.log.receiveLines(events.Lines)))
+		if events.Full {
+			c.acknowledgeLines(shard)
+			c.debug.HandleShardState(shard, time.Now())
+			delete(c.awaitedShards, shard)
+		}
+	}
+}

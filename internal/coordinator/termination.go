@@ -1,0 +1,130 @@
+package coordinator
+
+import (
+	"slices"
+
+	"allstop/internal/ids"
+	"allstop/internal/pb"
+)
+
+// terminationDetector collects the results of threads, and detects when nothing can happen in the build any more.
+type terminationDetector struct {
+	shards []*shardEntry
+	// failures lists the failed threads in order of arrival.
+	failures   []*pb.ThreadResult
+	failed     map[ids.Thread]bool
+	collected  map[ids.Thread]bool
+	mainResult *pb.ThreadResult
+
+	// The build is quiescent when every shard has reported a passive state and every shard has
+	// accepted as many envelopes as those states report as sent to it. The states may date from
+	// different moments: the first shard to wake after its report would have been woken by an
+	// envelope that is counted as sent but not as accepted (Mattern's vector counters).
+	unreportedCount, unbalancedCount int
+	balances                         []int64
+}
+
+type shardEntry struct {
+	passive             *pb.PassiveState
+	droppedMessageCount uint64
+}
+
+func newTerminationDetector() terminationDetector {
+	return terminationDetector{failed: map[ids.Thread]bool{}, collected: map[ids.Thread]bool{}}
+}
+
+func (t *terminationDetector) getShard(id ids.Shard) *shardEntry {
+	for len(t.shards) <= int(id) {
+		t.shards = append(t.shards, &shardEntry{})
+		t.unreportedCount++
+	}
+	return t.shards[id]
+}
+
+// updateShard notes a new or changed entry of the shard table.
+func (t *terminationDetector) updateShard(record *pb.Shard) {
+	if record.Active == nil && ids.Shard(record.Id) != ids.MainShard {
+		// No node has had the shard, so it has done nothing.
+		t.setPassive(ids.Shard(record.Id), &pb.PassiveState{})
+	} else {
+		t.setPassive(ids.Shard(record.Id), nil)
+	}
+}
+
+func (t *terminationDetector) applyEvents(events *pb.ShardEvents) {
+	t.getShard(ids.Shard(events.Shard)).droppedMessageCount = events.DroppedMessageCount
+	for _, result := range events.Results {
+		if ids.Thread(result.Thread) == ids.MainThread {
+			t.mainResult = result
+		} else if !t.failed[ids.Thread(result.Thread)] {
+			t.failed[ids.Thread(result.Thread)] = true
+			t.failures = append(t.failures, result)
+		}
+	}
+	for _, id := range events.Collected {
+		t.collected[ids.Thread(id)] = true
+	}
+	if events.Passive != nil || events.Full || events.Woken {
+		t.setPassive(ids.Shard(events.Shard), events.Passive)
+	}
+}
+
+// setPassive replaces the passive state of a shard; nil if it has none.
+func (t *terminationDetector) setPassive(id ids.Shard, passive *pb.PassiveState) {
+	entry := t.getShard(id)
+	t.countPassive(id, entry.passive, -1)
+	entry.passive = passive
+	t.countPassive(id, passive, 1)
+}
+
+func (t *terminationDetector) countPassive(id ids.Shard, passive *pb.PassiveState, sign int64) {
+	if passive == nil {
+		return
+	}
+	t.unreportedCount -= int(sign)
+	t.adjustBalance(int(id), -sign*int64(passive.Accepted))
+	for receiver, count := range passive.Sent {
+		t.adjustBalance(receiver, sign*int64(count))
+	}
+}
+
+func (t *terminationDetector) adjustBalance(id int, amount int64) {
+	if amount == 0 {
+		return
+	}
+	if missing := id + 1 - len(t.balances); missing > 0 {
+		t.balances = append(t.balances, make([]int64, missing)...)
+	}
+	if t.balances[id] == 0 {
+		t.unbalancedCount++
+	}
+	if t.balances[id] += amount; t.balances[id] == 0 {
+		t.unbalancedCount--
+	}
+}
+
+// isQuiescent reports whether nothing can happen in the build any more.
+func (t *terminationDetector) isQuiescent() bool {
+	return len(t.shards) > 0 && t.unreportedCount == 0 && t.unbalancedCount == 0
+}
+
+// countBlockedThreads returns the number of threads in a quiescent build.
+func (t *terminationDetector) countBlockedThreads() int {
+	count := 0
+	for _, entry := range t.shards {
+		count += int(entry.passive.GetThreadCount())
+	}
+	return count
+}
+
+func (t *terminationDetector) listUncollectedFailures() []*pb.ThreadResult {
+	return slices.DeleteFunc(slices.Clone(t.failures), func(result *pb.ThreadResult) bool { return t.collected[ids.Thread(result.Thread)] })
+}
+
+func (t *terminationDetector) countDroppedMessages() uint64 {
+	var count uint64
+	for _, entry := range t.shards {
+		count += entry.droppedMessageCount
+	}
+	return count
+}
