@@ -82,6 +82,8 @@ type eventStream struct {
 	lineCounts map[uint32]uint64
 	// heldLines were recovered during a stop, after a failover, and wait for the resume.
 	heldLines []*pb.LogLine
+	// endedEpoch is the epoch that repeatResume has ended on this connection, or 0. The stream may still hold revisions of it.
+	endedEpoch uint64
 }
 
 // openStream returns once the coordinator knows the session.
@@ -187,9 +189,11 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 		}
 	}
 	e.recoverLines(ctx)
+	e.endedEpoch = 0
 	if snapshot := state.GetStopped(); snapshot != nil {
 		resume, stop := session.getLastResume(), session.GetStop()
 		if resume != nil && e.repeatResume(ctx, resume, snapshot) {
+			e.endedEpoch = snapshot.Epoch
 			e.handleRunning(nil)
 			return
 		}
@@ -252,7 +256,7 @@ func (e *eventStream) handleEvent(event *pb.DebugEvent) {
 }
 
 func (e *eventStream) handleSnapshot(snapshot *pb.Snapshot) {
-	if snapshot.IsSummary && !e.session.acceptsSummaries.Load() {
+	if snapshot.Epoch == e.endedEpoch || snapshot.IsSummary && !e.session.acceptsSummaries.Load() {
 		return
 	}
 	kind := EventStopped
