@@ -10,6 +10,8 @@ import (
 	"allstop/test/simulation/report"
 )
 
+const maxCarriedFaultCount = 3
+
 // phase is a point of a schedule at which faults start.
 type phase int
 
@@ -36,9 +38,10 @@ type driver struct {
 	// One in failureInterval schedules has a failure. The others have only disturbances, and cost a tenth as much.
 	failureInterval int
 
-	// The following belong to the present schedule.
+	activeFaults     sync.WaitGroup
+	activeFaultCount int
+	// plan belongs to the present schedule. repairDuration is 0 if it has no failure.
 	plan           []plannedFault
-	activeFaults   sync.WaitGroup
 	repairDuration time.Duration
 }
 
@@ -50,8 +53,10 @@ func (d *driver) runSchedule() {
 	}
 	b, stopCount := d.build, d.build.stopCount
 	logEvent("SCHEDULE %d", counts[report.Schedules]+1)
-	d.drawPlan()
-
+	// Disturbances may last into the following schedules.
+	if d.drawPlan(); d.repairDuration > 0 || d.activeFaultCount >= maxCarriedFaultCount {
+		d.activeFaults.Wait()
+	}
 	if d.enterPhase(phaseResuming); b.isStarted {
 		b.resumeBuild()
 	} else {
@@ -69,8 +74,10 @@ func (d *driver) runSchedule() {
 		b.stepThread()
 		b.inspectStop()
 	}
-	d.waitForRepair()
-	b.inspectStop()
+	if d.repairDuration > 0 {
+		d.waitForRepair()
+		b.inspectStop()
+	}
 	if b.stopCount > stopCount {
 		counts[report.Schedules]++
 	}
@@ -128,7 +135,9 @@ func (d *driver) enterPhase(entered phase) {
 		if planned.phase != entered {
 			continue
 		}
+		d.activeFaultCount++
 		d.activeFaults.Go(func() {
+			defer func() { d.activeFaultCount-- }()
 			time.Sleep(kernel.DrawDuration(maxDelay))
 			if d.repairDuration > 0 && rand.N(3) == 0 {
 				time.Sleep(rand.N(verdictTimeout)) // The fault may coincide with another's failover or recovery.
@@ -144,7 +153,7 @@ func (d *driver) enterPhase(entered phase) {
 // waitForRepair returns once the pool tolerates another failure. Meanwhile the user may resume and stop the build again.
 func (d *driver) waitForRepair() {
 	b := d.build
-	for d.repairDuration > 0 && rand.N(2) == 0 {
+	for rand.N(2) == 0 {
 		time.Sleep(kernel.DrawDuration(3 * time.Second))
 		b.inspectStop()
 		b.resumeBuild()
@@ -152,9 +161,7 @@ func (d *driver) waitForRepair() {
 		b.stopBuild()
 		b.inspectStop()
 	}
-	if d.activeFaults.Wait(); d.repairDuration == 0 {
-		return
-	}
+	d.activeFaults.Wait()
 	d.pool.waitForMembers()
 	if err := sendRequest("download", b.downloadSyncedArtifacts); err != nil {
 		reportViolation("P4 synced artifact unreadable", "%v", err)
