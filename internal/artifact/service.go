@@ -95,10 +95,7 @@ func (s *Service) IsDrained() bool {
 func (s *Service) PutContent(build uint64, content io.Reader, executable bool) (*pb.ArtifactRef, error) {
 	hint := locationHint{node: s.name}
 	id, err := s.store.writeCopy(content, pinProduced, func(id contentID) (pinKey, error) {
-		// Content that is produced again keeps its group, and so its replicas and its entry in memory.
-		if hint.group = s.store.findOwnGroup(id, s.groups.nameHash); hint.group == groupByDigest {
-			hint.group = s.groups.assignGroup(id.size)
-		}
+		hint.group = s.chooseGroup(id)
 		return pinKey{build, hint.group}, nil
 	})
 	if err != nil {

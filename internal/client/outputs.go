@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/archive"
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
 )
@@ -50,7 +51,7 @@ func writeOutputs(ctx context.Context, download downloadFunction, outputs map[st
 		return &ProgramError{fmt.Errorf("write output %q to %s: %w", path, directory, err)}
 	}
 	for _, path := range paths {
-		if err := checkOutputPath(root, filepath.Join(stagingDirectory, "paths"), path); err != nil {
+		if err := checkOutputPath(root, filepath.Join(stagingDirectory, "paths"), path, outputs[path].GetKind()); err != nil {
 			return newWriteError(path, err)
 		}
 	}
@@ -58,8 +59,12 @@ func writeOutputs(ctx context.Context, download downloadFunction, outputs map[st
 	group.SetLimit(concurrentDownloadCount)
 	for index, path := range paths {
 		group.Go(func() error {
-			if err := download(groupCtx, outputs[path], filepath.Join(stagingDirectory, strconv.Itoa(index))); err != nil {
+			stagedPath := filepath.Join(stagingDirectory, strconv.Itoa(index))
+			if err := download(groupCtx, outputs[path], stagedPath); err != nil {
 				return fmt.Errorf("download output %q: %w", path, err)
+			}
+			if err := archive.UnpackFile(stagedPath, outputs[path].GetKind()); err != nil {
+				return newWriteError(path, err)
 			}
 			return nil
 		})
@@ -67,27 +72,61 @@ func writeOutputs(ctx context.Context, download downloadFunction, outputs map[st
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for index, path := range paths {
-		err := root.MkdirAll(filepath.Dir(path), 0o777)
-		if err == nil {
-			err = root.Rename(filepath.Join(filepath.Base(stagingDirectory), strconv.Itoa(index)), path)
-		}
-		if err != nil {
-			return newWriteError(path, err)
+	for _, visit := range []func(*os.Root, string, string, bool) error{checkReplacement, replaceEntry} {
+		for index, path := range paths {
+			if err := walkStagedOutput(root, filepath.Base(stagingDirectory)+"/"+strconv.Itoa(index), path, visit); err != nil {
+				return newWriteError(path, err)
+			}
 		}
 	}
 	return nil
 }
 
-// checkOutputPath checks that path can be a file in root. It creates an empty file with that path below
+// walkStagedOutput visits the output at stagedPath and all below it, each with its destination below path.
+func walkStagedOutput(root *os.Root, stagedPath, path string, visit func(root *os.Root, source, destination string, isDirectory bool) error) error {
+	absolutePath := filepath.Join(root.Name(), stagedPath)
+	return filepath.WalkDir(absolutePath, func(child string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		suffix := child[len(absolutePath):]
+		return visit(root, stagedPath+suffix, path+suffix, entry.IsDir())
+	})
+}
+
+// checkReplacement refuses to replace a directory with anything else, which would remove the user's files.
+func checkReplacement(root *os.Root, _, destination string, isDirectory bool) error {
+	switch info, err := root.Lstat(destination); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case info.IsDir() && !isDirectory:
+		return fmt.Errorf("a directory has the path %q; remove it", destination)
+	case !info.IsDir() && isDirectory:
+		return fmt.Errorf("a file has the path %q; remove it", destination)
+	}
+	return nil
+}
+
+// replaceEntry merges a directory into an existing one.
+func replaceEntry(root *os.Root, source, destination string, isDirectory bool) error {
+	if isDirectory {
+		return root.MkdirAll(destination, 0o777)
+	}
+	if err := root.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
+		return err
+	}
+	return root.Rename(source, destination)
+}
+
+// checkOutputPath checks that path can be an output of kind in root. It creates an empty file with that path below
 // trialDirectory, because only the file system knows which names it accepts and which it equates.
-func checkOutputPath(root *os.Root, trialDirectory, path string) error {
+func checkOutputPath(root *os.Root, trialDirectory, path string, kind pb.ArtifactKind) error {
 	if !filepath.IsLocal(path) || filepath.Clean(path) == "." {
 		return errors.New("expected a relative path that stays inside its directory")
 	}
-	if info, err := root.Lstat(path); err == nil && info.IsDir() {
-		return errors.New("a directory has this path; remove it")
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := checkReplacement(root, "", path, kind == pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY); err != nil {
 		return err
 	}
 	trialPath := filepath.Join(trialDirectory, path)

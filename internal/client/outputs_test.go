@@ -56,7 +56,7 @@ func TestUnusablePathReplacesNoFile(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "directory"), 0o755))
 	content := &pb.ArtifactRef{Digest: []byte("new")}
 	for path, expected := range map[string]string{
-		"directory": "a directory has this path", "file/b": "not a directory", "z/" + strings.Repeat("x", 300): "name too long",
+		"directory": "a directory has the path", "file/b": "not a directory", "z/" + strings.Repeat("x", 300): "name too long",
 	} {
 		require.ErrorContains(t, writeOutputs(t.Context(), writeDigest, map[string]*pb.ArtifactRef{"a": content, path: content}, directory), expected)
 		actual, err := os.ReadFile(filepath.Join(directory, "a"))

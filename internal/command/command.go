@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 
+	"allstop/internal/intercept"
 	"allstop/internal/wakeup"
 )
 
@@ -21,6 +22,13 @@ type Process struct {
 	MemoryLimit int64
 	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
 	HandlePrepared func()
+	// WorkPath is where the process starts: an absolute path, or one relative to the command's working directory.
+	WorkPath string
+	// Overlay, unless nil, adds directories to the sandbox. Observer, unless nil, gets each path that the command uses.
+	Overlay  *Overlay
+	Observer intercept.Handler
+	// HandleClose, unless nil, is called when the command's directory is removed.
+	HandleClose func()
 
 	// session is nil unless the process examines another command. streams, unless nil, are its stdout, stderr and stdin.
 	session *sessionView
@@ -317,6 +325,9 @@ func (c *Command) releaseDirectory() {
 		return
 	}
 	defer c.unlockDirectory()
+	if c.process.HandleClose != nil {
+		c.process.HandleClose()
+	}
 	if err := removeTree(string(c.directory)); err != nil {
 		slog.Warn("cannot remove the directory of a command", "group", c.group.name, "error", err)
 	}

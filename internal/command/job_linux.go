@@ -57,6 +57,9 @@ func (j *job) superviseCommand() {
 	if err == nil && j.IsIsolated {
 		err = <-launcher.submitOperation(j.mountView)
 	}
+	if err == nil && j.request.IsObserved {
+		err = <-launcher.submitOperation(j.installFilter)
+	}
 	if err != nil {
 		j.sendReply(supervisorReply{Error: err.Error()})
 		return
@@ -95,7 +98,7 @@ func (j *job) superviseCommand() {
 }
 
 func (j *job) mountView() error {
-	if err := j.Sandbox.mountView(j.request); err != nil {
+	if err := mountRoots(j.request, j.Sandbox.mountView); err != nil {
 		return err
 	}
 	j.memory.watchSharedMemory(sharedMemoryPath)

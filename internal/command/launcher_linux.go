@@ -93,12 +93,7 @@ func resolveProgram(request *prepareRequest) (string, error) {
 	if strings.Contains(name, "/") {
 		return name, nil
 	}
-	var searchPath string
-	for _, entry := range request.Env {
-		if value, found := strings.CutPrefix(entry, "PATH="); found {
-			searchPath = value
-		}
-	}
+	searchPath := findSearchPath(request.Env)
 	for _, directory := range filepath.SplitList(searchPath) {
 		if !filepath.IsAbs(directory) {
 			directory = filepath.Join(request.WorkPath, directory)

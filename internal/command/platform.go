@@ -10,6 +10,7 @@ import (
 // platform is the operating system's part of a Runner.
 type platform interface {
 	getFreezer() string
+	describeSandbox() Sandbox
 	// createDirectory implements Command.CreateDirectory. unlock must follow the removal of directory.
 	createDirectory(getKey func() []byte) (directory commandDirectory, unlock func(), err error)
 	// prepareTree does the slow part of a start, which a freeze need not wait for.

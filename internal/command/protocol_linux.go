@@ -36,6 +36,9 @@ type prepareRequest struct {
 	WorkPath    string
 	Account     *account
 	MemoryLimit int64
+	Overlay     *Overlay
+	// IsObserved requests a seccomp listener, as the last descriptor of the reply.
+	IsObserved bool
 	// Session is nil for a command of a build.
 	Session *sessionView
 }

@@ -34,6 +34,9 @@ type sessionView struct {
 func (c *Command) newSessionProcess() Process {
 	process := c.process
 	process.HandlePrepared, process.session = nil, &sessionView{Directory: c.directory, Argv: process.Argv}
+	if process.Observer, process.HandleClose = nil, nil; process.Overlay != nil {
+		process.Overlay, process.WorkPath = nil, ""
+	}
 	return process
 }
 

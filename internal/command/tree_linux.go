@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -71,12 +72,19 @@ func (t *supervisedTree) acquireResources(process Process) (err error) {
 	}
 	view := t.directory.getView(t.platform.isIsolated())
 	request := &prepareRequest{
-		Argv: process.Argv, Env: view.buildEnvironment(process.Env), Directory: t.directory, WorkPath: view.workPath,
+		Argv: process.Argv, Env: view.buildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
+		Overlay: process.Overlay, IsObserved: process.Observer != nil,
+	}
+	if !filepath.IsAbs(request.WorkPath) {
+		request.WorkPath = filepath.Join(view.workPath, request.WorkPath)
 	}
 	if err := t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, streams...); err != nil {
 		t.isSupervisorBroken = true
 		return fmt.Errorf("prepare %q: %w", t.program, err)
+	}
+	if process.Observer != nil {
+		return t.serveObserver(request.WorkPath, process.Observer)
 	}
 	return nil
 }

@@ -50,6 +50,9 @@ func readArtifact(t *Thread, c call) (starlark.Value, error) {
 	if err := c.unpackArguments("artifact", &artifact, "check?", &check); err != nil {
 		return nil, err
 	}
+	if artifact.Ref.GetKind() != pb.ArtifactKind_ARTIFACT_KIND_UNSPECIFIED {
+		return nil, fmt.Errorf("the artifact is a %s; expected a file", artifact.GetKindName())
+	}
 	if size := artifact.Ref.GetSize(); size > limits.ReadSize {
 		return nil, fmt.Errorf("the artifact has %d bytes, which exceeds the limit of %d; pass it to a command instead", size, limits.ReadSize)
 	}

@@ -181,8 +181,8 @@ func convertInputs(dict *starlark.Dict) ([]*pb.CommandFile, error) {
 	files := make([]*pb.CommandFile, 0, len(refs))
 	for _, inputPath := range slices.Sorted(maps.Keys(refs)) {
 		for directory := path.Dir(inputPath); directory != "."; directory = path.Dir(directory) {
-			if refs[directory] != nil && refs[directory].Kind != pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY {
-				return nil, fmt.Errorf("inputs: %q is a %s, and also the directory of %q", directory, value.Artifact{Ref: refs[directory]}.GetKindName(), inputPath)
+			if refs[directory] != nil {
+				return nil, fmt.Errorf("inputs: %q is an input, and also the directory of %q", directory, inputPath)
 			}
 		}
 		files = append(files, &pb.CommandFile{Path: inputPath, Artifact: refs[inputPath]})

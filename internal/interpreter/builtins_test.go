@@ -76,7 +76,7 @@ func TestInvalidArgumentsMakeNoRequest(t *testing.T) {
 		`run_command(["a"], inputs = {"a": "a"})`:                     `inputs["a"] is "a", of type string; expected an Artifact`,
 		`run_command(["a"], inputs = {"a/../../b": source})`:          `path "a/../../b" is invalid`,
 		`run_command(["a"], inputs = {"a": source, "./a": source})`:   `two keys name the path "a"`,
-		`run_command(["a"], inputs = {"a": source, "a/b/c": source})`: `"a" is a file, and also the directory of "a/b/c"`,
+		`run_command(["a"], inputs = {"a": source, "a/b/c": source})`: `"a" is an input, and also the directory of "a/b/c"`,
 		`run_command(["a"], outputs = ["/a"])`:                        `outputs[0]: path "/a" is invalid`,
 		`run_command(["a"], env = {"A=": ""})`:                        "without an equals sign",
 		`run_command(["a"], cpus = 0)`:                                "cpus is 0",

@@ -97,6 +97,18 @@ const (
 	DumpSize = 16 << 30
 )
 
+// Limits on commands that have a tree or use the action cache.
+const (
+	// ObservedPathCount bounds the different paths that one command looks up, which its agent holds in memory.
+	ObservedPathCount = 1_000_000
+	// TreeChangeCount bounds the paths that one command writes or removes in its tree, which go into event logs.
+	TreeChangeCount = 50_000
+	// CacheEntrySize bounds the compressed dependencies, stdout and stderr of a cached run.
+	CacheEntrySize = 4 << 20
+	// CachedRunCount is the number of runs of one command that the cache keeps. One message carries them all.
+	CachedRunCount = 8
+)
+
 // Limits on debugging, which keep stops fast and the state that a coordinator saves in Raft small.
 const (
 	// DebugSessionCount bounds the debug sessions of one build, vanished ones included.

@@ -96,7 +96,7 @@ func (x *TreeManifest) GetParent() *ArtifactRef {
 	return nil
 }
 
-// AccessList holds the absolute paths below the roots that a command depended on, sorted.
+// AccessList holds the absolute paths in the tree and on the node that a command depended on, sorted.
 type AccessList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Files, links and directories that it opened, executed or examined.

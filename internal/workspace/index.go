@@ -37,7 +37,7 @@ func (i *Index) GetSource(sourcePath string) (*pb.ArtifactRef, error) {
 	if err != nil {
 		return nil, err
 	}
-	files, err := i.loadFiles()
+	files, err := i.ListFiles()
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func (i *Index) GetSource(sourcePath string) (*pb.ArtifactRef, error) {
 // GlobSources returns the sorted paths that match any of patterns. "**" matches any number of
 // directories.
 func (i *Index) GlobSources(patterns []string) ([]string, error) {
-	files, err := i.loadFiles()
+	files, err := i.ListFiles()
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,8 @@ func (i *Index) GlobSources(patterns []string) ([]string, error) {
 	return slices.Compact(matches), nil
 }
 
-func (i *Index) loadFiles() ([]*pb.WorkspaceFile, error) {
+// ListFiles returns all files, sorted by path. The caller must not modify them.
+func (i *Index) ListFiles() ([]*pb.WorkspaceFile, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.manifest == nil {

@@ -105,7 +105,7 @@ func TestPathsCannotEscape(t *testing.T) {
 		"link/secret.star": "rmdir link && ln -s " + outside + " link",
 	} {
 		source := fmt.Sprintf("def main(): return read_artifact(run_command(['sh', '-c', %q], outputs = [%q]).outputs[%[2]q])", script, output)
-		requireRefused(source, exitBuildFailed, "escapes")
+		requireRefused(source, exitBuildFailed, "escapes|the artifact is a link")
 	}
 	for _, key := range []string{relativePath, secretPath, "directory-link/secret.star"} {
 		requireRefused(fmt.Sprintf("def main(): return {%q: write_artifact('')}", key), exitUsage, "stays inside its directory|escapes", "--output-directory", workspace)

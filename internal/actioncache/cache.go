@@ -1,0 +1,202 @@
+// Package actioncache keeps the results of commands for a whole pool.
+//
+// The node that rendezvous hashing of a command's key ranks first holds a record of its last runs. Each run lists
+// its dependencies, which the asking node compares with its own tree and files. The outputs stay on the node that
+// produced them. Nothing is replicated or synced: whatever is lost, damaged or unreachable is a miss.
+package actioncache
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/artifact"
+	"allstop/internal/limits"
+	"allstop/internal/membership"
+	"allstop/internal/pb"
+)
+
+const (
+	// callTimeout bounds the wait for a node that is silent, and has not been declared dead.
+	callTimeout = 5 * time.Second
+	// verifiedBytesPerSecond is a rate of hashing outputs that a healthy node exceeds.
+	verifiedBytesPerSecond = 50 << 20
+)
+
+// The constructors fail only for invalid options.
+var (
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(2))
+	decoder, _ = zstd.NewReader(nil)
+)
+
+// Config holds the dependencies of a Cache.
+type Config struct {
+	// Directory holds this node's part of the cache, on the file system of its artifact store.
+	Directory string
+	// Capacity bounds the bytes in Directory.
+	Capacity  int64
+	NodeName  string
+	Artifacts *artifact.Service
+	// ListNodes is as in artifact.Pool.
+	ListNodes func() []*pb.NodeStatus
+}
+
+// Cache is one node's access to the cache, and its part of it. It is safe for concurrent use.
+type Cache struct {
+	pb.UnimplementedActionCacheServiceServer
+	config Config
+	disk   *disk
+	// recordLocks is indexed by the first byte of a key.
+	recordLocks [256]sync.RWMutex
+}
+
+// Open opens or creates this node's part of the cache.
+func Open(config Config) (*Cache, error) {
+	opened, err := openDisk(config.Directory, config.Capacity)
+	if err != nil {
+		return nil, fmt.Errorf("open action cache %s: %w", config.Directory, err)
+	}
+	return &Cache{config: config, disk: opened}, nil
+}
+
+// ReclaimSpace evicts half of this node's part.
+func (c *Cache) ReclaimSpace() {
+	c.disk.mutex.Lock()
+	defer c.disk.mutex.Unlock()
+	c.disk.evictFilesLocked(c.disk.size / 2)
+}
+
+// FindResult returns the newest result under key for whose dependencies findDifference returns "", with its outputs
+// pinned for build. Otherwise it returns why the command must run.
+func (c *Cache) FindResult(ctx context.Context, key Key, build uint64, findDifference func([]*pb.Dependency) string) (_ *pb.CommandResult, reason string) {
+	owner := c.findOwner(key)
+	record, err := callNode(ctx, c, owner, 0, &pb.ListEntriesRequest{Key: key[:]}, c.listEntries, pb.ActionCacheServiceClient.ListEntries)
+	if err != nil {
+		reason = fmt.Sprintf("the cache on %s did not answer: %s", owner, status.Convert(err).Message())
+	}
+	for _, packed := range record.GetEntries() {
+		entry, err := unpackEntry(packed)
+		if err != nil {
+			reason = cmp.Or(reason, "its entry in the cache is damaged")
+		} else if difference := findDifference(entry.Dependencies); difference != "" {
+			reason = cmp.Or(reason, difference)
+		} else if err := c.claimResult(ctx, build, entry.Result); err != nil {
+			reason = fmt.Sprintf("its cached outputs on %s are unavailable: %s", entry.Result.Node, status.Convert(err).Message())
+		} else {
+			hitCount.Inc()
+			return entry.Result, ""
+		}
+	}
+	missCount.Inc()
+	return nil, cmp.Or(reason, "the cache has no run of this command with this environment")
+}
+
+func unpackEntry(packed *pb.PackedEntry) (*pb.CacheEntry, error) {
+	encoded, err := decoder.DecodeAll(packed.Content, nil)
+	entry := &pb.CacheEntry{}
+	if err == nil {
+		err = entry.UnmarshalVT(encoded)
+	}
+	if err == nil && entry.Result == nil {
+		err = errors.New("the entry has no result")
+	}
+	return entry, err
+}
+
+// claimResult replaces the handles in result with ones that are valid for build.
+func (c *Cache) claimResult(ctx context.Context, build uint64, result *pb.CommandResult) error {
+	if len(result.Outputs) == 0 {
+		return nil
+	}
+	claim := &pb.OutputClaim{Build: build}
+	for _, output := range result.Outputs {
+		claim.Artifacts = append(claim.Artifacts, output.Artifact)
+	}
+	claim, err := callNode(ctx, c, result.Node, sumOutputSizes(result), claim, c.claimOutputs, pb.ActionCacheServiceClient.ClaimOutputs)
+	for index, ref := range claim.GetArtifacts() {
+		result.Outputs[index].Artifact = ref
+	}
+	return err
+}
+
+func sumOutputSizes(result *pb.CommandResult) (size int64) {
+	for _, output := range result.Outputs {
+		size += output.Artifact.Size + blockSize
+	}
+	return size
+}
+
+// AddResult stores the result of a command that has just run on this node.
+func (c *Cache) AddResult(ctx context.Context, key Key, dependencies []*pb.Dependency, result *pb.CommandResult) error {
+	if size := sumOutputSizes(result); size > c.config.Capacity/2 {
+		return fmt.Errorf("its outputs take %d bytes, which is more than half of the node's cache", size)
+	}
+	packed, err := packEntry(dependencies, &pb.CommandResult{
+		Stdout: result.Stdout, Stderr: result.Stderr, Outputs: result.Outputs, Changes: result.Changes, Node: c.config.NodeName,
+	})
+	if err != nil {
+		return err
+	}
+	for _, output := range result.Outputs {
+		ref := output.Artifact
+		if err := c.disk.replaceFile(getOutputName(ref), ref.Size, func(path string) error { return c.config.Artifacts.LinkCopy(ref, path) }); err != nil {
+			return err
+		}
+	}
+	_, err = callNode(ctx, c, c.findOwner(key), 0, &pb.AddEntryRequest{Key: key[:], Entry: packed}, c.addEntry, pb.ActionCacheServiceClient.AddEntry)
+	return err
+}
+
+func packEntry(dependencies []*pb.Dependency, result *pb.CommandResult) (*pb.PackedEntry, error) {
+	// The concatenation of two messages is the message with the fields of both.
+	first, firstErr := (&pb.CacheEntry{Dependencies: dependencies}).MarshalVT()
+	second, secondErr := (&pb.CacheEntry{Result: result}).MarshalVT()
+	digest := sha256.Sum256(first)
+	packed := &pb.PackedEntry{Digest: digest[:], Content: encoder.EncodeAll(append(first, second...), nil)}
+	if size := len(packed.Content); size > limits.CacheEntrySize {
+		return nil, fmt.Errorf("its entry takes %d bytes, which exceeds the limit of %d", size, limits.CacheEntrySize)
+	}
+	return packed, errors.Join(firstErr, secondErr)
+}
+
+func isDead(node *pb.NodeStatus) bool { return node.Health == pb.NodeHealth_NODE_HEALTH_DEAD }
+
+// findOwner returns the name of the node that holds the record of key.
+func (c *Cache) findOwner(key Key) string {
+	owner, bestScore := c.config.NodeName, uint64(0)
+	for _, node := range c.config.ListNodes() {
+		name := node.Record.Peer.Name
+		if score := membership.NewCandidate(membership.HashName(name)).ComputeScore(binary.LittleEndian.Uint64(key[:])); score >= bestScore && !isDead(node) {
+			owner, bestScore = name, score
+		}
+	}
+	return owner
+}
+
+// callNode passes request to callLocally if name is this node, and otherwise to callRemotely. The callee hashes verifiedSize bytes.
+func callNode[Request, Response any](
+	ctx context.Context, c *Cache, name string, verifiedSize int64, request Request, callLocally func(Request) (*Response, error),
+	callRemotely func(pb.ActionCacheServiceClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
+) (*Response, error) {
+	if name == c.config.NodeName {
+		return callLocally(request)
+	}
+	if !slices.ContainsFunc(c.config.ListNodes(), func(node *pb.NodeStatus) bool { return node.Record.Peer.Name == name && !isDead(node) }) {
+		return nil, errors.New("the node is dead")
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(verifiedSize/verifiedBytesPerSecond)*time.Second)
+	defer cancel()
+	return artifact.CallNode(ctx, c.config.Artifacts, name, func(ctx context.Context, connection grpc.ClientConnInterface) (*Response, error) {
+		return callRemotely(pb.NewActionCacheServiceClient(connection), ctx, request)
+	})
+}

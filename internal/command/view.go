@@ -1,0 +1,48 @@
+package command
+
+import (
+	"path/filepath"
+	"strings"
+)
+
+// Overlay describes an overlay file system. Its subdirectory with the name i appears at Roots[i], which need not
+// exist on the host. The command must not be able to reach the layers by any other path.
+type Overlay struct {
+	Roots []string
+	// LowerDirectories has the uppermost one first.
+	LowerDirectories              []string
+	UpperDirectory, WorkDirectory string
+}
+
+// Sandbox describes how the commands of a Runner relate to its host.
+type Sandbox struct {
+	// IsIsolated must be set for a Process with an Overlay or an Observer.
+	IsIsolated bool
+	// HasOwnAccount is set if commands run as UID and GID instead of as the agent.
+	HasOwnAccount bool
+	UID, GID      int
+	// NewHostFilter returns a function that reports whether an isolated command sees a file of the host at a path
+	// without links. It does not for its private directories, hidden paths and the kernel's file systems.
+	NewHostFilter func(argv, env []string) func(path string) bool
+}
+
+// DescribeSandbox returns the same description for the whole life of r.
+func (r *Runner) DescribeSandbox() Sandbox { return r.platform.describeSandbox() }
+
+// ListSearchPath returns the directories in which Argv[0] is searched.
+func (p *Process) ListSearchPath() []string {
+	return filepath.SplitList(findSearchPath(p.Env))
+}
+
+func findSearchPath(env []string) string {
+	searchPath := defaultPath
+	for _, entry := range env {
+		if value, found := strings.CutPrefix(entry, "PATH="); found {
+			searchPath = value
+		}
+	}
+	return searchPath
+}
+
+// RemoveTree removes what a command has written below path, whatever its permissions.
+func RemoveTree(path string) error { return removeTree(path) }

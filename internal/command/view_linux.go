@@ -1,0 +1,170 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/filetree"
+	"allstop/internal/intercept"
+)
+
+func (p *linuxPlatform) describeSandbox() Sandbox {
+	description := Sandbox{IsIsolated: p.isIsolated(), NewHostFilter: p.sandbox.newHostFilter}
+	if p.account != nil {
+		description.HasOwnAccount, description.UID, description.GID = true, int(p.account.Uid), int(p.account.Gid)
+	}
+	return description
+}
+
+func (s *sandbox) newHostFilter(argv, env []string) func(string) bool {
+	namedEntries := findNamedEntries(slices.Concat(argv, env))
+	excludedPaths := slices.Concat([]string{sandboxPath, "/proc", "/sys"}, s.HiddenPaths, systemHiddenPaths)
+	return func(path string) bool {
+		isWithin := func(directory string) bool { return filetree.IsWithin(path, directory) }
+		if slices.ContainsFunc(excludedPaths, isWithin) || path == s.ReplaceableFile {
+			return false
+		}
+		return !isWithin("/dev") && !slices.ContainsFunc(privatePaths, isWithin) || slices.ContainsFunc(namedEntries, isWithin)
+	}
+}
+
+// serveObserver passes the calls of a prepared command to observer, until its launcher thread has exited.
+func (t *supervisedTree) serveObserver(workPath string, observer intercept.Handler) error {
+	socket := t.supervisor.socket
+	last := len(socket.receivedFiles) - 1
+	if last < 0 {
+		t.isSupervisorBroken = true
+		return errors.New("the seccomp listener has not arrived; the agent may have too many open files")
+	}
+	listener := socket.receivedFiles[last]
+	socket.receivedFiles = socket.receivedFiles[:last]
+	go func() {
+		if err := intercept.ServeListener(listener, workPath, observer); err != nil {
+			slog.Error("cannot observe a command", "program", t.program, "error", errors.Join(err, observer.HandleUnobservable(err)))
+		}
+	}()
+	return nil
+}
+
+// installFilter runs on the launcher thread, and must be its last step before the start.
+func (j *job) installFilter() error {
+	listener, err := intercept.InstallFilter()
+	if err == nil {
+		j.replyFiles = append(j.replyFiles, listener)
+	}
+	return err
+}
+
+// mountRoots calls mountSandbox, which hides the layers, and then mounts the overlay of request, if it has one.
+func mountRoots(request *prepareRequest, mountSandbox func(*prepareRequest) error) error {
+	overlay := request.Overlay
+	if overlay == nil {
+		return mountSandbox(request)
+	}
+	var layers []string
+	for _, path := range append([]string{overlay.UpperDirectory, overlay.WorkDirectory}, overlay.LowerDirectories...) {
+		handle, err := openPath(path)
+		if err != nil {
+			return err
+		}
+		defer handle.Close()
+		layers = append(layers, getHandlePath(handle))
+	}
+	if err := mountSandbox(request); err != nil {
+		return err
+	}
+	for _, root := range overlay.Roots {
+		if err := createMountPoint(root, request.Account); err != nil {
+			return fmt.Errorf("create a mount point at %s: %w", root, err)
+		}
+	}
+	// Without volatile, the end of each command would sync the whole file system of the upper layer.
+	options := fmt.Sprintf("userxattr,volatile,upperdir=%s,workdir=%s,lowerdir=%s", layers[0], layers[1], strings.Join(layers[2:], ":"))
+	if err := mountFileSystem("overlay", overlay.Roots[0], unix.MS_NODEV, options); err != nil {
+		return fmt.Errorf("%w; to show a command its source and build directories, a node needs Linux 5.11 with overlayfs, "+
+			"and a data directory on a local file system that is not itself an overlay", err)
+	}
+	// The first root comes last, and covers the top of the overlay.
+	for index, root := range slices.Backward(overlay.Roots) {
+		if err := bindPath(filepath.Join(overlay.Roots[0], strconv.Itoa(index)), root); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// createMountPoint makes path a directory that the commands of owner reach without a link. It writes nothing on the host.
+func createMountPoint(path string, owner *account) error {
+	parent := "/"
+	for name := range strings.SplitSeq(path[1:], "/") {
+		child := filepath.Join(parent, name)
+		if info, err := os.Lstat(child); err == nil && isSearchable(child, info, owner) {
+			parent = child
+			continue
+		} else if err == nil && info.IsDir() {
+			return coverDirectory(child, path)
+		} else if err != nil && slices.Contains(privatePaths, parent) {
+			return os.MkdirAll(path, 0o755)
+		}
+		if err := addDirectoryEntry(parent, name); err != nil {
+			return err
+		}
+		return coverDirectory(child, path)
+	}
+	return nil
+}
+
+func isSearchable(path string, info fs.FileInfo, owner *account) bool {
+	status, permission := info.Sys().(*syscall.Stat_t), fs.FileMode(0o001)
+	switch {
+	case !info.IsDir():
+		return false
+	case owner == nil:
+		return unix.Access(path, unix.X_OK) == nil
+	case status.Uid == owner.Uid:
+		permission = 0o100
+	case status.Gid == owner.Gid || slices.Contains(owner.Groups, status.Gid):
+		permission = 0o010
+	}
+	return info.Mode()&permission != 0
+}
+
+// coverDirectory replaces directory with one that holds only its descendant.
+func coverDirectory(directory, descendant string) error {
+	if err := mountFileSystem("tmpfs", directory, 0, "mode=755"); err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(descendant, 0o755), mountFileSystem("tmpfs", directory, unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+}
+
+// addDirectoryEntry replaces directory with a read-only mirror in which name is a directory.
+func addDirectoryEntry(directory, name string) error {
+	if directory != "/" {
+		handle, err := openPath(directory)
+		if err != nil {
+			return err
+		}
+		defer handle.Close()
+		return mirrorDirectory(getHandlePath(handle), directory, nil, []string{name})
+	}
+	// A mount on "/" has no effect. The new root is assembled elsewhere: a command with an overlay has no use for this directory.
+	assemblyPath := commandDirectory(sandboxPath).getWorkPath()
+	if err := errors.Join(mirrorDirectory("/", assemblyPath, nil, []string{name}), unix.Chdir(assemblyPath)); err != nil {
+		return err
+	}
+	if err := unix.PivotRoot(".", "."+assemblyPath); err != nil {
+		return os.NewSyscallError("pivot_root", err)
+	}
+	// The old root stays mounted, because the layers are in it.
+	return coverDirectory(assemblyPath, assemblyPath)
+}

@@ -1,0 +1,149 @@
+//go:build amd64 || arm64
+
+package intercept
+
+import (
+	"maps"
+
+	"golang.org/x/sys/unix"
+)
+
+// lastKnownCall is the newest system call that callTable accounts for. Later ones fail as under Linux 6.10.
+const lastKnownCall = unix.SYS_MSEAL
+
+// noArgument is the index of an argument that a call does not have.
+const noArgument = -1
+
+// pathArgument locates a path among the arguments of a call.
+type pathArgument struct {
+	directoryIndex, pathIndex int
+	effect                    Effect
+	// adjustEffect, unless nil, applies the argument at flagsIndex to effect.
+	adjustEffect func(effect Effect, flags uint64) Effect
+	flagsIndex   int
+}
+
+// callKind says how a call is handled.
+type callKind int
+
+const (
+	kindPaths callKind = iota
+	kindChangeDirectory
+	kindSocket
+	kindSocketAddress
+	kindSignalAction
+	// kindMount changes what paths mean.
+	kindMount
+	// kindRefused fails with ENOSYS, after which programs use older calls.
+	kindRefused
+)
+
+type callDescription struct {
+	kind  callKind
+	paths []pathArgument
+}
+
+func describePaths(paths ...pathArgument) callDescription { return callDescription{paths: paths} }
+
+func newPath(pathIndex int, effect Effect) pathArgument {
+	return pathArgument{directoryIndex: noArgument, pathIndex: pathIndex, effect: effect}
+}
+
+func newPathAt(directoryIndex int, effect Effect) pathArgument {
+	return pathArgument{directoryIndex: directoryIndex, pathIndex: directoryIndex + 1, effect: effect}
+}
+
+func (p pathArgument) addFlags(flagsIndex int, adjustEffect func(Effect, uint64) Effect) pathArgument {
+	p.flagsIndex, p.adjustEffect = flagsIndex, adjustEffect
+	return p
+}
+
+func applyNoFollowFlag(effect Effect, flags uint64) Effect {
+	if flags&unix.AT_SYMLINK_NOFOLLOW == 0 {
+		effect |= FollowsLink
+	}
+	return effect
+}
+
+func applyOpenFlags(effect Effect, flags uint64) Effect {
+	if flags&unix.O_NOFOLLOW == 0 {
+		effect |= FollowsLink
+	}
+	if flags&(unix.O_PATH|unix.O_TRUNC) == 0 {
+		effect |= Reads
+	}
+	if flags&(unix.O_ACCMODE|unix.O_TRUNC|unix.O_CREAT) != 0 {
+		effect |= Writes
+	}
+	return effect
+}
+
+// A file whose name or attributes change becomes an output, which depends on its content.
+const (
+	modifiesAttributes = Reads | Writes
+	removesName        = Lists | Relinks
+	movesName          = Reads | Lists | Relinks
+	executesFile       = Reads | Executes
+)
+
+var listedDescriptor = pathArgument{directoryIndex: 0, pathIndex: noArgument, effect: Lists}
+
+// callTable maps the number of each intercepted call to its description.
+var callTable = func() map[uint32]callDescription {
+	table := map[uint32]callDescription{
+		unix.SYS_OPENAT:            describePaths(newPathAt(0, 0).addFlags(2, applyOpenFlags)),
+		unix.SYS_NEWFSTATAT:        describePaths(newPathAt(0, 0).addFlags(3, applyNoFollowFlag)),
+		unix.SYS_STATX:             describePaths(newPathAt(0, 0).addFlags(2, applyNoFollowFlag)),
+		unix.SYS_FACCESSAT:         describePaths(newPathAt(0, FollowsLink)),
+		unix.SYS_FACCESSAT2:        describePaths(newPathAt(0, 0).addFlags(3, applyNoFollowFlag)),
+		unix.SYS_READLINKAT:        describePaths(newPathAt(0, 0)),
+		unix.SYS_GETDENTS64:        describePaths(listedDescriptor),
+		unix.SYS_EXECVE:            describePaths(newPath(0, executesFile|FollowsLink)),
+		unix.SYS_EXECVEAT:          describePaths(newPathAt(0, executesFile|FollowsLink)),
+		unix.SYS_MKDIRAT:           describePaths(newPathAt(0, Creates)),
+		unix.SYS_MKNODAT:           describePaths(newPathAt(0, Creates)),
+		unix.SYS_SYMLINKAT:         describePaths(newPathAt(1, Creates)),
+		unix.SYS_LINKAT:            describePaths(newPathAt(0, Reads|FollowsLink), newPathAt(2, Creates)),
+		unix.SYS_UNLINKAT:          describePaths(newPathAt(0, removesName)),
+		unix.SYS_RENAMEAT:          describePaths(newPathAt(0, movesName), newPathAt(2, removesName)),
+		unix.SYS_RENAMEAT2:         describePaths(newPathAt(0, movesName), newPathAt(2, removesName).addFlags(4, applyExchangeFlag)),
+		unix.SYS_TRUNCATE:          describePaths(newPath(0, modifiesAttributes|FollowsLink)),
+		unix.SYS_FCHMODAT:          describePaths(newPathAt(0, modifiesAttributes|FollowsLink)),
+		unix.SYS_FCHMODAT2:         describePaths(newPathAt(0, modifiesAttributes).addFlags(3, applyNoFollowFlag)),
+		unix.SYS_FCHOWNAT:          describePaths(newPathAt(0, modifiesAttributes).addFlags(4, applyNoFollowFlag)),
+		unix.SYS_UTIMENSAT:         describePaths(newPathAt(0, modifiesAttributes).addFlags(3, applyNoFollowFlag)),
+		unix.SYS_SETXATTR:          describePaths(newPath(0, modifiesAttributes|FollowsLink)),
+		unix.SYS_LSETXATTR:         describePaths(newPath(0, modifiesAttributes)),
+		unix.SYS_REMOVEXATTR:       describePaths(newPath(0, modifiesAttributes|FollowsLink)),
+		unix.SYS_LREMOVEXATTR:      describePaths(newPath(0, modifiesAttributes)),
+		unix.SYS_GETXATTR:          describePaths(newPath(0, FollowsLink)),
+		unix.SYS_LGETXATTR:         describePaths(newPath(0, 0)),
+		unix.SYS_LISTXATTR:         describePaths(newPath(0, FollowsLink)),
+		unix.SYS_LLISTXATTR:        describePaths(newPath(0, 0)),
+		unix.SYS_STATFS:            describePaths(newPath(0, FollowsLink)),
+		unix.SYS_INOTIFY_ADD_WATCH: describePaths(newPath(1, FollowsLink)),
+		unix.SYS_NAME_TO_HANDLE_AT: describePaths(newPathAt(0, FollowsLink)),
+		unix.SYS_CHDIR:             {kindChangeDirectory, []pathArgument{newPath(0, FollowsLink)}},
+		unix.SYS_FCHDIR:            {kindChangeDirectory, []pathArgument{{directoryIndex: 0, pathIndex: noArgument}}},
+		unix.SYS_SOCKET:            {kind: kindSocket},
+		unix.SYS_BIND:              {kind: kindSocketAddress},
+		unix.SYS_CONNECT:           {kind: kindSocketAddress},
+		unix.SYS_RT_SIGACTION:      {kind: kindSignalAction},
+		unix.SYS_CHROOT:            {kind: kindMount},
+		unix.SYS_MOUNT:             {kind: kindMount},
+		unix.SYS_MOVE_MOUNT:        {kind: kindMount},
+		unix.SYS_OPEN_TREE:         {kind: kindMount},
+		unix.SYS_PIVOT_ROOT:        {kind: kindMount},
+		unix.SYS_IO_URING_SETUP:    {kind: kindRefused},
+		unix.SYS_OPENAT2:           {kind: kindRefused},
+	}
+	maps.Copy(table, legacyCalls)
+	return table
+}()
+
+func applyExchangeFlag(effect Effect, flags uint64) Effect {
+	if flags&unix.RENAME_EXCHANGE != 0 {
+		effect |= movesName
+	}
+	return effect
+}

@@ -1,0 +1,128 @@
+package view
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"allstop/internal/filetree"
+	"allstop/internal/pb"
+)
+
+// The first byte of pb.Dependency.State. The states are stored in the action cache, whose format version covers them.
+const (
+	fileState      = "f"
+	directoryState = "d"
+	linkState      = "l"
+	specialState   = "s"
+)
+
+func formatFileState(permissions uint32, size int64) string {
+	return fileState + strconv.FormatUint(uint64(permissions), 8) + " " + strconv.FormatInt(size, 10) + " "
+}
+
+// computeTreeState returns pb.Dependency.State for node.
+func computeTreeState(node *filetree.Node, hasContent bool) string {
+	switch {
+	case node == nil:
+		return ""
+	case node.Link != "":
+		return linkState + node.Link
+	case node.File != nil:
+		state := formatFileState(uint32(getPermissions(node)), node.File.Size)
+		if hasContent {
+			state += string(node.File.Digest)
+		}
+		return state
+	case hasContent:
+		hash := sha256.New()
+		for name, child := range node.IterateChildren() {
+			fmt.Fprintf(hash, "%s/%.1s", name, computeTreeState(child, false))
+		}
+		return directoryState + string(hash.Sum(nil))
+	}
+	return directoryState
+}
+
+// FindDifference describes the first of dependencies that differs in tree, which may be nil, or on this node.
+// It returns "" if a command would find all of them as they were.
+func (s *Store) FindDifference(tree *filetree.Tree, dependencies []*pb.Dependency) string {
+	// The tree comes first, because it changes more often and needs no system call.
+	for _, checksTree := range []bool{true, false} {
+		for _, dependency := range dependencies {
+			var state string
+			switch name := string(dependency.Path); {
+			case checksTree != (tree != nil && tree.ContainsPath(name)):
+				continue
+			case checksTree:
+				state = computeTreeState(tree.FindNode(name), dependency.HasContent)
+			default:
+				state = s.HostFiles.computeState(name, readStamp(name), dependency.HasContent)
+			}
+			if state != string(dependency.State) {
+				return describeDifference(dependency, state)
+			}
+		}
+	}
+	return ""
+}
+
+func describeDifference(dependency *pb.Dependency, state string) string {
+	format := "%q changed"
+	switch {
+	case state == "":
+		format = "%q was removed"
+	case len(dependency.State) == 0:
+		format = "%q was added"
+	case state[:1] == directoryState && dependency.State[0] == state[0]:
+		format = "the entries of %q changed"
+	}
+	return fmt.Sprintf(format, dependency.Path)
+}
+
+// ListDependencies returns what the ended command has depended on. If a run with equal dependencies might do
+// something else, or something that the outputs do not cover, it describes that as obstacle instead.
+func (s *Session) ListDependencies() (dependencies []*pb.Dependency, obstacle string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sideEffect != "" {
+		return nil, s.sideEffect
+	}
+	for _, e := range s.entries {
+		name := cmp.Or(e.path, "/")
+		dependency := &pb.Dependency{Path: []byte(name), HasContent: e.hasContent, State: []byte(e.hostState)}
+		if dependencies = append(dependencies, dependency); e.zone == zoneTree {
+			dependency.State = []byte(computeTreeState(e.node, e.hasContent))
+			continue
+		}
+		// Either the command has changed the node's files, or it may have seen two versions of one.
+		stamp := readStamp(name)
+		if state := s.store.HostFiles.computeState(name, stamp, e.hasContent); state != e.hostState || e.hasContent && stamp != e.stamp {
+			return nil, describeDifference(dependency, state) + " while it ran"
+		}
+	}
+	return dependencies, ""
+}
+
+// ListAccesses returns the paths that the command has used so far, except those that it created.
+func (s *Session) ListAccesses() *pb.AccessList {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	accesses := &pb.AccessList{}
+	for _, e := range s.entries {
+		switch name := cmp.Or(e.path, "/"); {
+		case e.isDirectory && e.hasContent:
+			accesses.Listed = append(accesses.Listed, name)
+		case e.exists():
+			accesses.Found = append(accesses.Found, name)
+		case !e.isWritten && !e.isRelinked:
+			accesses.Missing = append(accesses.Missing, name)
+		}
+	}
+	slices.Sort(accesses.Found)
+	slices.Sort(accesses.Listed)
+	slices.Sort(accesses.Missing)
+	return accesses
+}

@@ -1,0 +1,265 @@
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/filetree"
+	"allstop/internal/intercept"
+	"allstop/internal/limits"
+)
+
+const (
+	// maxLinkCount is the number of links after which the kernel fails a lookup.
+	maxLinkCount = 40
+	// maxTransferCount bounds the concurrent transfers for the listing of a directory.
+	maxTransferCount = 16
+)
+
+// zone says where the content of a path comes from.
+type zone uint8
+
+const (
+	// zoneAncestor is "/" or another ancestor of a root, and is a directory on every node.
+	zoneAncestor zone = iota
+	zoneTree
+	zoneHost
+	// zonePrivate is not recorded: the command's own directories, hidden paths, and the kernel's file systems.
+	zonePrivate
+)
+
+// entry is a path without links, as it was before the command changed anything.
+type entry struct {
+	// path is empty for "/".
+	path     string
+	parent   *entry
+	children map[string]*entry
+	zone     zone
+
+	isDirectory bool
+	link        string
+	// node and base are what the tree and its first layer have at path.
+	node, base *filetree.Node
+	// layerPath is path within a layer, and diskPath is where the agent can read a file.
+	layerPath, diskPath string
+	// stamp and hostState describe a path on the node.
+	stamp     fileStamp
+	hostState string
+
+	// isUsed is set once the entry is among the session's entries.
+	isUsed bool
+	// hasContent is set once the command has read the file, or listed the directory.
+	hasContent bool
+	isExecuted bool
+	isWritten  bool
+	// isRelinked is set if the command may have put something else at path, so that only the kernel knows what is there.
+	isRelinked bool
+}
+
+func (e *entry) exists() bool { return e.isDirectory || e.node != nil || e.stamp.exists() }
+func (e *entry) isFile() bool { return e.node != nil && e.node.File != nil || e.stamp.isRegular() }
+
+func (e *entry) isExecutable() bool {
+	return e != nil && e.isFile() && (e.stamp.mode&0o111 != 0 || e.node != nil && e.node.File.Executable)
+}
+
+// usePath records and provides all that a system call of thread tid needs. It returns the result of resolvePath.
+func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry, error) {
+	e, err := s.resolvePath(tid, name, effect&intercept.FollowsLink != 0)
+	if e == nil || err != nil {
+		return nil, err
+	}
+	e.isWritten = e.isWritten || effect&intercept.Writes != 0
+	e.isRelinked = e.isRelinked || effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()
+	if e.zone == zoneHost && e.exists() && !e.isDirectory {
+		if effect&intercept.Writes != 0 {
+			s.noteSideEffect("it wrote to " + e.path)
+		} else if effect&intercept.Reads != 0 && !e.isFile() && e.link == "" {
+			s.noteSideEffect("it read the special file " + e.path)
+		}
+	}
+	if !e.hasContent && (e.isDirectory && effect&intercept.Lists != 0 || e.isFile() && effect&intercept.Reads != 0) {
+		err = s.useContent(e)
+	}
+	if err == nil && effect&intercept.Executes != 0 {
+		err = s.useInterpreter(tid, e)
+	}
+	return e, err
+}
+
+func (s *Session) useContent(e *entry) error {
+	e.hasContent = true
+	switch e.zone {
+	case zoneTree:
+		return s.materializeChildren(e)
+	case zoneAncestor:
+		e.stamp = readStamp(cmp.Or(e.path, "/"))
+		s.entries = append(s.entries, e)
+		fallthrough
+	case zoneHost:
+		e.hostState = s.store.HostFiles.computeState(cmp.Or(e.path, "/"), e.stamp, true)
+	case zonePrivate:
+	}
+	return nil
+}
+
+// useInterpreter uses the program that the kernel opens, without a system call, in order to execute e.
+func (s *Session) useInterpreter(tid int, e *entry) error {
+	if e.isExecuted {
+		return nil
+	}
+	program := e.diskPath
+	if e.isExecuted = true; e.isRelinked || e.isWritten || e.zone == zonePrivate || tid == 0 {
+		// The next execution may have another interpreter. Until then the flag ends a cycle of scripts.
+		defer func() { e.isExecuted = false }()
+		program = cmp.Or(getSandboxPath(tid, e.path), program)
+	}
+	interpreter := readInterpreter(program)
+	if interpreter == "" {
+		return nil
+	}
+	if interpreter[0] != '/' {
+		interpreter = "/proc/self/cwd/" + interpreter
+	}
+	_, err := s.usePath(tid, interpreter, intercept.FollowsLink|intercept.Reads|intercept.Executes)
+	return err
+}
+
+// resolvePath looks up the absolute path name as the kernel is about to, and uses each entry on the way. It returns
+// nil if the lookup fails before the last component. tid is 0 before the command has a process.
+func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, error) {
+	current := s.top
+	for linkCount := 0; name != ""; {
+		component, rest, hasSlash := strings.Cut(name, "/")
+		if name = rest; component == "" || component == "." {
+			continue
+		}
+		if !current.isDirectory && !current.isRelinked {
+			return nil, nil
+		}
+		if component == ".." {
+			current = current.parent
+			continue
+		}
+		child, err := s.useChild(current, component)
+		if err != nil {
+			return nil, err
+		}
+		var target string
+		if hasSlash || followsLink {
+			target = readLink(tid, child)
+		}
+		if target == "" {
+			current = child
+			continue
+		}
+		if linkCount++; linkCount > maxLinkCount {
+			return nil, nil
+		}
+		if name = target; hasSlash {
+			name += "/" + rest
+		}
+		if target[0] == '/' {
+			current = s.top
+		}
+	}
+	return current, nil
+}
+
+// readLink returns "" unless e is a link now.
+func readLink(tid int, e *entry) string {
+	if !e.isRelinked && e.zone != zonePrivate {
+		return e.link
+	}
+	target, _ := os.Readlink(getSandboxPath(tid, e.path))
+	return target
+}
+
+// getSandboxPath returns the agent's path for what thread tid sees at name, or "" if tid is 0.
+func getSandboxPath(tid int, name string) string {
+	if tid == 0 {
+		return ""
+	}
+	for _, self := range []string{"/proc/self", "/proc/thread-self"} {
+		if filetree.IsWithin(name, self) {
+			return "/proc/" + strconv.Itoa(tid) + name[len(self):]
+		}
+	}
+	return "/proc/" + strconv.Itoa(tid) + "/root" + name
+}
+
+func (s *Session) useChild(parent *entry, name string) (*entry, error) {
+	e := parent.children[name]
+	if e == nil {
+		if s.pathCount++; s.pathCount > limits.ObservedPathCount {
+			return nil, fmt.Errorf("the command used more than %d paths, which is the limit", limits.ObservedPathCount)
+		}
+		if e = s.newChild(parent, name); e.zone == zoneTree {
+			if err := s.materializeEntry(e); err != nil {
+				return nil, err
+			}
+		}
+		parent.addChild(e)
+	}
+	if !e.isUsed && (e.zone == zoneTree || e.zone == zoneHost) {
+		e.isUsed, s.entries = true, append(s.entries, e)
+	}
+	e.isRelinked = e.isRelinked || parent.isRelinked
+	return e, nil
+}
+
+func (e *entry) addChild(child *entry) {
+	if e.children == nil {
+		e.children = map[string]*entry{}
+	}
+	e.children[child.path[len(e.path)+1:]] = child
+}
+
+func (s *Session) newChild(parent *entry, name string) *entry {
+	e := &entry{path: parent.path + "/" + name, parent: parent, node: parent.node.FindChild(name)}
+	if parent.node.IsDirectory() {
+		e.base = parent.base.FindChild(name)
+	}
+	switch {
+	case parent.zone == zoneTree:
+		e.zone, e.layerPath = zoneTree, parent.layerPath+"/"+name
+	case e.node != nil:
+		if index := slices.Index(s.tree.Roots, e.path); index >= 0 {
+			e.zone, e.layerPath = zoneTree, getRootLayerPath(index)
+		}
+	case s.isHostPath(e.path):
+		e.zone, e.diskPath, e.stamp = zoneHost, e.path, readStamp(e.path)
+		e.hostState, e.isDirectory = s.store.HostFiles.computeState(e.path, e.stamp, false), e.stamp.isDirectory()
+		if target, isLink := strings.CutPrefix(e.hostState, linkState); isLink {
+			e.link = target
+		}
+	default:
+		e.zone, e.isDirectory = zonePrivate, true
+	}
+	if e.node != nil {
+		e.isDirectory, e.link = e.node.IsDirectory(), e.node.Link
+	}
+	return e
+}
+
+// materializeChildren completes the listing of directory. The command does not depend on the children for that.
+func (s *Session) materializeChildren(directory *entry) error {
+	var transfers errgroup.Group
+	transfers.SetLimit(maxTransferCount)
+	for _, node := range []*filetree.Node{directory.node, directory.base} {
+		for name := range node.IterateChildren() {
+			if directory.children[name] == nil {
+				child := s.newChild(directory, name)
+				directory.addChild(child)
+				transfers.Go(func() error { return s.materializeEntry(child) })
+			}
+		}
+	}
+	return transfers.Wait()
+}

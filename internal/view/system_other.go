@@ -1,0 +1,16 @@
+//go:build !linux
+
+package view
+
+import (
+	"errors"
+	"os"
+)
+
+// Nodes run on Linux only, so nothing calls these functions.
+
+func readStamp(string) fileStamp               { return fileStamp{} }
+func openRegularFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }
+func setModificationTime(string, int64) error  { return errors.ErrUnsupported }
+func createWhiteout(string) error              { return errors.ErrUnsupported }
+func hasOpaqueAttribute(*os.File) bool         { return false }
