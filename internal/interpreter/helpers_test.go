@@ -82,7 +82,7 @@ func (f *fixture) CallBuiltin(request *pb.Request) *pb.Outcome {
 	return &pb.Outcome{Thread: &pb.ThreadRef{Id: 2, Shard: 3}}
 }
 
-func (f *fixture) YieldSlot() {
+func (f *fixture) YieldProcessor() {
 	if f.onYield != nil {
 		f.onYield()
 	}

@@ -138,7 +138,7 @@ func (p *Program) findMain(mainModule *module) (uint32, error) {
 // GetMainEntry returns the entry of the first thread.
 func (p *Program) GetMainEntry() *pb.Entry { return &pb.Entry{Function: p.mainIndex} }
 
-// SetStopRequested selects whether every thread calls Host.YieldSlot at its next statement, or within
+// SetStopRequested selects whether every thread calls Host.YieldProcessor at its next statement, or within
 // about 0.2 ms inside a long statement. Any goroutine may call it.
 func (p *Program) SetStopRequested(requested bool) { p.isStopRequested.Store(requested) }
 

@@ -22,10 +22,10 @@ type Host interface {
 	// CallBuiltin performs an impure builtin. The host may keep the request. Neither side mutates the
 	// request or the outcome.
 	CallBuiltin(request *pb.Request) *pb.Outcome
-	// YieldSlot marks a safe point, when a stop is requested and after each time slice. At a statement
+	// YieldProcessor marks a safe point, when a stop is requested and after each time slice. At a statement
 	// it comes after the statement's Trap. It never comes inside a statement of less than about
 	// 16,000 instructions or 1 MiB of data.
-	YieldSlot()
+	YieldProcessor()
 	// HandleTrap reports a hit, and returns when the thread may continue.
 	HandleTrap(trap Trap)
 	// IsReplaying reports whether breakpoints, steps, logpoints and breakpoint() are to be ignored.
@@ -185,7 +185,7 @@ func (t *Thread) yieldToHost() error {
 	t.isYieldDue = false
 	if !t.isAborted.Load() {
 		t.noteInstructionPoint()
-		t.host.YieldSlot()
+		t.host.YieldProcessor()
 	}
 	t.sliceStart = time.Now()
 	return t.checkAborted()

@@ -10,6 +10,7 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -18,29 +19,27 @@ const (
 	// maxInlineSize is the largest content of write_artifact or read_artifact that goes into the
 	// event log. Larger content is replicated instead, so that replay can rely on it either way.
 	maxInlineSize = 64 << 10
-	// maxTransferCount bounds the concurrent transfers of one builtin.
-	maxTransferCount = 32
 	// maxWriteCount bounds the concurrent calls of write_artifact in a build. Each holds a thread of the
 	// operating system, and a stop waits for it.
 	maxWriteCount = 4
 )
 
 func (t *thread) getProducer() *pb.ThreadRef {
-	return &pb.ThreadRef{Id: t.getID(), Shard: t.host.id}
+	return &pb.ThreadRef{Id: t.image.Info.Id, Shard: uint32(t.host.id)}
 }
 
 // writeArtifact keeps the thread active while it writes, so that no file appears during a stop.
 func (t *thread) writeArtifact(content []byte) *pb.Outcome {
 	b := t.build
-	if !t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{}) || !t.acquireWriteSlot() {
+	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) || !t.acquireWritePermit() {
 		return nil
 	}
-	t.releaseSlot()
-	b.unlock()
+	t.releasePermit()
+	b.Unlock()
 	ref, err := b.node.artifacts.PutContent(b.id, bytes.NewReader(content), false)
-	<-b.writeSlots
-	b.mu.Lock()
-	if !t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{}) {
+	<-b.writePermits
+	b.Lock()
+	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) {
 		return nil
 	}
 	if err != nil {
@@ -56,32 +55,32 @@ func (t *thread) writeArtifact(content []byte) *pb.Outcome {
 	return &pb.Outcome{Artifact: ref}
 }
 
-// acquireWriteSlot waits at a safe point. It returns false, without a slot, if the thread is interrupted.
-func (t *thread) acquireWriteSlot() bool {
-	slots := t.build.writeSlots
+// acquireWritePermit waits at a safe point. It returns false, without a permit, if the thread is interrupted.
+func (t *thread) acquireWritePermit() bool {
+	permits := t.build.writePermits
 	select {
-	case slots <- struct{}{}:
+	case permits <- struct{}{}:
 		return true
 	default:
 	}
-	hasSlot := false
+	hasPermit := false
 	outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 		select {
-		case slots <- struct{}{}:
-			hasSlot = true
+		case permits <- struct{}{}:
+			hasPermit = true
 		case <-ctx.Done():
 		}
 		return &pb.Outcome{}
 	})
-	if outcome == nil && hasSlot {
-		<-slots
+	if outcome == nil && hasPermit {
+		<-permits
 	}
 	return outcome != nil
 }
 
 func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 	b := t.build
-	if !t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{}) {
+	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) {
 		return nil
 	}
 	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
@@ -101,7 +100,7 @@ func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 
 func (t *thread) syncArtifacts(refs []*pb.ArtifactRef) *pb.Outcome {
 	b := t.build
-	if !t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{}) {
+	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) {
 		return nil
 	}
 	if len(refs) == 0 {
@@ -125,13 +124,13 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	if _, err := transport.RequireRole(ctx, identity.RoleNode); err != nil {
 		return nil, err
 	}
-	ref, shardID := request.Artifact, request.Artifact.GetProducer().GetShard()
+	ref, shardID := request.Artifact, ids.Shard(request.Artifact.GetProducer().GetShard())
 	var host *shardHost
 	var recipe *pb.LogEntryRef
 	b := n.findBuild(request.Build)
 	if b != nil {
 		b.runLocked(func() {
-			if host = b.findRunningShard(shardID); host != nil {
+			if host = b.shards.findRunningHost(shardID); host != nil {
 				recipe = host.shard.FindRecipe(ref.GetDigest())
 			}
 		})
@@ -140,7 +139,7 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
 	}
 	// The regeneration belongs to the build, so it outlives a caller that cancels.
-	regenerated, err := b.executor.RegenerateArtifact(b.ctx, ref, recipe, segmentStore{b.ctx, b})
+	regenerated, err := b.executor.RegenerateArtifact(b.ctx, ref, recipe, b.segments)
 	if b.ctx.Err() != nil {
 		return nil, status.Error(codes.Unavailable, b.ctx.Err().Error())
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/node/executor"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -16,13 +17,17 @@ const (
 	maxMovableHistorySize = 256 << 10
 )
 
-// balancer is the node's part in moving threads that wait for a CPU slot to idle nodes. A thread is
-// placed at its spawn, when the duration of its commands is unknown.
+// balancer is the node's part in moving threads that wait for a CPU slot to idle nodes. Moves are needed because
+// a thread is placed at its spawn, when the duration of its commands is unknown. The build's lock guards it.
 type balancer struct {
-	// waiting lists, by ascending rank, the threads that could move when they began their command.
-	waiting []waitingThread
-	timer   *time.Timer
-	armed   bool
+	link     *coordinatorLink
+	runner   executor.Runner
+	executor *executor.Executor
+
+	// waiting lists the threads that could move when they began their command, in the order of their jobs.
+	waiting     []waitingThread
+	timer       *time.Timer
+	isScheduled bool
 	// sent is the last status that the coordinator received.
 	sent *pb.SlotStatus
 }
@@ -32,67 +37,70 @@ type waitingThread struct {
 	job    *executor.Job
 }
 
+func newBalancer(link *coordinatorLink, runner executor.Runner, jobExecutor *executor.Executor, lock *buildLock) *balancer {
+	b := &balancer{link: link, runner: runner, executor: jobExecutor}
+	b.timer = lock.newTimer(b.sendStatus)
+	return b
+}
+
 // isPinning reports whether request ties a thread to its node. A thread that has seen its node's name
 // stays, and so does one that exchanges messages: its variables would lag behind them during its replay.
 func isPinning(request *pb.Request) bool {
 	return request.GetGetNode() || request.GetSend() != nil || request.GetReceive() != nil
 }
 
-func (b *build) addWaitingThread(t *thread) {
+// addThread offers a thread that has just enqueued a job for a move.
+func (b *balancer) addThread(t *thread) {
 	if t.host.shard.CanMoveAfterLogSave(t.image) && !t.pinned && shard.GetHistorySize(t.image) <= maxMovableHistorySize {
-		index, _ := slices.BinarySearchFunc(b.balancer.waiting, t.job,
-			func(waiting waitingThread, job *executor.Job) int { return executor.CompareJobs(waiting.job, job) })
-		b.balancer.waiting = slices.Insert(b.balancer.waiting, index, waitingThread{thread: t, job: t.job})
+		added := waitingThread{thread: t, job: t.job}
+		index, _ := slices.BinarySearchFunc(b.waiting, added, func(a, b waitingThread) int { return executor.CompareJobs(a.job, b.job) })
+		b.waiting = slices.Insert(b.waiting, index, added)
 	}
 }
 
 func (w waitingThread) isStale() bool {
 	t := w.thread
-	return t.job != w.job || w.job.GetCommand() != nil || t.isInterrupted() || t.build.gate.stepper == t
+	return t.job != w.job || w.job.GetCommand() != nil || t.isInterrupted() || t.build.stepper == t
 }
 
-func (b *build) noteSlotChange() {
-	if !b.balancer.armed {
-		b.balancer.armed = true
-		b.balancer.timer.Reset(slotStatusDelay)
+func (b *balancer) scheduleStatus() {
+	if !b.isScheduled {
+		b.isScheduled = true
+		b.timer.Reset(slotStatusDelay)
 	}
 }
 
-func (b *build) sendSlotStatus() {
-	balancer := &b.balancer
-	balancer.armed = false
-	balancer.waiting = slices.DeleteFunc(balancer.waiting, waitingThread.isStale)
-	freeCount := b.node.runner.GetFreeSlots()
+func (b *balancer) resendStatus() {
+	b.sent = nil
+	b.scheduleStatus()
+}
+
+func (b *balancer) sendStatus() {
+	b.isScheduled = false
+	b.waiting = slices.DeleteFunc(b.waiting, waitingThread.isStale)
+	freeCount := b.runner.GetFreeSlots()
 	status := &pb.SlotStatus{FreeSlots: uint32(max(freeCount-b.executor.CountStagingJobs(), 0)), MovableCounts: map[uint32]uint32{}}
 	if freeCount == 0 {
-		for _, waiting := range balancer.waiting {
+		for _, waiting := range b.waiting {
 			if t := waiting.thread; t.host.shard.CanMove(t.image) {
-				status.MovableCounts[t.host.id]++
+				status.MovableCounts[uint32(t.host.id)]++
 			}
 		}
 	}
-	// The coordinator counts down from each status, so only one that offers nothing need not be repeated.
-	if status.SizeVT() > 0 || !status.EqualVT(balancer.sent) {
-		balancer.sent = status
-		b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_SlotStatus{SlotStatus: status}})
+	// The coordinator subtracts each move from the last status, so an equal status is news unless it is empty.
+	if status.SizeVT() > 0 || !status.EqualVT(b.sent) {
+		b.sent = status
+		b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_SlotStatus{SlotStatus: status}})
 	}
 }
 
-func (b *build) applyMove(order *pb.MoveOrder) {
-	defer b.noteSlotChange()
-	for _, waiting := range b.balancer.waiting {
-		if t := waiting.thread; t.host.id == order.FromShard && !waiting.isStale() && t.mayRun() && t.host.shard.CanMove(t.image) {
+func (b *balancer) applyMove(order *pb.MoveOrder) {
+	defer b.scheduleStatus()
+	for _, waiting := range b.waiting {
+		if t := waiting.thread; t.host.id == ids.Shard(order.FromShard) && !waiting.isStale() && t.mayRun() && t.host.shard.CanMove(t.image) {
 			t.move = order
 			t.wakeIfRunnable()
 			return
 		}
 	}
-}
-
-// moveToShard hands the thread to another shard, where it replays its history and calls run_command again.
-func (t *thread) moveToShard() {
-	t.close()
-	// The thread has passed the breakpoints before its command once already.
-	t.host.shard.RecordTrap(t.getID())
-	t.host.shard.MoveThread(t.getID(), t.move.ToShard)
 }

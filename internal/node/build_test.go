@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/internal/epoch"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -13,24 +12,38 @@ import (
 
 // A successor that got a shard's passive state before its results would end the build without them.
 func TestSuccessorOnTheSameSessionGetsNoEventsBeforeItsAssignment(t *testing.T) {
-	session := &membership.Session{}
-	b := &build{gate: newGate(epoch.NewParticipant(0)), session: session, eventSession: session}
-	b.gate.participant.AdmitTerm(1)
+	session, link := &membership.Session{}, newCoordinatorLink(1, "node-1", 0, &buildLock{})
+	link.adoptSession(session, 1)
+	link.beginResync()
 
-	b.handleFrame(session, &pb.ControllerFrame{Term: 1})
-	require.Same(t, session, b.eventSession)
+	link.adoptSession(session, 1)
+	require.True(t, link.isSynced())
 
-	b.handleFrame(session, &pb.ControllerFrame{Term: 2})
-	require.Nil(t, b.eventSession)
+	link.adoptSession(session, 2)
+	require.False(t, link.isSynced())
 }
 
+type emptyLog struct{ logWriter }
+
+func (emptyLog) GetBacklogSize() int { return 0 }
+
+type wakeCounter struct {
+	hostedThread
+	count int
+}
+
+func (c *wakeCounter) wakeIfRunnable() { c.count++ }
+
+// The backlog ends with the previous log, and no commit of the new one may follow.
 func TestNewGenerationWakesThreadsThatWaitedForThePreviousLog(t *testing.T) {
-	b := &build{gate: newGate(epoch.NewParticipant(0))}
-	host := &shardHost{build: b, id: 1, configuration: &pb.LogConfiguration{Generation: 2}, running: true}
-	host.shard = shard.New(host.id, host)
-	waiter := &thread{build: b, host: host, throttled: true}
-	host.throttled = []*thread{waiter}
+	lock, waiter := &buildLock{}, &wakeCounter{}
+	set := newShardSet(shardServices{lock: lock, link: newCoordinatorLink(1, "node-1", 0, lock), notifyCommit: func() {}})
+	host := &shardHost{
+		set: set, id: 1, configuration: &pb.LogConfiguration{Generation: 2}, writer: emptyLog{},
+		isRunning: true, congestionWaiters: waitList{waiter},
+	}
+	host.shard = shard.New(host.id, host.appendRecord)
 
 	host.activateLog()
-	require.Equal(t, []*thread{waiter}, b.gate.deferred, "the thread runs once the gate opens")
+	require.Equal(t, 1, waiter.count)
 }

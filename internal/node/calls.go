@@ -5,16 +5,20 @@ import (
 	"fmt"
 
 	"allstop/internal/limits"
+	"allstop/internal/node/buildclock"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
+
+// maxUnsavedLogSize is the size of log lines, not yet saved by the coordinator, at which print waits.
+const maxUnsavedLogSize = 2 << 20
 
 // interruptedOutcome answers a call of a thread whose interpreter has been aborted. Nothing records it.
 var interruptedOutcome = &pb.Outcome{Error: errInterrupted.Error()}
 
 func (t *thread) CallBuiltin(request *pb.Request) *pb.Outcome {
-	t.build.mu.Lock()
-	defer t.build.unlock()
+	t.build.Lock()
+	defer t.build.Unlock()
 	t.pinned = t.pinned || isPinning(request)
 	if waitAny := request.GetWaitAny(); waitAny != nil {
 		t.updateWaitSet(waitAny)
@@ -46,10 +50,10 @@ func (t *thread) performCall(request *pb.Request) *pb.Outcome {
 	}
 	if content := call.Outcome.GetContent(); len(content) > maxInlineSize {
 		call.Outcome = nil
-		h.shard.RecordCall(t.getID(), call)
+		h.applyEffects(h.shard.RecordCall(t.id, call))
 		return &pb.Outcome{Content: content}
 	}
-	return h.shard.RecordCall(t.getID(), call)
+	return h.applyEffects(h.shard.RecordCall(t.id, call))
 }
 
 // prepareCall waits until request can complete and the thread has passed the gate, and fills in
@@ -69,31 +73,31 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 		call.Request = request
 		return t.waitToJoin(kind.Join.Thread, call)
 	case *pb.Request_WaitAny:
-		call.Outcome = &pb.Outcome{Thread: t.waitForAny()}
+		call.Outcome = &pb.Outcome{Thread: t.waitForAny(t.waitSet)}
 		return call.Outcome.Thread != nil
 	case *pb.Request_Cancel:
 		call.Request = request
-		return t.passGate()
+		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	case *pb.Request_SleepNs:
-		return t.sleepUntil(addDelayNs(cmp.Or(t.timeReadingNs, b.clock.readNs()), kind.SleepNs))
+		return t.sleepUntil(buildclock.AddDelayNs(cmp.Or(t.timeReadingNs, b.clock.ReadNs()), kind.SleepNs))
 	case *pb.Request_SleepUntilNs:
 		return t.sleepUntil(kind.SleepUntilNs)
 	case *pb.Request_Print:
 		return t.printLine(kind.Print, call)
 	case *pb.Request_GetTime:
-		passed := t.passGate()
-		t.timeReadingNs = b.clock.readNs()
+		passed := t.passGate(pb.Activity_ACTIVITY_CODE)
+		t.timeReadingNs = b.clock.ReadNs()
 		call.Outcome = &pb.Outcome{Number: uint64(t.timeReadingNs)}
 		return passed
 	case *pb.Request_GetNode:
 		call.Outcome = &pb.Outcome{NodeName: b.node.record.Peer.Name, NodeLabels: b.node.record.Labels}
-		return t.passGate()
+		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	case *pb.Request_RecordNumber:
 		call.Outcome = &pb.Outcome{Number: kind.RecordNumber}
-		return t.passGate()
+		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	case *pb.Request_FlushArtifact:
 		// A stored artifact is readable by every thread that has its handle.
-		return t.passGate()
+		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	case *pb.Request_Command:
 		call.Request, call.Outcome = request, t.runCommand(kind.Command)
 		if len(call.Outcome.GetCommand().GetOutputs()) == 0 {
@@ -117,42 +121,35 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 	return call.Outcome != nil
 }
 
-func (t *thread) passGate() bool {
-	return t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
-}
-
-// markThrottled makes the shard host signal the thread when there may be capacity again.
-func (t *thread) markThrottled() {
-	if !t.throttled {
-		t.throttled = true
-		t.host.throttled = append(t.host.throttled, t)
-	}
+// waitForSavedLines waits until isMet, which only the saving of the shard's log lines can make true.
+func (t *thread) waitForSavedLines(activity pb.Activity, needsBuild bool, isMet func() bool) bool {
+	return t.waitUntil(activity, condition{needsBuild: needsBuild, isMet: func() bool {
+		if isMet() {
+			return true
+		}
+		t.host.lineWaiters = append(t.host.lineWaiters, t)
+		return false
+	}})
 }
 
 func (t *thread) sleepUntil(deadlineNs int64) bool {
-	if deadlineNs <= t.build.clock.readNs() {
-		return t.passGate()
+	if deadlineNs <= t.build.clock.ReadNs() {
+		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
-	timeout := t.build.clock.setAlarmAt(deadlineNs, t.wakeIfRunnable)
-	defer t.build.clock.cancelAlarm(timeout)
-	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.hasFired, needsBuild: true})
+	timeout := t.build.clock.SetAlarmAt(deadlineNs, t.wakeIfRunnable)
+	defer t.build.clock.CancelAlarm(timeout)
+	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.HasFired, needsBuild: true})
 }
 
 func (t *thread) printLine(text []byte, call *pb.CallRecord) bool {
-	hasCapacity := func() bool {
-		isFull := t.host.shard.GetUnsavedLogSize() >= maxUnsavedLogSize
-		if isFull {
-			t.markThrottled()
-		}
-		return !isFull
-	}
-	if !t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: hasCapacity}) {
+	hasCapacity := func() bool { return t.host.shard.GetUnsavedLogSize() < maxUnsavedLogSize }
+	if !t.waitForSavedLines(pb.Activity_ACTIVITY_CODE, false, hasCapacity) {
 		return false
 	}
 	if size := t.image.LogSize + uint64(shard.GetLineSize(text)); size > limits.ThreadLogSize {
 		call.Outcome = &pb.Outcome{Error: fmt.Sprintf("the thread's log would have %d bytes; the limit is %d", size, limits.ThreadLogSize)}
 		return true
 	}
-	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.readNs(), Text: text}
+	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: text}
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"allstop/internal/interpreter"
+	"allstop/internal/node/scheduler"
 )
 
 const (
@@ -14,12 +15,22 @@ const (
 	suspensionTimeout = time.Second
 )
 
+// suspension keeps the threads of a build from running, and so from allocating.
+type suspension struct {
+	// resumed is nil unless the node is measuring the threads' memory, and closes afterwards.
+	resumed chan struct{}
+	// replayCount is the number of threads in awaitResumption.
+	replayCount int
+	// isPermanent is set once the build has failed for its memory.
+	isPermanent bool
+}
+
 // suspendBuilds keeps all threads of builds at safe points, where they allocate nothing, until resume is
 // called. A stop does not wait for that.
 func suspendBuilds(builds []*build) (resume func()) {
 	resumed := make(chan struct{})
 	for _, b := range builds {
-		b.runLocked(func() { b.suspension = resumed })
+		b.runLocked(func() { b.suspension.resumed = resumed })
 	}
 	deadline := time.Now().Add(suspensionTimeout)
 	for _, b := range builds {
@@ -30,8 +41,8 @@ func suspendBuilds(builds []*build) (resume func()) {
 	return func() {
 		for _, b := range builds {
 			b.runLocked(func() {
-				b.suspension = nil
-				b.wakeDeferredThreads()
+				b.suspension.resumed = nil
+				b.scheduler.RetryDeferredTasks()
 			})
 		}
 		close(resumed)
@@ -39,22 +50,22 @@ func suspendBuilds(builds []*build) (resume func()) {
 }
 
 func (b *build) hasUnsuspendedThreads() (found bool) {
-	b.runLocked(func() { found = b.gate.activeCount > b.suspendedReplayCount })
+	b.runLocked(func() { found = b.scheduler.CountActiveTasks() > b.suspension.replayCount })
 	return found
 }
 
 // awaitResumption suspends a thread that must stay active for the gate, if its build is suspended.
 func (t *thread) awaitResumption() {
 	b := t.build
-	for b.suspension != nil {
-		resumed := b.suspension
+	for b.suspension.resumed != nil {
+		resumed := b.suspension.resumed
 		t.isReplaySuspended = true
-		b.suspendedReplayCount++
-		b.unlock()
+		b.suspension.replayCount++
+		b.Unlock()
 		<-resumed
-		b.mu.Lock()
+		b.Lock()
 		t.isReplaySuspended = false
-		b.suspendedReplayCount--
+		b.suspension.replayCount--
 	}
 }
 
@@ -72,7 +83,7 @@ func (b *build) getRequestedSize() (size int) {
 
 // isAboutToRun reports whether a thread of a suspended build would run otherwise.
 func (t *thread) isAboutToRun() bool {
-	return !t.build.isOverMemoryLimit && (t.isReplaySuspended || t.isAdmittedByGate())
+	return !t.build.suspension.isPermanent && (t.isReplaySuspended || t.isAdmittedByGate())
 }
 
 // measureMemory charges a suspended build, for values of up to about sizeLimit bytes. It traverses them without the lock.
@@ -81,18 +92,11 @@ func (b *build) measureMemory(sizeLimit int) *buildCharge {
 	var program *interpreter.Program
 	var threads []threadCharge
 	b.runLocked(func() {
-		for _, host := range b.shards {
-			if host.shard != nil {
-				charge.stateSize += host.shard.EstimateMemory()
-			}
-		}
-		for _, retained := range b.retainedStates {
-			charge.stateSize += len(retained.snapshot)
-		}
+		charge.stateSize = b.shards.estimateMemory()
 		program, charge.threadCount = b.program, len(b.threads)
 		for _, t := range b.threads {
-			charge.size += threadOverhead + goroutineOverhead*toCount(t.wake != nil)
-			if t.interpreter == nil || t.status == statusActive && !t.isReplaySuspended {
+			charge.size += threadOverhead + goroutineOverhead*toCount(t.task.HasStarted())
+			if t.interpreter == nil || t.task.GetStatus() == scheduler.Active && !t.isReplaySuspended {
 				continue
 			}
 			t.queryCount++
@@ -121,17 +125,10 @@ func (b *build) measureMemory(sizeLimit int) *buildCharge {
 			charge.threads = append(charge.threads, measured)
 		}
 	}
-	b.mu.Lock()
-	defer b.unlock()
+	b.Lock()
+	defer b.Unlock()
 	for _, measured := range threads {
 		measured.thread.endQuery()
 	}
 	return charge
-}
-
-// endQuery lets a thread that has closed meanwhile end.
-func (t *thread) endQuery() {
-	if t.queryCount--; t.closed {
-		t.wakeIfRunnable()
-	}
 }

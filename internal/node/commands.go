@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"allstop/internal/ids"
 	"allstop/internal/node/executor"
@@ -13,33 +12,30 @@ import (
 	"allstop/internal/trace"
 )
 
-// logSavePollInterval is how often a thread that must move checks whether its log lines have been saved.
-const logSavePollInterval = 20 * time.Millisecond
-
 // runCommand executes run_command. It returns nil if the thread is interrupted.
 func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	b := t.build
-	if !t.passGate() {
+	if !t.passGate(pb.Activity_ACTIVITY_CODE) {
 		return nil
 	}
 	if !executor.FitsNode(b.node.record, request) {
 		return t.moveToLargerNode(request)
 	}
-	span := b.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
+	span := b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
 	job := &executor.Job{Request: request, Producer: t.getProducer()}
 	job.HandleStart = func() {
 		b.runLocked(func() {
-			b.trace.EndSpan(span, "")
-			span = b.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, t.image.Info.Id, trace.DescribeCommand(request.Argv))
+			b.link.trace.EndSpan(span, "")
+			span = b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, t.image.Info.Id, trace.DescribeCommand(request.Argv))
 		})
 	}
 	job.HandleExit = func(result *pb.CommandResult) {
-		b.runLocked(func() { b.trace.EndSpan(span, fmt.Sprint("exit code ", result.ExitCode)) })
+		b.runLocked(func() { b.link.trace.EndSpan(span, fmt.Sprint("exit code ", result.ExitCode)) })
 	}
 	b.executor.EnqueueJob(job, !t.hasRunCommand)
 	t.job, t.hasRunCommand = job, true
 	if t.fitsEveryCandidate(request) {
-		b.addWaitingThread(t)
+		b.balancer.addThread(t)
 	}
 	outcome := t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
 		result, err := b.executor.RunJob(ctx, job)
@@ -50,31 +46,31 @@ func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 		return &pb.Outcome{Command: result}
 	})
 	t.job = nil
-	b.trace.EndSpan(span, "")
+	b.link.trace.EndSpan(span, "")
 	return outcome
 }
 
 // StartTimeout implements executor.Host.
 func (b *build) StartTimeout(delayNs int64, expire func()) (stop func() bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	timeout := b.clock.setAlarm(delayNs, expire)
+	b.Lock()
+	defer b.Unlock()
+	timeout := b.clock.SetAlarm(delayNs, expire)
 	return func() bool {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		defer b.clock.cancelAlarm(timeout)
-		return timeout.hasFired()
+		b.Lock()
+		defer b.Unlock()
+		defer b.clock.CancelAlarm(timeout)
+		return timeout.HasFired()
 	}
 }
 
 // FindShardOwner implements executor.Host.
 func (b *build) FindShardOwner(id ids.Shard) (owner *pb.Peer) {
-	b.runLocked(func() { owner = b.getOwner(uint32(id)) })
+	b.runLocked(func() { owner = b.shards.getOwner(id) })
 	return owner
 }
 
 // HandleSlotChange implements executor.Host.
-func (b *build) HandleSlotChange() { b.runLocked(b.noteSlotChange) }
+func (b *build) HandleSlotChange() { b.runLocked(b.balancer.scheduleStatus) }
 
 // listCandidateNodes returns the registered nodes that have the labels of t.
 func (t *thread) listCandidateNodes() (nodes []*pb.NodeRecord) {
@@ -86,7 +82,9 @@ func (t *thread) listCandidateNodes() (nodes []*pb.NodeRecord) {
 	return nodes
 }
 
-func (t *thread) getSelector() map[string]string { return t.build.table[t.host.id].GetSelector() }
+func (t *thread) getSelector() map[string]string {
+	return t.build.shards.table[t.host.id].GetSelector()
+}
 
 // fitsEveryCandidate reports whether t can run request wherever load balancing moves it.
 func (t *thread) fitsEveryCandidate(request *pb.CommandRequest) bool {
@@ -117,16 +115,10 @@ func (t *thread) moveToLargerNode(request *pb.CommandRequest) *pb.Outcome {
 	if reason := refusal + target.err; reason != "" {
 		return &pb.Outcome{Error: problem + "; " + reason}
 	}
-	for !t.isInterrupted() && !t.host.shard.CanMove(t.image) {
-		t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(context.Context) *pb.Outcome {
-			time.Sleep(logSavePollInterval)
-			return nil
-		})
-	}
-	if !t.isInterrupted() {
-		t.move = &pb.MoveOrder{FromShard: t.host.id, ToShard: target.shard}
+	if t.waitForSavedLines(pb.Activity_ACTIVITY_COMMAND, true, func() bool { return t.host.shard.CanMove(t.image) }) {
+		t.move = &pb.MoveOrder{FromShard: uint32(t.host.id), ToShard: uint32(target.shard)}
 		// This aborts the interpreter, as for any interruption.
-		t.waitUntil(pb.Activity_ACTIVITY_COMMAND, condition{})
+		t.passGate(pb.Activity_ACTIVITY_COMMAND)
 	}
 	return nil
 }

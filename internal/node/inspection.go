@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 
+	"allstop/internal/ids"
+	"allstop/internal/node/gate"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -15,8 +17,8 @@ const messagePageSize = 256 << 10
 // answerRequest serves a debugger's request from the stopped state, once recovery would restore that state.
 func (b *build) answerRequest(request *pb.NodeRequest) {
 	if request.GetRestartThread() == 0 && b.checkStopped(request.RunCount) == "" {
-		for _, host := range b.shards {
-			if host.reported && !host.isCommitted() {
+		for _, host := range b.shards.hosts {
+			if host.isReported && !host.isCommitted() {
 				host.runAfterCommit(func() { b.answerRequest(request) })
 				return
 			}
@@ -25,11 +27,11 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 	response := &pb.NodeResponse{Id: request.Id}
 	switch kind := request.Kind.(type) {
 	case *pb.NodeRequest_RestartThread:
-		if t := b.threads[kind.RestartThread]; t != nil {
+		if t := b.threads[ids.Thread(kind.RestartThread)]; t != nil {
 			t.restartRequested = true
 			t.wakeIfRunnable()
 			// This precedes the response on the same link, and therefore any resume that follows the restart.
-			t.host.shard.WithdrawPassive()
+			t.host.applyEffects(t.host.shard.WithdrawPassive())
 		} else {
 			response.Error = fmt.Sprintf("thread %d has ended or has not started", kind.RestartThread)
 		}
@@ -38,7 +40,7 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 			response.Messages, response.More = selectPage(b.listMessages(), kind.Messages)
 		}
 	case *pb.NodeRequest_Query:
-		t := b.threads[kind.Query.Thread]
+		t := b.threads[ids.Thread(kind.Query.Thread)]
 		switch response.Error = b.checkStopped(request.RunCount); {
 		case response.Error != "":
 		case t == nil || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED:
@@ -46,7 +48,7 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 		case kind.Query.GetCommand():
 			response.Query = b.executor.QueryJob(t.job, kind.Query)
 		case t.interpreter == nil:
-			response.Query = &pb.QueryResult{Error: fmt.Sprintf("thread %d has not started", t.getID())}
+			response.Query = &pb.QueryResult{Error: fmt.Sprintf("thread %d has not started", t.id)}
 		default:
 			t.getFrames()
 			t.queryCount++
@@ -58,12 +60,12 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 }
 
 func (b *build) sendResponse(response *pb.NodeResponse) {
-	b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
+	b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
 }
 
 // checkStopped returns why the state is not the one of the report with runCount, or "".
 func (b *build) checkStopped(runCount uint64) string {
-	if b.gate.phase != phaseClosed || b.gate.participant.GetRunCount() != runCount {
+	if b.gate.GetPhase() != gate.Closed || b.participant.GetRunCount() != runCount {
 		return fmt.Sprintf("%s has resumed since that stop", b.node.record.Peer.Name)
 	}
 	return ""
@@ -72,8 +74,8 @@ func (b *build) checkStopped(runCount uint64) string {
 // listMessages returns the messages of the shards in the last report, sorted once for all pages.
 func (b *build) listMessages() []*pb.PendingMessage {
 	if b.sortedMessages == nil {
-		for _, host := range b.shards {
-			if host.reported {
+		for _, host := range b.shards.hosts {
+			if host.isReported {
 				b.sortedMessages = host.shard.AppendMessages(b.sortedMessages)
 			}
 		}
@@ -110,11 +112,13 @@ func (t *thread) answerQuery(query *pb.Query, response *pb.NodeResponse) {
 	response.Query = t.interpreter.AnswerQuery(query)
 	t.queryMutex.Unlock()
 
-	t.build.mu.Lock()
-	defer t.build.unlock()
-	t.queryCount--
+	t.build.Lock()
+	defer t.build.Unlock()
 	t.build.sendResponse(response)
-	if t.deferred {
-		t.wakeIfRunnable()
-	}
+	t.endQuery()
+}
+
+func (t *thread) endQuery() {
+	t.queryCount--
+	t.wakeIfRunnable()
 }

@@ -2,17 +2,21 @@ package node
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
-// waitSet holds the threads of a thread's last wait_any_thread. The interpreter sends only the changes
-// since the previous call, so a loop over n threads takes time proportional to n.
+// waitSet holds the threads whose results one thread waits for. For wait_any_thread the interpreter sends only the
+// changes since the previous call, so a loop over n threads takes time proportional to n.
 type waitSet struct {
-	members map[uint32]*waitMember
-	// unwatched holds the members that have been added since the last wait. The thread is a joiner of the
-	// others, until they are in ended, in the order of their results. Both may hold removed members.
+	host    *shardHost
+	waiter  hostedThread
+	members map[ids.Thread]*waitMember
+	// unwatched holds the members that have been added since the last wait. The set is in host.joiners for the
+	// others, until they are in ended, in the order of their results. Both lists may hold removed members.
 	unwatched, ended []*waitMember
 }
 
@@ -23,35 +27,68 @@ type waitMember struct {
 	resultIndex uint32
 }
 
-// updateWaitSet applies request, whether the call is then performed, replayed or redone.
-func (t *thread) updateWaitSet(request *pb.WaitAnyRequest) {
-	if !request.IsChange {
-		t.clearWaitSet()
-		t.waitSet = &waitSet{members: make(map[uint32]*waitMember, len(request.Threads))}
+func newWaitSet(host *shardHost, waiter hostedThread) *waitSet {
+	return &waitSet{host: host, waiter: waiter, members: map[ids.Thread]*waitMember{}}
+}
+
+func (s *waitSet) addMember(ref *pb.ThreadRef) {
+	id := ids.Thread(ref.Id)
+	if s.members[id] == nil {
+		s.members[id] = &waitMember{ref: ref}
+		s.unwatched = append(s.unwatched, s.members[id])
 	}
-	set := t.waitSet
-	for _, ref := range request.Threads {
-		if set.members[ref.Id] == nil {
-			set.members[ref.Id] = &waitMember{ref: ref}
-			set.unwatched = append(set.unwatched, set.members[ref.Id])
-		}
-		set.members[ref.Id].count++
+	s.members[id].count++
+}
+
+func (s *waitSet) removeMember(id ids.Thread) {
+	if s.members[id].count--; s.members[id].count == 0 {
+		delete(s.members, id)
+		s.unwatchMember(id)
 	}
-	for _, id := range request.RemovedIds {
-		if set.members[id].count--; set.members[id].count == 0 {
-			delete(set.members, id)
-			t.host.removeJoiner(id, joiner{t, true})
+}
+
+// close accepts a nil set.
+func (s *waitSet) close() {
+	if s != nil {
+		for id := range s.members {
+			s.unwatchMember(id)
 		}
 	}
 }
 
-func (t *thread) clearWaitSet() {
-	if t.waitSet != nil {
-		for id := range t.waitSet.members {
-			t.host.removeJoiner(id, joiner{t, true})
-		}
-		t.waitSet = nil
+func (s *waitSet) unwatchMember(id ids.Thread) {
+	if remaining := slices.DeleteFunc(s.host.joiners[id], func(other *waitSet) bool { return other == s }); len(remaining) > 0 {
+		s.host.joiners[id] = remaining
+	} else {
+		delete(s.host.joiners, id)
 	}
+}
+
+// watchMembers moves the new members that have ended to s.ended, and subscribes to the results of the others.
+func (s *waitSet) watchMembers() {
+	h, endedCount := s.host, len(s.ended)
+	s.unwatched = slices.DeleteFunc(s.unwatched, func(member *waitMember) (hasEnded bool) {
+		if member.resultIndex, hasEnded = h.shard.GetResultIndex(ids.Thread(member.ref.Id)); hasEnded {
+			s.ended = append(s.ended, member)
+		}
+		return hasEnded || member.count == 0
+	})
+	if len(s.ended) > endedCount {
+		slices.SortFunc(s.ended, func(a, b *waitMember) int { return cmp.Compare(a.resultIndex, b.resultIndex) })
+	}
+	for _, member := range s.unwatched {
+		id := ids.Thread(member.ref.Id)
+		h.joiners[id] = append(h.joiners[id], s)
+		h.applyEffects(h.shard.WatchThread(member.ref))
+	}
+	s.unwatched = nil
+}
+
+// handleResult is called when the result of a watched member has become known.
+func (s *waitSet) handleResult(id ids.Thread) {
+	s.members[id].resultIndex, _ = s.host.shard.GetResultIndex(id)
+	s.ended = append(s.ended, s.members[id])
+	s.waiter.wakeIfRunnable()
 }
 
 // findFirstEnded returns nil if no member is known to have ended.
@@ -64,28 +101,30 @@ func (s *waitSet) findFirstEnded() *pb.ThreadRef {
 	return nil
 }
 
-// waitForAny returns the first member of the wait set to have ended, or nil if this thread is interrupted.
-func (t *thread) waitForAny() *pb.ThreadRef {
-	h, set := t.host, t.waitSet
-	if !t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{}) {
+func (s *waitSet) listMembers() []ids.Thread { return slices.Sorted(maps.Keys(s.members)) }
+
+// updateWaitSet applies request, whether the call is then performed, replayed or redone.
+func (t *thread) updateWaitSet(request *pb.WaitAnyRequest) {
+	if !request.IsChange {
+		t.waitSet.close()
+		t.waitSet = newWaitSet(t.host, t)
+	}
+	for _, ref := range request.Threads {
+		t.waitSet.addMember(ref)
+	}
+	for _, id := range request.RemovedIds {
+		t.waitSet.removeMember(ids.Thread(id))
+	}
+}
+
+// waitForAny returns the first member of set to have ended, or nil if this thread is interrupted.
+func (t *thread) waitForAny(set *waitSet) *pb.ThreadRef {
+	if !t.passGate(pb.Activity_ACTIVITY_JOIN) {
 		return nil
 	}
-	endedCount := len(set.ended)
-	set.unwatched = slices.DeleteFunc(set.unwatched, func(member *waitMember) (hasEnded bool) {
-		if member.resultIndex, hasEnded = h.shard.GetResultIndex(member.ref.Id); hasEnded {
-			set.ended = append(set.ended, member)
-		}
-		return hasEnded || member.count == 0
-	})
-	if len(set.ended) > endedCount {
-		slices.SortFunc(set.ended, func(a, b *waitMember) int { return cmp.Compare(a.resultIndex, b.resultIndex) })
-	}
-	for _, member := range set.unwatched {
-		h.addJoiner(member.ref, joiner{t, true})
-	}
-	set.unwatched = nil
+	set.watchMembers()
 	hasEnded := func() bool { return set.findFirstEnded() != nil }
-	if !t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{isMet: hasEnded, needsBuild: true, blocks: true, waitSet: set}) {
+	if !t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{isMet: hasEnded, needsBuild: true, blocks: true, listAwaited: set.listMembers}) {
 		return nil
 	}
 	return set.findFirstEnded()
@@ -93,62 +132,8 @@ func (t *thread) waitForAny() *pb.ThreadRef {
 
 // waitToJoin waits for the result of other, and puts it into call.
 func (t *thread) waitToJoin(other *pb.ThreadRef, call *pb.CallRecord) bool {
-	h := t.host
-	hasEnded := func() bool {
-		_, known := h.shard.GetResultIndex(other.Id)
-		return known
-	}
-	if !t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{}) {
-		return false
-	}
-	if !hasEnded() {
-		h.addJoiner(other, joiner{t, false})
-		defer h.removeJoiner(other.Id, joiner{t, false})
-	}
-	awaited := condition{isMet: hasEnded, needsBuild: true, blocks: true, threads: []*pb.ThreadRef{other}}
-	return t.waitUntil(pb.Activity_ACTIVITY_JOIN, awaited) && t.checkStoreError(h.shard.PrepareJoin(call, other.Id, threadStore{t}))
-}
-
-// joiner is a thread that waits for the result of another, in join_thread or through its wait set.
-type joiner struct {
-	thread      *thread
-	usesWaitSet bool
-}
-
-func (h *shardHost) addJoiner(joined *pb.ThreadRef, added joiner) {
-	h.joiners[joined.Id] = append(h.joiners[joined.Id], added)
-	h.shard.WatchThread(joined)
-}
-
-func (h *shardHost) removeJoiner(id uint32, removed joiner) {
-	if remaining := slices.DeleteFunc(h.joiners[id], func(other joiner) bool { return other == removed }); len(remaining) > 0 {
-		h.joiners[id] = remaining
-	} else {
-		delete(h.joiners, id)
-	}
-}
-
-func (h *shardHost) WakeJoiners(id, resultIndex uint32) {
-	for _, waiting := range h.joiners[id] {
-		if set := waiting.thread.waitSet; waiting.usesWaitSet {
-			set.members[id].resultIndex = resultIndex
-			set.ended = append(set.ended, set.members[id])
-		}
-		waiting.thread.wakeIfRunnable()
-	}
-	delete(h.joiners, id)
-}
-
-// listThreadIDs returns the threads that can make c true, if they are known.
-func (c condition) listThreadIDs() (ids []uint32) {
-	for _, ref := range c.threads {
-		ids = append(ids, ref.Id)
-	}
-	if c.waitSet != nil {
-		for id := range c.waitSet.members {
-			ids = append(ids, id)
-		}
-		slices.Sort(ids)
-	}
-	return ids
+	set := newWaitSet(t.host, t)
+	defer set.close()
+	set.addMember(other)
+	return t.waitForAny(set) != nil && t.checkStoreError(t.host.shard.PrepareJoin(call, ids.Thread(other.Id), threadStore{t}))
 }

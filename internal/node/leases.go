@@ -1,6 +1,7 @@
 package node
 
 import (
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -15,17 +16,20 @@ const (
 
 // lease holds the thread ids and shards that the coordinator has granted for one label selector.
 type lease struct {
+	link       *coordinatorLink
+	selector   map[string]string
 	placements []placement
 	nextSize   uint32
-	// request is the outstanding one, or nil.
-	request *pb.LeaseRequest
-	waiters []*thread
+	// isRequested is set while a request is outstanding, which waiters wait for.
+	isRequested bool
+	waiters     waitList
 	// refused is the last answer that had a refusal, or nil.
 	refused *pb.Lease
 }
 
 type placement struct {
-	threadID, shard uint32
+	thread ids.Thread
+	shard  ids.Shard
 	// err is the reason why the thread cannot be placed.
 	err string
 }
@@ -37,7 +41,7 @@ func (t *thread) takePlacement(selector map[string]string) (next placement, refu
 	key := shard.FormatLabels(selector)
 	l := b.leases[key]
 	if l == nil {
-		l = &lease{nextSize: firstLeaseSize}
+		l = &lease{link: b.link, selector: selector, nextSize: firstLeaseSize}
 		b.leases[key] = l
 	}
 	previouslyRefused := l.refused
@@ -46,7 +50,7 @@ func (t *thread) takePlacement(selector map[string]string) (next placement, refu
 			return true
 		}
 		l.waiters = append(l.waiters, t)
-		b.requestLease(l, selector)
+		l.requestPlacements()
 		return false
 	}
 	if !t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: isAnswered}) {
@@ -72,7 +76,7 @@ func (t *thread) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) bool 
 	if next.err != "" {
 		next.shard = t.host.id
 	}
-	info := &pb.ThreadInfo{Id: next.threadID, Shard: next.shard, Name: request.Name, Parent: t.getID()}
+	info := &pb.ThreadInfo{Id: uint32(next.thread), Shard: uint32(next.shard), Name: request.Name, Parent: t.image.Info.Id}
 	if frames := t.interpreter.AppendFrames(t.frames); len(frames) > 0 {
 		info.SpawnFunction, info.SpawnLine = frames[0], frames[1]
 	}
@@ -81,34 +85,26 @@ func (t *thread) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) bool 
 	return true
 }
 
-func (b *build) requestLease(l *lease, selector map[string]string) {
-	if l.request == nil {
-		b.lastRequestID++
-		l.request = &pb.LeaseRequest{Id: b.lastRequestID, Selector: selector, Count: l.nextSize}
-		l.nextSize = min(l.nextSize*leaseGrowth, maxLeaseSize)
-		b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: l.request}})
+func (l *lease) requestPlacements() {
+	if !l.isRequested {
+		request := &pb.LeaseRequest{Selector: l.selector, Count: l.nextSize}
+		l.isRequested, l.nextSize = true, min(l.nextSize*leaseGrowth, maxLeaseSize)
+		l.link.sendRequest(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: request}}, &request.Id, l.handleResponse)
 	}
 }
 
-func (b *build) applyLease(granted *pb.Lease) {
-	for _, l := range b.leases {
-		if l.request.GetId() != granted.Id {
-			continue
-		}
-		l.request = nil
-		if granted.Refusal != "" {
-			l.refused = granted
-		}
-		if granted.Error != "" {
-			l.placements = append(l.placements, placement{threadID: granted.FirstThreadId, err: granted.Error})
-		}
-		for index, shardID := range granted.Shards {
-			l.placements = append(l.placements, placement{threadID: granted.FirstThreadId + uint32(index), shard: shardID})
-		}
-		waiters := l.waiters
-		l.waiters = nil
-		for _, t := range waiters {
-			t.wakeIfRunnable()
-		}
+func (l *lease) handleResponse(frame *pb.ControllerFrame) {
+	granted := frame.GetLease()
+	firstThread := ids.Thread(granted.FirstThreadId)
+	l.isRequested = false
+	if granted.Refusal != "" {
+		l.refused = granted
 	}
+	if granted.Error != "" {
+		l.placements = append(l.placements, placement{thread: firstThread, err: granted.Error})
+	}
+	for index, shardID := range granted.Shards {
+		l.placements = append(l.placements, placement{thread: firstThread + ids.Thread(index), shard: ids.Shard(shardID)})
+	}
+	l.waiters.wakeThreads()
 }

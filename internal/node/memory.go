@@ -163,17 +163,17 @@ func (c *buildCharge) takeThread() (largest threadCharge, found bool) {
 
 func (v victim) apply(limit int) {
 	b, t := v.build, v.thread
-	if b.isOverMemoryLimit {
+	if b.suspension.isPermanent {
 		return
 	}
 	memoryFailureCount.Inc()
 	if t == nil {
-		b.isOverMemoryLimit = true
-		b.failBuild(fmt.Errorf("the build holds about %d bytes of memory, the most of any build, while the node holds more than the limit of %d bytes; "+
+		b.suspension.isPermanent = true
+		b.link.failBuild(fmt.Errorf("the build holds about %d bytes of memory, the most of any build, while the node holds more than the limit of %d bytes; "+
 			"it has %d threads there, and %d bytes of pending messages, arguments and records", v.size, limit, v.threadCount, v.stateSize))
 		return
 	}
-	slog.Warn("failing a thread for its memory", "build", b.id, "thread", t.getID(), "size", v.size, "limit", limit)
+	slog.Warn("failing a thread for its memory", "build", b.id, "thread", t.id, "size", v.size, "limit", limit)
 	t.hasExceededMemory = true
 	t.memoryError = fmt.Errorf("the thread needs about %d bytes of memory, the most in the build that holds most, while its process holds more than the limit of %d bytes",
 		v.size, limit)

@@ -3,14 +3,16 @@ package node
 import (
 	"log/slog"
 
+	"allstop/internal/ids"
 	"allstop/internal/mesh"
+	"allstop/internal/node/buildclock"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/transport"
 )
 
-// This file is a node's part of a message, in order. Between waitToSend and SendBatch, and between
-// receiveBatch and WakeThread, the message is in package shard. Other envelopes take the same path.
+// This file is a node's part of a message, in order. Between waitToSend and routeBatch, and between
+// receiveBatch and waitToReceive, the message is in package shard. Other envelopes take the same path.
 
 // maxEarlyBatchSize bounds the batches kept for shards that are not open yet. Their senders retransmit the others.
 const maxEarlyBatchSize = 32 << 20
@@ -18,41 +20,25 @@ const maxEarlyBatchSize = 32 << 20
 // waitToSend waits for credit and for the gate. performCall then records the call, which sends the message.
 func (t *thread) waitToSend(request *pb.SendRequest) bool {
 	sentMessageCount.Inc()
-	if shard.HasCredit(t.image, request.To.Id) {
-		return t.passGate()
+	receiver := ids.Thread(request.To.Id)
+	if shard.HasCredit(t.image, receiver) {
+		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
 	return t.waitUntil(pb.Activity_ACTIVITY_SEND, condition{
-		isMet:      func() bool { return shard.HasCredit(t.image, request.To.Id) },
-		needsBuild: true, blocks: true, threads: []*pb.ThreadRef{request.To},
+		isMet:      func() bool { return shard.HasCredit(t.image, receiver) },
+		needsBuild: true, blocks: true, listAwaited: func() []ids.Thread { return []ids.Thread{receiver} },
 	})
 }
 
-func (h *shardHost) SendBatch(batch *pb.EnvelopeBatch) {
-	h.routeBatch(batch, h.build.node.mesh.SendMessage)
-}
-
-func (h *shardHost) SendBatchLazily(batch *pb.EnvelopeBatch) {
-	h.routeBatch(batch, h.build.node.mesh.SendLazily)
-}
-
-func (h *shardHost) routeBatch(batch *pb.EnvelopeBatch, send func(string, mesh.Protocol, transport.Message)) {
-	b := h.build
-	batch.Build, batch.ClockNs = b.id, b.clock.readNs()
-	switch owner := b.getOwner(batch.ToShard); {
+func (s *shardSet) routeBatch(batch *pb.EnvelopeBatch, send func(string, mesh.Protocol, transport.Message)) {
+	batch.Build, batch.ClockNs = s.build, s.clock.ReadNs()
+	switch owner := s.getOwner(ids.Shard(batch.ToShard)); {
 	case owner == nil:
-	case owner.Name == b.node.record.Peer.Name:
-		b.localBatches = append(b.localBatches, batch.CloneVT())
+	case owner.Name == s.self.Name:
+		s.receiveBatch(batch.CloneVT())
 	default:
 		send(owner.Name, mesh.ProtocolEnvelopes, batch)
 	}
-}
-
-// getOwner returns the node that has shard id, or nil if that is not known.
-func (b *build) getOwner(id uint32) *pb.Peer {
-	if int(id) >= len(b.table) {
-		return nil
-	}
-	return b.table[id].GetCurrent().GetOwner()
 }
 
 func (n *node) handleBatch(from mesh.Sender, frame []byte) {
@@ -62,45 +48,44 @@ func (n *node) handleBatch(from mesh.Sender, frame []byte) {
 		return
 	}
 	if b := n.openBuild(batch.Build); b != nil {
-		b.mu.Lock()
-		defer b.unlock()
-		b.receiveBatch(batch)
+		b.runLocked(func() { b.shards.receiveBatch(batch) })
 	}
 }
 
-func (b *build) receiveBatch(batch *pb.EnvelopeBatch) {
-	host := b.findRunningShard(batch.ToShard)
+func (s *shardSet) receiveBatch(batch *pb.EnvelopeBatch) {
+	host := s.findRunningHost(ids.Shard(batch.ToShard))
 	if host == nil {
 		// A spawn often overtakes the assignment of its shard.
-		if b.earlyBatchSize < maxEarlyBatchSize {
-			b.earlyBatches = append(b.earlyBatches, batch)
-			b.earlyBatchSize += batch.SizeVT()
+		if s.earlyBatchSize < maxEarlyBatchSize {
+			s.earlyBatches = append(s.earlyBatches, batch)
+			s.earlyBatchSize += batch.SizeVT()
 		}
 		return
 	}
-	if b.gate.phase == phaseOpen && batch.ClockNs-b.clock.readNs() < int64(maxClockSkew) {
-		b.clock.advanceTo(batch.ClockNs)
+	if s.followsPeerClocks {
+		s.clock.FollowPeer(batch.ClockNs)
 	}
-	host.shard.ReceiveBatch(batch)
+	host.applyEffects(host.shard.ReceiveBatch(batch))
 }
 
-func (b *build) receiveEarlyBatches() {
-	b.localBatches = append(b.localBatches, b.earlyBatches...)
-	b.earlyBatches, b.earlyBatchSize = nil, 0
+func (s *shardSet) receiveEarlyBatches() {
+	batches := s.earlyBatches
+	s.earlyBatches, s.earlyBatchSize = nil, 0
+	for _, batch := range batches {
+		s.receiveBatch(batch)
+	}
 }
-
-func (h *shardHost) WakeThread(id uint32) { h.threads[id].wakeIfRunnable() }
 
 // waitToReceive waits for a message or for timeoutNs, and for the gate. performCall then records
 // the call, which takes the message from the mailbox.
 func (t *thread) waitToReceive(timeoutNs int64, call *pb.CallRecord) bool {
-	var timeout *alarm
+	var timeout *buildclock.Alarm
 	if timeoutNs > 0 && len(t.image.Mailbox) == 0 {
-		timeout = t.build.clock.setAlarm(timeoutNs, t.wakeIfRunnable)
-		defer t.build.clock.cancelAlarm(timeout)
+		timeout = t.build.clock.SetAlarm(timeoutNs, t.wakeIfRunnable)
+		defer t.build.clock.CancelAlarm(timeout)
 	}
 	passed := t.waitUntil(pb.Activity_ACTIVITY_RECEIVE, condition{
-		isMet:      func() bool { return len(t.image.Mailbox) > 0 || timeoutNs == 0 || timeout != nil && timeout.hasFired() },
+		isMet:      func() bool { return len(t.image.Mailbox) > 0 || timeoutNs == 0 || timeout != nil && timeout.HasFired() },
 		needsBuild: true, blocks: timeoutNs < 0,
 	})
 	if call.TakesMessage = len(t.image.Mailbox) > 0; passed && call.TakesMessage {

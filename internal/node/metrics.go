@@ -6,11 +6,6 @@ import (
 )
 
 var (
-	stopDuration = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name:    "allstop_node_stop_duration_seconds",
-		Help:    "Time from a stop directive to the node's report.",
-		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 11),
-	})
 	liveThreadCount = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "allstop_node_threads", Help: "Threads on this node that have not ended.",
 	})
@@ -40,8 +35,8 @@ func (n *node) listGauges() []prometheus.Collector {
 		newGauge("allstop_node_slots_free", "CPU slots that no command holds.", n.runner.GetFreeSlots),
 		newGauge("allstop_node_messages_pending", "Messages in the mailboxes of this node's threads.", func() int {
 			return n.sumShards(func(host *shardHost) (count int) {
-				for _, t := range host.threads {
-					count += len(t.image.Mailbox)
+				for image := range host.shard.IterateThreads() {
+					count += len(image.Mailbox)
 				}
 				return count
 			})
@@ -56,10 +51,8 @@ func (n *node) listGauges() []prometheus.Collector {
 func (n *node) sumShards(measure func(*shardHost) int) (sum int) {
 	for _, b := range n.listBuilds() {
 		b.runLocked(func() {
-			for _, host := range b.shards {
-				if host.running {
-					sum += measure(host)
-				}
+			for host := range b.shards.iterateRunningHosts {
+				sum += measure(host)
 			}
 		})
 	}

@@ -30,6 +30,7 @@ import (
 	"allstop/internal/metrics"
 	"allstop/internal/node/executor"
 	"allstop/internal/node/health"
+	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 	"allstop/internal/profile"
 	"allstop/internal/transport"
@@ -71,9 +72,9 @@ type node struct {
 	artifacts *artifact.Service
 	runner    executor.Runner
 	health    *health.Monitor
-	// interpreterSlots is a semaphore for running Starlark. It leaves one of Go's processors
+	// interpreterPool leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
-	interpreterSlots *slotPool
+	interpreterPool *scheduler.Pool
 	// memoryPressure wakes enforceHeapLimit. requestedMemory is the largest allocation that has waited for it since.
 	memoryPressure  wakeup.Signal
 	requestedMemory atomic.Int64
@@ -107,11 +108,11 @@ func RunDaemon(ctx context.Context, config Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{
-		ctx:              ctx,
-		dialer:           transport.NewDialer(credentials),
-		interpreterSlots: newSlotPool(runtime.GOMAXPROCS(0) - 1),
-		memoryPressure:   wakeup.NewSignal(),
-		builds:           map[uint64]*build{},
+		ctx:             ctx,
+		dialer:          transport.NewDialer(credentials),
+		interpreterPool: scheduler.NewPool(runtime.GOMAXPROCS(0) - 1),
+		memoryPressure:  wakeup.NewSignal(),
+		builds:          map[uint64]*build{},
 	}
 	defer n.dialer.Close()
 	if n.server, err = transport.OpenServer(config.ListenAddress, credentials); err != nil {

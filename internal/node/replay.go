@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"allstop/internal/artifact"
+	"allstop/internal/ids"
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -74,7 +75,7 @@ func (t *thread) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed 
 			if rewind == nil {
 				return nil, true
 			}
-			t.host.shard.RewindThread(t.getID(), rewind)
+			t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
 			t.replay, t.recovering = replay{}, false
 			return nil, false
 		}
@@ -104,15 +105,15 @@ func (t *thread) findRedoStep(operation pb.Operation) (redo *pb.RedoRecord, isRe
 
 // redoCall answers request as in an earlier attempt, or fails it if it differs from that attempt's call.
 func (t *thread) redoCall(request *pb.Request, redo *pb.RedoRecord) *pb.Outcome {
-	if !t.passGate() {
+	if !t.passGate(pb.Activity_ACTIVITY_CODE) {
 		return nil
 	}
-	if shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.members[redo.Step.Outcome.Thread.Id] != nil) {
-		return t.host.shard.RecordRedo(t.getID(), redo)
+	if shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.members[ids.Thread(redo.Step.Outcome.Thread.Id)] != nil) {
+		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, redo))
 	}
 	operation := shard.GetOperation(request)
 	divergence := t.describeDivergence(redo.Step, t.describeCall(operation, request))
-	return t.host.shard.RecordCall(t.getID(), &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}})
+	return t.host.applyEffects(t.host.shard.RecordCall(t.id, &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}}))
 }
 
 func (t *thread) checkOutputs(outputs []*pb.CommandFile) *pb.Outcome {

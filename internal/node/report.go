@@ -1,56 +1,38 @@
 package node
 
 import (
-	"time"
+	"slices"
 
-	"allstop/internal/node/executor"
+	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 )
 
-// sendPartialReport names the threads that have not stopped. A report cannot name a command without a thread, such as a
-// regeneration. While one of those is unconfirmed, the node sends none, and so is unconfirmed as a whole.
-func (b *build) sendPartialReport(pending *pendingReport) {
-	unconfirmed := b.commands.ListUnconfirmed()
-	ownerCount := 0
+// CanReport is false while the text of a hit or logpoint awaits a commit. It is also false while a command without a
+// thread, such as a regeneration, has not frozen, because a report can name only threads as unconfirmed.
+// The coordinator shows a node that does not report as unconfirmed as a whole.
+func (b *build) CanReport() bool {
+	if slices.ContainsFunc(b.shards.hosts, (*shardHost).hasHeldOutput) {
+		return false
+	}
+	if b.gate.IsFrozen() {
+		return true
+	}
+	unowned := b.commands.ListUnconfirmed()
 	for _, t := range b.threads {
-		ownerCount += toCount(t.hasCommandIn(unconfirmed))
+		delete(unowned, t.job.GetCommand())
 	}
-	if ownerCount == len(unconfirmed) {
-		pending.partial = true
-		b.sendReport(pending)
-	}
+	return len(unowned) == 0
 }
 
-// sendReport describes the build's state at the cut to the coordinator.
-func (b *build) sendReport(pending *pendingReport) {
-	report := b.gate.participant.NewReport(b.clock.readNs())
-	if b.session == b.eventSession {
-		report.LogpointSequence = b.logpointSequence
+func (b *build) DescribeState(report *pb.Report) {
+	if b.link.isSynced() {
+		report.LogpointSequence = b.link.logpointSequence
 	}
 	b.sortedMessages = nil
-	for _, host := range b.shards {
-		host.reported = host.running
-		if !host.running {
-			continue
-		}
-		shardReport := host.shard.NewReport()
-		shardReport.Generation = host.configuration.Generation
-		shardReport.Threads = make([]*pb.ThreadReport, 0, len(host.threads))
-		for _, t := range host.threads {
-			shardReport.Threads = append(shardReport.Threads, t.newReport())
-		}
-		report.Shards = append(report.Shards, shardReport)
+	for host := range b.shards.iterateRunningHosts {
+		host.isReported = true
+		report.Shards = append(report.Shards, host.newReport())
 	}
-	now := time.Now()
-	measure := func(eventTime time.Time) int64 {
-		if eventTime.IsZero() {
-			eventTime = now
-		}
-		return int64(eventTime.Sub(pending.receiveTime))
-	}
-	report.ParkNs, report.FreezeNs, report.TotalNs = measure(pending.parkTime), measure(pending.freezeTime), measure(now)
-	b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report}})
-	stopDuration.Observe(now.Sub(pending.receiveTime).Seconds())
 }
 
 func (t *thread) newReport() *pb.ThreadReport {
@@ -62,8 +44,10 @@ func (t *thread) newReport() *pb.ThreadReport {
 		return report
 	}
 	report.Frames, report.Blocked = t.getFrames(), t.blocked
-	if t.blocked {
-		report.WaitsFor = t.condition.listThreadIDs()
+	if t.blocked && t.condition.listAwaited != nil {
+		for _, id := range t.condition.listAwaited() {
+			report.WaitsFor = append(report.WaitsFor, uint32(id))
+		}
 	}
 	return report
 }
@@ -72,14 +56,10 @@ func (t *thread) getState() pb.ThreadState {
 	switch {
 	case t.recovering:
 		return pb.ThreadState_THREAD_STATE_LOST
-	case t.status == statusActive, !t.build.gate.frozen && t.hasCommandIn(t.build.commands.ListUnconfirmed()):
+	case t.task.GetStatus() == scheduler.Active, !t.build.gate.IsFrozen() && t.build.commands.ListUnconfirmed()[t.job.GetCommand()]:
 		return pb.ThreadState_THREAD_STATE_UNCONFIRMED
 	}
 	return pb.ThreadState_THREAD_STATE_STOPPED
-}
-
-func (t *thread) hasCommandIn(commands map[executor.Command]bool) bool {
-	return t.job != nil && commands[t.job.GetCommand()]
 }
 
 // getFrames returns the stack of a thread at a safe point. It is captured again only after the thread has run.

@@ -84,7 +84,7 @@ func (t *thread) rewindToLostOutput() bool {
 	}
 	o.rewindCounts[offset]++
 	if rewind := t.planRewind(offset); rewind != nil {
-		t.host.shard.RewindThread(t.getID(), rewind)
+		t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
 		t.interpreter.AbortExecution()
 	}
 	return true

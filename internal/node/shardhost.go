@@ -2,128 +2,195 @@ package node
 
 import (
 	"context"
+	"fmt"
 
-	"allstop/internal/eventlog"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
+	"allstop/internal/transport"
 )
 
-const (
-	// maxLogBacklog is the size of uncommitted records at which the threads of a shard wait.
-	maxLogBacklog = 16 << 20
-	// maxUnsavedLogSize is the size of log lines, not yet saved by the coordinator, at which print waits.
-	maxUnsavedLogSize = 2 << 20
-)
+// maxLogBacklog is the size of uncommitted records at which the threads of a shard wait.
+const maxLogBacklog = 16 << 20
 
-// shardHost connects one shard to the network and to the goroutines of its threads. It implements shard.Host.
+// hostedThread is a thread, as its shard host sees it.
+type hostedThread interface {
+	// wakeIfRunnable lets the thread check again what it waits for. A spurious call is harmless.
+	wakeIfRunnable()
+	newReport() *pb.ThreadReport
+	// close ends the thread without any further effect, and removes it from the host.
+	close()
+}
+
+// logWriter is one generation of a shard's event log, as eventlog.Writer implements it.
+type logWriter interface {
+	AppendEntry(entry transport.Message) uint64
+	FlushEntries()
+	GetBacklogSize() int
+	ShouldCompact() bool
+	CompactLog(image []byte)
+	Close()
+}
+
+// shardHost carries out the effects of one shard on its event log, its threads and the network. The build's lock guards it.
 type shardHost struct {
-	build *build
-	id    uint32
+	set *shardSet
+	id  ids.Shard
+	// ctx ends when the host closes.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// shard and writer are nil during recovery.
-	shard          *shard.Shard
-	writer         *eventlog.Writer
-	configuration  *pb.LogConfiguration
-	obsoleteLogs   []*pb.LogConfiguration
-	cancelRecovery context.CancelFunc
-	recoveryError  string
-	// ready and active describe the present log. running is set from the first activation on.
-	ready, active, running, closed bool
-	// reported is set if the shard was in the node's last report.
-	reported bool
-	commits  commitTracker
+	shard         *shard.Shard
+	writer        logWriter
+	configuration *pb.LogConfiguration
+	obsoleteLogs  []*pb.LogConfiguration
+	recoveryError string
+	// isReady and isActive describe the present log. isRunning is set from the first activation on.
+	isReady, isActive, isRunning bool
+	// isReported is set if the shard was in the node's last report.
+	isReported bool
+	isSpilling bool
+	// commitWaiters are in order of index.
+	commitWaiters []commitWaiter
+	// lastOutputIndex is the last record that the text of a hit or logpoint may depend on.
+	lastOutputIndex uint64
 
-	threads map[uint32]*thread
-	// joiners maps a thread id to the threads that wait for its result.
-	joiners map[uint32][]joiner
-	// throttled lists the threads that wait for the coordinator to save log lines, or, if wasCongested is
-	// set, until isCongested is false.
-	throttled                []*thread
-	wasCongested, isSpilling bool
-	blockedCount             int
-	// changeCount rises whenever the shard's passive state may change. The other two are its
-	// values at the last tick and at the last report of that state.
-	changeCount, tickChangeCount, reportedChangeCount uint64
+	threads map[ids.Thread]hostedThread
+	// blockedCount is the number of threads that only another thread can wake.
+	blockedCount int
+	// joiners maps a thread to the sets that wait for its result.
+	joiners map[ids.Thread][]*waitSet
+	// congestionWaiters wait until isCongested is false, and lineWaiters until the coordinator has saved log lines.
+	congestionWaiters, lineWaiters waitList
 }
 
-func (b *build) findShard(id uint32) *shardHost {
-	for _, host := range b.shards {
-		if host.id == id {
-			return host
-		}
-	}
-	return nil
-}
+// waitList holds threads that are to be woken together. It may hold a thread more than once.
+type waitList []hostedThread
 
-func (b *build) findRunningShard(id uint32) *shardHost {
-	if host := b.findShard(id); host != nil && host.running {
-		return host
-	}
-	return nil
-}
-
-func (h *shardHost) AppendRecord(record *pb.Record) uint64 {
-	if record.GetAcknowledge() == nil {
-		h.changeCount++
-	}
-	h.commits.appendedCount++
-	return h.writer.AppendEntry(record)
-}
-
-func (h *shardHost) FlushLog() { h.writer.FlushEntries() }
-
-func (h *shardHost) SendEvents(events *pb.ShardEvents) {
-	if events.Passive != nil || len(events.Results) > 0 {
-		// These events may end the build.
-		h.build.sendNewSpans()
-	}
-	events.Generation = h.configuration.Generation
-	h.build.sendEvents(&pb.BuildEvents{Shards: []*pb.ShardEvents{events}})
-}
-
-func (h *shardHost) StartThread(image *pb.ThreadImage) { h.addThread(image, false) }
-
-func (h *shardHost) wakeThrottledThreads() {
-	throttled := h.throttled
-	h.throttled = nil
-	for _, t := range throttled {
-		t.throttled = false
+func (l *waitList) wakeThreads() {
+	waiters := *l
+	*l = nil
+	for _, t := range waiters {
 		t.wakeIfRunnable()
 	}
 }
 
-func (h *shardHost) resendState() {
-	h.reportRecoveryError()
-	h.reportReady()
-	if h.active {
-		h.changeCount++
-		h.shard.ResendState()
+// applyEffects must get the result of every method that changes the shard. It returns effects.Outcome.
+func (h *shardHost) applyEffects(effects shard.Effects) *pb.Outcome {
+	if effects.NeedsFlush {
+		h.writer.FlushEntries()
+	}
+	for _, image := range effects.Started {
+		h.startThread(image, false)
+	}
+	for _, id := range effects.Woken {
+		h.threads[id].wakeIfRunnable()
+	}
+	for _, id := range effects.Resolved {
+		for _, set := range h.joiners[id] {
+			set.handleResult(id)
+		}
+		delete(h.joiners, id)
+	}
+	for _, events := range effects.Events {
+		h.sendEvents(events)
+	}
+	if h.isRunning && !h.isSpilling && h.shard.NeedsSpill() {
+		h.isSpilling = true
+		go h.runSpill(h.shard.PlanSpill())
+	}
+	if len(h.congestionWaiters) > 0 && !h.isCongested() {
+		h.congestionWaiters.wakeThreads()
+	}
+	h.requestTick()
+	// Batches come last, because another shard of this node may answer one at once, and so change this shard.
+	for _, batch := range effects.Batches {
+		h.set.routeBatch(batch, h.set.mesh.SendMessage)
+	}
+	for _, batch := range effects.LazyBatches {
+		h.set.routeBatch(batch, h.set.mesh.SendLazily)
+	}
+	return effects.Outcome
+}
+
+func (h *shardHost) startThread(image *pb.ThreadImage, isRecovered bool) {
+	t := h.set.newThread(h, image, isRecovered)
+	h.threads[shard.GetThreadID(image)] = t
+	t.wakeIfRunnable()
+}
+
+func (h *shardHost) sendEvents(events *pb.ShardEvents) {
+	if events.Passive != nil || len(events.Results) > 0 {
+		// These events may end the build, after which the coordinator takes no spans.
+		h.set.link.sendNewSpans()
+	}
+	events.Shard, events.Generation = uint32(h.id), h.configuration.Generation
+	h.set.link.sendEvents(&pb.BuildEvents{Shards: []*pb.ShardEvents{events}})
+}
+
+// isPassive reports whether only an envelope can wake a thread of the shard.
+func (h *shardHost) isPassive() bool { return h.blockedCount == len(h.threads) }
+
+func (h *shardHost) addBlockedCount(delta int) {
+	if h.blockedCount += delta; delta > 0 {
+		h.requestTick()
 	}
 }
 
-func (h *shardHost) isPassiveReportDue() bool {
-	return h.active && h.blockedCount == len(h.threads) && h.reportedChangeCount != h.changeCount
-}
-
-// reportPassive lets the coordinator detect that the build has ended or cannot proceed.
-func (h *shardHost) reportPassive() {
-	if h.isPassiveReportDue() {
-		h.reportedChangeCount = h.changeCount
-		h.shard.ReportPassive()
+func (h *shardHost) requestTick() {
+	if h.shard.NeedsTick(h.isPassive()) {
+		h.set.scheduleTick()
 	}
 }
 
-func (h *shardHost) needsTick() bool {
-	return h.active && (h.shard.NeedsTick() || h.isPassiveReportDue())
+// isCongested reports whether the threads of the shard must wait, so that its state stops growing.
+func (h *shardHost) isCongested() bool {
+	return h.shard.IsAwaitingSpill() || h.shard.IsOutboxFull() || h.writer.GetBacklogSize() > maxLogBacklog
 }
 
-func (h *shardHost) handleTick() {
-	if !h.active {
-		return
+func (h *shardHost) discardLines(savedCount uint64) {
+	h.applyEffects(h.shard.DiscardLines(savedCount))
+	h.lineWaiters.wakeThreads()
+}
+
+func (h *shardHost) runSpill(spill *shard.Spill) {
+	err := spill.WriteSegment(h.set.segments)
+	h.runLocked(func() {
+		if err != nil {
+			h.set.link.failBuild(fmt.Errorf("store the histories and results of shard %d: %w", h.id, err))
+			return
+		}
+		h.isSpilling = false
+		h.applyEffects(h.shard.FinishSpill(spill))
+	})
+}
+
+func (h *shardHost) newReport() *pb.ShardReport {
+	report := h.shard.NewReport()
+	report.Generation = h.configuration.Generation
+	report.Threads = make([]*pb.ThreadReport, 0, len(h.threads))
+	for _, t := range h.threads {
+		report.Threads = append(report.Threads, t.newReport())
 	}
-	h.shard.HandleTick()
-	// Threads are blocked between any two messages, so only a whole tick without a change is worth a report.
-	if h.tickChangeCount == h.changeCount {
-		h.reportPassive()
+	return report
+}
+
+// runLocked calls function with the build's lock held, unless the host has closed.
+func (h *shardHost) runLocked(function func()) {
+	h.set.lock.runLocked(func() {
+		if h.ctx.Err() == nil {
+			function()
+		}
+	})
+}
+
+// close abandons the shard and ends its threads.
+func (h *shardHost) close() {
+	h.cancel()
+	if h.writer != nil {
+		h.writer.Close()
 	}
-	h.tickChangeCount = h.changeCount
+	for _, t := range h.threads {
+		t.close()
+	}
 }

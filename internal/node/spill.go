@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"allstop/internal/artifact"
 	"allstop/internal/pb"
-	"allstop/internal/shard"
 )
 
 // This file moves the histories, results and recipes of shards to the artifact store, and reads them back.
@@ -20,23 +20,26 @@ var errInterrupted = errors.New("the thread was interrupted")
 
 // segmentStore is the tieredlog.Store of a goroutine that does not hold the build's lock.
 type segmentStore struct {
-	ctx   context.Context
-	build *build
+	ctx       context.Context
+	build     uint64
+	artifacts *artifact.Service
+	// readPermits is a semaphore for ReadChunk.
+	readPermits chan struct{}
 }
 
 func (s segmentStore) WriteSegment(content []byte) (*pb.ArtifactRef, error) {
 	spilledByteCount.Add(float64(len(content)))
-	return s.build.node.artifacts.WriteSegment(s.ctx, s.build.id, content)
+	return s.artifacts.WriteSegment(s.ctx, s.build, content)
 }
 
 func (s segmentStore) ReadChunk(chunk *pb.LogChunk) ([]byte, error) {
 	select {
-	case s.build.chunkSlots <- struct{}{}:
-		defer func() { <-s.build.chunkSlots }()
+	case s.readPermits <- struct{}{}:
+		defer func() { <-s.readPermits }()
 	case <-s.ctx.Done():
 		return nil, s.ctx.Err()
 	}
-	return s.build.node.artifacts.ReadChunk(s.ctx, s.build.id, chunk)
+	return s.artifacts.ReadChunk(s.ctx, s.build, chunk)
 }
 
 // threadStore is the tieredlog.Store of a thread's goroutine, which holds the build's lock before and after each call.
@@ -62,13 +65,15 @@ func (s threadStore) ReadChunk(chunk *pb.LogChunk) (content []byte, err error) {
 func (t *thread) useSegments(use func(segmentStore) error) (err error) {
 	b := t.build
 	if t.isReplayingPast() {
-		t.releaseSlot()
-		b.unlock()
-		defer b.mu.Lock()
-		return use(segmentStore{b.ctx, b})
+		t.releasePermit()
+		b.Unlock()
+		defer b.Lock()
+		return use(b.segments)
 	}
 	outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
-		err = use(segmentStore{ctx, b})
+		store := b.segments
+		store.ctx = ctx
+		err = use(store)
 		return &pb.Outcome{}
 	})
 	if outcome == nil {
@@ -82,41 +87,9 @@ func (t *thread) useSegments(use func(segmentStore) error) (err error) {
 func (t *thread) checkStoreError(err error) bool {
 	if err != nil && !errors.Is(err, errInterrupted) {
 		if t.build.ctx.Err() == nil {
-			t.build.failBuild(fmt.Errorf("use the stored history of thread %d: %w", t.getID(), err))
+			t.build.link.failBuild(fmt.Errorf("use the stored history of thread %d: %w", t.id, err))
 		}
 		t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{isMet: func() bool { return false }})
 	}
 	return err == nil
-}
-
-// isCongested reports whether the threads of the shard must wait, so that its state stops growing.
-func (h *shardHost) isCongested() bool {
-	return h.shard.IsAwaitingSpill() || h.shard.IsOutboxFull() || h.writer.GetBacklogSize() > maxLogBacklog
-}
-
-// relieveCongestion begins a spill if one is due, and wakes the threads that need not wait any longer.
-func (h *shardHost) relieveCongestion() {
-	if h.running && !h.isSpilling && h.shard.NeedsSpill() {
-		h.isSpilling = true
-		go h.runSpill(h.shard.PlanSpill())
-	}
-	if h.wasCongested && !h.isCongested() {
-		h.wasCongested = false
-		h.wakeThrottledThreads()
-	}
-}
-
-func (h *shardHost) runSpill(spill *shard.Spill) {
-	b := h.build
-	err := spill.WriteSegment(segmentStore{b.ctx, b})
-	b.runLocked(func() {
-		switch {
-		case h.closed || b.ctx.Err() != nil:
-		case err != nil:
-			b.failBuild(fmt.Errorf("store the histories and results of shard %d: %w", h.id, err))
-		default:
-			h.isSpilling = false
-			h.shard.FinishSpill(spill)
-		}
-	})
 }

@@ -1,8 +1,8 @@
 package node
 
 import (
+	"allstop/internal/ids"
 	"allstop/internal/pb"
-	"allstop/internal/shard"
 )
 
 // entryStepID stands for the step that stops main at its first statement.
@@ -10,9 +10,9 @@ const entryStepID = ^uint64(0)
 
 // beginStep hands the interpreter a step that the coordinator has ordered for this thread.
 func (t *thread) beginStep() {
-	g := &t.build.gate
-	if step := g.participant.GetStep(); step.GetThread() == t.getID() && step.Id != t.stepID && t.interpreter != nil {
-		t.stepID, g.stepper = step.Id, t
+	b := t.build
+	if step := b.participant.GetStep(); ids.Thread(step.GetThread()) == t.id && step.Id != t.stepID && t.interpreter != nil {
+		t.stepID, b.stepper = step.Id, t
 		t.interpreter.SetStep(step.Kind)
 	}
 }
@@ -20,11 +20,11 @@ func (t *thread) beginStep() {
 // beginEntryStep makes a new interpreter stop at its first statement, if a debugger expects that.
 func (t *thread) beginEntryStep(isFirstRun bool) {
 	b := t.build
-	step := b.gate.participant.GetStep()
+	step := b.participant.GetStep()
 	switch {
-	case step != nil && (step.Thread == t.getID() && step.Id != t.stepID || b.gate.stepper == t || isFirstRun && step.Id == t.image.EntryStepId):
-		t.stepID, b.gate.stepper = step.Id, t
-	case isFirstRun && t.getID() == shard.MainThreadID && b.breakpoints.GetStopOnEntry():
+	case step != nil && (ids.Thread(step.Thread) == t.id && step.Id != t.stepID || b.stepper == t || isFirstRun && step.Id == t.image.EntryStepId):
+		t.stepID, b.stepper = step.Id, t
+	case isFirstRun && t.id == ids.MainThread && b.breakpoints.GetStopOnEntry():
 		t.stepID = entryStepID
 	default:
 		return
@@ -35,27 +35,13 @@ func (t *thread) beginEntryStep(isFirstRun bool) {
 // passStepToChild turns a step into spawn_thread into a step to the child's first statement.
 // It returns the id of that step, or 0.
 func (t *thread) passStepToChild() uint64 {
-	g := &t.build.gate
-	step := g.participant.GetStep()
-	if g.stepper != t || step.GetId() != t.stepID || step.Kind != pb.StepKind_STEP_KIND_IN {
+	b := t.build
+	step := b.participant.GetStep()
+	if b.stepper != t || step.GetId() != t.stepID || step.Kind != pb.StepKind_STEP_KIND_IN {
 		return 0
 	}
 	t.interpreter.ClearStep()
-	g.stepper = nil
-	t.build.sendStepBlocked(g.participant.BlockStep())
+	b.stepper = nil
+	b.gate.BlockStep()
 	return step.Id
-}
-
-func (b *build) cancelStaleStep() {
-	g := &b.gate
-	if t := g.stepper; t != nil && t.stepID != g.participant.GetStep().GetId() {
-		t.interpreter.ClearStep()
-		g.stepper = nil
-	}
-}
-
-func (b *build) sendStepBlocked(request *pb.StepBlocked) {
-	if request != nil {
-		b.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_StepBlocked{StepBlocked: request}})
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"allstop/internal/ids"
 	"allstop/internal/interpreter"
 	"allstop/internal/node/executor"
+	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -19,14 +20,13 @@ const maxCrashCount = 5
 type thread struct {
 	build *build
 	host  *shardHost
+	id    ids.Thread
 	// image is the thread's logged state, which only the shard changes.
 	image *pb.ThreadImage
 	// interpreter is nil until the thread has started.
 	interpreter *interpreter.Thread
 
-	status runStatus
-	// wake carries the signal that makes a parked thread active; nil until the goroutine exists.
-	wake chan struct{}
+	task *scheduler.Task
 	// cancelOperation ends the operation of a thread in statusOperation.
 	cancelOperation context.CancelFunc
 	activity        pb.Activity
@@ -43,10 +43,6 @@ type thread struct {
 	// timeReadingNs is the result of get_time_ms until the thread's next call or yield, and otherwise 0. A sleep counts
 	// from it, so sleep_ms(deadline - get_time_ms()) ends on time although the process was descheduled between the calls.
 	timeReadingNs int64
-	// fresh, deferred and throttled record whether the thread is counted or listed under that name by its gate or shard host.
-	fresh, deferred, throttled bool
-	hasSlot                    bool
-	slotGrant                  slotGrant
 
 	// closed is set once the thread no longer belongs to its shard.
 	closed           bool
@@ -81,18 +77,19 @@ type thread struct {
 	span                      *pb.Span
 }
 
-func (h *shardHost) addThread(image *pb.ThreadImage, recovering bool) {
-	t := &thread{build: h.build, host: h, image: image, recovering: recovering, activity: pb.Activity_ACTIVITY_QUEUED}
-	t.isArriving = true
-	h.build.executor.BeginArrival(ids.Thread(t.getID()))
-	h.threads[t.getID()], h.build.threads[t.getID()] = t, t
-	h.build.threadCount.Add(1)
+func (b *build) newThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) hostedThread {
+	t := &thread{
+		build: b, host: host, id: shard.GetThreadID(image), image: image,
+		recovering: isRecovered, isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
+	}
+	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)
+	t.span = b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_THREAD, image.Info.Id, image.Info.Name)
+	b.executor.BeginArrival(t.id)
+	b.threads[t.id] = t
+	b.threadCount.Add(1)
 	liveThreadCount.Inc()
-	t.span = h.build.trace.StartSpan(pb.SpanKind_SPAN_KIND_THREAD, t.getID(), image.Info.Name)
-	t.wakeIfRunnable()
+	return t
 }
-
-func (t *thread) getID() uint32 { return t.image.Info.Id }
 
 func (t *thread) getEntry() *pb.Entry {
 	if t.image.Entry == nil {
@@ -106,12 +103,12 @@ func (t *thread) close() {
 	t.closed = true
 	t.endArrival()
 	t.setBlocked(false)
-	delete(t.host.threads, t.getID())
-	delete(t.build.threads, t.getID())
+	delete(t.host.threads, t.id)
+	delete(t.build.threads, t.id)
 	t.build.threadCount.Add(-1)
 	liveThreadCount.Dec()
-	t.build.trace.EndSpan(t.span, "left the node")
-	if t.wake != nil {
+	t.build.link.trace.EndSpan(t.span, "left the node")
+	if t.task.HasStarted() {
 		t.wakeIfRunnable()
 	}
 }
@@ -119,9 +116,9 @@ func (t *thread) close() {
 // runGoroutine is the thread's goroutine.
 func (t *thread) runGoroutine() {
 	b := t.build
-	b.mu.Lock()
-	defer b.unlock()
-	defer t.markInactive(statusEnded)
+	b.Lock()
+	defer b.Unlock()
+	defer t.enterSafePoint(scheduler.Ended)
 	t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
 	for !t.closed {
 		if result := t.runAttempt(); result != nil {
@@ -148,7 +145,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case t.closed:
 		return nil
 	case image.Cancelled:
-		return &pb.ThreadResult{Thread: t.getID(), Cancelled: true, Error: t.describeThread() + " was cancelled"}
+		return &pb.ThreadResult{Thread: t.image.Info.Id, Cancelled: true, Error: t.describeThread() + " was cancelled"}
 	case t.restartRequested:
 		t.restartAttempt(false)
 		return nil
@@ -158,7 +155,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case exit.Continued || exit.Aborted:
 		return nil
 	case exit.Error == "":
-		return &pb.ThreadResult{Thread: t.getID(), Value: exit.Value}
+		return &pb.ThreadResult{Thread: t.image.Info.Id, Value: exit.Value}
 	case image.RetriesLeft > 0:
 		t.restartAttempt(true)
 		return nil
@@ -171,9 +168,9 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 	if t.build.breakpoints.GetStopOnFailure() {
 		t.recovering = false
-		t.hit = &pb.Hit{Thread: t.getID(), Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason}
-		t.build.addHit(t.hit)
-		if !t.waitUntil(pb.Activity_ACTIVITY_FAILED, condition{}) {
+		t.hit = &pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason}
+		t.addHit(t.hit)
+		if !t.passGate(pb.Activity_ACTIVITY_FAILED) {
 			return nil
 		}
 	}
@@ -188,11 +185,11 @@ func (t *thread) runInterpreter() interpreter.Exit {
 	t.outputs.lost, t.timeReadingNs, t.hasExceededMemory = nil, 0, false
 	t.beginReplay()
 	t.beginEntryStep(isFirstRun)
-	b.unlock()
+	b.Unlock()
 	exit := t.interpreter.RunEntry()
-	b.mu.Lock()
-	t.frames, t.replay, t.memoryError = t.frames[:0], replay{}, nil
-	t.clearWaitSet()
+	b.Lock()
+	t.waitSet.close()
+	t.frames, t.replay, t.memoryError, t.waitSet = t.frames[:0], replay{}, nil, nil
 	if t.closed || exit.Aborted || exit.Continued || exit.Error != "" {
 		return exit
 	}
@@ -205,7 +202,7 @@ func (t *thread) runInterpreter() interpreter.Exit {
 	if !t.verifyOutputs(artifacts) {
 		return interpreter.Exit{Aborted: true}
 	}
-	if t.getID() == shard.MainThreadID && len(artifacts) > 0 {
+	if t.id == ids.MainThread && len(artifacts) > 0 {
 		if outcome := t.syncArtifacts(artifacts); outcome.GetError() != "" {
 			if t.rewindToLostOutput() {
 				return interpreter.Exit{Aborted: true}
@@ -223,25 +220,25 @@ func (t *thread) restartAttempt(usesRetry bool) {
 		return
 	}
 	rewind.NewAttempt, rewind.UsesRetry = true, usesRetry
-	t.host.shard.RewindThread(t.getID(), rewind)
-	if !t.hasSlot {
-		t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
+	t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
+	if !t.task.HasPermit() {
+		t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
 }
 
 func (t *thread) endWithResult(result *pb.ThreadResult) {
-	g := &t.build.gate
-	t.build.trace.EndSpan(t.span, describeResult(result))
+	b := t.build
+	t.build.link.trace.EndSpan(t.span, describeResult(result))
 	t.close()
-	t.host.shard.EndThread(result)
-	if step := g.participant.GetStep(); step != nil && (g.stepper == t || step.Thread == t.getID() && t.stepID != step.Id) {
-		g.stepper = nil
-		t.build.addHit(&pb.Hit{Thread: t.getID(), Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: step.Id, Text: result.Error})
+	t.host.applyEffects(t.host.shard.EndThread(result))
+	if step := b.participant.GetStep(); step != nil && (b.stepper == t || ids.Thread(step.Thread) == t.id && t.stepID != step.Id) {
+		b.stepper = nil
+		t.addHit(&pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: step.Id, Text: result.Error})
 	}
 }
 
 func (t *thread) describeThread() string {
-	return fmt.Sprintf("thread %d (%s) on %s", t.getID(), t.image.Info.Name, t.build.node.record.Peer.Name)
+	return fmt.Sprintf("thread %d (%s) on %s", t.id, t.image.Info.Name, t.build.node.record.Peer.Name)
 }
 
 func (t *thread) newFailure(reason string) *pb.ThreadResult {
@@ -249,7 +246,7 @@ func (t *thread) newFailure(reason string) *pb.ThreadResult {
 	if t.image.Attempt > 1 {
 		attempt = fmt.Sprintf(" in attempt %d", t.image.Attempt)
 	}
-	return &pb.ThreadResult{Thread: t.getID(), Error: fmt.Sprintf("%s failed%s: %s", t.describeThread(), attempt, reason)}
+	return &pb.ThreadResult{Thread: t.image.Info.Id, Error: fmt.Sprintf("%s failed%s: %s", t.describeThread(), attempt, reason)}
 }
 
 func (t *thread) endArrival() {
@@ -257,4 +254,22 @@ func (t *thread) endArrival() {
 		t.isArriving = false
 		t.build.executor.EndArrival()
 	}
+}
+
+// moveToShard hands the thread to another shard, where it replays its history and calls run_command again.
+func (t *thread) moveToShard() {
+	t.close()
+	// The thread has passed the breakpoints before its command once already.
+	t.host.applyEffects(t.host.shard.RecordTrap(t.id))
+	t.host.applyEffects(t.host.shard.MoveThread(t.id, ids.Shard(t.move.ToShard)))
+}
+
+func describeResult(result *pb.ThreadResult) string {
+	switch {
+	case result.Cancelled:
+		return "cancelled"
+	case result.Error != "":
+		return "failed"
+	}
+	return "succeeded"
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"hash/fnv"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -79,7 +80,7 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 	case pb.Operation_OPERATION_CANCEL_THREAD:
 		step.Request = call.Request
 		target := call.Request.GetCancel()
-		s.enqueueEnvelope(target.Shard, &pb.Envelope{Thread: target.Id, Kind: &pb.Envelope_Cancel{Cancel: true}})
+		s.enqueueEnvelope(ids.Shard(target.Shard), &pb.Envelope{Thread: target.Id, Kind: &pb.Envelope_Cancel{Cancel: true}})
 	case pb.Operation_OPERATION_SEND_MESSAGE:
 		step.Request = call.Request
 		s.sendMessage(thread, call.Request.GetSend())
@@ -89,7 +90,7 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 		}
 	case pb.Operation_OPERATION_JOIN_THREAD:
 		if call.CollectsFailure {
-			s.collectFailure(call.Request.GetJoin().Thread.Id)
+			s.collectFailure(ids.Thread(call.Request.GetJoin().Thread.Id))
 		}
 	case pb.Operation_OPERATION_PRINT:
 		step.TextHash = s.printLine(thread, call.Line)
@@ -107,10 +108,10 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 func (s *state) spawnThread(placement *pb.ThreadImage, request *pb.SpawnRequest) {
 	child := &pb.ThreadImage{
 		Info: placement.Info, StartError: placement.StartError, EntryStepId: placement.EntryStepId,
-		Entry: request.Entry, RetriesLeft: request.Retries, Attempt: 1, Watchers: []uint32{s.id},
+		Entry: request.Entry, RetriesLeft: request.Retries, Attempt: 1, Watchers: []uint32{uint32(s.id)},
 	}
-	s.watched[child.Info.Id] = true
-	s.enqueueEnvelope(child.Info.Shard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: child}})
+	s.watched[GetThreadID(child)] = true
+	s.enqueueEnvelope(ids.Shard(child.Info.Shard), &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: child}})
 	s.getEvents().Spawned = []*pb.ThreadInfo{child.Info}
 }
 
@@ -128,7 +129,7 @@ func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
 		}
 	}
 	s.lineCount++
-	line.Shard, line.Sequence, line.Thread, line.ThreadName = s.id, s.lineCount, thread.Info.Id, thread.Info.Name
+	line.Shard, line.Sequence, line.Thread, line.ThreadName = uint32(s.id), s.lineCount, thread.Info.Id, thread.Info.Name
 	s.lines = append(s.lines, line)
 	s.unsavedLogSize += GetLineSize(line.Text)
 	thread.LogSize += uint64(GetLineSize(line.Text))

@@ -3,11 +3,12 @@ package shard
 import (
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
-func (s *state) getLink(shard uint32) *pb.LinkImage {
-	for uint32(len(s.links)) <= shard {
+func (s *state) getLink(shard ids.Shard) *pb.LinkImage {
+	for len(s.links) <= int(shard) {
 		s.links = append(s.links, &pb.LinkImage{})
 	}
 	return s.links[shard]
@@ -17,20 +18,20 @@ func getSentCount(link *pb.LinkImage) uint64 {
 	return link.Acknowledged + uint64(len(link.Outbox))
 }
 
-func (s *state) enqueueEnvelope(toShard uint32, envelope *pb.Envelope) {
+func (s *state) enqueueEnvelope(toShard ids.Shard, envelope *pb.Envelope) {
 	link := s.getLink(toShard)
 	link.Outbox = append(link.Outbox, envelope)
 	s.countEnvelopes(1, envelope)
 	s.changes.sentTo = append(s.changes.sentTo, toShard)
 }
 
-func (s *state) sendResult(toShard uint32, result *pb.ResultEntry) {
+func (s *state) sendResult(toShard ids.Shard, result *pb.ResultEntry) {
 	if toShard != s.id {
 		s.enqueueEnvelope(toShard, &pb.Envelope{Kind: &pb.Envelope_Result{Result: result}})
 	}
 }
 
-func (s *state) discardEnvelopes(toShard uint32, sequence uint64) {
+func (s *state) discardEnvelopes(toShard ids.Shard, sequence uint64) {
 	link := s.getLink(toShard)
 	count := int(sequence - link.Acknowledged)
 	s.countEnvelopes(-1, link.Outbox[:count]...)
@@ -45,24 +46,25 @@ func (s *state) canAccept(envelope *pb.Envelope) bool {
 	if envelope.GetResult() != nil {
 		return s.spillableSize < maxSpillableSize
 	}
-	id := envelope.Thread
+	id := ids.Thread(envelope.Thread)
 	_, forwarded := s.forwards[id]
 	return id == 0 || s.threads[id] != nil || s.ended[id] || forwarded
 }
 
 func (s *state) applyAccept(accept *pb.AcceptRecord) {
-	link := s.getLink(accept.FromShard)
+	link := s.getLink(ids.Shard(accept.FromShard))
 	link.Accepted++
 	envelope := accept.Envelope
-	if accept.FromShard == s.id {
+	if ids.Shard(accept.FromShard) == s.id {
 		envelope = link.Outbox[0]
 		s.discardEnvelopes(s.id, link.Accepted)
 	}
-	if toShard, forwarded := s.forwards[envelope.Thread]; forwarded {
+	id := ids.Thread(envelope.Thread)
+	if toShard, forwarded := s.forwards[id]; forwarded {
 		s.enqueueEnvelope(toShard, envelope)
 		return
 	}
-	thread := s.threads[envelope.Thread]
+	thread := s.threads[id]
 	switch kind := envelope.Kind.(type) {
 	case *pb.Envelope_Spawn:
 		s.startThread(kind.Spawn)
@@ -70,22 +72,22 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 		s.addResult(kind.Result)
 	case *pb.Envelope_Watch:
 		if thread == nil {
-			s.sendResult(kind.Watch, &pb.ResultEntry{Thread: envelope.Thread, Ref: s.getResultRef(envelope.Thread)})
+			s.sendResult(ids.Shard(kind.Watch), &pb.ResultEntry{Thread: envelope.Thread, Ref: s.getResultRef(id)})
 		} else if !slices.Contains(thread.Watchers, kind.Watch) {
 			thread.Watchers = append(thread.Watchers, kind.Watch)
 		}
 	case *pb.Envelope_Message:
-		s.deliverMessage(envelope.Thread, kind.Message)
+		s.deliverMessage(id, kind.Message)
 	case *pb.Envelope_Cancel:
 		if thread != nil {
 			thread.Cancelled = true
-			s.changes.woken = envelope.Thread
+			s.changes.woken = id
 		}
 	case *pb.Envelope_Credit:
 		// A fenced owner can get the credit for messages that its successor sent.
 		if channel := thread.GetChannels()[kind.Credit.Receiver]; channel != nil {
 			channel.OutstandingSize -= kind.Credit.Size
-			s.changes.woken = envelope.Thread
+			s.changes.woken = id
 		}
 	}
 }
@@ -94,3 +96,6 @@ func (s *state) applyAccept(accept *pb.AcceptRecord) {
 func GetAddress(thread *pb.ThreadImage) *pb.ThreadRef {
 	return &pb.ThreadRef{Id: thread.Info.Id, Shard: thread.Info.Shard}
 }
+
+// GetThreadID returns the id of thread.
+func GetThreadID(thread *pb.ThreadImage) ids.Thread { return ids.Thread(thread.Info.Id) }

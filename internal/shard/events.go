@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 
 	"allstop/internal/pb"
@@ -14,11 +13,16 @@ type pendingEvent struct {
 }
 
 // ResendState sends the coordinator all that it must know about the shard, in place of the pending changes.
-func (s *Shard) ResendState() {
+func (s *Shard) ResendState() Effects {
+	s.sendFullState()
+	return s.takeEffects()
+}
+
+func (s *Shard) sendFullState() {
 	events := &pb.ShardEvents{
 		Full:      true,
-		Ended:     slices.Collect(maps.Keys(s.state.ended)),
-		Collected: slices.Collect(maps.Keys(s.state.collected)),
+		Ended:     encodeSet(s.state.ended),
+		Collected: encodeSet(s.state.collected),
 		Results:   slices.Clone(s.state.reportedResults),
 		Lines:     slices.Clone(s.state.lines),
 	}
@@ -37,11 +41,17 @@ func (s *Shard) ResendState() {
 		}
 	}
 	s.pendingEvents = nil
+	s.changeCount++
 	s.sendAfterCommit(events)
 }
 
-// ReportPassive notifies the coordinator that only an envelope can wake a thread of the shard.
-func (s *Shard) ReportPassive() {
+// reportPassive notifies the coordinator, once for each state, that only an envelope can wake a thread of the shard.
+// From the reports of all shards, the coordinator detects that the build has ended or is deadlocked.
+func (s *Shard) reportPassive() {
+	if !s.active || s.reportedChangeCount == s.changeCount {
+		return
+	}
+	s.reportedChangeCount = s.changeCount
 	passive := &pb.PassiveState{ThreadCount: uint32(len(s.state.threads)), Sent: make([]uint64, len(s.state.links))}
 	for id, link := range s.state.links {
 		passive.Sent[id] = getSentCount(link)
@@ -52,17 +62,18 @@ func (s *Shard) ReportPassive() {
 
 // WithdrawPassive notifies the coordinator that a debugger has woken a thread. That only delays the end
 // of the build, so it needs no commit.
-func (s *Shard) WithdrawPassive() {
+func (s *Shard) WithdrawPassive() Effects {
 	for _, pending := range s.pendingEvents {
 		pending.events.Passive = nil
 	}
-	s.host.SendEvents(&pb.ShardEvents{Shard: s.state.id, Woken: true, DroppedMessageCount: s.state.droppedMessageCount})
+	s.effects.Events = append(s.effects.Events, &pb.ShardEvents{Shard: uint32(s.state.id), Woken: true, DroppedMessageCount: s.state.droppedMessageCount})
+	return s.takeEffects()
 }
 
 func (s *Shard) sendAfterCommit(events *pb.ShardEvents) {
 	s.pendingEvents = append(s.pendingEvents, pendingEvent{index: s.lastIndex, events: events})
-	if s.lastIndex > s.committedIndex {
-		s.host.FlushLog()
+	if s.lastIndex > s.backedUpIndex {
+		s.effects.NeedsFlush = true
 	}
 	s.releaseEffects()
 }
@@ -93,6 +104,6 @@ func (s *Shard) releaseEvents() {
 		return
 	}
 	s.pendingEvents = dropPrefix(s.pendingEvents, count)
-	merged.Shard, merged.DroppedMessageCount = s.state.id, s.state.droppedMessageCount
-	s.host.SendEvents(merged)
+	merged.Shard, merged.DroppedMessageCount = uint32(s.state.id), s.state.droppedMessageCount
+	s.effects.Events = append(s.effects.Events, merged)
 }

@@ -5,16 +5,17 @@ import (
 	"maps"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
-// decodeState rebuilds a state from an event log. An empty snapshot is that of a new shard.
-func decodeState(id uint32, snapshot []byte, entries [][]byte) (*state, error) {
+// decodeState rebuilds a state from an event log. An empty image is that of a new shard.
+func decodeState(id ids.Shard, encodedImage []byte, entries [][]byte) (*state, error) {
 	s := newState(id)
-	if len(snapshot) > 0 {
+	if len(encodedImage) > 0 {
 		image := &pb.ShardImage{}
-		if err := image.UnmarshalVT(snapshot); err != nil {
-			return nil, fmt.Errorf("decode snapshot of shard %d: %w", id, err)
+		if err := image.UnmarshalVT(encodedImage); err != nil {
+			return nil, fmt.Errorf("decode image of shard %d: %w", id, err)
 		}
 		if err := checkFormatVersion(id, image.FormatVersion); err != nil {
 			return nil, err
@@ -26,7 +27,7 @@ func decodeState(id uint32, snapshot []byte, entries [][]byte) (*state, error) {
 		if err := record.UnmarshalVT(entry); err != nil {
 			return nil, fmt.Errorf("decode record %d of shard %d: %w", index+1, id, err)
 		}
-		if index == 0 && len(snapshot) == 0 {
+		if index == 0 && len(encodedImage) == 0 {
 			if err := checkFormatVersion(id, record.FormatVersion); err != nil {
 				return nil, err
 			}
@@ -36,7 +37,7 @@ func decodeState(id uint32, snapshot []byte, entries [][]byte) (*state, error) {
 	return s, nil
 }
 
-func checkFormatVersion(id, version uint32) error {
+func checkFormatVersion(id ids.Shard, version uint32) error {
 	if version != imageFormatVersion {
 		return fmt.Errorf("shard %d has format version %d, expected %d", id, version, imageFormatVersion)
 	}
@@ -45,7 +46,7 @@ func checkFormatVersion(id, version uint32) error {
 
 func (s *state) loadImage(image *pb.ShardImage) {
 	for _, thread := range image.Threads {
-		s.threads[thread.Info.Id] = thread
+		s.threads[GetThreadID(thread)] = thread
 		s.countThreadLogs(thread, 1)
 	}
 	s.results, s.recipes = image.Results, image.Recipes
@@ -53,12 +54,14 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	s.countLog(s.recipes, 1)
 	s.resultThreads, s.resultOffsets, s.reportedResults = image.ResultThreads, image.ResultOffsets, image.ReportedResults
 	for index, thread := range s.resultThreads {
-		s.resultIndexes[thread] = uint32(index)
+		s.resultIndexes[ids.Thread(thread)] = uint32(index)
 	}
 	addToSet(s.ended, image.Ended)
 	addToSet(s.watched, image.Watched)
 	addToSet(s.collected, image.Collected)
-	maps.Copy(s.forwards, image.Forwards)
+	for thread, toShard := range image.Forwards {
+		s.forwards[ids.Thread(thread)] = ids.Shard(toShard)
+	}
 	s.links, s.lines, s.lineCount = image.Links, image.Lines, image.LineCount
 	for _, line := range s.lines {
 		s.unsavedLogSize += GetLineSize(line.Text)
@@ -81,14 +84,17 @@ func (s *state) buildImage() *pb.ShardImage {
 		ResultOffsets:       s.resultOffsets,
 		ReportedResults:     s.reportedResults,
 		Recipes:             s.recipes,
-		Ended:               slices.Sorted(maps.Keys(s.ended)),
-		Watched:             slices.Sorted(maps.Keys(s.watched)),
-		Collected:           slices.Sorted(maps.Keys(s.collected)),
-		Forwards:            s.forwards,
+		Ended:               encodeSet(s.ended),
+		Watched:             encodeSet(s.watched),
+		Collected:           encodeSet(s.collected),
+		Forwards:            make(map[uint32]uint32, len(s.forwards)),
 		Links:               s.links,
 		Lines:               s.lines,
 		LineCount:           s.lineCount,
 		DroppedMessageCount: s.droppedMessageCount,
+	}
+	for thread, toShard := range s.forwards {
+		image.Forwards[uint32(thread)] = uint32(toShard)
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.threads)) {
 		image.Threads = append(image.Threads, s.threads[id])
@@ -99,8 +105,17 @@ func (s *state) buildImage() *pb.ShardImage {
 	return image
 }
 
-func addToSet(set map[uint32]bool, ids []uint32) {
-	for _, id := range ids {
-		set[id] = true
+func addToSet(set map[ids.Thread]bool, encoded []uint32) {
+	for _, id := range encoded {
+		set[ids.Thread(id)] = true
 	}
+}
+
+// encodeSet returns the members of set in ascending order.
+func encodeSet(set map[ids.Thread]bool) (encoded []uint32) {
+	for id := range set {
+		encoded = append(encoded, uint32(id))
+	}
+	slices.Sort(encoded)
+	return encoded
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -28,7 +29,7 @@ func (s *Shard) fillInbox(batch *pb.EnvelopeBatch) {
 func (s *Shard) appendToInbox(batch *pb.EnvelopeBatch) bool {
 	id := batch.FromShard
 	peer := &s.peers[id]
-	nextSequence := s.state.getLink(id).Accepted + uint64(len(peer.inbox)) + 1
+	nextSequence := s.state.getLink(ids.Shard(id)).Accepted + uint64(len(peer.inbox)) + 1
 	if batch.FirstSequence > nextSequence {
 		return false
 	}
@@ -39,7 +40,7 @@ func (s *Shard) appendToInbox(batch *pb.EnvelopeBatch) bool {
 	wasEmpty := len(peer.inbox) == 0
 	peer.inbox = append(peer.inbox, batch.Envelopes[repeatedCount:]...)
 	if wasEmpty && len(peer.inbox) > 0 {
-		s.waitingPeers = append(s.waitingPeers, id)
+		s.waitingPeers = append(s.waitingPeers, ids.Shard(id))
 	}
 	return true
 }

@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 const (
-	// TickInterval is the period at which the host calls HandleTick while NeedsTick is true.
+	// TickInterval is the period at which HandleTick is to be called while NeedsTick is true.
 	TickInterval = 100 * time.Millisecond
 	// probeTicks is how long a sender waits for an acknowledgement before it asks whether envelopes were
 	// lost. It covers the lazy commit and the delayed acknowledgement of the receiver.
@@ -47,7 +48,7 @@ type peer struct {
 	listed bool
 }
 
-func (s *Shard) getPeer(id uint32) *peer {
+func (s *Shard) getPeer(id ids.Shard) *peer {
 	if missing := int(id) + 1 - len(s.peers); missing > 0 {
 		s.peers = append(s.peers, make([]peer, missing)...)
 	}
@@ -55,7 +56,7 @@ func (s *Shard) getPeer(id uint32) *peer {
 }
 
 // transmitEnvelopes sends a peer the released envelopes that fit in the window.
-func (s *Shard) transmitEnvelopes(id uint32) {
+func (s *Shard) transmitEnvelopes(id ids.Shard) {
 	if !s.open || !s.active || id == s.state.id {
 		return
 	}
@@ -67,21 +68,21 @@ func (s *Shard) transmitEnvelopes(id uint32) {
 		for ; count < len(envelopes) && size < maxBatchSize; count++ {
 			size += envelopes[count].SizeVT()
 		}
-		s.host.SendBatch(s.newBatch(id, envelopes[:count]))
+		s.effects.Batches = append(s.effects.Batches, s.newBatch(id, slices.Clone(envelopes[:count])))
 		peer.transmitted += uint64(count)
 		peer.inFlightSize += size
 		s.needsTick = true
 	}
 	if peer.acknowledgementDue && peer.unacknowledgedSize >= promptAcknowledgementSize {
-		s.host.SendBatch(s.newBatch(id, nil))
+		s.effects.Batches = append(s.effects.Batches, s.newBatch(id, nil))
 	}
 }
 
 // newBatch returns the next batch for a peer, which the caller must send.
-func (s *Shard) newBatch(id uint32, envelopes []*pb.Envelope) *pb.EnvelopeBatch {
+func (s *Shard) newBatch(id ids.Shard, envelopes []*pb.Envelope) *pb.EnvelopeBatch {
 	peer := &s.peers[id]
 	batch := &pb.EnvelopeBatch{
-		FromShard: s.state.id, ToShard: id,
+		FromShard: uint32(s.state.id), ToShard: uint32(id),
 		FirstSequence: peer.transmitted + 1, Envelopes: envelopes, Acknowledged: peer.acknowledgeable,
 	}
 	peer.acknowledgementDue = false
@@ -93,9 +94,9 @@ func (s *Shard) newBatch(id uint32, envelopes []*pb.Envelope) *pb.EnvelopeBatch 
 
 // ReceiveBatch takes a batch from another shard. Batches may be lost, repeated or reordered.
 // A closed shard only buffers the envelopes, so that its report stays true.
-func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) {
+func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) Effects {
 	id := batch.FromShard
-	peer := s.getPeer(id)
+	peer := s.getPeer(ids.Shard(id))
 	hasGap := batch.IsProbe && !s.appendToInbox(batch)
 	if len(batch.Envelopes) > 0 {
 		s.fillInbox(batch)
@@ -104,20 +105,21 @@ func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) {
 	peer.receivedAcknowledgement = max(peer.receivedAcknowledgement, min(batch.Acknowledged, peer.released))
 	if s.open {
 		s.acceptWaitingEnvelopes()
-		s.transmitEnvelopes(id)
+		s.transmitEnvelopes(ids.Shard(id))
 		s.handleProbe(batch, hasGap)
 	}
+	return s.takeEffects()
 }
 
 // handleProbe answers a probe, or acts on the answer to one.
 func (s *Shard) handleProbe(batch *pb.EnvelopeBatch, hasGap bool) {
 	if batch.IsProbe && s.active {
-		answer := s.newBatch(batch.FromShard, nil)
+		answer := s.newBatch(ids.Shard(batch.FromShard), nil)
 		answer.ReportsGap = hasGap
-		s.host.SendBatch(answer)
+		s.effects.Batches = append(s.effects.Batches, answer)
 	}
 	if batch.ReportsGap && s.peers[batch.FromShard].isProbing {
-		s.RetransmitEnvelopes(batch.FromShard)
+		s.rewindLink(ids.Shard(batch.FromShard))
 	}
 }
 
@@ -129,22 +131,22 @@ func (s *Shard) acceptWaitingEnvelopes() {
 		for _, id := range s.waitingPeers {
 			progress = s.acceptInbox(id) || progress
 		}
-		s.waitingPeers = slices.DeleteFunc(s.waitingPeers, func(id uint32) bool { return len(s.peers[id].inbox) == 0 })
+		s.waitingPeers = slices.DeleteFunc(s.waitingPeers, func(id ids.Shard) bool { return len(s.peers[id].inbox) == 0 })
 	}
 }
 
-func (s *Shard) acceptInbox(id uint32) bool {
+func (s *Shard) acceptInbox(id ids.Shard) bool {
 	peer := &s.peers[id]
 	count := 0
 	for ; count < len(peer.inbox) && s.state.canAccept(peer.inbox[count]); count++ {
 		envelope := peer.inbox[count]
-		s.appendRecord(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: id, Envelope: envelope}}})
+		s.appendRecord(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: uint32(id), Envelope: envelope}}})
 		s.pendingEnvelopes = append(s.pendingEnvelopes, pendingEnvelope{index: s.lastIndex, peer: id, isAcknowledgement: true})
 		peer.unacknowledgedSize += envelope.SizeVT()
 	}
 	peer.inbox = dropPrefix(peer.inbox, count)
 	if count > 0 && peer.unacknowledgedSize >= promptAcknowledgementSize {
-		s.host.FlushLog()
+		s.effects.NeedsFlush = true
 	}
 	return count > 0
 }
@@ -153,13 +155,13 @@ func (s *Shard) acceptOwnEnvelopes() bool {
 	link := s.state.getLink(s.state.id)
 	acceptedBefore := link.Accepted
 	for s.open && len(link.Outbox) > 0 && s.state.canAccept(link.Outbox[0]) {
-		s.appendRecord(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: s.state.id}}})
+		s.appendRecord(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: uint32(s.state.id)}}})
 	}
 	return link.Accepted > acceptedBefore
 }
 
 // applyAcknowledgement discards the envelopes that a peer has acknowledged.
-func (s *Shard) applyAcknowledgement(id uint32) {
+func (s *Shard) applyAcknowledgement(id ids.Shard) {
 	peer, link := &s.peers[id], s.state.getLink(id)
 	sequence := peer.receivedAcknowledgement
 	if sequence <= link.Acknowledged {
@@ -169,41 +171,54 @@ func (s *Shard) applyAcknowledgement(id uint32) {
 		peer.inFlightSize -= envelope.SizeVT()
 	}
 	peer.transmitted, peer.idleTicks = max(peer.transmitted, sequence), 0
-	s.appendRecord(&pb.Record{Kind: &pb.Record_Acknowledge{Acknowledge: &pb.AcknowledgeRecord{ToShard: id, Sequence: sequence}}})
+	s.appendRecord(&pb.Record{Kind: &pb.Record_Acknowledge{Acknowledge: &pb.AcknowledgeRecord{ToShard: uint32(id), Sequence: sequence}}})
 }
 
 // RetransmitEnvelopes sends a peer all unacknowledged envelopes again, as is needed when it has moved.
-func (s *Shard) RetransmitEnvelopes(id uint32) {
-	if int(id) >= len(s.peers) {
-		return
+func (s *Shard) RetransmitEnvelopes(id ids.Shard) Effects {
+	if int(id) < len(s.peers) {
+		s.rewindLink(id)
 	}
+	return s.takeEffects()
+}
+
+func (s *Shard) rewindLink(id ids.Shard) {
 	peer := &s.peers[id]
 	peer.transmitted, peer.inFlightSize, peer.idleTicks, peer.isProbing = s.state.getLink(id).Acknowledged, 0, 0, false
 	s.transmitEnvelopes(id)
 }
 
-// NeedsTick reports whether an acknowledgement is due or awaited.
-func (s *Shard) NeedsTick() bool { return s.needsTick }
+// NeedsTick reports whether an acknowledgement is due or awaited, or the passive state is yet to be reported.
+// isPassive states that only an envelope can wake any of the shard's threads.
+func (s *Shard) NeedsTick(isPassive bool) bool {
+	return s.open && s.active && (s.needsTick || isPassive && s.reportedChangeCount != s.changeCount)
+}
 
-// HandleTick sends the delayed acknowledgements, and probes the peers that have not acknowledged in time.
-func (s *Shard) HandleTick() {
+// HandleTick reports the passive state, sends the delayed acknowledgements, and probes the peers that have not acknowledged in time.
+func (s *Shard) HandleTick(isPassive bool) Effects {
 	if !s.open || !s.active {
-		return
+		return Effects{}
 	}
+	// Threads are blocked between any two messages, so only a whole tick without a change is worth a report.
+	if isPassive && s.tickChangeCount == s.changeCount {
+		s.reportPassive()
+	}
+	s.tickChangeCount = s.changeCount
 	s.needsTick = false
 	for index := range s.peers {
-		id, peer := uint32(index), &s.peers[index]
+		id, peer := ids.Shard(index), &s.peers[index]
 		if id != s.state.id && peer.transmitted > s.state.getLink(id).Acknowledged {
 			s.needsTick = true
 			if peer.idleTicks++; peer.idleTicks >= probeTicks {
 				peer.idleTicks, peer.isProbing = 0, true
 				probe := s.newBatch(id, nil)
 				probe.IsProbe = true
-				s.host.SendBatch(probe)
+				s.effects.Batches = append(s.effects.Batches, probe)
 			}
 		}
 		if peer.acknowledgementDue {
-			s.host.SendBatchLazily(s.newBatch(id, nil))
+			s.effects.LazyBatches = append(s.effects.LazyBatches, s.newBatch(id, nil))
 		}
 	}
+	return s.takeEffects()
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -9,8 +10,8 @@ import (
 const creditThreshold = limits.MessageWindow / 4
 
 // HasCredit reports whether flow control lets thread send to receiver.
-func HasCredit(thread *pb.ThreadImage, receiver uint32) bool {
-	return thread.Channels[receiver].GetOutstandingSize() < limits.MessageWindow
+func HasCredit(thread *pb.ThreadImage, receiver ids.Thread) bool {
+	return thread.Channels[uint32(receiver)].GetOutstandingSize() < limits.MessageWindow
 }
 
 // sendMessage puts a message into the outbox of the link to its receiver's shard. It leaves once
@@ -27,11 +28,11 @@ func (s *state) sendMessage(thread *pb.ThreadImage, request *pb.SendRequest) {
 	channel.Sequence++
 	channel.OutstandingSize += getMessageSize(request.Value)
 	message := &pb.ThreadMessage{From: GetAddress(thread), Sequence: channel.Sequence, Value: request.Value}
-	s.enqueueEnvelope(request.To.Shard, &pb.Envelope{Thread: request.To.Id, Kind: &pb.Envelope_Message{Message: message}})
+	s.enqueueEnvelope(ids.Shard(request.To.Shard), &pb.Envelope{Thread: request.To.Id, Kind: &pb.Envelope_Message{Message: message}})
 }
 
 // deliverMessage puts the message of an accepted envelope into the mailbox of receiver, and wakes that.
-func (s *state) deliverMessage(receiver uint32, message *pb.ThreadMessage) {
+func (s *state) deliverMessage(receiver ids.Thread, message *pb.ThreadMessage) {
 	thread := s.threads[receiver]
 	if thread == nil {
 		s.dropMessages(receiver, message)
@@ -51,7 +52,7 @@ func (s *state) takeMessage(thread *pb.ThreadImage) *pb.ThreadMessage {
 	size := thread.Uncredited[message.From.Id] + getMessageSize(message.Value)
 	if size >= creditThreshold {
 		delete(thread.Uncredited, message.From.Id)
-		s.sendCredit(message.From, thread.Info.Id, size)
+		s.sendCredit(message.From, GetThreadID(thread), size)
 		return message
 	}
 	if thread.Uncredited == nil {
@@ -62,7 +63,7 @@ func (s *state) takeMessage(thread *pb.ThreadImage) *pb.ThreadMessage {
 }
 
 // dropMessages counts messages to a thread that has ended, and unblocks their senders.
-func (s *state) dropMessages(receiver uint32, messages ...*pb.ThreadMessage) {
+func (s *state) dropMessages(receiver ids.Thread, messages ...*pb.ThreadMessage) {
 	s.droppedMessageCount += uint64(len(messages))
 	var senders []*pb.ThreadRef
 	sizes := map[uint32]uint64{}
@@ -80,9 +81,9 @@ func (s *state) dropMessages(receiver uint32, messages ...*pb.ThreadMessage) {
 	}
 }
 
-func (s *state) sendCredit(sender *pb.ThreadRef, receiver uint32, size uint64) {
-	credit := &pb.Credit{Receiver: receiver, Size: size}
-	s.enqueueEnvelope(sender.Shard, &pb.Envelope{Thread: sender.Id, Kind: &pb.Envelope_Credit{Credit: credit}})
+func (s *state) sendCredit(sender *pb.ThreadRef, receiver ids.Thread, size uint64) {
+	credit := &pb.Credit{Receiver: uint32(receiver), Size: size}
+	s.enqueueEnvelope(ids.Shard(sender.Shard), &pb.Envelope{Thread: sender.Id, Kind: &pb.Envelope_Credit{Credit: credit}})
 }
 
 func getMessageSize(value *pb.Value) uint64 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/tieredlog"
 )
@@ -32,7 +33,7 @@ func (s *state) addRecipe(artifacts []*pb.ArtifactRef, request *pb.Request) {
 	for _, artifact := range artifacts {
 		isCircular := slices.ContainsFunc(request.GetCommand().GetInputs(), func(input *pb.CommandFile) bool {
 			producer := input.Artifact.Producer
-			return producer != nil && producer.Shard == s.id && bytes.Equal(input.Artifact.Digest, artifact.Digest)
+			return producer != nil && ids.Shard(producer.Shard) == s.id && bytes.Equal(input.Artifact.Digest, artifact.Digest)
 		})
 		if _, found := s.recipeOffsets[string(artifact.Digest)]; !found && !isCircular {
 			s.recipeOffsets[string(artifact.Digest)], isNeeded = offset, true

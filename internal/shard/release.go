@@ -1,60 +1,68 @@
 package shard
 
-import "slices"
+import (
+	"slices"
+
+	"allstop/internal/ids"
+)
 
 // pendingEnvelope is an envelope for peer, or the acknowledgement of one from peer, that waits for the record at index.
 type pendingEnvelope struct {
 	index             uint64
-	peer              uint32
+	peer              ids.Shard
 	isAcknowledgement bool
 }
 
 // SetOpen opens or closes the gate.
-func (s *Shard) SetOpen(open bool) {
+func (s *Shard) SetOpen(open bool) Effects {
 	if s.open == open {
-		return
+		return Effects{}
 	}
 	s.open = open
 	if open {
 		s.acceptWaitingEnvelopes()
 		s.releaseEffects()
 		for id := range s.peers {
-			s.transmitEnvelopes(uint32(id))
+			s.transmitEnvelopes(ids.Shard(id))
 		}
 	}
+	return s.takeEffects()
 }
 
-// SwitchLog starts a new event log and returns its snapshot. The shard releases nothing until ActivateLog.
+// SwitchLog starts a new event log and returns the image with which that begins. The shard releases nothing until ActivateLog.
 func (s *Shard) SwitchLog() []byte {
-	s.active, s.lastIndex, s.committedIndex = false, 0, 0
-	for index := range s.pendingEnvelopes {
-		s.pendingEnvelopes[index].index = 0
-	}
-	for index := range s.pendingEvents {
-		s.pendingEvents[index].index = 0
-	}
-	return s.EncodeSnapshot()
+	s.active, s.imageIndex, s.backedUpIndex = false, s.lastIndex, s.lastIndex
+	return s.EncodeImage()
 }
 
 // ActivateLog declares that recovery will read the present event log.
-func (s *Shard) ActivateLog() {
+func (s *Shard) ActivateLog() Effects {
 	s.active = true
-	s.ResendState()
+	s.sendFullState()
 	for id := range s.peers {
-		s.transmitEnvelopes(uint32(id))
+		s.transmitEnvelopes(ids.Shard(id))
 	}
+	return s.takeEffects()
 }
 
-// CommitRecords declares that a backup holds the records up to index, and releases their effects.
-func (s *Shard) CommitRecords(index uint64) {
-	s.committedIndex = max(s.committedIndex, index)
+// CommitRecords declares that a backup holds the first count records of the present log, and releases their effects.
+func (s *Shard) CommitRecords(count uint64) Effects {
+	s.backedUpIndex = max(s.backedUpIndex, s.imageIndex+count)
 	s.releaseEffects()
+	return s.takeEffects()
 }
+
+// GetLastIndex returns the index of the last record.
+func (s *Shard) GetLastIndex() uint64 { return s.lastIndex }
+
+// IsCommitted reports whether recovery would restore the record at index.
+func (s *Shard) IsCommitted(index uint64) bool { return index <= s.committedIndex }
 
 func (s *Shard) releaseEffects() {
 	if !s.active {
 		return
 	}
+	s.committedIndex = s.backedUpIndex
 	if s.open {
 		s.releaseEnvelopes()
 	}

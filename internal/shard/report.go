@@ -1,11 +1,14 @@
 package shard
 
-import "allstop/internal/pb"
+import (
+	"allstop/internal/ids"
+	"allstop/internal/pb"
+)
 
 // NewReport returns the counters and unacknowledged envelopes of the shard; the node adds its threads.
 func (s *Shard) NewReport() *pb.ShardReport {
 	links := s.state.links
-	report := &pb.ShardReport{Shard: s.state.id, LineCount: s.state.lineCount, Sent: make([]uint64, len(links)), Accepted: make([]uint64, len(links))}
+	report := &pb.ShardReport{Shard: uint32(s.state.id), LineCount: s.state.lineCount, Sent: make([]uint64, len(links)), Accepted: make([]uint64, len(links))}
 	for id, link := range links {
 		report.Sent[id], report.Accepted[id] = getSentCount(link), link.Accepted
 		for index, envelope := range link.Outbox {
@@ -23,10 +26,10 @@ func (s *Shard) NewReport() *pb.ShardReport {
 
 // AppendMessages appends the messages in mailboxes and outboxes.
 func (s *Shard) AppendMessages(messages []*pb.PendingMessage) []*pb.PendingMessage {
-	add := func(to uint32, message *pb.ThreadMessage, toShard uint32, linkSequence uint64) {
+	add := func(to ids.Thread, message *pb.ThreadMessage, toShard ids.Shard, linkSequence uint64) {
 		messages = append(messages, &pb.PendingMessage{
-			From: message.From.Id, To: to, Sequence: message.Sequence, Value: message.Value,
-			InFlight: linkSequence != 0, FromShard: s.state.id, ToShard: toShard, LinkSequence: linkSequence,
+			From: message.From.Id, To: uint32(to), Sequence: message.Sequence, Value: message.Value,
+			InFlight: linkSequence != 0, FromShard: uint32(s.state.id), ToShard: uint32(toShard), LinkSequence: linkSequence,
 		})
 	}
 	for id, image := range s.state.threads {
@@ -38,10 +41,10 @@ func (s *Shard) AppendMessages(messages []*pb.PendingMessage) []*pb.PendingMessa
 		for index, envelope := range link.Outbox {
 			linkSequence := link.Acknowledged + uint64(index) + 1
 			if message := envelope.GetMessage(); message != nil {
-				add(envelope.Thread, message, uint32(id), linkSequence)
+				add(ids.Thread(envelope.Thread), message, ids.Shard(id), linkSequence)
 			}
 			for _, message := range envelope.GetSpawn().GetMailbox() {
-				add(envelope.GetSpawn().Info.Id, message, uint32(id), linkSequence)
+				add(ids.Thread(envelope.GetSpawn().Info.Id), message, ids.Shard(id), linkSequence)
 			}
 		}
 	}

@@ -5,41 +5,47 @@ import (
 	"iter"
 	"maps"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
-// Host connects a shard to its event log, to other shards and to its threads.
-// No method may call back into the shard.
-type Host interface {
-	// AppendRecord encodes record, appends it to the event log, and returns its index.
-	AppendRecord(record *pb.Record) uint64
-	// FlushLog asks for a prompt commit, because an effect waits for one.
-	FlushLog()
-	// SendBatch sends batch on a best-effort basis. It does not keep batch.
-	SendBatch(batch *pb.EnvelopeBatch)
-	// SendBatchLazily does the same for an acknowledgement that may wait for a few ticks.
-	SendBatchLazily(batch *pb.EnvelopeBatch)
-	// SendEvents sends committed events to the coordinator.
-	SendEvents(events *pb.ShardEvents)
-	// StartThread runs a thread that has arrived.
-	StartThread(thread *pb.ThreadImage)
-	// WakeThread notifies a thread of a message, credit or its cancellation.
-	WakeThread(id uint32)
-	// WakeJoiners notifies the threads that wait for the result of thread id that it is known.
-	// resultIndex is that of GetResultIndex.
-	WakeJoiners(id, resultIndex uint32)
+// Effects is what the caller must do after a method that changes the shard. The shard calls nothing but the
+// function that appends to its event log. Started, Woken and Resolved are valid until the shard's next change.
+type Effects struct {
+	// Outcome is the result of the builtin, from RecordCall and RecordRedo.
+	Outcome *pb.Outcome
+	// NeedsFlush asks for a prompt commit of the event log, because an effect waits for one.
+	NeedsFlush bool
+	// Started lists the threads that have arrived, and are to be run.
+	Started []*pb.ThreadImage
+	// Woken lists the threads that got a message, credit or their cancellation.
+	Woken []ids.Thread
+	// Resolved lists the threads whose results have become known.
+	Resolved []ids.Thread
+	// Events are for the coordinator, in order.
+	Events []*pb.ShardEvents
+	// Batches are for other shards, on a best-effort basis. LazyBatches are acknowledgements that may wait for a few ticks.
+	Batches, LazyBatches []*pb.EnvelopeBatch
 }
 
 // Shard is a state together with what need not survive a crash: the progress of its event log and of its links.
 type Shard struct {
-	host  Host
 	state *state
+	// appendToLog encodes a record, and appends it to the present event log.
+	appendToLog func(*pb.Record)
+	// effects accumulates during one call of a method.
+	effects Effects
 
 	// open is the gate. A closed shard accepts, acknowledges and releases no envelope.
 	open bool
 	// active is set while recovery would read the present event log, so that its commits count.
-	active                    bool
-	lastIndex, committedIndex uint64
+	active bool
+	// Records have indexes from 1, across the generations of the event log. The present log began with the image
+	// after imageIndex, and a backup holds it up to backedUpIndex. Recovery would restore the records up to committedIndex.
+	lastIndex, imageIndex, backedUpIndex, committedIndex uint64
+	// changeCount rises whenever the passive state may change. The other two are its values at the last tick and at
+	// the last report of that state.
+	changeCount, tickChangeCount, reportedChangeCount uint64
 	// pendingEnvelopes and pendingEvents wait for a commit, in order of index.
 	pendingEnvelopes []pendingEnvelope
 	pendingEvents    []pendingEvent
@@ -47,26 +53,26 @@ type Shard struct {
 	// peers is indexed by the other shard's id.
 	peers []peer
 	// waitingPeers lists the peers whose inbox is not empty.
-	waitingPeers []uint32
+	waitingPeers []ids.Shard
 	// releasedPeers is scratch space for releaseEnvelopes.
-	releasedPeers []uint32
+	releasedPeers []ids.Shard
 	needsTick     bool
 }
 
 // New returns an empty shard that is closed and inactive.
-func New(id uint32, host Host) *Shard {
-	return &Shard{host: host, state: newState(id)}
+func New(id ids.Shard, appendToLog func(*pb.Record)) *Shard {
+	return &Shard{appendToLog: appendToLog, state: newState(id)}
 }
 
-// RestoreShard returns the shard that an event log describes, closed and inactive. The host starts its threads.
-func RestoreShard(id uint32, host Host, snapshot []byte, entries [][]byte) (*Shard, error) {
-	restored, err := decodeState(id, snapshot, entries)
+// RestoreShard returns the shard that an event log describes, closed and inactive. The caller starts its threads.
+func RestoreShard(id ids.Shard, appendToLog func(*pb.Record), encodedImage []byte, entries [][]byte) (*Shard, error) {
+	restored, err := decodeState(id, encodedImage, entries)
 	if err != nil {
 		return nil, err
 	}
-	s := &Shard{host: host, state: restored}
+	s := &Shard{appendToLog: appendToLog, state: restored}
 	for peerID, link := range restored.links {
-		peer := s.getPeer(uint32(peerID))
+		peer := s.getPeer(ids.Shard(peerID))
 		peer.transmitted, peer.released = link.Acknowledged, getSentCount(link)
 		peer.acknowledgeable = link.Accepted
 	}
@@ -79,13 +85,13 @@ func (s *Shard) CountCrash() {
 	s.state.applyRecord(&pb.Record{Kind: &pb.Record_Recover{Recover: true}})
 }
 
-// EncodeSnapshot returns the state after the last record.
-func (s *Shard) EncodeSnapshot() []byte {
-	snapshot, err := s.state.buildImage().MarshalVT()
+// EncodeImage returns the state after the last record.
+func (s *Shard) EncodeImage() []byte {
+	encodedImage, err := s.state.buildImage().MarshalVT()
 	if err != nil {
 		panic(fmt.Sprintf("encode shard %d: %v", s.state.id, err))
 	}
-	return snapshot
+	return encodedImage
 }
 
 // IterateThreads yields the threads that have not ended, in no particular order.
@@ -95,48 +101,47 @@ func (s *Shard) IterateThreads() iter.Seq[*pb.ThreadImage] {
 }
 
 // NewMainInfo describes the first thread of a build.
-func NewMainInfo() *pb.ThreadInfo { return &pb.ThreadInfo{Id: MainThreadID, Name: "main"} }
+func NewMainInfo() *pb.ThreadInfo { return &pb.ThreadInfo{Id: uint32(ids.MainThread), Name: "main"} }
 
 // StartMain creates the first thread of a build, unless the shard has done so before. Its entry is absent.
-func (s *Shard) StartMain() {
-	if s.state.threads[MainThreadID] != nil || s.state.ended[MainThreadID] {
-		return
+func (s *Shard) StartMain() Effects {
+	if s.state.threads[ids.MainThread] != nil || s.state.ended[ids.MainThread] {
+		return Effects{}
 	}
-	s.appendRecord(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: NewMainInfo(), Attempt: 1}}})
+	return s.executeRecord(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: NewMainInfo(), Attempt: 1}}})
 }
 
 // RecordCall completes a call of thread and returns its outcome.
-func (s *Shard) RecordCall(thread uint32, call *pb.CallRecord) *pb.Outcome {
-	return s.recordAndDeliver(&pb.Record{Thread: thread, Kind: &pb.Record_Call{Call: call}})
+func (s *Shard) RecordCall(thread ids.Thread, call *pb.CallRecord) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Call{Call: call}})
 }
 
 // RecordRedo completes a call that FindRedoStep found to repeat an earlier one.
-func (s *Shard) RecordRedo(thread uint32, redo *pb.RedoRecord) *pb.Outcome {
-	return s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Redo{Redo: redo}})
+func (s *Shard) RecordRedo(thread ids.Thread, redo *pb.RedoRecord) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Redo{Redo: redo}})
 }
 
 // RecordTrap notes that thread has hit a breakpoint, so that it does not hit it again after a recovery.
-func (s *Shard) RecordTrap(thread uint32) {
+func (s *Shard) RecordTrap(thread ids.Thread) Effects {
 	if !s.state.threads[thread].Trapped {
-		s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Trap{Trap: true}})
+		return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Trap{Trap: true}})
 	}
+	return Effects{}
 }
 
-// RecordWait notes that thread waits for something, which clears it of any crash of its node.
-func (s *Shard) RecordWait(thread *pb.ThreadImage) {
-	if thread.CrashCount > 0 {
-		s.appendRecord(&pb.Record{Thread: thread.Info.Id, Kind: &pb.Record_Settle{Settle: true}})
-	}
+// RecordWait notes that thread waits for something. It is then not the cause of its node's crashes, whose count returns to 0.
+func (s *Shard) RecordWait(thread ids.Thread) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Settle{Settle: true}})
 }
 
 // RewindThread truncates the history of thread. rewind comes from PlanRewind, and belongs to the shard afterwards.
-func (s *Shard) RewindThread(thread uint32, rewind *pb.RewindRecord) {
-	s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Rewind{Rewind: rewind}})
+func (s *Shard) RewindThread(thread ids.Thread, rewind *pb.RewindRecord) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Rewind{Rewind: rewind}})
 }
 
 // EndThread ends result.Thread.
-func (s *Shard) EndThread(result *pb.ThreadResult) {
-	s.recordAndDeliver(&pb.Record{Thread: result.Thread, Kind: &pb.Record_End{End: result}})
+func (s *Shard) EndThread(result *pb.ThreadResult) Effects {
+	return s.executeRecord(&pb.Record{Thread: result.Thread, Kind: &pb.Record_End{End: result}})
 }
 
 // CanMove reports whether thread may leave this shard. A thread moves at most once, and not after it
@@ -149,62 +154,72 @@ func (s *Shard) CanMove(thread *pb.ThreadImage) bool {
 // CanMoveAfterLogSave is CanMove, as it will be once the coordinator has saved the shard's log lines.
 // A saved line precedes all later ones, under any coordinator.
 func (s *Shard) CanMoveAfterLogSave(thread *pb.ThreadImage) bool {
-	return thread.Info.Shard == s.state.id && thread.Info.Id != MainThreadID && len(thread.Channels) == 0
+	return ids.Shard(thread.Info.Shard) == s.state.id && GetThreadID(thread) != ids.MainThread && len(thread.Channels) == 0
 }
 
 // MoveThread hands thread, which must have this shard's address, to another shard.
-func (s *Shard) MoveThread(thread, toShard uint32) {
-	s.appendRecord(&pb.Record{Thread: thread, Kind: &pb.Record_Move{Move: toShard}})
+func (s *Shard) MoveThread(thread ids.Thread, toShard ids.Shard) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Move{Move: uint32(toShard)}})
 }
 
 // GetUnsavedLogSize returns the size of the log lines that the coordinator has not saved.
 func (s *Shard) GetUnsavedLogSize() int { return s.state.unsavedLogSize }
 
 // DiscardLines drops the first savedCount log lines of the shard.
-func (s *Shard) DiscardLines(savedCount uint64) {
+func (s *Shard) DiscardLines(savedCount uint64) Effects {
 	if lines := s.state.lines; len(lines) > 0 && lines[0].Sequence <= savedCount {
-		s.appendRecord(&pb.Record{Kind: &pb.Record_SavedLineCount{SavedLineCount: savedCount}})
+		return s.executeRecord(&pb.Record{Kind: &pb.Record_SavedLineCount{SavedLineCount: savedCount}})
 	}
+	return Effects{}
 }
 
-// recordAndDeliver also accepts what the record sends to this same shard. That needs no commit,
+// executeRecord appends record, and accepts what it sends to this same shard. That needs no commit,
 // since a crash loses the sending and the accepting together.
-func (s *Shard) recordAndDeliver(record *pb.Record) *pb.Outcome {
-	outcome := s.appendRecord(record)
+func (s *Shard) executeRecord(record *pb.Record) Effects {
+	s.effects.Outcome = s.appendRecord(record)
 	s.acceptOwnEnvelopes()
-	return outcome
+	return s.takeEffects()
+}
+
+// takeEffects ends every method that changes the shard.
+func (s *Shard) takeEffects() Effects {
+	if len(s.state.threads) == 0 {
+		s.reportPassive()
+	}
+	taken := s.effects
+	s.effects = Effects{Started: taken.Started[:0], Woken: taken.Woken[:0], Resolved: taken.Resolved[:0]}
+	return taken
 }
 
 // appendRecord is the only way in which the state changes, apart from CountCrash.
 func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
-	if s.lastIndex == 0 {
+	if s.lastIndex == s.imageIndex {
 		record.FormatVersion = imageFormatVersion
 	}
-	s.lastIndex = s.host.AppendRecord(record)
+	if s.lastIndex++; record.GetAcknowledge() == nil {
+		s.changeCount++
+	}
+	s.appendToLog(record)
 	s.state.applyRecord(record)
 	changes := &s.state.changes
-	urgent := false
 	for _, toShard := range changes.sentTo {
 		if toShard != s.state.id {
 			s.pendingEnvelopes = append(s.pendingEnvelopes, pendingEnvelope{index: s.lastIndex, peer: toShard})
-			urgent = true
+			s.effects.NeedsFlush = true
 		}
 	}
 	if changes.events != nil {
 		s.pendingEvents = append(s.pendingEvents, pendingEvent{index: s.lastIndex, events: changes.events})
-		urgent = true
-	}
-	if urgent {
-		s.host.FlushLog()
+		s.effects.NeedsFlush = true
 	}
 	if changes.started != nil {
-		s.host.StartThread(changes.started)
+		s.effects.Started = append(s.effects.Started, changes.started)
 	}
 	if changes.woken != 0 {
-		s.host.WakeThread(changes.woken)
+		s.effects.Woken = append(s.effects.Woken, changes.woken)
 	}
 	if changes.resolved != 0 {
-		s.host.WakeJoiners(changes.resolved, s.state.resultIndexes[changes.resolved])
+		s.effects.Resolved = append(s.effects.Resolved, changes.resolved)
 	}
 	return changes.outcome
 }

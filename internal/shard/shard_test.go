@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/tieredlog"
 )
@@ -19,7 +20,7 @@ func TestCrashesCountUntilTheThreadProgresses(t *testing.T) {
 		require.Equal(t, expected, getCrashCount())
 	}
 
-	restored, err := RestoreShard(0, w.owners[0], w.owners[0].shard.EncodeSnapshot(), nil)
+	restored, err := RestoreShard(0, w.owners[0].appendRecord, w.owners[0].shard.EncodeImage(), nil)
 	require.NoError(t, err)
 	require.EqualValues(t, 3, restored.state.threads[MainThreadID].CrashCount, "a recovery during a stop is not counted")
 
@@ -28,9 +29,9 @@ func TestCrashesCountUntilTheThreadProgresses(t *testing.T) {
 }
 
 func TestRestoreRefusesAnotherFormatVersion(t *testing.T) {
-	snapshot, err := (&pb.ShardImage{FormatVersion: imageFormatVersion + 1}).MarshalVT()
+	image, err := (&pb.ShardImage{FormatVersion: imageFormatVersion + 1}).MarshalVT()
 	require.NoError(t, err)
-	_, err = RestoreShard(7, nil, snapshot, nil)
+	_, err = RestoreShard(7, nil, image, nil)
 	require.EqualError(t, err, "shard 7 has format version 3, expected 2")
 }
 
@@ -64,35 +65,24 @@ func TestRestartedThreadMustRepeatItsSends(t *testing.T) {
 	require.Equal(t, []uint64{0, 1}, shard.NewReport().Sent)
 }
 
-// eventRecorder is a host whose log commits nothing by itself.
-type eventRecorder struct {
-	Host
-	recordCount uint64
-	events      []*pb.ShardEvents
-}
-
-func (r *eventRecorder) AppendRecord(*pb.Record) uint64 {
-	r.recordCount++
-	return r.recordCount
-}
-func (r *eventRecorder) FlushLog()                         {}
-func (r *eventRecorder) StartThread(*pb.ThreadImage)       {}
-func (r *eventRecorder) SendEvents(events *pb.ShardEvents) { r.events = append(r.events, events) }
-
 func TestWithdrawalIsImmediateAndCoversAnUncommittedPassiveState(t *testing.T) {
-	host := &eventRecorder{}
-	shard := New(0, host)
-	shard.ActivateLog()
-	shard.StartMain()
-	shard.ReportPassive()
-	host.events = nil
+	for _, isWithdrawn := range []bool{false, true} {
+		shard := New(0, func(*pb.Record) {})
+		shard.StartMain()
+		shard.SetOpen(true)
+		shard.ActivateLog()
+		shard.HandleTick(true)
+		require.Empty(t, shard.HandleTick(true).Events)
 
-	shard.WithdrawPassive()
-	require.Len(t, host.events, 1)
-	require.True(t, host.events[0].Woken)
-	shard.CommitRecords(host.recordCount)
-	require.Len(t, host.events[1].Started, 1)
-	require.Nil(t, host.events[1].Passive)
+		if isWithdrawn {
+			events := shard.WithdrawPassive().Events
+			require.Len(t, events, 1)
+			require.True(t, events[0].Woken)
+		}
+		events := shard.CommitRecords(shard.GetLastIndex()).Events
+		require.Len(t, events[0].Started, 1)
+		require.Equal(t, isWithdrawn, events[0].Passive == nil)
+	}
 }
 
 func TestReorderedBatchesNeedNoRetransmission(t *testing.T) {
@@ -116,9 +106,9 @@ func TestSourceAnnouncesMove(t *testing.T) {
 	owner := newSimulation(1, map[string]int{}).owners[0]
 	info := &pb.ThreadInfo{Id: 2}
 	owner.shard.appendRecord(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: info}}})
-	for _, announce := range []func(){func() { owner.shard.MoveThread(info.Id, 1) }, owner.shard.ResendState} {
+	for _, announce := range []func() Effects{func() Effects { return owner.shard.MoveThread(ids.Thread(info.Id), 1) }, owner.shard.ResendState} {
 		owner.events = nil
-		announce()
+		owner.applyEffects(announce())
 		owner.commitRecords(len(owner.log.records))
 		require.Len(t, owner.events, 1)
 		require.Len(t, owner.events[0].Moved, 1)
@@ -136,9 +126,9 @@ func TestRestartKeepsSpilledMessagesOutOfMemoryAndInOrder(t *testing.T) {
 		for expected := range byte(messageCount) {
 			var outcome *pb.Outcome
 			if redo := w.findRedoStep(thread, receive); redo != nil {
-				outcome = shard.RecordRedo(MainThreadID, redo)
+				outcome = shard.RecordRedo(MainThreadID, redo).Outcome
 			} else {
-				outcome = shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: GetOperation(receive), TakesMessage: true})
+				outcome = shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: GetOperation(receive), TakesMessage: true}).Outcome
 			}
 			require.Equal(t, expected, outcome.Value.Data[0])
 			if shard.NeedsSpill() {
@@ -147,7 +137,7 @@ func TestRestartKeepsSpilledMessagesOutOfMemoryAndInOrder(t *testing.T) {
 				shard.FinishSpill(spill)
 			}
 		}
-		require.Less(t, len(shard.EncodeSnapshot()), spillSize+messageSize)
+		require.Less(t, len(shard.EncodeImage()), spillSize+messageSize)
 	}
 	for number := range byte(messageCount) {
 		value := &pb.Value{Data: append([]byte{number}, make([]byte, messageSize)...)}
@@ -156,7 +146,7 @@ func TestRestartKeepsSpilledMessagesOutOfMemoryAndInOrder(t *testing.T) {
 	receiveAll()
 	for range 2 {
 		owner.restartThread(thread)
-		require.Less(t, len(shard.EncodeSnapshot()), spillSize+2*messageSize)
+		require.Less(t, len(shard.EncodeImage()), spillSize+2*messageSize)
 		require.EqualValues(t, messageCount, thread.Redo.MessageCount+uint64(len(thread.Mailbox)))
 		require.Nil(t, w.findRedoStep(thread, &pb.Request{}), "the thread need not receive them before it ends")
 		receiveAll()

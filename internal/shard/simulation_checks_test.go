@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -17,8 +18,8 @@ func assertf(condition bool, format string, arguments ...any) {
 
 // checkRestoredState checks that the state is a function of the event log.
 func (i *instance) checkRestoredState() {
-	snapshot, records := i.log.readPrefix(len(i.log.records))
-	restored, err := decodeState(i.id, snapshot, records)
+	image, records := i.log.readPrefix(len(i.log.records))
+	restored, err := decodeState(ids.Shard(i.id), image, records)
 	assertf(err == nil, "decode shard %d: %v", i.id, err)
 	live := i.shard.state
 	// A link without envelopes is equivalent to none, and is created without a record.
@@ -27,10 +28,10 @@ func (i *instance) checkRestoredState() {
 	for uint32(len(expected.Links)) <= lastID {
 		expected.Links = append(expected.Links, &pb.LinkImage{})
 	}
-	restored.getLink(lastID)
+	restored.getLink(ids.Shard(lastID))
 	assertf(restored.buildImage().EqualVT(expected) && restored.unsavedLogSize == live.unsavedLogSize &&
 		restored.spillableSize == live.spillableSize && restored.outboxSize == live.outboxSize,
-		"the snapshot and records of shard %d differ from its live state", i.id)
+		"the image and records of shard %d differ from its live state", i.id)
 }
 
 func getCounter(counters []uint64, shard uint32) uint64 {
@@ -52,7 +53,7 @@ func (w *simulation) checkCut() {
 			"the outboxes of shard %d changed after its report", from.id)
 		for _, to := range w.owners {
 			sent, accepted := getCounter(from.report.Sent, to.id), getCounter(to.report.Accepted, from.id)
-			assertf(accepted == to.shard.state.getLink(from.id).Accepted, "shard %d accepted an envelope after its report", to.id)
+			assertf(accepted == to.shard.state.getLink(ids.Shard(from.id)).Accepted, "shard %d accepted an envelope after its report", to.id)
 			var inFlightCount uint64
 			for _, header := range from.report.Unacknowledged {
 				if header.ToShard == to.id && header.LinkSequence > accepted {
@@ -79,8 +80,8 @@ func (w *simulation) listThreadsAndEnvelopes() (threads map[uint32]*pb.ThreadIma
 			addThread(thread)
 		}
 		for _, to := range w.owners {
-			link := from.shard.state.getLink(to.id)
-			envelopes = append(envelopes, link.Outbox[to.shard.state.getLink(from.id).Accepted-link.Acknowledged:]...)
+			link := from.shard.state.getLink(ids.Shard(to.id))
+			envelopes = append(envelopes, link.Outbox[to.shard.state.getLink(ids.Shard(from.id)).Accepted-link.Acknowledged:]...)
 		}
 	}
 	for _, envelope := range envelopes {
@@ -162,7 +163,7 @@ func (w *simulation) endDeadlockedSender() (found bool) {
 	for id := uint32(MainThreadID); id <= w.lastThreadID; id++ {
 		for _, owner := range w.owners {
 			send := owner.blocked[id].GetSend()
-			if send != nil && !HasCredit(threads[id], send.To.Id) && len(threads[send.To.Id].GetMailbox())*w.messageSize >= limits.MessageWindow/2 {
+			if send != nil && !HasCredit(threads[id], ids.Thread(send.To.Id)) && len(threads[send.To.Id].GetMailbox())*w.messageSize >= limits.MessageWindow/2 {
 				owner.endThread(threads[id])
 				return true
 			}
@@ -182,13 +183,13 @@ func (w *simulation) checkEndedBuild() {
 		consumedCount += state.droppedMessageCount
 		for id := range state.ended {
 			assertf(w.coordinator.ended[id], "the coordinator has not heard of the end of thread %d", id)
-			_, hasEndedElsewhere := logSizes[id]
+			_, hasEndedElsewhere := logSizes[uint32(id)]
 			assertf(!hasEndedElsewhere, "thread %d ended twice", id)
 			var v variables
 			call := &pb.CallRecord{}
 			err := owner.shard.PrepareJoin(call, id, w)
 			assertf(err == nil, "read the result of thread %d: %v", id, err)
-			v, logSizes[id] = w.decodeResult(call.Outcome)
+			v, logSizes[uint32(id)] = w.decodeResult(call.Outcome)
 			for _, count := range v.sentCounts {
 				sentCount += uint64(count)
 			}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -12,28 +13,28 @@ import (
 
 // modelLog is one generation of an event log.
 type modelLog struct {
-	// snapshots maps the number of records that a snapshot covers to that snapshot.
-	snapshots map[int][]byte
-	records   [][]byte
+	// images maps the number of records that a image covers to that image.
+	images  map[int][]byte
+	records [][]byte
 	// committedCount is what the writer knows. Once the log is sealed, it cannot exceed sealedCount.
 	committedCount, sealedCount int
 	isSealed                    bool
 }
 
-func newModelLog(snapshot []byte) *modelLog {
-	return &modelLog{snapshots: map[int][]byte{0: snapshot}}
+func newModelLog(image []byte) *modelLog {
+	return &modelLog{images: map[int][]byte{0: image}}
 }
 
-// readPrefix returns the first count records, of which the newest possible snapshot replaces some.
-func (l *modelLog) readPrefix(count int) (snapshot []byte, records [][]byte) {
+// readPrefix returns the first count records, of which the newest possible image replaces some.
+func (l *modelLog) readPrefix(count int) (image []byte, records [][]byte) {
 	base := count
-	for base > 0 && l.snapshots[base] == nil {
+	for base > 0 && l.images[base] == nil {
 		base--
 	}
-	return l.snapshots[base], l.records[base:count]
+	return l.images[base], l.records[base:count]
 }
 
-// instance is one owner's copy of a shard. It implements Host.
+// instance is one owner's copy of a shard.
 type instance struct {
 	simulation *simulation
 	id         uint32
@@ -66,25 +67,36 @@ func (w *simulation) addInstance(id uint32) *instance {
 
 func (i *instance) isOwner() bool { return i.simulation.owners[i.id] == i }
 
-func (i *instance) AppendRecord(record *pb.Record) uint64 {
+func (i *instance) appendRecord(record *pb.Record) {
 	encoded, err := record.MarshalVT()
 	assertf(err == nil, "encode record: %v", err)
 	i.log.records = append(i.log.records, encoded)
-	return uint64(len(i.log.records))
 }
 
-func (i *instance) FlushLog() {}
+func (i *instance) applyEffects(effects Effects) {
+	for _, thread := range effects.Started {
+		i.runnable = append(i.runnable, thread.Info.Id)
+	}
+	for _, id := range effects.Woken {
+		i.wakeThread(uint32(id))
+	}
+	for _, id := range effects.Resolved {
+		i.wakeJoiners(uint32(id))
+	}
+	for _, events := range effects.Events {
+		i.events = append(i.events, events.CloneVT())
+	}
+	for _, batch := range slices.Concat(effects.Batches, effects.LazyBatches) {
+		i.sendBatch(batch)
+	}
+}
 
-func (i *instance) SendBatch(batch *pb.EnvelopeBatch) {
+func (i *instance) sendBatch(batch *pb.EnvelopeBatch) {
 	assertf(i.isActive, "shard %d sends a batch under an inactive log", i.id)
 	assertf(i.report == nil, "shard %d sends a batch after its report", i.id)
 	encoded, err := batch.MarshalVT()
 	assertf(err == nil, "encode batch: %v", err)
 	i.simulation.packets = append(i.simulation.packets, packet{receiver: i.routes[batch.ToShard], encoded: encoded})
-}
-
-func (i *instance) SendEvents(events *pb.ShardEvents) {
-	i.events = append(i.events, events.CloneVT())
 }
 
 func (p packet) deliverBatch() {
@@ -95,7 +107,7 @@ func (p packet) deliverBatch() {
 		if !receiver.isOwner() {
 			receiver.simulation.coverage["batches to fenced owners"]++
 		}
-		receiver.shard.ReceiveBatch(batch)
+		receiver.applyEffects(receiver.shard.ReceiveBatch(batch))
 	}
 }
 
@@ -106,7 +118,7 @@ func (i *instance) commitRecords(count int) {
 		limit = i.log.sealedCount
 	}
 	i.log.committedCount = min(i.log.committedCount+count, limit)
-	i.shard.CommitRecords(uint64(i.log.committedCount))
+	i.applyEffects(i.shard.CommitRecords(uint64(i.log.committedCount)))
 }
 
 // switchLog starts a new generation. The coordinator ignores the events of the previous one.
@@ -120,19 +132,22 @@ func (i *instance) activateLog() {
 	}
 	i.simulation.activeLogs[i.id], i.isActive = i.log, true
 	if !i.isRunning {
-		i.isRunning, i.runnable = true, slices.Sorted(maps.Keys(i.shard.state.threads))
-		if i.id == 0 {
-			i.shard.StartMain()
+		i.isRunning = true
+		for _, id := range slices.Sorted(maps.Keys(i.shard.state.threads)) {
+			i.runnable = append(i.runnable, uint32(id))
 		}
-		i.shard.SetOpen(!i.simulation.isStopping)
+		if i.id == 0 {
+			i.applyEffects(i.shard.StartMain())
+		}
+		i.applyEffects(i.shard.SetOpen(!i.simulation.isStopping))
 	}
-	i.shard.ActivateLog()
+	i.applyEffects(i.shard.ActivateLog())
 }
 
 func (i *instance) updateRoute(id uint32) {
 	if owner := i.simulation.owners[id]; i.routes[id] != owner {
 		i.routes[id] = owner
-		i.shard.RetransmitEnvelopes(id)
+		i.applyEffects(i.shard.RetransmitEnvelopes(ids.Shard(id)))
 	}
 }
 
@@ -148,9 +163,9 @@ func (w *simulation) recoverShard(id uint32, hasCrashed bool) {
 		w.coverage["lost records"] += len(log.records) - log.sealedCount
 	}
 	i := w.addInstance(id)
-	snapshot, records := log.readPrefix(log.sealedCount)
+	image, records := log.readPrefix(log.sealedCount)
 	var err error
-	i.shard, err = RestoreShard(id, i, snapshot, records)
+	i.shard, err = RestoreShard(ids.Shard(id), i.appendRecord, image, records)
 	assertf(err == nil, "restore shard %d: %v", id, err)
 	i.shard.CountCrash()
 	i.switchLog()
@@ -161,7 +176,7 @@ type modelCoordinator struct {
 	lines []*pb.LogLine
 	// savedCount is the number of lines that survive a failover.
 	savedCount int
-	ended      map[uint32]bool
+	ended      map[ids.Thread]bool
 }
 
 func countLines(lines []*pb.LogLine, shard uint32) (count uint64) {
@@ -189,15 +204,13 @@ func (i *instance) deliverEvents() {
 
 func (w *simulation) replaceCoordinator() {
 	c := &w.coordinator
-	c.lines, c.ended = c.lines[:c.savedCount], map[uint32]bool{}
+	c.lines, c.ended = c.lines[:c.savedCount], map[ids.Thread]bool{}
 	for _, owner := range w.owners {
 		if owner.events = nil; owner.isActive {
-			owner.shard.ResendState()
+			owner.applyEffects(owner.shard.ResendState())
 		}
 	}
 }
-
-func (i *instance) SendBatchLazily(batch *pb.EnvelopeBatch) { i.SendBatch(batch) }
 
 // advanceSpill begins a spill of all tails, however short, or finishes it.
 func (i *instance) advanceSpill() {
@@ -207,7 +220,7 @@ func (i *instance) advanceSpill() {
 	}
 	err := i.spill.WriteSegment(i.simulation)
 	assertf(err == nil, "write segment: %v", err)
-	i.shard.FinishSpill(i.spill)
+	i.applyEffects(i.shard.FinishSpill(i.spill))
 	i.spill = nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"allstop/internal/ids"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -89,10 +90,10 @@ func newSimulation(seed uint64, coverage map[string]int) *simulation {
 		w.messageSize = limits.MessageWindow / 2
 	}
 	shardCount := 2 + w.random.IntN(3)
-	w.owners, w.activeLogs, w.coordinator.ended = make([]*instance, shardCount), make([]*modelLog, shardCount), map[uint32]bool{}
+	w.owners, w.activeLogs, w.coordinator.ended = make([]*instance, shardCount), make([]*modelLog, shardCount), map[ids.Thread]bool{}
 	for id := range uint32(shardCount) {
 		i := w.addInstance(id)
-		i.shard, i.log = New(id, i), newModelLog(nil)
+		i.shard, i.log = New(ids.Shard(id), i.appendRecord), newModelLog(nil)
 	}
 	for _, i := range w.owners {
 		copy(i.routes, w.owners)
@@ -111,7 +112,7 @@ func (w *simulation) listActions() []action {
 		{60, func(i *instance) { i.withThread(i.runThread) }},
 		{30, func(i *instance) { i.commitRecords(1 + w.random.IntN(8)) }},
 		{30, func(*instance) { w.forwardPacket() }},
-		{30, func(i *instance) { i.shard.HandleTick() }},
+		{30, func(i *instance) { i.applyEffects(i.shard.HandleTick(false)) }},
 		{10, (*instance).deliverEvents},
 		{10, (*instance).activateLog},
 		{10, (*instance).advanceStop},
@@ -128,7 +129,7 @@ func (w *simulation) listActions() []action {
 // withThread calls run with a random runnable thread. Threads run behind a closed gate until the report.
 func (i *instance) withThread(run func(*pb.ThreadImage)) {
 	if len(i.runnable) > 0 && i.report == nil {
-		run(i.shard.state.threads[i.runnable[i.simulation.random.IntN(len(i.runnable))]])
+		run(i.shard.state.threads[ids.Thread(i.runnable[i.simulation.random.IntN(len(i.runnable))])])
 	}
 }
 
@@ -136,7 +137,7 @@ func (i *instance) moveThread(thread *pb.ThreadImage) {
 	if toShard := uint32(i.simulation.random.IntN(len(i.simulation.owners))); toShard != i.id && i.shard.CanMove(thread) {
 		i.simulation.coverage["moves"]++
 		i.removeThread(thread.Info.Id)
-		i.shard.MoveThread(thread.Info.Id, toShard)
+		i.applyEffects(i.shard.MoveThread(GetThreadID(thread), ids.Shard(toShard)))
 	}
 }
 
@@ -144,7 +145,7 @@ func (i *instance) restartThread(thread *pb.ThreadImage) {
 	rewind, err := PlanRewind(thread, thread.CheckpointOffset, i.simulation)
 	assertf(err == nil, "plan the restart of thread %d: %v", thread.Info.Id, err)
 	rewind.NewAttempt = true
-	i.shard.RewindThread(thread.Info.Id, rewind)
+	i.applyEffects(i.shard.RewindThread(GetThreadID(thread), rewind))
 }
 
 // forwardPacket delivers, duplicates or loses any packet.
@@ -181,11 +182,11 @@ func (w *simulation) maintainLogs(i *instance) {
 	c := &w.coordinator
 	switch w.random.IntN(3) {
 	case 0:
-		i.log.snapshots[len(i.log.records)] = i.shard.EncodeSnapshot()
+		i.log.images[len(i.log.records)] = i.shard.EncodeImage()
 	case 1:
 		c.savedCount = len(c.lines)
 	default:
-		i.shard.DiscardLines(countLines(c.lines[:c.savedCount], i.id))
+		i.applyEffects(i.shard.DiscardLines(countLines(c.lines[:c.savedCount], i.id)))
 	}
 }
 
@@ -196,9 +197,9 @@ func (i *instance) advanceStop() {
 	case !i.isRunning:
 	case !w.isStopping || !i.isOwner():
 		i.report = nil
-		i.shard.SetOpen(true)
+		i.applyEffects(i.shard.SetOpen(true))
 	case i.shard.open:
-		i.shard.SetOpen(false)
+		i.applyEffects(i.shard.SetOpen(false))
 	case i.report == nil:
 		i.report = i.shard.NewReport()
 	case !slices.ContainsFunc(w.owners, func(owner *instance) bool { return owner.report == nil }):
@@ -221,8 +222,8 @@ func (w *simulation) drainBuild() {
 		for _, i := range w.owners {
 			i.withThread(i.runThread)
 			i.commitRecords(math.MaxInt32)
-			if i.shard.NeedsTick() {
-				i.shard.HandleTick()
+			if i.shard.NeedsTick(false) {
+				i.applyEffects(i.shard.HandleTick(false))
 			}
 			if i.shard.NeedsSpill() {
 				i.advanceSpill()
@@ -247,5 +248,5 @@ func (w *simulation) drainBuild() {
 }
 
 func (i *instance) hasWork() bool {
-	return len(i.runnable) > 0 || len(i.events) > 0 || i.log.committedCount < len(i.log.records) || i.shard.NeedsTick() || i.shard.NeedsSpill()
+	return len(i.runnable) > 0 || len(i.events) > 0 || i.log.committedCount < len(i.log.records) || i.shard.NeedsTick(false) || i.shard.NeedsSpill()
 }

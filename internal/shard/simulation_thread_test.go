@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/tieredlog"
 )
@@ -150,7 +151,7 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 	if redo := w.findRedoStep(thread, request); redo != nil {
 		assertf(IsRepetition(request, redo.Step), "thread %d diverged: it called %v, expected %v", id, call.Operation, redo.Step.Operation)
 		w.coverage["redo steps"]++
-		i.shard.RecordRedo(id, redo)
+		i.applyEffects(i.shard.RecordRedo(ids.Thread(id), redo))
 		return
 	}
 	switch kind := request.Kind.(type) {
@@ -160,19 +161,19 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 		call.Child = &pb.ThreadImage{Info: &pb.ThreadInfo{Id: w.lastThreadID, Shard: uint32(w.random.IntN(len(w.owners))), Parent: id}}
 		call.Outcome = &pb.Outcome{Thread: GetAddress(call.Child)}
 	case *pb.Request_Send:
-		if !HasCredit(thread, kind.Send.To.Id) {
+		if !HasCredit(thread, ids.Thread(kind.Send.To.Id)) {
 			w.coverage["blocked sends"]++
 			i.blockThread(id, request)
 			return
 		}
 	case *pb.Request_Join:
 		joined := kind.Join.Thread
-		if _, known := i.shard.GetResultIndex(joined.Id); !known {
+		if _, known := i.shard.GetResultIndex(ids.Thread(joined.Id)); !known {
 			i.blockThread(id, request)
-			i.shard.WatchThread(joined)
+			i.applyEffects(i.shard.WatchThread(joined))
 			return
 		}
-		err := i.shard.PrepareJoin(call, joined.Id, w)
+		err := i.shard.PrepareJoin(call, ids.Thread(joined.Id), w)
 		assertf(err == nil && binary.BigEndian.Uint32(call.Outcome.Value.Data[12:]) == joined.Id, "the join of thread %d gave %v, %v", joined.Id, call.Outcome, err)
 	case *pb.Request_Receive:
 		call.TakesMessage = len(thread.Mailbox) > 0
@@ -180,7 +181,7 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 		// ClockNs carries the line's offset in its thread's log, by which the checks find gaps and reordering.
 		call.Line = &pb.LogLine{Text: kind.Print, ClockNs: int64(thread.LogSize)}
 	}
-	i.shard.RecordCall(id, call)
+	i.applyEffects(i.shard.RecordCall(ids.Thread(id), call))
 }
 
 // endThread returns the index of the thread's last variables as its result.
@@ -194,7 +195,7 @@ func (i *instance) endThread(thread *pb.ThreadImage) {
 	data = binary.BigEndian.AppendUint64(data, thread.LogSize)
 	data = binary.BigEndian.AppendUint32(data, thread.Info.Id)
 	i.removeThread(thread.Info.Id)
-	i.shard.EndThread(&pb.ThreadResult{Thread: thread.Info.Id, Value: &pb.Value{Data: data}, Cancelled: thread.Cancelled})
+	i.applyEffects(i.shard.EndThread(&pb.ThreadResult{Thread: thread.Info.Id, Value: &pb.Value{Data: data}, Cancelled: thread.Cancelled}))
 }
 
 func (w *simulation) decodeResult(result *pb.Outcome) (v variables, logSize int64) {
@@ -211,21 +212,17 @@ func (i *instance) removeThread(id uint32) {
 	i.runnable = slices.DeleteFunc(i.runnable, func(other uint32) bool { return other == id })
 }
 
-func (i *instance) StartThread(thread *pb.ThreadImage) {
-	i.runnable = append(i.runnable, thread.Info.Id)
-}
-
-func (i *instance) WakeThread(id uint32) {
+func (i *instance) wakeThread(id uint32) {
 	if i.blocked[id] != nil {
 		delete(i.blocked, id)
 		i.runnable = append(i.runnable, id)
 	}
 }
 
-func (i *instance) WakeJoiners(id, _ uint32) {
+func (i *instance) wakeJoiners(id uint32) {
 	for _, joiner := range slices.Sorted(maps.Keys(i.blocked)) {
 		if i.blocked[joiner].GetJoin().GetThread().GetId() == id {
-			i.WakeThread(joiner)
+			i.wakeThread(joiner)
 		}
 	}
 }

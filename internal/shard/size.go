@@ -34,6 +34,6 @@ func (s *Shard) EstimateMemory() int {
 	for index := range s.peers {
 		addEnvelopes(s.peers[index].inbox)
 	}
-	// The event log holds a second copy, as a snapshot or as records, until the backups have it.
+	// The event log holds a second copy, as an image or as records, until the backups have it.
 	return 2*encodedSize + messageCount*messageOverhead + entryCount*mapEntryOverhead
 }

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/tieredlog"
 )
 
 // Histories, redo steps, results and recipes grow for as long as a build runs, so they are tiered logs.
-// The host spills their tails in the background, which keeps the state, its snapshots and its event log small.
+// The node spills their tails in the background, which keeps the state, its images and its event log small.
 
 const (
 	// spillSize is the size of a shard's tails from which they are spilled.
@@ -31,12 +32,12 @@ type Spill struct {
 }
 
 type spillTarget struct {
-	thread uint32
+	thread ids.Thread
 	kind   pb.SpillRecord_Log
 	log    *pb.TieredLog
 }
 
-// NeedsSpill reports whether the host is to call PlanSpill, unless a spill is in progress.
+// NeedsSpill reports whether the caller is to call PlanSpill, unless a spill is in progress.
 func (s *Shard) NeedsSpill() bool { return s.state.spillableSize >= spillSize }
 
 // IsAwaitingSpill reports whether threads must wait for a spill.
@@ -53,7 +54,7 @@ func (s *Shard) PlanSpill() *Spill {
 // planSpill selects tails of at least tailSize bytes until they amount to totalSize.
 func (s *Shard) planSpill(tailSize, totalSize int) *Spill {
 	var targets []spillTarget
-	addTargets := func(thread uint32, kinds ...pb.SpillRecord_Log) {
+	addTargets := func(thread ids.Thread, kinds ...pb.SpillRecord_Log) {
 		for _, kind := range kinds {
 			if log := s.state.getLog(thread, kind); len(log.GetTail()) >= tailSize {
 				targets = append(targets, spillTarget{thread: thread, kind: kind, log: log})
@@ -83,20 +84,21 @@ func (p *Spill) WriteSegment(store tieredlog.Store) (err error) {
 }
 
 // FinishSpill frees the tails that spill has stored, except those of logs that have been replaced since.
-func (s *Shard) FinishSpill(spill *Spill) {
+func (s *Shard) FinishSpill(spill *Spill) Effects {
 	for index, target := range spill.targets {
 		if s.state.getLog(target.thread, target.kind) == target.log {
 			record := &pb.SpillRecord{Log: target.kind, Stored: spill.stored[index]}
-			s.appendRecord(&pb.Record{Thread: target.thread, Kind: &pb.Record_Spill{Spill: record}})
+			s.appendRecord(&pb.Record{Thread: uint32(target.thread), Kind: &pb.Record_Spill{Spill: record}})
 		}
 	}
 	if s.open {
 		s.acceptWaitingEnvelopes()
 	}
+	return s.takeEffects()
 }
 
 // getLog returns nil if the thread or its log does not exist.
-func (s *state) getLog(thread uint32, kind pb.SpillRecord_Log) *pb.TieredLog {
+func (s *state) getLog(thread ids.Thread, kind pb.SpillRecord_Log) *pb.TieredLog {
 	switch kind {
 	case pb.SpillRecord_LOG_HISTORY:
 		return s.threads[thread].GetHistory()
@@ -108,7 +110,7 @@ func (s *state) getLog(thread uint32, kind pb.SpillRecord_Log) *pb.TieredLog {
 	return s.recipes
 }
 
-func (s *state) applySpill(thread uint32, record *pb.SpillRecord) {
+func (s *state) applySpill(thread ids.Thread, record *pb.SpillRecord) {
 	log := s.getLog(thread, record.Log)
 	s.countLog(log, -1)
 	tieredlog.ApplySpill(log, record.Stored)

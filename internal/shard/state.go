@@ -12,6 +12,7 @@ package shard
 import (
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -20,18 +21,19 @@ const imageFormatVersion = 2
 
 // state is the part of a shard that its event log determines.
 type state struct {
-	id      uint32
-	threads map[uint32]*pb.ThreadImage
+	id      ids.Shard
+	threads map[ids.Thread]*pb.ThreadImage
 	// results holds the results of this shard's threads and of the watched ones, in order of arrival.
 	// resultIndexes maps a thread to its index in resultThreads and resultOffsets.
 	results         *pb.TieredLog
 	resultThreads   []uint32
 	resultOffsets   []uint64
-	resultIndexes   map[uint32]uint32
+	resultIndexes   map[ids.Thread]uint32
 	reportedResults []*pb.ThreadResult
 	// ended, watched and collected are sets of thread ids; see pb.ShardImage.
-	ended, watched, collected map[uint32]bool
-	forwards                  map[uint32]uint32
+	ended, watched, collected map[ids.Thread]bool
+	// forwards maps each thread that has moved away to its new shard.
+	forwards map[ids.Thread]ids.Shard
 	// links is indexed by the other shard's id.
 	links               []*pb.LinkImage
 	lines               []*pb.LogLine
@@ -51,29 +53,29 @@ type state struct {
 // changes is what one record means to the rest of the node and of the build.
 type changes struct {
 	// sentTo lists the receiving shard of each new envelope.
-	sentTo []uint32
+	sentTo []ids.Shard
 	// events is nil if the coordinator need not know.
 	events *pb.ShardEvents
 	// started is a thread that arrived.
 	started *pb.ThreadImage
 	// woken is a thread that got a message, credit or cancellation; 0 if none.
-	woken uint32
+	woken ids.Thread
 	// resolved is a thread whose result became known; 0 if none.
-	resolved uint32
+	resolved ids.Thread
 	// outcome completes a call.
 	outcome *pb.Outcome
 }
 
-func newState(id uint32) *state {
+func newState(id ids.Shard) *state {
 	return &state{
 		id:            id,
-		threads:       map[uint32]*pb.ThreadImage{},
+		threads:       map[ids.Thread]*pb.ThreadImage{},
 		results:       &pb.TieredLog{},
-		resultIndexes: map[uint32]uint32{},
-		ended:         map[uint32]bool{},
-		watched:       map[uint32]bool{},
-		collected:     map[uint32]bool{},
-		forwards:      map[uint32]uint32{},
+		resultIndexes: map[ids.Thread]uint32{},
+		ended:         map[ids.Thread]bool{},
+		watched:       map[ids.Thread]bool{},
+		collected:     map[ids.Thread]bool{},
+		forwards:      map[ids.Thread]ids.Shard{},
 		recipes:       &pb.TieredLog{},
 		recipeOffsets: map[string]uint64{},
 	}
@@ -82,7 +84,7 @@ func newState(id uint32) *state {
 // applyRecord changes the state by one record and sets s.changes.
 func (s *state) applyRecord(record *pb.Record) {
 	s.changes = changes{sentTo: s.changes.sentTo[:0]}
-	thread := s.threads[record.Thread]
+	thread := s.threads[ids.Thread(record.Thread)]
 	switch kind := record.Kind.(type) {
 	case *pb.Record_Call:
 		s.applyCall(thread, kind.Call)
@@ -91,14 +93,14 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_Accept:
 		s.applyAccept(kind.Accept)
 	case *pb.Record_Acknowledge:
-		s.discardEnvelopes(kind.Acknowledge.ToShard, kind.Acknowledge.Sequence)
+		s.discardEnvelopes(ids.Shard(kind.Acknowledge.ToShard), kind.Acknowledge.Sequence)
 	case *pb.Record_End:
 		s.endThread(thread, kind.End)
 	case *pb.Record_Rewind:
 		s.rewindThread(thread, kind.Rewind)
 	case *pb.Record_Watch:
-		s.watched[kind.Watch.Id] = true
-		s.enqueueEnvelope(kind.Watch.Shard, &pb.Envelope{Thread: kind.Watch.Id, Kind: &pb.Envelope_Watch{Watch: s.id}})
+		s.watched[ids.Thread(kind.Watch.Id)] = true
+		s.enqueueEnvelope(ids.Shard(kind.Watch.Shard), &pb.Envelope{Thread: kind.Watch.Id, Kind: &pb.Envelope_Watch{Watch: uint32(s.id)}})
 	case *pb.Record_SavedLineCount:
 		s.discardLines(kind.SavedLineCount)
 	case *pb.Record_Start:
@@ -112,35 +114,35 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_Trap:
 		thread.Trapped = true
 	case *pb.Record_Move:
-		s.moveThread(thread, kind.Move)
+		s.moveThread(thread, ids.Shard(kind.Move))
 	case *pb.Record_Spill:
-		s.applySpill(record.Thread, kind.Spill)
+		s.applySpill(ids.Thread(record.Thread), kind.Spill)
 	}
 }
 
 func (s *state) startThread(image *pb.ThreadImage) {
 	// The original may still be in an outbox of this process.
 	thread := image.CloneVT()
-	s.threads[thread.Info.Id] = thread
+	s.threads[GetThreadID(thread)] = thread
 	s.countThreadLogs(thread, 1)
 	s.changes.started = thread
 	s.getEvents().Started = []*pb.ThreadInfo{thread.Info}
 }
 
 func (s *state) endThread(thread *pb.ThreadImage, result *pb.ThreadResult) {
-	id := thread.Info.Id
+	id := GetThreadID(thread)
 	delete(s.threads, id)
 	s.countThreadLogs(thread, -1)
 	s.ended[id] = true
-	entry := &pb.ResultEntry{Thread: id, Result: result}
+	entry := &pb.ResultEntry{Thread: uint32(id), Result: result}
 	s.addResult(entry)
 	for _, watcher := range thread.Watchers {
-		s.sendResult(watcher, entry)
+		s.sendResult(ids.Shard(watcher), entry)
 	}
 	s.dropMessages(id, thread.Mailbox...)
 	s.droppedMessageCount += thread.Redo.GetMessageCount()
 	events := s.getEvents()
-	events.Ended = []uint32{id}
+	events.Ended = []uint32{uint32(id)}
 	if isReported(result) {
 		s.reportedResults = append(s.reportedResults, result)
 		events.Results = []*pb.ThreadResult{result}
@@ -149,17 +151,17 @@ func (s *state) endThread(thread *pb.ThreadImage, result *pb.ThreadResult) {
 
 // moveThread sends a thread to another shard. Its address stays, so its envelopes keep passing
 // through this shard, behind the thread itself and in their original order.
-func (s *state) moveThread(thread *pb.ThreadImage, toShard uint32) {
-	id := thread.Info.Id
+func (s *state) moveThread(thread *pb.ThreadImage, toShard ids.Shard) {
+	id := GetThreadID(thread)
 	delete(s.threads, id)
 	s.countThreadLogs(thread, -1)
 	s.forwards[id] = toShard
-	if !slices.Contains(thread.Watchers, s.id) {
-		thread.Watchers = append(thread.Watchers, s.id)
+	if !slices.Contains(thread.Watchers, uint32(s.id)) {
+		thread.Watchers = append(thread.Watchers, uint32(s.id))
 	}
 	s.watched[id] = true
 	s.enqueueEnvelope(toShard, &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: thread}})
-	s.getEvents().Moved = []*pb.MovedThread{{Info: thread.Info, ToShard: toShard}}
+	s.getEvents().Moved = []*pb.MovedThread{{Info: thread.Info, ToShard: uint32(toShard)}}
 }
 
 func (s *state) discardLines(savedCount uint64) {

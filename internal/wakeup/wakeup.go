@@ -40,3 +40,10 @@ func SleepFor(ctx context.Context, duration time.Duration) bool {
 		return false
 	}
 }
+
+// NewStoppedTimer returns a timer that calls fire only after a Reset.
+func NewStoppedTimer(fire func()) *time.Timer {
+	timer := time.AfterFunc(time.Hour, fire)
+	timer.Stop()
+	return timer
+}

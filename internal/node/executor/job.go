@@ -41,8 +41,11 @@ type Job struct {
 	result  *pb.CommandResult
 }
 
-// GetCommand returns nil until the job has its CPU slots. No process of the job exists before that.
+// GetCommand returns nil until the job has its CPU slots. No process of the job exists before that. j may be nil.
 func (j *Job) GetCommand() Command {
+	if j == nil {
+		return nil
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.command

@@ -20,9 +20,9 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
-		promise: "P1", name: "commands-not-frozen", path: "internal/node/gate.go",
-		original:    "thawed, confirmed := make(chan struct{}), b.commands.FreezeCommands()",
-		replacement: "thawed, confirmed := make(chan struct{}), make(chan struct{}); close(confirmed)",
+		promise: "P1", name: "commands-not-frozen", path: "internal/node/gate/gate.go",
+		original:    "confirmed := g.config.Freezer.FreezeCommands()",
+		replacement: "confirmed := make(chan struct{}); close(confirmed)",
 	},
 	{
 		promise: "P1", name: "log-lines-not-held", path: "internal/debugserver/output.go",

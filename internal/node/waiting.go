@@ -4,20 +4,12 @@ import (
 	"context"
 	"time"
 
+	"allstop/internal/ids"
+	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 )
 
-type runStatus uint8
-
-const (
-	// statusParked is a safe point: the thread waits for a signal.
-	statusParked runStatus = iota
-	// statusActive covers running Starlark and waiting for a processor to do so.
-	statusActive
-	// statusOperation is a safe point: the thread waits for a command or a transfer, and passes the gate afterwards.
-	statusOperation
-	statusEnded
-)
+// This file is how a thread waits: for a condition, for the gate, for its shard and for a permit.
 
 // condition is what a thread waits for. The zero value is always met.
 type condition struct {
@@ -25,10 +17,9 @@ type condition struct {
 	isMet func() bool
 	// needsBuild is set if the condition cannot become true while the rest of the build is stopped.
 	needsBuild bool
-	// blocks is set if only another thread can make it true, and threads or waitSet holds those that can, if known.
-	blocks  bool
-	threads []*pb.ThreadRef
-	waitSet *waitSet
+	// blocks is set if only another thread can make it true. listAwaited returns those that can; it is nil if any can.
+	blocks      bool
+	listAwaited func() []ids.Thread
 }
 
 func (t *thread) isInterrupted() bool {
@@ -45,77 +36,42 @@ func (t *thread) mayRun() bool {
 		return false
 	}
 	// A thread that fails for its memory is to free that before the next census.
-	isSuspended := t.build.suspension != nil && !t.hasExceededMemory || t.build.isOverMemoryLimit
+	isSuspended := t.build.suspension.resumed != nil && !t.hasExceededMemory || t.build.suspension.isPermanent
 	return t.closed || !isSuspended && t.isAdmittedByGate()
 }
 
 func (t *thread) isAdmittedByGate() bool {
-	g := &t.build.gate
-	switch g.phase {
-	case phaseOpen, phaseCoalescing:
-		return t.hit == nil
-	case phaseDraining:
-		return t.hit == nil && t.fresh
-	case phaseStepping:
-		return t.hit == nil && g.participant.GetStep().GetThread() == t.getID()
-	}
-	return false
+	return t.hit == nil && t.build.gate.AdmitsThread(t.id, t.task.IsFresh())
 }
 
 // wakeIfRunnable makes the thread active if it has a reason to run, now or as soon as the gate lets it.
-// A spurious signal is harmless.
 func (t *thread) wakeIfRunnable() {
-	if t.status == statusActive || t.status == statusEnded || !t.hasReasonToRun() {
-		return
-	}
-	if t.status == statusOperation && !t.isInterrupted() {
+	status := t.task.GetStatus()
+	if isRunnable := status == scheduler.Parked && t.hasReasonToRun() || status == scheduler.InOperation && t.isInterrupted(); !isRunnable {
 		return
 	}
 	t.setBlocked(false)
 	t.needsBuild = false
 	switch {
 	case !t.mayRun():
-		t.deferSignal()
-	case t.status == statusOperation:
+		t.task.DeferWakeup()
+	case status == scheduler.InOperation:
 		t.cancelOperation()
-	case t.wake == nil:
-		t.markActive()
-		t.wake = make(chan struct{}, 1)
-		go t.runGoroutine()
 	default:
-		t.markActive()
-		t.wake <- struct{}{}
+		t.task.WakeGoroutine(t.build.gate.AdmitsEnvelopes())
 	}
 }
 
-func (t *thread) deferSignal() {
-	if !t.deferred {
-		t.deferred = true
-		t.build.gate.deferred = append(t.build.gate.deferred, t)
-	}
-}
-
-func (t *thread) markActive() {
-	g := &t.build.gate
-	t.status, t.hasWholeSlice = statusActive, false
-	g.activeCount++
-	t.setFresh(g.admitsEnvelopes())
-}
-
-func (t *thread) markInactive(next runStatus) {
-	t.status, t.wokenByPeer = next, false
-	t.build.gate.activeCount--
-	t.setFresh(false)
-	t.releaseSlot()
-}
-
-func (t *thread) setFresh(fresh bool) {
-	t.build.gate.freshCount += toCount(fresh) - toCount(t.fresh)
-	t.fresh = fresh
+// enterSafePoint ends the thread's activity, which a stop may be waiting for.
+func (t *thread) enterSafePoint(next scheduler.Status) {
+	t.wokenByPeer, t.hasWholeSlice = false, false
+	t.releasePermit()
+	t.task.EnterSafePoint(next)
+	t.build.gate.AdvanceStop()
 }
 
 func (t *thread) setBlocked(blocked bool) {
-	t.host.blockedCount += toCount(blocked) - toCount(t.blocked)
+	t.host.addBlockedCount(toCount(blocked) - toCount(t.blocked))
 	t.blocked = blocked
 }
 
@@ -127,7 +83,7 @@ func toCount(flag bool) int {
 }
 
 // waitUntil is the one way through the gate. It returns true, with the lock held throughout from
-// the last check, once awaited is met, the gate lets the thread run, its shard is not congested, and it has an interpreter slot.
+// the last check, once awaited is met, the gate lets the thread run, its shard is not congested, and it has a permit.
 // The thread then runs to its next statement, so a stop never falls between an effect and the
 // assignment of its result. It returns false if the thread is interrupted.
 func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
@@ -141,18 +97,17 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 			t.parkGoroutine()
 			t.wokenByPeer = t.isWaitingForPeer()
 		case !t.mayRun():
-			t.deferSignal()
+			t.task.DeferWakeup()
 			t.parkGoroutine()
 		case t.isInterrupted():
 			t.beginStep()
 			t.interruptExecution()
 			return false
-		case !t.hasSlot:
-			t.acquireSlot()
+		case !t.task.HasPermit():
+			t.task.AcquirePermit()
 		case t.host.isCongested():
-			t.host.wasCongested = true
-			t.markThrottled()
 			t.noteWait(t.host.shard.IsOutboxFull())
+			t.host.congestionWaiters = append(t.host.congestionWaiters, t)
 			t.parkGoroutine()
 		default:
 			t.beginStep()
@@ -161,6 +116,9 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 		}
 	}
 }
+
+// passGate is waitUntil without a condition.
+func (t *thread) passGate(activity pb.Activity) bool { return t.waitUntil(activity, condition{}) }
 
 func (t *thread) interruptExecution() {
 	err := t.memoryError
@@ -171,22 +129,23 @@ func (t *thread) interruptExecution() {
 	}
 }
 
-// noteWait resumes the whole build if a stepping thread cannot proceed without it.
-func (t *thread) noteWait(needsBuild bool) {
-	t.needsBuild = needsBuild
-	if g := &t.build.gate; needsBuild && g.phase == phaseStepping && g.participant.GetStep().GetThread() == t.getID() {
-		t.build.sendStepBlocked(g.participant.BlockStep())
+// setNeedsBuild resumes the whole build if a stepping thread cannot proceed without it.
+func (t *thread) setNeedsBuild(needsBuild bool) {
+	if t.needsBuild = needsBuild; needsBuild && t.build.gate.IsStepping(t.id) {
+		t.build.gate.BlockStep()
 	}
-	if needsBuild && t.status == statusActive {
-		t.host.shard.RecordWait(t.image)
+}
+
+// noteWait precedes a wait for a condition or for the shard.
+func (t *thread) noteWait(needsBuild bool) {
+	if t.setNeedsBuild(needsBuild); needsBuild && t.image.CrashCount > 0 {
+		t.host.applyEffects(t.host.shard.RecordWait(t.id))
 	}
 }
 
 func (t *thread) parkGoroutine() {
-	t.markInactive(statusParked)
-	t.build.unlock()
-	<-t.wake
-	t.build.mu.Lock()
+	t.enterSafePoint(scheduler.Parked)
+	t.task.AwaitWakeup()
 }
 
 // runOperation runs operation without the lock, with the thread at a safe point, and passes the
@@ -196,17 +155,17 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
 	t.activity, t.cancelOperation = activity, cancel
-	t.markInactive(statusOperation)
-	t.noteWait(true)
+	t.setNeedsBuild(true)
+	t.enterSafePoint(scheduler.InOperation)
 	t.wakeIfRunnable()
-	b.unlock()
+	b.Unlock()
 	outcome := operation(ctx)
 	if outcome.GetError() != "" || outcome.GetCommand().GetExitCode() != 0 {
 		b.waitForEviction(ctx)
 	}
-	b.mu.Lock()
+	b.Lock()
 	t.needsBuild = false
-	t.markActive()
+	t.task.LeaveSafePoint(b.gate.AdmitsEnvelopes())
 	// While the node shuts down, its operations fail for reasons that are not the thread's.
 	if !t.waitUntil(activity, condition{isMet: func() bool { return b.ctx.Err() == nil }}) {
 		return nil
@@ -214,67 +173,29 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 	return outcome
 }
 
-// acquireSlot takes an interpreter slot, or aborts when the gate closes. It releases the lock while it waits.
-func (t *thread) acquireSlot() {
-	b := t.build
-	select {
-	case b.interpreterSlots <- struct{}{}:
-	default:
-		if !b.waitForBuildSlot() {
-			return
-		}
-	}
-	pool := b.node.interpreterSlots
-	grant, acquired := pool.tryAcquireSlot()
-	if !acquired {
-		// A stop waits for this build's threads, so they do not queue behind those of other builds.
-		closing := b.gate.closing
-		b.unlock()
-		grant, _ = pool.waitForSlot(closing)
-		b.mu.Lock()
-	}
-	t.slotGrant, t.hasSlot = grant, true
-}
-
-// waitForBuildSlot releases the lock while it waits. It returns false if the gate has closed.
-func (b *build) waitForBuildSlot() bool {
-	halted := b.gate.halted
-	b.unlock()
-	defer b.mu.Lock()
-	select {
-	case b.interpreterSlots <- struct{}{}:
-		return true
-	case <-halted:
-		return false
+func (t *thread) releasePermit() {
+	if t.task.ReleasePermit() && t.activity != pb.Activity_ACTIVITY_QUEUED {
+		t.endArrival()
 	}
 }
 
-func (t *thread) releaseSlot() {
-	if t.hasSlot {
-		t.hasSlot = false
-		t.build.node.interpreterSlots.releaseSlot(t.slotGrant)
-		<-t.build.interpreterSlots
-		if t.activity != pb.Activity_ACTIVITY_QUEUED {
-			t.endArrival()
-		}
-	}
-}
-
-func (t *thread) YieldSlot() {
-	t.build.mu.Lock()
-	defer t.build.unlock()
+// YieldProcessor implements interpreter.Host.
+func (t *thread) YieldProcessor() {
+	t.build.Lock()
+	defer t.build.Unlock()
 	t.timeReadingNs = 0
 	if t.hasWholeSlice {
 		t.wokenByPeer = false
-		t.setFresh(false)
+		t.task.EndTimeSlice()
+		t.build.gate.AdvanceStop()
 	}
 	defer func() { t.hasWholeSlice = true }()
-	t.releaseSlot()
+	t.releasePermit()
 	if t.isReplayingPast() {
 		t.awaitResumption()
 		return
 	}
-	t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{})
+	t.passGate(pb.Activity_ACTIVITY_CODE)
 }
 
 // evictionTimeout is how long, on the build clock, a failure on a full disk waits for its thread to move.

@@ -1,4 +1,4 @@
-package node
+package buildclock
 
 import (
 	"math"
@@ -13,7 +13,7 @@ import (
 // lockedClock is a clock with the lock and the timer that a build gives it.
 type lockedClock struct {
 	mu    sync.Mutex
-	clock clock
+	clock *Clock
 	fired []string
 }
 
@@ -23,13 +23,12 @@ func runClockTest(t *testing.T, test func(*testing.T, *lockedClock)) {
 		c := &lockedClock{}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.clock.timer = time.AfterFunc(time.Hour, func() {
+		c.clock = New(func(function func()) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.clock.fireAlarms()
+			function()
 		})
-		c.clock.timer.Stop()
-		defer c.clock.stopClock()
+		defer c.clock.StopClock()
 		test(t, c)
 	})
 }
@@ -41,22 +40,22 @@ func (c *lockedClock) passTime(duration time.Duration) {
 	synctest.Wait()
 }
 
-func (c *lockedClock) setAlarm(name string, delay time.Duration) *alarm {
-	return c.clock.setAlarm(int64(delay), func() { c.fired = append(c.fired, name) })
+func (c *lockedClock) SetAlarm(name string, delay time.Duration) *Alarm {
+	return c.clock.SetAlarm(int64(delay), func() { c.fired = append(c.fired, name) })
 }
 
-func (c *lockedClock) readTime() time.Duration { return time.Duration(c.clock.readNs()) }
+func (c *lockedClock) readTime() time.Duration { return time.Duration(c.clock.ReadNs()) }
 
 func TestClockExcludesStops(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.clock.startAt(0)
-		c.setAlarm("timeout", 3*time.Second)
+		c.clock.StartAt(0)
+		c.SetAlarm("timeout", 3*time.Second)
 		c.passTime(2 * time.Second)
-		c.clock.stopClock()
+		c.clock.StopClock()
 		c.passTime(time.Hour)
 		require.Equal(t, 2*time.Second, c.readTime())
 
-		c.clock.startAt(int64(2 * time.Second))
+		c.clock.StartAt(int64(2 * time.Second))
 		c.passTime(time.Second - 1)
 		require.Empty(t, c.fired)
 		c.passTime(1)
@@ -66,12 +65,12 @@ func TestClockExcludesStops(t *testing.T) {
 
 func TestClockThatStoppedLateWaitsForTheBuild(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.clock.startAt(0)
-		c.setAlarm("timeout", 6*time.Second)
+		c.clock.StartAt(0)
+		c.SetAlarm("timeout", 6*time.Second)
 		c.passTime(5 * time.Second)
-		c.clock.stopClock()
+		c.clock.StopClock()
 
-		c.clock.startAt(int64(time.Second))
+		c.clock.StartAt(int64(time.Second))
 		c.passTime(4 * time.Second)
 		require.Equal(t, 5*time.Second, c.readTime())
 		c.passTime(time.Second - 1)
@@ -83,14 +82,14 @@ func TestClockThatStoppedLateWaitsForTheBuild(t *testing.T) {
 
 func TestClockAdvancesOnlyForwards(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.clock.startAt(int64(time.Second))
-		c.setAlarm("second", 2*time.Second)
-		c.setAlarm("third", 3*time.Second)
-		c.setAlarm("first", time.Second)
-		c.clock.advanceTo(0)
+		c.clock.StartAt(int64(time.Second))
+		c.SetAlarm("second", 2*time.Second)
+		c.SetAlarm("third", 3*time.Second)
+		c.SetAlarm("first", time.Second)
+		c.clock.AdvanceTo(0)
 		require.Equal(t, time.Second, c.readTime())
 
-		c.clock.advanceTo(int64(3 * time.Second))
+		c.clock.AdvanceTo(int64(3 * time.Second))
 		require.Equal(t, []string{"first", "second"}, c.fired)
 		c.passTime(time.Second)
 		require.Equal(t, []string{"first", "second", "third"}, c.fired)
@@ -99,25 +98,25 @@ func TestClockAdvancesOnlyForwards(t *testing.T) {
 
 func TestStoppedClockFiresNoAlarm(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.setAlarm("timeout", time.Second)
-		c.clock.advanceTo(int64(time.Minute))
+		c.SetAlarm("timeout", time.Second)
+		c.clock.AdvanceTo(int64(time.Minute))
 		c.passTime(time.Hour)
 		require.Empty(t, c.fired)
-		c.clock.startAt(int64(time.Minute))
+		c.clock.StartAt(int64(time.Minute))
 		require.Equal(t, []string{"timeout"}, c.fired)
 	})
 }
 
 func TestCancelledAndUnboundedAlarmsDoNotFire(t *testing.T) {
 	runClockTest(t, func(t *testing.T, c *lockedClock) {
-		c.clock.startAt(int64(time.Second))
-		c.setAlarm("unbounded", math.MaxInt64)
-		kept := c.setAlarm("kept", 2*time.Second)
-		c.clock.cancelAlarm(c.setAlarm("cancelled", time.Second))
+		c.clock.StartAt(int64(time.Second))
+		c.SetAlarm("unbounded", math.MaxInt64)
+		kept := c.SetAlarm("kept", 2*time.Second)
+		c.clock.CancelAlarm(c.SetAlarm("cancelled", time.Second))
 		c.passTime(time.Hour)
 		require.Equal(t, []string{"kept"}, c.fired)
 
-		c.clock.cancelAlarm(kept)
+		c.clock.CancelAlarm(kept)
 		require.Len(t, c.clock.alarms, 1)
 	})
 }

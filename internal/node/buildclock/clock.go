@@ -1,0 +1,147 @@
+// Package buildclock keeps the time that the threads and timeouts of one build see on one node.
+package buildclock
+
+import (
+	"container/heap"
+	"math"
+	"time"
+
+	"allstop/internal/wakeup"
+)
+
+// maxClockSkew bounds how far a peer's reading may advance the clock. A peer that is further ahead
+// missed a stop, and following it would make every timeout fire.
+const maxClockSkew = 250 * time.Millisecond
+
+// Clock is the build clock of one node. It stands still during an epoch and never runs backwards.
+// The build's lock guards it.
+type Clock struct {
+	// baseNs is the reading until startTime, which is zero while the clock is stopped.
+	baseNs    int64
+	startTime time.Time
+	alarms    alarmHeap
+	// timer calls FireAlarms.
+	timer *time.Timer
+}
+
+// Alarm calls fire, with the build's lock held, when the clock reaches deadlineNs.
+type Alarm struct {
+	deadlineNs int64
+	fire       func()
+	// index is the position in the heap, or -1.
+	index int
+}
+
+// New returns a stopped clock. runLocked calls its argument with the build's lock held.
+func New(runLocked func(func())) *Clock {
+	c := &Clock{}
+	c.timer = wakeup.NewStoppedTimer(func() { runLocked(c.FireAlarms) })
+	return c
+}
+
+// ReadNs returns the present reading.
+func (c *Clock) ReadNs() int64 {
+	if c.startTime.IsZero() {
+		return c.baseNs
+	}
+	return c.baseNs + int64(max(time.Since(c.startTime), 0))
+}
+
+// StartAt resumes the clock from the build's reading. A clock that is ahead of that, because its node
+// stopped late, stands still until the others have caught up.
+func (c *Clock) StartAt(readingNs int64) {
+	if c.startTime.IsZero() {
+		c.startTime = time.Now().Add(time.Duration(max(c.baseNs-readingNs, 0)))
+		c.FireAlarms()
+	}
+	c.AdvanceTo(readingNs)
+}
+
+// StopClock keeps the reading constant until StartAt.
+func (c *Clock) StopClock() {
+	c.baseNs, c.startTime = c.ReadNs(), time.Time{}
+	c.timer.Stop()
+}
+
+// AdvanceTo moves the clock forward to readingNs, if it is behind.
+func (c *Clock) AdvanceTo(readingNs int64) {
+	if lagNs := readingNs - c.ReadNs(); lagNs > 0 {
+		c.baseNs += lagNs
+		c.FireAlarms()
+	}
+}
+
+// FollowPeer advances the clock to the reading of another node, unless that is ahead by maxClockSkew or more.
+func (c *Clock) FollowPeer(readingNs int64) {
+	if readingNs-c.ReadNs() < int64(maxClockSkew) {
+		c.AdvanceTo(readingNs)
+	}
+}
+
+// AddDelayNs returns the reading delayNs after startNs, which does not overflow.
+func AddDelayNs(startNs, delayNs int64) int64 {
+	return startNs + min(delayNs, math.MaxInt64-startNs)
+}
+
+// SetAlarm calls fire after delayNs.
+func (c *Clock) SetAlarm(delayNs int64, fire func()) *Alarm {
+	return c.SetAlarmAt(AddDelayNs(c.ReadNs(), delayNs), fire)
+}
+
+// SetAlarmAt calls fire at the reading deadlineNs.
+func (c *Clock) SetAlarmAt(deadlineNs int64, fire func()) *Alarm {
+	a := &Alarm{deadlineNs: deadlineNs, fire: fire}
+	heap.Push(&c.alarms, a)
+	if a.index == 0 && !c.startTime.IsZero() {
+		c.timer.Reset(time.Duration(deadlineNs - c.ReadNs()))
+	}
+	return a
+}
+
+// CancelAlarm does nothing if a has fired.
+func (c *Clock) CancelAlarm(a *Alarm) {
+	if !a.HasFired() {
+		heap.Remove(&c.alarms, a.index)
+	}
+}
+
+// HasFired is also true once the alarm is cancelled.
+func (a *Alarm) HasFired() bool { return a.index < 0 }
+
+// FireAlarms fires the alarms that are due, unless the clock is stopped.
+func (c *Clock) FireAlarms() {
+	if c.startTime.IsZero() {
+		return
+	}
+	nowNs := c.ReadNs()
+	for len(c.alarms) > 0 && c.alarms[0].deadlineNs <= nowNs {
+		heap.Pop(&c.alarms).(*Alarm).fire()
+	}
+	if len(c.alarms) > 0 {
+		c.timer.Reset(max(time.Duration(c.alarms[0].deadlineNs-nowNs), time.Until(c.startTime)))
+	}
+}
+
+type alarmHeap []*Alarm
+
+func (h alarmHeap) Len() int           { return len(h) }
+func (h alarmHeap) Less(i, j int) bool { return h[i].deadlineNs < h[j].deadlineNs }
+
+func (h alarmHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *alarmHeap) Push(element any) {
+	a := element.(*Alarm)
+	a.index = len(*h)
+	*h = append(*h, a)
+}
+
+func (h *alarmHeap) Pop() any {
+	last := len(*h) - 1
+	a := (*h)[last]
+	(*h)[last], a.index = nil, -1
+	*h = (*h)[:last]
+	return a
+}

@@ -1,0 +1,170 @@
+// Package gate stops and resumes one build on one node. An epoch.Participant decides whether the gate is to be
+// open. This package carries that out: it freezes the commands, stops the build clock, tells each thread whether it may
+// run, and sends the coordinator a report once everything has stopped.
+package gate
+
+import (
+	"context"
+	"time"
+
+	"allstop/internal/epoch"
+	"allstop/internal/ids"
+	"allstop/internal/node/buildclock"
+	"allstop/internal/node/scheduler"
+	"allstop/internal/pb"
+	"allstop/internal/wakeup"
+)
+
+// Phase refines epoch.Gate by the stages in which a gate closes.
+type Phase uint8
+
+const (
+	// Closed lets nothing run.
+	Closed Phase = iota
+	// Stepping lets the stepping thread alone run.
+	Stepping
+	// Open lets everything run.
+	Open
+	// Coalescing is still open for threads, timers and envelopes, while the commands freeze.
+	Coalescing
+	// Draining wakes no thread, but lets those that were woken run until they block, hit or yield.
+	Draining
+)
+
+// Host is the build's threads and shards, as its gate sees them.
+type Host interface {
+	// AcceptDirective is called for each new directive, before the phase changes. The consumed hits hold their threads no longer.
+	AcceptDirective(directive *pb.Directive, consumed []*pb.Hit)
+	// ApplyPhase is called whenever the phase is set, before any deferred thread is woken.
+	ApplyPhase(phase Phase)
+	// WatchBroadcast returns a test of whether more threads with the entry function may be about to be woken.
+	WatchBroadcast(function uint32) (isPending func() bool)
+	// CanReport reports whether a report could describe the present state truthfully.
+	CanReport() bool
+	// DescribeState adds the shards and threads to report.
+	DescribeState(report *pb.Report)
+}
+
+// Freezer freezes the build's native commands, as command.Group does.
+type Freezer interface {
+	FreezeCommands() (confirmed <-chan struct{})
+	ThawCommands()
+}
+
+// Config holds the dependencies of a Gate.
+type Config struct {
+	Participant *epoch.Participant
+	Host        Host
+	Freezer     Freezer
+	Clock       *buildclock.Clock
+	Scheduler   *scheduler.Scheduler
+	// SendFrame sends a frame to the coordinator.
+	SendFrame func(*pb.NodeFrame)
+	// RunLocked calls its argument with the build's lock held.
+	RunLocked func(func())
+}
+
+// Gate is the gate of one build. The build's lock must be held for all its methods.
+type Gate struct {
+	config Config
+	ctx    context.Context
+
+	phase Phase
+	// phaseDeadline ends Coalescing, and each tick of Draining.
+	phaseDeadline time.Time
+	// drainTick numbers the present tick from 1.
+	drainTick, lastDrainTick int
+	// broadcast may extend Coalescing.
+	broadcast broadcast
+	// timer calls AdvanceStop at timerDeadline.
+	timer         *time.Timer
+	timerDeadline time.Time
+
+	// cancelFreeze is nil while the commands run. isFrozen is set once the kernel has confirmed that none does.
+	cancelFreeze context.CancelFunc
+	isFrozen     bool
+
+	// pendingReport is nil unless the coordinator waits for a complete report.
+	pendingReport *pendingReport
+}
+
+// New returns a closed gate for a build that lasts until ctx ends.
+func New(ctx context.Context, config Config) *Gate {
+	g := &Gate{config: config, ctx: ctx, isFrozen: true}
+	g.timer = wakeup.NewStoppedTimer(func() { config.RunLocked(g.AdvanceStop) })
+	return g
+}
+
+// GetPhase returns the present phase.
+func (g *Gate) GetPhase() Phase { return g.phase }
+
+// IsFrozen reports whether the kernel has confirmed that no command runs.
+func (g *Gate) IsFrozen() bool { return g.isFrozen }
+
+// AdmitsEnvelopes reports whether shards are open and the build clock runs.
+func (g *Gate) AdmitsEnvelopes() bool { return g.phase == Open || g.phase == Coalescing }
+
+// AdmitsThread reports whether a thread without a hit may run. isFresh is that of its scheduler.Task.
+func (g *Gate) AdmitsThread(id ids.Thread, isFresh bool) bool {
+	return g.AdmitsEnvelopes() || g.phase == Draining && isFresh || g.IsStepping(id)
+}
+
+// IsStepping reports whether thread id runs alone, for a debugger's step.
+func (g *Gate) IsStepping(id ids.Thread) bool {
+	return g.phase == Stepping && ids.Thread(g.config.Participant.GetStep().GetThread()) == id
+}
+
+// BlockStep asks the coordinator to resume the whole build, because the step in progress cannot end otherwise.
+func (g *Gate) BlockStep() { g.sendStepBlocked(g.config.Participant.BlockStep()) }
+
+// setPhase puts the commands, the clock, the shards and the threads into the state that next requires.
+func (g *Gate) setPhase(next Phase) {
+	g.phase, g.broadcast = next, broadcast{}
+	g.config.Scheduler.SetStopProgress(next != Open, next == Closed)
+	if next == Open {
+		g.thawCommands()
+	} else if next != Coalescing {
+		g.config.Clock.StopClock()
+	}
+	g.config.Host.ApplyPhase(next)
+	if next != Open {
+		g.freezeCommands()
+	}
+	if next == Open || next == Stepping {
+		g.config.Scheduler.RetryDeferredTasks()
+	}
+}
+
+func (g *Gate) freezeCommands() {
+	if g.cancelFreeze != nil {
+		return
+	}
+	var ctx context.Context
+	ctx, g.cancelFreeze = context.WithCancel(g.ctx)
+	confirmed := g.config.Freezer.FreezeCommands()
+	select {
+	case <-confirmed:
+		g.isFrozen = true
+		return
+	default:
+	}
+	go func() {
+		select {
+		case <-confirmed:
+			g.config.RunLocked(func() {
+				g.isFrozen = g.isFrozen || ctx.Err() == nil
+				g.AdvanceStop()
+			})
+		case <-ctx.Done():
+		}
+	}()
+}
+
+func (g *Gate) thawCommands() {
+	g.isFrozen = false
+	if g.cancelFreeze != nil {
+		g.cancelFreeze()
+		g.cancelFreeze = nil
+		g.config.Freezer.ThawCommands()
+	}
+}

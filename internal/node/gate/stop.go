@@ -1,0 +1,212 @@
+package gate
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"allstop/internal/epoch"
+	"allstop/internal/pb"
+)
+
+// This file is a node's part of a stop, in order: a thread hits, the node requests an epoch, the
+// coordinator's directive arrives, the gate closes in phases, and the report is sent.
+
+const (
+	// coalescingWindow is how far the build clock runs on after a hit, so that concurrent hits land in its epoch.
+	coalescingWindow = 2 * time.Millisecond
+	// minCoalescingWindow applies to a node whose clock is past the window while threads are running.
+	minCoalescingWindow = time.Millisecond
+	// broadcastTimeout bounds the extension of the window for the other receivers of a broadcast.
+	broadcastTimeout = 50 * time.Millisecond
+	// The threads that were woken in the window have drainTickCount ticks to get their turn. Each hit among them
+	// restarts that count, up to maxDrainTickCount in all. A stall of the process counts as one tick, since no thread has run in it.
+	drainTickInterval = 5 * time.Millisecond
+	drainTickCount    = 10
+	maxDrainTickCount = 24
+	// reportTimeout is when a node reports what has stopped, and names the rest as unconfirmed.
+	reportTimeout = 170 * time.Millisecond
+)
+
+var stopDuration = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name:    "allstop_node_stop_duration_seconds",
+	Help:    "Time from a stop directive to the node's report.",
+	Buckets: prometheus.ExponentialBuckets(0.0005, 2, 11),
+})
+
+// broadcast keeps the hits of threads that one sender wakes together in one epoch. Its messages take
+// longer than coalescingWindow to reach all nodes, so after the hit of a thread that another had just woken,
+// a node stays open while it may have more of them to send or to receive.
+type broadcast struct {
+	deadline time.Time
+	// isPending is nil if the stop awaits no broadcast.
+	isPending func() bool
+}
+
+// AddHit asks for an epoch and begins to stop without waiting for it. releasedFunction is that of pb.StopRequest.
+// The thread that has hit must call AdvanceStop once it is at a safe point.
+func (g *Gate) AddHit(hit *pb.Hit, releasedFunction *uint32) {
+	hit.TimeUnixNs = time.Now().UnixNano()
+	request := g.config.Participant.AddHit(hit, g.config.Clock.ReadNs())
+	if request != nil {
+		request.ReleasedFunction = releasedFunction
+	}
+	g.sendStopRequest(request)
+	switch g.phase {
+	case Open:
+		g.beginCoalescing(coalescingWindow)
+		g.awaitBroadcast(releasedFunction)
+	case Draining:
+		g.lastDrainTick = min(g.drainTick+drainTickCount, maxDrainTickCount)
+	case Stepping:
+		g.setPhase(Closed)
+	}
+}
+
+func (g *Gate) sendStopRequest(request *pb.StopRequest) {
+	if request != nil {
+		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_StopRequest{StopRequest: request}})
+	}
+}
+
+func (g *Gate) sendStepBlocked(request *pb.StepBlocked) {
+	if request != nil {
+		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_StepBlocked{StepBlocked: request}})
+	}
+}
+
+func (g *Gate) awaitBroadcast(function *uint32) {
+	if function != nil && g.phase == Coalescing && g.broadcast.isPending == nil {
+		g.broadcast = broadcast{time.Now().Add(broadcastTimeout), g.config.Host.WatchBroadcast(*function)}
+	}
+}
+
+func (g *Gate) beginCoalescing(window time.Duration) {
+	g.phaseDeadline = time.Now().Add(window)
+	g.setPhase(Coalescing)
+}
+
+// ApplyDirective moves the gate to the state in directive, which arrived at receiveTime. hostsStep states whether
+// the thread of the directive's step is on this node.
+func (g *Gate) ApplyDirective(term uint64, directive *pb.Directive, hostsStep bool, receiveTime time.Time) {
+	effects := g.config.Participant.ApplyDirective(term, directive, hostsStep, g.config.Clock.ReadNs())
+	if !effects.Applied {
+		return
+	}
+	g.config.Host.AcceptDirective(directive, effects.Consumed)
+	if directive.Mode != pb.Mode_MODE_PROBE {
+		g.pendingReport = nil
+		if effects.ReportDue {
+			g.pendingReport = &pendingReport{receiveTime: receiveTime}
+		}
+		g.moveGate(directive)
+	}
+	if effects.GateStatus != nil {
+		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_GateStatus{GateStatus: effects.GateStatus}})
+	}
+	g.sendStopRequest(effects.StopRequest)
+	g.sendStepBlocked(effects.StepBlocked)
+	g.AdvanceStop()
+}
+
+func (g *Gate) moveGate(directive *pb.Directive) {
+	switch g.config.Participant.GetGate() {
+	case epoch.GateOpen:
+		g.setPhase(Open)
+		g.config.Clock.StartAt(directive.ClockNs)
+	case epoch.GateStepping:
+		g.setPhase(Stepping)
+	case epoch.GateClosed:
+		switch {
+		case g.phase == Open && directive.Coalesce:
+			g.config.Clock.AdvanceTo(directive.ClockNs)
+			remaining := time.Duration(directive.ClockNs-g.config.Clock.ReadNs()) + coalescingWindow
+			if g.config.Scheduler.CountActiveTasks() > g.config.Scheduler.CountFreshTasks() {
+				remaining = max(remaining, minCoalescingWindow)
+			}
+			g.beginCoalescing(remaining)
+		case g.phase == Open || g.phase == Stepping:
+			g.setPhase(Closed)
+		}
+		g.awaitBroadcast(directive.ReleasedFunction)
+	}
+}
+
+type pendingReport struct {
+	// receiveTime is when the directive arrived. The others are zero until the event has happened.
+	receiveTime, parkTime, freezeTime time.Time
+	// hasBeenSent is set once a report has been sent. If that names unconfirmed threads, a complete one is still due.
+	hasBeenSent bool
+}
+
+// AdvanceStop takes a closing gate as far as it can go now, and sends the report when it is ready. The gate calls it
+// for its own events: a directive, a deadline and the confirmation of the freeze. The host must call it when a thread
+// yields or enters a safe point, and when a shard commits records or leaves the node.
+func (g *Gate) AdvanceStop() {
+	if g.phase == Open || g.phase == Stepping {
+		return
+	}
+	now := time.Now()
+	if g.phase == Coalescing && !now.Before(g.phaseDeadline) {
+		if now.Before(g.broadcast.deadline) && g.broadcast.isPending() {
+			g.setTimer(g.broadcast.deadline)
+			return
+		}
+		g.config.Clock.FireAlarms()
+		g.drainTick, g.lastDrainTick = 0, drainTickCount
+		g.setPhase(Draining)
+	}
+	if g.phase == Draining && !now.Before(g.phaseDeadline) {
+		g.phaseDeadline = now.Add(drainTickInterval)
+		g.drainTick++
+	}
+	if g.phase == Draining && (g.config.Scheduler.CountFreshTasks() == 0 || g.drainTick > g.lastDrainTick) {
+		g.setPhase(Closed)
+	}
+	if g.phase != Closed {
+		g.setTimer(g.phaseDeadline)
+		return
+	}
+	report := g.pendingReport
+	if report == nil {
+		return
+	}
+	if g.config.Scheduler.CountActiveTasks() == 0 && report.parkTime.IsZero() {
+		report.parkTime = now
+	}
+	if g.isFrozen && report.freezeTime.IsZero() {
+		report.freezeTime = now
+	}
+	deadline := report.receiveTime.Add(reportTimeout)
+	isStopped := g.config.Scheduler.CountActiveTasks() == 0 && g.isFrozen
+	switch {
+	case !isStopped && now.Before(deadline):
+		g.setTimer(deadline)
+	case !isStopped && report.hasBeenSent:
+	case g.config.Host.CanReport():
+		if report.hasBeenSent = true; isStopped {
+			g.pendingReport = nil
+		}
+		g.sendReport(report, now)
+	}
+}
+
+func (g *Gate) sendReport(pending *pendingReport, now time.Time) {
+	report := g.config.Participant.NewReport(g.config.Clock.ReadNs())
+	report.ParkNs = int64(cmp.Or(pending.parkTime, now).Sub(pending.receiveTime))
+	report.FreezeNs = int64(cmp.Or(pending.freezeTime, now).Sub(pending.receiveTime))
+	g.config.Host.DescribeState(report)
+	duration := time.Since(pending.receiveTime)
+	report.TotalNs = int64(duration)
+	g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Report{Report: report}})
+	stopDuration.Observe(duration.Seconds())
+}
+
+func (g *Gate) setTimer(deadline time.Time) {
+	if !g.timerDeadline.Equal(deadline) {
+		g.timerDeadline = deadline
+		g.timer.Reset(time.Until(deadline))
+	}
+}

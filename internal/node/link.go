@@ -1,0 +1,122 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"allstop/internal/membership"
+	"allstop/internal/pb"
+	"allstop/internal/trace"
+)
+
+// spanSendDelay batches the records of the trace. It is also how much of them a crash of the node loses.
+const spanSendDelay = 250 * time.Millisecond
+
+// coordinatorLink sends the frames of one build to its coordinator. The build's lock guards it.
+//
+// A broken session loses frames, and a new coordinator knows nothing. In both cases the coordinator asks for the
+// node's whole state, and the node sends it again (beginResync).
+type coordinatorLink struct {
+	build    uint64
+	nodeName string
+	// session and term are those of the coordinator's last frame.
+	session *membership.Session
+	term    uint64
+	// syncedSession is the session on which the present coordinator got the whole state, or nil. Events and spans are
+	// changes to that state, so they are sent on no other.
+	syncedSession *membership.Session
+	eventSequence uint64
+	// logpointSequence is that of the last events with a logpoint output that were sent on syncedSession, or 0.
+	logpointSequence uint64
+
+	fatalError    string
+	trace         *trace.Recorder
+	lastRequestID uint64
+	requests      map[uint64]pendingRequest
+}
+
+// pendingRequest is a request that the coordinator has not answered.
+type pendingRequest struct {
+	frame          *pb.NodeFrame
+	handleResponse func(*pb.ControllerFrame)
+}
+
+func newCoordinatorLink(build uint64, nodeName string, firstSequence uint64, lock *buildLock) *coordinatorLink {
+	l := &coordinatorLink{build: build, nodeName: nodeName, eventSequence: firstSequence, requests: map[uint64]pendingRequest{}}
+	timer := lock.newTimer(l.sendNewSpans)
+	l.trace = trace.NewRecorder(firstSequence, func() { timer.Reset(spanSendDelay) })
+	return l
+}
+
+// adoptSession follows the coordinator that has sent a frame with term on session.
+func (l *coordinatorLink) adoptSession(session *membership.Session, term uint64) {
+	if term > l.term {
+		// The new coordinator may be on the same controller, and has yet to ask for the whole state.
+		l.syncedSession = nil
+	}
+	l.session, l.term = session, term
+}
+
+func (l *coordinatorLink) isSynced() bool { return l.session == l.syncedSession }
+
+// beginResync sends the link's own part of the whole state. The caller sends the rest before it releases the lock.
+func (l *coordinatorLink) beginResync() {
+	l.syncedSession, l.logpointSequence = l.session, 0
+	l.trace.SendUnsavedSpans(l.sendSpanBatch)
+	for _, request := range l.requests {
+		l.sendFrame(request.frame)
+	}
+	if l.fatalError != "" {
+		l.sendEvents(&pb.BuildEvents{FatalError: l.fatalError})
+	}
+}
+
+func (l *coordinatorLink) sendFrame(frame *pb.NodeFrame) {
+	if l.session != nil {
+		l.session.SendFrame(&pb.NodeFrame{Build: l.build, Term: l.term, Kind: frame.Kind})
+	}
+}
+
+func (l *coordinatorLink) sendEvents(events *pb.BuildEvents) {
+	if l.isSynced() {
+		l.eventSequence++
+		events.Sequence = l.eventSequence
+		if events.LogpointOutput != nil {
+			l.logpointSequence = events.Sequence
+		}
+		l.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Events{Events: events}})
+	}
+}
+
+// sendRequest stores a new request id in id, a field of frame, and sends frame until it is answered.
+func (l *coordinatorLink) sendRequest(frame *pb.NodeFrame, id *uint64, handleResponse func(*pb.ControllerFrame)) {
+	l.lastRequestID++
+	*id = l.lastRequestID
+	l.requests[*id] = pendingRequest{frame, handleResponse}
+	l.sendFrame(frame)
+}
+
+func (l *coordinatorLink) dispatchResponse(id uint64, response *pb.ControllerFrame) {
+	if request, isPending := l.requests[id]; isPending {
+		delete(l.requests, id)
+		request.handleResponse(response)
+	}
+}
+
+// failBuild asks the coordinator to fail the whole build.
+func (l *coordinatorLink) failBuild(err error) {
+	slog.Error("build cannot continue", "build", l.build, "error", err)
+	l.fatalError = fmt.Sprintf("on %s: %v", l.nodeName, err)
+	l.sendEvents(&pb.BuildEvents{FatalError: l.fatalError})
+}
+
+func (l *coordinatorLink) sendNewSpans() {
+	if l.isSynced() {
+		l.trace.SendNewSpans(l.sendSpanBatch)
+	}
+}
+
+func (l *coordinatorLink) sendSpanBatch(batch *pb.SpanBatch) {
+	l.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Spans{Spans: batch}})
+}

@@ -1,0 +1,200 @@
+// Package scheduler runs the goroutines of one build's threads. It limits how many interpret Starlark at once, and
+// counts those that are not at a safe point, which a stop must wait for. Its caller decides whether a thread may run.
+package scheduler
+
+import "sync"
+
+// Scheduler holds the tasks of one build. The build's lock must be held for all its methods and those of its tasks.
+type Scheduler struct {
+	lock sync.Locker
+	pool *Pool
+	// permits admits as many tasks to the pool as that has permits, so that builds share it equally whatever
+	// their numbers of threads.
+	permits chan struct{}
+	// stopping ends the waits for the pool, and halted the waits for permits.
+	stopping, halted latch
+
+	activeCount, freshCount int
+	deferred                []*Task
+}
+
+// New returns a halted scheduler. Tasks release lock while they wait.
+func New(lock sync.Locker, pool *Pool) *Scheduler {
+	s := &Scheduler{lock: lock, pool: pool, permits: make(chan struct{}, len(pool.permits)), stopping: make(latch), halted: make(latch)}
+	s.SetStopProgress(true, true)
+	return s
+}
+
+// SetStopProgress shortens the waits in AcquirePermit, because a stop waits for them. While isStopping is set,
+// tasks do not queue behind those of other builds. While isHalted is set, they do not queue at all.
+func (s *Scheduler) SetStopProgress(isStopping, isHalted bool) {
+	s.stopping.setClosed(isStopping)
+	s.halted.setClosed(isHalted)
+}
+
+// CountActiveTasks returns the number of tasks that are not at a safe point.
+func (s *Scheduler) CountActiveTasks() int { return s.activeCount }
+
+// CountFreshTasks returns the number of active tasks that have not had a whole time slice since they were woken.
+func (s *Scheduler) CountFreshTasks() int { return s.freshCount }
+
+// RetryDeferredTasks calls the retry function of each task that has called DeferWakeup.
+func (s *Scheduler) RetryDeferredTasks() {
+	deferred := s.deferred
+	s.deferred = nil
+	for _, t := range deferred {
+		t.isDeferred = false
+		t.retry()
+	}
+}
+
+// Status is the state of a task. All but Active are safe points.
+type Status uint8
+
+const (
+	// Parked waits for WakeGoroutine.
+	Parked Status = iota
+	// Active runs Starlark, or waits for a permit to do so.
+	Active
+	// InOperation waits for a command or a transfer, and then calls LeaveSafePoint itself.
+	InOperation
+	// Ended never runs again.
+	Ended
+)
+
+// Task is the goroutine of one thread.
+type Task struct {
+	scheduler  *Scheduler
+	run, retry func()
+
+	status Status
+	// wakeup is nil until the goroutine exists.
+	wakeup                         chan struct{}
+	isFresh, isDeferred, hasPermit bool
+	grant                          permitGrant
+}
+
+// NewTask returns a parked task. Its first wakeup starts a goroutine with run.
+func (s *Scheduler) NewTask(run, retry func()) *Task {
+	return &Task{scheduler: s, run: run, retry: retry}
+}
+
+// GetStatus returns the state of the task.
+func (t *Task) GetStatus() Status { return t.status }
+
+// HasStarted reports whether the goroutine exists.
+func (t *Task) HasStarted() bool { return t.wakeup != nil }
+
+// IsFresh reports whether CountFreshTasks includes the task.
+func (t *Task) IsFresh() bool { return t.isFresh }
+
+// HasPermit reports whether the task may interpret Starlark.
+func (t *Task) HasPermit() bool { return t.hasPermit }
+
+// WakeGoroutine makes a parked task active.
+func (t *Task) WakeGoroutine(isFresh bool) {
+	t.LeaveSafePoint(isFresh)
+	if t.HasStarted() {
+		t.wakeup <- struct{}{}
+		return
+	}
+	t.wakeup = make(chan struct{}, 1)
+	go t.run()
+}
+
+// DeferWakeup notes that the task has a reason to run, but may not do so yet.
+func (t *Task) DeferWakeup() {
+	if !t.isDeferred {
+		t.isDeferred = true
+		t.scheduler.deferred = append(t.scheduler.deferred, t)
+	}
+}
+
+// AwaitWakeup blocks the goroutine of a task that has entered Parked, without the lock.
+func (t *Task) AwaitWakeup() {
+	t.scheduler.lock.Unlock()
+	<-t.wakeup
+	t.scheduler.lock.Lock()
+}
+
+// LeaveSafePoint makes the task active.
+func (t *Task) LeaveSafePoint(isFresh bool) {
+	t.status, t.isFresh = Active, isFresh
+	if t.scheduler.activeCount++; isFresh {
+		t.scheduler.freshCount++
+	}
+}
+
+// EnterSafePoint gives an active task without a permit another status.
+func (t *Task) EnterSafePoint(next Status) {
+	t.status = next
+	t.scheduler.activeCount--
+	t.EndTimeSlice()
+}
+
+// EndTimeSlice notes that the task is no longer fresh.
+func (t *Task) EndTimeSlice() {
+	if t.isFresh {
+		t.isFresh = false
+		t.scheduler.freshCount--
+	}
+}
+
+// AcquirePermit waits, without the lock, until the task has a permit or the scheduler is halted.
+func (t *Task) AcquirePermit() {
+	s := t.scheduler
+	select {
+	case s.permits <- struct{}{}:
+	default:
+		if !s.waitForPermit() {
+			return
+		}
+	}
+	grant, isAcquired := s.pool.tryAcquirePermit()
+	if !isAcquired {
+		stopping := s.stopping
+		s.lock.Unlock()
+		grant, _ = s.pool.waitForPermit(stopping)
+		s.lock.Lock()
+	}
+	t.grant, t.hasPermit = grant, true
+}
+
+func (s *Scheduler) waitForPermit() (isAcquired bool) {
+	halted := s.halted
+	s.lock.Unlock()
+	defer s.lock.Lock()
+	select {
+	case s.permits <- struct{}{}:
+		return true
+	case <-halted:
+		return false
+	}
+}
+
+// ReleasePermit returns false if the task had no permit.
+func (t *Task) ReleasePermit() bool {
+	if !t.hasPermit {
+		return false
+	}
+	t.hasPermit = false
+	t.scheduler.pool.releasePermit(t.grant)
+	<-t.scheduler.permits
+	return true
+}
+
+// latch is a channel that can be opened again, by replacing it.
+type latch chan struct{}
+
+func (l *latch) setClosed(isClosed bool) {
+	select {
+	case <-*l:
+		if !isClosed {
+			*l = make(latch)
+		}
+	default:
+		if isClosed {
+			close(*l)
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"allstop/internal/eventlog"
+	"allstop/internal/ids"
+	"allstop/internal/mesh"
+	"allstop/internal/node/buildclock"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+	"allstop/internal/tieredlog"
+)
+
+// shardServices is all that the shards of a build need from the rest of the node.
+type shardServices struct {
+	ctx      context.Context
+	build    uint64
+	self     *pb.Peer
+	lock     *buildLock
+	link     *coordinatorLink
+	mesh     *mesh.Mesh
+	logs     *eventlog.Service
+	segments tieredlog.Store
+	clock    *buildclock.Clock
+	// newThread returns the parked thread for an image of host. isRecovered is set if the image comes from an event log.
+	newThread func(host *shardHost, image *pb.ThreadImage, isRecovered bool) hostedThread
+	// isStopOrdered is the method of epoch.Participant.
+	isStopOrdered func() bool
+	// notifyCommit is called after a shard has committed records and released their effects.
+	notifyCommit func()
+}
+
+// shardSet holds the shards of one build that this node owns, and routes batches to the others. The build's lock guards it.
+type shardSet struct {
+	shardServices
+	// table is the coordinator's record of each shard of the build.
+	table map[ids.Shard]*pb.Shard
+	hosts []*shardHost
+	// isOpen is set while the gate admits envelopes.
+	isOpen bool
+	// followsPeerClocks is cleared once a stop begins, so that a batch cannot extend the time that the stop covers.
+	followsPeerClocks bool
+	// hasOpened holds every shard that this node has ever opened.
+	hasOpened      map[ids.Shard]bool
+	retainedImages map[ids.Shard]retainedImage
+	// earlyBatches are for shards that do not run yet.
+	earlyBatches   []*pb.EnvelopeBatch
+	earlyBatchSize int
+
+	tickTimer       *time.Timer
+	isTickScheduled bool
+}
+
+// retainedImage is the state of a shard that this node has lost. It holds every released effect until a
+// later generation is active, so the node can take the shard back even if its log has become unreadable.
+type retainedImage struct {
+	generation uint32
+	image      []byte
+}
+
+func newShardSet(services shardServices) *shardSet {
+	s := &shardSet{
+		shardServices: services,
+		table:         map[ids.Shard]*pb.Shard{}, hasOpened: map[ids.Shard]bool{}, retainedImages: map[ids.Shard]retainedImage{},
+	}
+	s.tickTimer = s.lock.newTimer(s.handleTick)
+	return s
+}
+
+// getOwner returns the node that has shard id, or nil if that is not known.
+func (s *shardSet) getOwner(id ids.Shard) *pb.Peer { return s.table[id].GetCurrent().GetOwner() }
+
+func (s *shardSet) findHost(id ids.Shard) *shardHost {
+	for _, host := range s.hosts {
+		if host.id == id {
+			return host
+		}
+	}
+	return nil
+}
+
+func (s *shardSet) findRunningHost(id ids.Shard) *shardHost {
+	if host := s.findHost(id); host != nil && host.isRunning {
+		return host
+	}
+	return nil
+}
+
+// iterateRunningHosts is an iter.Seq.
+func (s *shardSet) iterateRunningHosts(yield func(*shardHost) bool) {
+	for _, host := range s.hosts {
+		if host.isRunning && !yield(host) {
+			return
+		}
+	}
+}
+
+// applyRecord follows one entry of the shard table: it opens, recovers, activates or closes that shard.
+//
+// Every change of owner or backups is a new generation of the event log, in two steps. The owner
+// copies the shard's state to the new backups and reports that it is ready. The coordinator then
+// makes the generation the active one in Raft, and only then does the owner release effects under it.
+// Recovery reads the active generation, so it sees every released effect.
+func (s *shardSet) applyRecord(record *pb.Shard) {
+	id, current, active := ids.Shard(record.Id), record.Current, record.Active
+	previousOwner := s.getOwner(id)
+	s.table[id] = record
+
+	host := s.findHost(id)
+	isOwner := s.self.EqualVT(current.GetOwner())
+	if host != nil && (!isOwner || host.configuration.Generation != current.Generation) {
+		// The state in memory holds every released effect if no other node has had the shard since.
+		if isOwner && host.isRunning && s.self.EqualVT(active.Owner) && active.Generation <= host.configuration.Generation {
+			host.openLog(current, host.shard.SwitchLog())
+		} else {
+			s.releaseShard(host)
+			host = nil
+		}
+	}
+	if active.GetGeneration() > s.retainedImages[id].generation {
+		delete(s.retainedImages, id)
+	}
+	if host == nil && isOwner {
+		host = s.openShard(id, record)
+	}
+	if host != nil && host.shard != nil && !host.isActive && active.Generation == current.Generation {
+		host.activateLog()
+		s.receiveEarlyBatches()
+	}
+	if !previousOwner.EqualVT(current.GetOwner()) {
+		for other := range s.iterateRunningHosts {
+			other.applyEffects(other.shard.RetransmitEnvelopes(id))
+		}
+	}
+}
+
+// openShard starts a shard empty, from its retained image, or from the event log of its previous owner.
+func (s *shardSet) openShard(id ids.Shard, record *pb.Shard) *shardHost {
+	host := &shardHost{
+		set: s, id: id, configuration: record.Current,
+		threads: map[ids.Thread]hostedThread{}, joiners: map[ids.Thread][]*waitSet{},
+	}
+	host.ctx, host.cancel = context.WithCancel(s.ctx)
+	s.hosts = append(s.hosts, host)
+	wasLastOwner, hasOpened := s.self.EqualVT(record.Active.Owner), s.hasOpened[id]
+	s.hasOpened[id] = true
+	if wasLastOwner && !hasOpened && record.Active.Generation == 1 {
+		host.shard = shard.New(id, host.appendRecord)
+		host.openLog(record.Current, nil)
+		return host
+	}
+	if retained, found := s.retainedImages[id]; found && wasLastOwner {
+		if restored, err := shard.RestoreShard(id, host.appendRecord, retained.image, nil); err == nil {
+			slog.Info("took a shard back", "build", s.build, "shard", id)
+			host.adoptState(restored, record.Active)
+			return host
+		}
+	}
+	go host.recoverState(record.Active)
+	return host
+}
+
+// releaseShard closes a shard that another generation has now, and retains its image.
+func (s *shardSet) releaseShard(host *shardHost) {
+	if host.shard != nil {
+		s.retainedImages[host.id] = retainedImage{generation: host.configuration.Generation, image: host.shard.EncodeImage()}
+	}
+	host.close()
+	s.hosts = slices.DeleteFunc(s.hosts, func(other *shardHost) bool { return other == host })
+}
+
+func (s *shardSet) releaseAllShards() {
+	for len(s.hosts) > 0 {
+		s.releaseShard(s.hosts[0])
+	}
+}
+
+func (s *shardSet) close() {
+	for _, host := range s.hosts {
+		host.close()
+	}
+	s.hosts = nil
+}
+
+func (s *shardSet) setOpen(isOpen bool) {
+	s.isOpen = isOpen
+	for host := range s.iterateRunningHosts {
+		host.applyEffects(host.shard.SetOpen(isOpen))
+	}
+}
+
+func (s *shardSet) resendState() {
+	for _, host := range s.hosts {
+		if host.reportLogState(); host.isActive {
+			host.applyEffects(host.shard.ResendState())
+		}
+	}
+}
+
+// scheduleTick arms one timer for all shards, so that their delayed acknowledgements share packets.
+func (s *shardSet) scheduleTick() {
+	if !s.isTickScheduled {
+		s.isTickScheduled = true
+		s.tickTimer.Reset(shard.TickInterval)
+	}
+}
+
+func (s *shardSet) handleTick() {
+	s.isTickScheduled = false
+	for host := range s.iterateRunningHosts {
+		host.applyEffects(host.shard.HandleTick(host.isPassive()))
+	}
+}
+
+// estimateMemory returns the approximate size of the shards in bytes.
+func (s *shardSet) estimateMemory() (size int) {
+	for _, host := range s.hosts {
+		if host.shard != nil {
+			size += host.shard.EstimateMemory()
+		}
+	}
+	for _, retained := range s.retainedImages {
+		size += len(retained.image)
+	}
+	return size
+}
