@@ -24,6 +24,8 @@ import (
 type buildLock struct {
 	sync.Mutex
 	isClosed bool
+	// timers are stopped when the build closes, since a pending one would keep its memory alive.
+	timers []*time.Timer
 }
 
 // runLocked calls function with the lock held, unless the build has closed.
@@ -37,7 +39,9 @@ func (l *buildLock) runLocked(function func()) {
 
 // newTimer returns a stopped timer that calls fire with the lock held.
 func (l *buildLock) newTimer(fire func()) *time.Timer {
-	return wakeup.NewStoppedTimer(func() { l.runLocked(fire) })
+	timer := wakeup.NewStoppedTimer(func() { l.runLocked(fire) })
+	l.timers = append(l.timers, timer)
+	return timer
 }
 
 // build connects the parts of one build on this node, and passes each frame of the coordinator to one of them.
@@ -114,6 +118,9 @@ func (b *build) close() {
 		b.isClosed, b.link.session = true, nil
 		b.shards.close()
 		b.clock.StopClock()
+		for _, timer := range b.timers {
+			timer.Stop()
+		}
 	})
 	b.cancel()
 	b.commands.Close()

@@ -1,18 +1,21 @@
 package node
 
 import (
-	"time"
+	"fmt"
+	"log/slog"
 
 	"allstop/internal/interpreter"
+	"allstop/internal/node/heaplimit"
 	"allstop/internal/node/scheduler"
+	"allstop/internal/pb"
 )
+
+// This file implements heaplimit.Build.
 
 const (
 	// threadOverhead approximates the records of a thread, and goroutineOverhead its stack and interpreter.
 	threadOverhead    = 1 << 10
 	goroutineOverhead = 10 << 10
-	// suspensionTimeout bounds the wait for threads to reach a safe point. The values of the others are not measured.
-	suspensionTimeout = time.Second
 )
 
 // suspension keeps the threads of a build from running, and so from allocating.
@@ -25,31 +28,23 @@ type suspension struct {
 	isPermanent bool
 }
 
-// suspendBuilds keeps all threads of builds at safe points, where they allocate nothing, until resume is
-// called. A stop does not wait for that.
-func suspendBuilds(builds []*build) (resume func()) {
+func (b *build) SuspendThreads() (resume func()) {
 	resumed := make(chan struct{})
-	for _, b := range builds {
-		b.runLocked(func() { b.suspension.resumed = resumed })
-	}
-	deadline := time.Now().Add(suspensionTimeout)
-	for _, b := range builds {
-		for b.hasUnsuspendedThreads() && time.Now().Before(deadline) {
-			time.Sleep(time.Millisecond)
-		}
-	}
+	b.runLocked(func() {
+		b.suspension.resumed = resumed
+		b.updateShardAdmission()
+	})
 	return func() {
-		for _, b := range builds {
-			b.runLocked(func() {
-				b.suspension.resumed = nil
-				b.scheduler.RetryDeferredTasks()
-			})
-		}
+		b.Lock()
+		defer b.Unlock()
+		b.suspension.resumed = nil
+		b.updateShardAdmission()
+		b.scheduler.RetryDeferredTasks()
 		close(resumed)
 	}
 }
 
-func (b *build) hasUnsuspendedThreads() (found bool) {
+func (b *build) HasUnsuspendedThreads() (found bool) {
 	b.runLocked(func() { found = b.scheduler.CountActiveTasks() > b.suspension.replayCount })
 	return found
 }
@@ -69,66 +64,89 @@ func (t *thread) awaitResumption() {
 	}
 }
 
-// getRequestedSize returns the largest allocation that waits for room in the heap.
-func (b *build) getRequestedSize() (size int) {
+func (b *build) GetRequestedSize() (size int) {
 	b.runLocked(func() {
 		for _, t := range b.threads {
-			if t.interpreter != nil && t.isAboutToRun() {
-				size = max(size, t.interpreter.GetRequestedSize())
-			}
+			size = max(size, t.getRequestedSize())
 		}
 	})
 	return size
 }
 
-// isAboutToRun reports whether a thread of a suspended build would run otherwise.
-func (t *thread) isAboutToRun() bool {
-	return !t.build.suspension.isPermanent && (t.isReplaySuspended || t.isAdmittedByGate())
+// getRequestedSize returns 0 unless the thread will run, and so allocate, when the suspension ends.
+func (t *thread) getRequestedSize() int {
+	if t.interpreter == nil || t.build.suspension.isPermanent || !t.isReplaySuspended && !t.isAdmittedByGate() {
+		return 0
+	}
+	return t.interpreter.GetRequestedSize()
 }
 
-// measureMemory charges a suspended build, for values of up to about sizeLimit bytes. It traverses them without the lock.
-func (b *build) measureMemory(sizeLimit int) *buildCharge {
-	charge := &buildCharge{build: b}
+// MeasureMemory traverses the values without the lock, so that a stop does not wait for it.
+func (b *build) MeasureMemory(sizeLimit int) *heaplimit.BuildCharge {
+	charge := &heaplimit.BuildCharge{}
+	var stateSize, threadCount int
 	var program *interpreter.Program
-	var threads []threadCharge
+	threads := map[*thread]heaplimit.ThreadCharge{}
 	b.runLocked(func() {
-		charge.stateSize = b.shards.estimateMemory()
-		program, charge.threadCount = b.program, len(b.threads)
+		program, stateSize, threadCount = b.program, b.shards.estimateMemory(), len(b.threads)
 		for _, t := range b.threads {
-			charge.size += threadOverhead + goroutineOverhead*toCount(t.task.HasStarted())
+			charge.Size += threadOverhead + goroutineOverhead*toCount(t.task.HasStarted())
 			if t.interpreter == nil || t.task.GetStatus() == scheduler.Active && !t.isReplaySuspended {
 				continue
 			}
 			t.queryCount++
-			measured := threadCharge{thread: t, hasFailed: t.hasFailed()}
-			if t.isAboutToRun() {
-				measured.size = t.interpreter.GetRequestedSize()
+			measured := heaplimit.ThreadCharge{Size: t.getRequestedSize()}
+			if !t.hasExceededMemory && t.activity != pb.Activity_ACTIVITY_FAILED {
+				measured.Fail = t.failForMemory
 			}
-			if t.job != nil {
-				charge.stateSize += t.job.GetOutputSize()
+			if threads[t] = measured; t.job != nil {
+				stateSize += t.job.GetOutputSize()
 			}
-			threads = append(threads, measured)
 		}
 	})
-	if charge.size += charge.stateSize; program == nil {
+	charge.Fail = func(size, limit int) {
+		b.applyMemoryFailure(func() {
+			b.suspension.isPermanent = true
+			b.link.failBuild(fmt.Errorf("the build holds about %d bytes of memory, the most of any build, while the node holds more than the limit of %d bytes; "+
+				"it has %d threads there, and %d bytes of pending messages, arguments and records", size, limit, threadCount, stateSize))
+		})
+	}
+	if charge.Size += stateSize; program == nil {
 		return charge
 	}
 	census, globalSize := program.NewMemoryCensus(sizeLimit)
-	charge.size += globalSize
-	for _, measured := range threads {
-		t := measured.thread
+	charge.Size += globalSize
+	for t, measured := range threads {
 		t.queryMutex.Lock()
 		heldSize, allocatedSize := census.MeasureThread(t.interpreter)
 		t.queryMutex.Unlock()
-		measured.size, measured.allocatedSize = measured.size+heldSize, allocatedSize
-		if charge.size += measured.size; max(measured.size, allocatedSize) >= minFailedThreadSize {
-			charge.threads = append(charge.threads, measured)
-		}
+		measured.Size, measured.AllocatedSize = measured.Size+heldSize, allocatedSize
+		charge.AddThread(measured)
 	}
 	b.Lock()
 	defer b.Unlock()
-	for _, measured := range threads {
-		measured.thread.endQuery()
+	for t := range threads {
+		t.endQuery()
 	}
 	return charge
+}
+
+func (t *thread) failForMemory(size, limit int) {
+	t.build.applyMemoryFailure(func() {
+		slog.Warn("failing a thread for its memory", "build", t.build.id, "thread", t.id, "size", size, "limit", limit)
+		t.hasExceededMemory = true
+		t.memoryError = fmt.Errorf("the thread needs about %d bytes of memory, the most in the build that holds most, "+
+			"while its process holds more than the limit of %d bytes", size, limit)
+		t.wakeIfRunnable()
+	})
+}
+
+// applyMemoryFailure calls fail with the lock held, unless the whole build has failed already.
+func (b *build) applyMemoryFailure(fail func()) {
+	b.runLocked(func() {
+		if !b.suspension.isPermanent {
+			memoryFailureCount.Inc()
+			fail()
+		}
+	})
 }

@@ -16,7 +16,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"weak"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,11 +30,11 @@ import (
 	"allstop/internal/metrics"
 	"allstop/internal/node/executor"
 	"allstop/internal/node/health"
+	"allstop/internal/node/heaplimit"
 	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 	"allstop/internal/profile"
 	"allstop/internal/transport"
-	"allstop/internal/wakeup"
 )
 
 // Config holds the flags of the node command.
@@ -55,8 +55,6 @@ type Config struct {
 	// Isolation and HiddenPaths are as in command.Config.
 	Isolation   string
 	HiddenPaths []string
-	// NewRunner replaces executor.NewNativeRunner unless it is nil.
-	NewRunner func(command.Config) (executor.Runner, error)
 }
 
 type node struct {
@@ -75,9 +73,7 @@ type node struct {
 	// interpreterPool leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
 	interpreterPool *scheduler.Pool
-	// memoryPressure wakes enforceHeapLimit. requestedMemory is the largest allocation that has waited for it since.
-	memoryPressure  wakeup.Signal
-	requestedMemory atomic.Int64
+	heap            *heaplimit.Enforcer
 
 	mu     sync.RWMutex
 	builds map[uint64]*build
@@ -111,7 +107,6 @@ func RunDaemon(ctx context.Context, config Config) error {
 		ctx:             ctx,
 		dialer:          transport.NewDialer(credentials),
 		interpreterPool: scheduler.NewPool(runtime.GOMAXPROCS(0) - 1),
-		memoryPressure:  wakeup.NewSignal(),
 		builds:          map[uint64]*build{},
 	}
 	defer n.dialer.Close()
@@ -143,10 +138,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if config.NewRunner == nil {
-		config.NewRunner = executor.NewNativeRunner
-	}
-	n.runner, err = config.NewRunner(command.Config{
+	n.runner, err = executor.NewNativeRunner(command.Config{
 		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name,
 		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser, Isolation: config.Isolation,
 		HiddenPaths: append(config.HiddenPaths, config.DataDirectory), CredentialsFile: config.CredentialsFile,
@@ -155,6 +147,12 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.runner.Close()
+	n.heap = heaplimit.NewEnforcer(func() (builds []heaplimit.Build) {
+		for _, b := range n.listBuilds() {
+			builds = append(builds, b)
+		}
+		return builds
+	})
 	n.health = health.NewMonitor(config.DataDirectory, n.artifacts)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
 	profile.RegisterService(n.server)
@@ -164,7 +162,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
 	group.Go(func() error { n.health.MonitorResources(ctx, n.agent.HasBuildEnded); return nil })
-	group.Go(func() error { n.enforceHeapLimit(ctx); return nil })
+	group.Go(func() error { n.heap.EnforceLimit(ctx); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
 	err = group.Wait()
@@ -214,6 +212,8 @@ func (n *node) openBuild(id uint64) *build {
 
 // removeBuild returns once the commands of b are dead.
 func (n *node) removeBuild(b *build) {
+	reference := weak.Make(b)
+	n.heap.AddEndedBuild(func() bool { return reference.Value() == nil })
 	b.close()
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -40,7 +40,7 @@ type shardSet struct {
 	// table is the coordinator's record of each shard of the build.
 	table map[ids.Shard]*pb.Shard
 	hosts []*shardHost
-	// isOpen is set while the gate admits envelopes.
+	// isOpen is set while the shards may accept and release envelopes.
 	isOpen bool
 	// followsPeerClocks is cleared once a stop begins, so that a batch cannot extend the time that the stop covers.
 	followsPeerClocks bool

@@ -86,7 +86,12 @@ func (b *build) ApplyPhase(phase gate.Phase) {
 		b.stepper = nil
 	}
 	b.shards.followsPeerClocks = phase == gate.Open
-	b.shards.setOpen(b.gate.AdmitsEnvelopes())
+	b.updateShardAdmission()
+}
+
+// updateShardAdmission also closes the shards of a suspended build, whose mailboxes would otherwise keep growing.
+func (b *build) updateShardAdmission() {
+	b.shards.setOpen(b.gate.AdmitsEnvelopes() && b.suspension.resumed == nil && !b.suspension.isPermanent)
 }
 
 func (b *build) WatchBroadcast(function uint32) (isPending func() bool) {

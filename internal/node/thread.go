@@ -181,7 +181,7 @@ func (t *thread) runInterpreter() interpreter.Exit {
 	b := t.build
 	isFirstRun := t.interpreter == nil && shard.GetHistorySize(t.image) == 0 && !t.image.Trapped
 	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
-	t.interpreter.DelegateHeapLimit(t.notifyMemoryPressure)
+	t.interpreter.DelegateHeapLimit(func() { b.node.heap.RequestMemory(t.interpreter.GetRequestedSize()) })
 	t.outputs.lost, t.timeReadingNs, t.hasExceededMemory = nil, 0, false
 	t.beginReplay()
 	t.beginEntryStep(isFirstRun)

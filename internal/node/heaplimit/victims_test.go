@@ -1,4 +1,4 @@
-package node
+package heaplimit
 
 import (
 	"slices"
@@ -9,21 +9,30 @@ import (
 
 func TestVictimsComeFromTheBuildThatHoldsMost(t *testing.T) {
 	const mib, limit, capacity = 1 << 20, 300, 400
-	newCharge := func(stateSize int, threads ...threadCharge) *buildCharge {
-		charge := &buildCharge{size: stateSize * mib}
-		for _, held := range threads {
-			charge.size += held.size * mib
-			charge.threads = append(charge.threads, threadCharge{&thread{}, held.size * mib, held.allocatedSize * mib, held.hasFailed})
-		}
-		return charge
-	}
 	type failure struct {
 		isThread bool
 		size     int
 	}
+	type threadCharge struct {
+		size, allocatedSize int
+		hasFailed           bool
+	}
+	actual := map[*BuildCharge][]failure{}
+	newCharge := func(stateSize int, threads ...threadCharge) *BuildCharge {
+		charge := &BuildCharge{Size: stateSize * mib}
+		charge.Fail = func(size, _ int) { actual[charge] = append(actual[charge], failure{false, size / mib}) }
+		for _, held := range threads {
+			thread := ThreadCharge{Size: held.size * mib, AllocatedSize: held.allocatedSize * mib}
+			if !held.hasFailed {
+				thread.Fail = func(size, _ int) { actual[charge] = append(actual[charge], failure{true, size / mib}) }
+			}
+			charge.AddThread(thread)
+		}
+		return charge
+	}
 	for name, test := range map[string]struct {
 		usedSize int
-		hog      *buildCharge
+		hog      *BuildCharge
 		expected []failure
 	}{
 		"one large thread":                {320, newCharge(1, threadCharge{size: 5}, threadCharge{size: 280}), []failure{{true, 280}}},
@@ -34,11 +43,11 @@ func TestVictimsComeFromTheBuildThatHoldsMost(t *testing.T) {
 		"memory of the agent itself":      {320, newCharge(1), nil},
 		"values that no census can reach": {420, newCharge(0, threadCharge{allocatedSize: 200}), []failure{{true, 200}}},
 	} {
-		var actual []failure
-		for _, chosen := range selectVictims([]*buildCharge{newCharge(0, threadCharge{size: 10}), test.hog}, test.usedSize*mib, limit*mib, capacity*mib) {
-			require.Same(t, test.hog, chosen.buildCharge, name)
-			actual = append(actual, failure{chosen.thread != nil, chosen.size / mib})
+		neighbor := newCharge(0, threadCharge{size: 10})
+		for _, chosen := range selectVictims([]*BuildCharge{neighbor, test.hog}, test.usedSize*mib, limit*mib, capacity*mib) {
+			chosen.fail(chosen.size, limit*mib)
 		}
-		require.Equal(t, test.expected, actual, name)
+		require.Empty(t, actual[neighbor], name)
+		require.Equal(t, test.expected, actual[test.hog], name)
 	}
 }

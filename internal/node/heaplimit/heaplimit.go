@@ -1,0 +1,139 @@
+// Package heaplimit keeps the Go heap, which all builds on a node share, within its limit. While it is, nothing is
+// measured. Beyond it, all threads are suspended, a census charges each build for what it holds, and the one that holds most loses memory.
+package heaplimit
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"allstop/internal/interpreter/guard"
+	"allstop/internal/wakeup"
+)
+
+// suspensionTimeout bounds the wait for threads to reach a safe point. The values of the others are not measured.
+const suspensionTimeout = time.Second
+
+// Build is a build on the node, as a census sees it.
+type Build interface {
+	// SuspendThreads keeps the threads at their next safe point, where they allocate nothing, until resume is called.
+	SuspendThreads() (resume func())
+	HasUnsuspendedThreads() bool
+	// GetRequestedSize returns the largest allocation that waits for room in the heap.
+	GetRequestedSize() int
+	// MeasureMemory traverses values of up to about sizeLimit bytes, in the threads that are suspended.
+	MeasureMemory(sizeLimit int) *BuildCharge
+}
+
+// Enforcer watches the heap of a node. Its methods are safe for concurrent use.
+type Enforcer struct {
+	listBuilds func() []Build
+	// pressure wakes EnforceLimit. requestedSize is the largest allocation that has waited for it since.
+	pressure      wakeup.Signal
+	requestedSize atomic.Int64
+
+	mu sync.Mutex
+	// endedBuilds has a function for each ended build, which reports whether that has been collected.
+	endedBuilds []func() bool
+}
+
+// NewEnforcer returns an enforcer for the builds that listBuilds returns.
+func NewEnforcer(listBuilds func() []Build) *Enforcer {
+	return &Enforcer{listBuilds: listBuilds, pressure: wakeup.NewSignal()}
+}
+
+// RequestMemory is called by a thread that waits for size bytes of room in the heap.
+func (e *Enforcer) RequestMemory(size int) {
+	if int64(size) > e.requestedSize.Load() {
+		e.requestedSize.Store(int64(size))
+	}
+	e.pressure.NotifyReceiver()
+}
+
+// AddEndedBuild must precede the closing of a build. No census finds its memory afterwards, so until isCollected
+// returns true, other builds are failed only if their own charges exceed the limit.
+func (e *Enforcer) AddEndedBuild(isCollected func() bool) {
+	e.forgetCollectedBuilds()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.endedBuilds = append(e.endedBuilds, isCollected)
+}
+
+func (e *Enforcer) forgetCollectedBuilds() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.endedBuilds = slices.DeleteFunc(e.endedBuilds, func(isCollected func() bool) bool { return isCollected() })
+}
+
+func (e *Enforcer) hasEndedBuilds() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return len(e.endedBuilds) > 0
+}
+
+// EnforceLimit runs until ctx ends. It has no timer: it wakes after each garbage collection, and when a thread asks.
+func (e *Enforcer) EnforceLimit(ctx context.Context) {
+	var watchCollection func(struct{})
+	watchCollection = func(struct{}) {
+		if e.pressure.NotifyReceiver(); ctx.Err() == nil {
+			runtime.AddCleanup(new(*int), watchCollection, struct{}{})
+		}
+	}
+	watchCollection(struct{}{})
+	// checkedSize is the live size at the last census, for as long as the heap stays over its limit.
+	checkedSize := 0
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.pressure:
+		}
+		limit, liveSize, requestedSize := guard.GetHeapLimit(), guard.GetLiveSize(), int(e.requestedSize.Swap(0))
+		if checkedSize = min(checkedSize, liveSize); liveSize <= limit {
+			checkedSize = 0
+		}
+		switch {
+		case requestedSize > 0 && liveSize+requestedSize <= limit:
+			runtime.GC()
+		case requestedSize > 0 || liveSize > max(limit, checkedSize+limit/16):
+			checkedSize = e.reclaimMemory()
+		}
+	}
+}
+
+// reclaimMemory fails threads or builds if the heap is over its limit. It returns the live size before that.
+func (e *Enforcer) reclaimMemory() (liveSize int) {
+	builds := e.listBuilds()
+	for _, b := range builds {
+		defer b.SuspendThreads()()
+	}
+	for deadline := time.Now().Add(suspensionTimeout); slices.ContainsFunc(builds, Build.HasUnsuspendedThreads) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	runtime.GC()
+	e.forgetCollectedBuilds()
+	e.requestedSize.Store(0)
+	liveSize, limit, capacity := guard.GetLiveSize(), guard.GetHeapLimit(), guard.GetHeapCapacity()
+	usedSize := liveSize
+	for _, b := range builds {
+		usedSize = max(usedSize, liveSize+b.GetRequestedSize())
+	}
+	if usedSize <= limit {
+		return liveSize
+	}
+	charges, chargedSize := make([]*BuildCharge, len(builds)), 0
+	for index, b := range builds {
+		charges[index] = b.MeasureMemory(capacity)
+		chargedSize += charges[index].Size
+	}
+	if e.hasEndedBuilds() && chargedSize <= limit {
+		return liveSize
+	}
+	for _, chosen := range selectVictims(charges, usedSize, limit, capacity) {
+		chosen.fail(chosen.size, limit)
+	}
+	return liveSize
+}

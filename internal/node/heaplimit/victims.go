@@ -1,0 +1,97 @@
+package heaplimit
+
+import (
+	"cmp"
+	"slices"
+)
+
+// minFailedThreadSize is the memory below which the failure of one thread is no remedy.
+const minFailedThreadSize = 4 << 20
+
+// BuildCharge is the memory that one build holds on the node.
+type BuildCharge struct {
+	// Size is the total, including the threads.
+	Size int
+	// Fail fails the whole build, which holds size bytes.
+	Fail func(size, limit int)
+	// threads lists those whose failure would be a remedy, or whose allocations may be.
+	threads []ThreadCharge
+}
+
+// ThreadCharge is the memory of one thread.
+type ThreadCharge struct {
+	// Size is what the thread holds and asks for. AllocatedSize is what it has allocated, which bounds its temporary values.
+	Size, AllocatedSize int
+	// Fail is nil if the thread has failed already, and a debugger keeps it from ending.
+	Fail func(size, limit int)
+}
+
+// AddThread charges the build for thread.
+func (c *BuildCharge) AddThread(thread ThreadCharge) {
+	if c.Size += thread.Size; max(thread.Size, thread.AllocatedSize) >= minFailedThreadSize {
+		c.threads = append(c.threads, thread)
+	}
+}
+
+// victim is a thread or a build to fail.
+type victim struct {
+	fail func(size, limit int)
+	size int
+}
+
+// selectVictims takes from the largest charge, again and again, until usedSize is safely within limit. It
+// prefers a thread to its build. Beyond capacity the agent itself is at risk.
+func selectVictims(charges []*BuildCharge, usedSize, limit, capacity int) (victims []victim) {
+	isCritical, chargedSize := usedSize > capacity, 0
+	for _, charge := range charges {
+		chargedSize += charge.Size
+	}
+	// What no census finds belongs to the agent, or to builtins and loops that iterate over temporary values.
+	if isUnexplained := chargedSize < usedSize/3; isUnexplained && !isCritical {
+		return nil
+	} else if isUnexplained {
+		for _, charge := range charges {
+			for index := range charge.threads {
+				guessedSize := min(charge.threads[index].AllocatedSize, usedSize)
+				charge.threads[index].Size += guessedSize
+				charge.Size += guessedSize
+			}
+		}
+	}
+	for _, charge := range charges {
+		slices.SortFunc(charge.threads, func(a, b ThreadCharge) int { return b.Size - a.Size })
+	}
+	firstSize := 0
+	for charges = slices.Clone(charges); usedSize > limit/8*7 && len(charges) > 0; {
+		largest := slices.MaxFunc(charges, func(a, b *BuildCharge) int { return a.Size - b.Size })
+		// Charges are estimates, so a far smaller build is judged only after the memory of the first is free.
+		if firstSize = cmp.Or(firstSize, largest.Size); largest.Size < max(firstSize/2, minFailedThreadSize) {
+			break
+		}
+		freedSize := largest.Size
+		if thread, found := largest.takeThread(); found && (thread.Fail != nil || !isCritical) {
+			if freedSize = thread.Size; thread.Fail != nil {
+				victims = append(victims, victim{thread.Fail, thread.Size})
+			}
+		} else {
+			victims = append(victims, victim{largest.Fail, largest.Size})
+		}
+		usedSize, largest.Size = usedSize-freedSize, largest.Size-freedSize
+	}
+	return victims
+}
+
+// takeThread removes the largest thread from c, if large threads hold at least half of it.
+func (c *BuildCharge) takeThread() (largest ThreadCharge, found bool) {
+	totalSize := 0
+	for _, thread := range c.threads {
+		if thread.Size >= minFailedThreadSize {
+			totalSize += thread.Size
+		}
+	}
+	if totalSize < c.Size/2 {
+		return largest, false
+	}
+	largest, c.threads = c.threads[0], c.threads[1:]
+	return largest, true
+}
