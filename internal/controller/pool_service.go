@@ -29,6 +29,7 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 	if err := s.checkSubmission(ctx, user, request); err != nil {
 		return nil, err
 	}
+	request.Program.Owner = user.Name
 	raftStatus, _ := c.raft.GetStatus()
 	result, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_SubmitBuild{SubmitBuild: &pb.BuildSubmission{
 		Owner:            user.Name,

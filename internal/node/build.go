@@ -95,7 +95,7 @@ func newBuild(n *node, id uint64) *build {
 		leases:       map[string]*lease{},
 	}
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
-	b.executor = executor.New(executor.Config{Build: id, Node: n.record, Artifacts: n.artifacts, Commands: b.commands, Host: b})
+	b.executor = executor.New(executor.Config{Build: id, Node: n.record, Artifacts: n.artifacts, Commands: b.commands, Host: b, Shared: n.shared})
 	b.segments = segmentStore{ctx: b.ctx, build: id, artifacts: n.artifacts, readPermits: make(chan struct{}, maxChunkReadCount)}
 	b.link = newCoordinatorLink(id, n.record.Peer.Name, firstSequence, &b.buildLock)
 	b.clock = buildclock.New(b.runLocked)
@@ -124,6 +124,7 @@ func (b *build) close() {
 	})
 	b.cancel()
 	b.commands.Close()
+	b.executor.RemoveViews()
 }
 
 func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFrame) {
@@ -173,7 +174,9 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 		b.link.beginResync()
 		if b.source == nil {
 			b.source = assignment.Program
-			go b.loadProgram()
+			index := workspace.NewIndex(func() ([]byte, error) { return b.node.artifacts.ReadArtifact(b.ctx, b.id, b.source.Workspace) })
+			b.executor.SetSubmission(b.source.Owner, index)
+			go b.loadProgram(index)
 		}
 	}
 	for _, record := range assignment.Shards {
@@ -185,8 +188,7 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 	}
 }
 
-func (b *build) loadProgram() {
-	index := workspace.NewIndex(func() ([]byte, error) { return b.node.artifacts.ReadArtifact(b.ctx, b.id, b.source.Workspace) })
+func (b *build) loadProgram(index *workspace.Index) {
 	program, err := interpreter.LoadProgram(b.ctx, b.source, index)
 	b.runLocked(func() {
 		if err != nil {

@@ -23,6 +23,9 @@ func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	}
 	span := b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
 	job := &executor.Job{Request: request, Producer: t.getProducer()}
+	if t.image.Trapped {
+		job.ForceReason = "its thread stopped at a breakpoint"
+	}
 	job.HandleStart = func() {
 		b.runLocked(func() {
 			b.link.trace.EndSpan(span, "")

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/actioncache"
 	"allstop/internal/artifact"
 	"allstop/internal/command"
 	"allstop/internal/eventlog"
@@ -55,6 +56,8 @@ type Config struct {
 	// Isolation and HiddenPaths are as in command.Config.
 	Isolation   string
 	HiddenPaths []string
+	// CacheSizeMiB bounds the node's part of the action cache.
+	CacheSizeMiB uint32
 }
 
 type node struct {
@@ -69,6 +72,7 @@ type node struct {
 	logs      *eventlog.Service
 	artifacts *artifact.Service
 	runner    executor.Runner
+	shared    *executor.Shared
 	health    *health.Monitor
 	// interpreterPool leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
@@ -147,6 +151,13 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.runner.Close()
+	n.shared, err = executor.OpenShared(config.DataDirectory, n.runner, actioncache.Config{
+		Capacity: int64(config.CacheSizeMiB) << 20, NodeName: self.Name, Artifacts: n.artifacts, ListNodes: n.agent.ListNodes,
+	})
+	if err != nil {
+		return err
+	}
+	pb.RegisterActionCacheServiceServer(n.server.GetRegistrar(), n.shared.Cache)
 	n.heap = heaplimit.NewEnforcer(func() (builds []heaplimit.Build) {
 		for _, b := range n.listBuilds() {
 			builds = append(builds, b)
@@ -161,7 +172,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error { return n.server.ServeConnections(ctx) })
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
-	group.Go(func() error { n.health.MonitorResources(ctx, n.agent.HasBuildEnded); return nil })
+	group.Go(func() error { n.health.MonitorResources(ctx, n.reclaimSpace); return nil })
 	group.Go(func() error { n.heap.EnforceLimit(ctx); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })
@@ -171,6 +182,11 @@ func RunDaemon(ctx context.Context, config Config) error {
 		n.removeBuild(b)
 	}
 	return err
+}
+
+func (n *node) reclaimSpace() {
+	n.shared.Cache.ReclaimSpace()
+	n.artifacts.ReclaimSpace(n.agent.HasBuildEnded)
 }
 
 func (n *node) getLoad() *pb.NodeLoad {

@@ -137,6 +137,8 @@ type Program struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Workspace-relative path with forward slashes.
 	MainFile string `protobuf:"bytes,1,opt,name=main_file,json=mainFile,proto3" json:"main_file,omitempty"`
+	// The user whose cached results the build uses. The controller sets it.
+	Owner string `protobuf:"bytes,15,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The main file and every file that it loads, sorted by path.
 	Modules []*Module `protobuf:"bytes,2,rep,name=modules,proto3" json:"modules,omitempty"`
 	// Every function, lambda and top level of the modules. Stack frames index this table.
@@ -183,6 +185,13 @@ func (*Program) Descriptor() ([]byte, []int) {
 func (x *Program) GetMainFile() string {
 	if x != nil {
 		return x.MainFile
+	}
+	return ""
+}
+
+func (x *Program) GetOwner() string {
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
@@ -2712,9 +2721,10 @@ var File_allstop_v1_interpreter_proto protoreflect.FileDescriptor
 const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"\x1callstop/v1/interpreter.proto\x12\n" +
-	"allstop.v1\"\xe9\x02\n" +
+	"allstop.v1\"\xff\x02\n" +
 	"\aProgram\x12\x1b\n" +
-	"\tmain_file\x18\x01 \x01(\tR\bmainFile\x12,\n" +
+	"\tmain_file\x18\x01 \x01(\tR\bmainFile\x12\x14\n" +
+	"\x05owner\x18\x0f \x01(\tR\x05owner\x12,\n" +
 	"\amodules\x18\x02 \x03(\v2\x12.allstop.v1.ModuleR\amodules\x122\n" +
 	"\tfunctions\x18\x03 \x03(\v2\x14.allstop.v1.FunctionR\tfunctions\x127\n" +
 	"\x06params\x18\x04 \x03(\v2\x1f.allstop.v1.Program.ParamsEntryR\x06params\x125\n" +

@@ -26,6 +26,7 @@ func (m *Program) CloneVT() *Program {
 	}
 	r := new(Program)
 	r.MainFile = m.MainFile
+	r.Owner = m.Owner
 	r.Workspace = m.Workspace.CloneVT()
 	r.TargetMap = m.TargetMap.CloneVT()
 	if rhs := m.Modules; rhs != nil {
@@ -1087,6 +1088,9 @@ func (this *Program) EqualVT(that *Program) bool {
 		return false
 	}
 	if !this.TargetMap.EqualVT(that.TargetMap) {
+		return false
+	}
+	if this.Owner != that.Owner {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2745,6 +2749,13 @@ func (m *Program) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Owner) > 0 {
+		i -= len(m.Owner)
+		copy(dAtA[i:], m.Owner)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Owner)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.TargetMap != nil {
 		size, err := m.TargetMap.MarshalToSizedBufferVT(dAtA[:i])
@@ -5238,6 +5249,10 @@ func (m *Program) SizeVT() (n int) {
 		l = m.TargetMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Owner)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6611,6 +6626,38 @@ func (m *Program) UnmarshalVT(dAtA []byte) error {
 			if err := m.TargetMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Owner = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -6,6 +6,7 @@ package executor
 
 import (
 	"context"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -13,6 +14,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/ids"
 	"allstop/internal/pb"
+	"allstop/internal/view"
 )
 
 // maxTransferCount bounds the concurrent transfers of one builtin.
@@ -35,6 +37,7 @@ type Config struct {
 	Artifacts *artifact.Service
 	Commands  Group
 	Host      Host
+	Shared    *Shared
 }
 
 // Executor runs the commands of one build.
@@ -42,11 +45,15 @@ type Executor struct {
 	Config
 	staging       stagingQueue
 	regenerations singleflight.Group
+	views         *view.Store
+	submission    atomic.Pointer[submission]
 }
 
 // New returns an executor without jobs.
 func New(config Config) *Executor {
-	return &Executor{Config: config, staging: stagingQueue{capacity: int(config.Node.Slots)}}
+	e := &Executor{Config: config, staging: stagingQueue{capacity: int(config.Node.Slots)}}
+	e.views = e.newViewStore()
+	return e
 }
 
 // FitsNode reports whether node is large enough for request.

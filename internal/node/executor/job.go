@@ -5,16 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"allstop/internal/actioncache"
 	"allstop/internal/artifact"
 	"allstop/internal/command"
+	"allstop/internal/filetree"
 	"allstop/internal/pb"
 )
 
@@ -30,11 +29,21 @@ type Job struct {
 	// HandleStart is called just before the process starts, and HandleExit when it has ended.
 	HandleStart func()
 	HandleExit  func(*pb.CommandResult)
+	// ForceReason, unless empty, is why the command runs whatever the cache holds.
+	ForceReason string
 
 	// rank orders the jobs that wait for CPU slots. It is 0 for a regeneration, which other jobs wait for.
 	rank uint64
 	// admitted closes when the job may fetch its inputs.
 	admitted chan struct{}
+	// regeneratedArtifact is nil unless the job is a regeneration.
+	regeneratedArtifact *pb.ArtifactRef
+	// tree is nil unless Request has a view. lostPaths are its files that an earlier attempt found lost.
+	tree      *filetree.Tree
+	lostPaths []string
+	// cacheKey is nil unless the result may be cached. runReason is why the cache did not answer.
+	cacheKey  *actioncache.Key
+	runReason string
 
 	mu      sync.Mutex
 	command Command
@@ -77,26 +86,33 @@ func (j *Job) setProgress(process Command, result *pb.CommandResult) {
 // RunJob runs an enqueued job to its end, or until ctx ends. The job holds no CPU slot while its inputs arrive in
 // the node's store, and takes no disk space of its own until it has one.
 func (e *Executor) RunJob(ctx context.Context, job *Job) (*pb.CommandResult, error) {
-	if err := e.stageInputs(ctx, job); err != nil {
-		return nil, err
+	if result, err := e.stageJob(ctx, job); result != nil || err != nil {
+		return result, err
 	}
 	return e.runStagedJob(ctx, job)
 }
 
-// runStagedJob begins again if a stored input turns out to be corrupt, because its regeneration may need the job's slots.
+// runStagedJob begins again if an input turns out to be lost or corrupt, because its regeneration may need the job's slots.
 func (e *Executor) runStagedJob(ctx context.Context, job *Job) (*pb.CommandResult, error) {
-	for count := 1; ; count++ {
-		if result, err := e.executeInSlot(ctx, job); !errors.Is(err, artifact.ErrLost) || count == maxRegenerationCount {
+	for count := 0; ; {
+		result, err := e.executeInSlot(ctx, job)
+		if !job.noteLostInput(err) {
+			count++
+		}
+		if !errors.Is(err, artifact.ErrLost) || count == maxRegenerationCount {
 			return result, err
 		}
-		if err := e.fetchInputs(ctx, job.Request); err != nil {
+		if err := e.fetchInputs(ctx, job); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (e *Executor) fetchInputs(ctx context.Context, request *pb.CommandRequest) error {
-	return forEachInput(ctx, request, func(ctx context.Context, input *pb.CommandFile) error {
+func (e *Executor) fetchInputs(ctx context.Context, job *Job) error {
+	if job.tree != nil {
+		return e.fetchPredictedFiles(ctx, job)
+	}
+	return forEachInput(ctx, job.Request, func(ctx context.Context, input *pb.CommandFile) error {
 		return e.UseArtifacts(ctx, e.Artifacts.PrefetchArtifact, input.Artifact)
 	})
 }
@@ -123,34 +139,27 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (*pb.CommandResu
 	if err := e.populateDirectory(ctx, job, process); err != nil {
 		return nil, err
 	}
-	result := &pb.CommandResult{Node: e.Node.Peer.Name, MemoryLimitMib: memoryMiB}
-	if err := e.runProcess(ctx, job, process, result); err != nil {
+	result := &pb.CommandResult{Node: e.Node.Peer.Name, MemoryLimitMib: memoryMiB, RunReason: job.runReason}
+	description := command.Process{Argv: job.Request.Argv, Env: job.Request.Env, WorkPath: job.Request.Cwd, MemoryLimit: int64(memoryMiB) << 20}
+	session, err := e.startSession(ctx, job, process, &description)
+	if err != nil {
 		return nil, err
 	}
-	return result, e.storeOutputs(job, process, result)
-}
-
-func (e *Executor) populateDirectory(ctx context.Context, job *Job, process Command) error {
-	request := job.Request
-	err := process.CreateDirectory(func() []byte {
-		// A regeneration has the same key. The handles of the inputs also name nodes, which may differ.
-		key := fmt.Appendf(nil, "%d %d %q %q", e.Build, job.Producer.GetId(), request.Argv, request.Env)
-		for _, input := range request.Inputs {
-			key = append(key, input.Artifact.Digest...)
-		}
-		return key
-	})
+	if err = e.runProcess(ctx, job, process, description, result); session != nil {
+		err = cmp.Or(session.EndTransfers(), err)
+	}
+	switch {
+	case err != nil:
+	case job.tree != nil:
+		err = e.storeChanges(job, session, result)
+	default:
+		err = e.storeOutputs(job, process, result)
+	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, path := range request.Outputs {
-		if err := os.MkdirAll(filepath.Join(process.GetDirectory(), filepath.Dir(path)), 0o755); err != nil {
-			return fmt.Errorf("output %q: %w", path, err)
-		}
-	}
-	return forEachInput(ctx, request, func(ctx context.Context, input *pb.CommandFile) error {
-		return e.Artifacts.CopyToFile(ctx, e.Build, input.Artifact, filepath.Join(process.GetDirectory(), input.Path))
-	})
+	e.cacheResult(ctx, job, session, result)
+	return result, nil
 }
 
 // closeCommand does not wait for the removal of the directory of a command that has ended.
@@ -178,19 +187,16 @@ func (e *Executor) acquireSlots(ctx context.Context, job *Job, process Command, 
 
 // runProcess starts process and fills in result once it has ended. It kills it when ctx ends or the build clock
 // reaches its timeout, also during a start that blocks.
-func (e *Executor) runProcess(ctx context.Context, job *Job, process Command, result *pb.CommandResult) error {
+func (e *Executor) runProcess(ctx context.Context, job *Job, process Command, description command.Process, result *pb.CommandResult) error {
 	request := job.Request
 	stopTimeout := func() bool { return false }
-	handlePrepared := func() {
+	description.HandlePrepared = func() {
 		if job.HandleStart(); request.TimeoutNs >= 0 {
 			stopTimeout = e.Host.StartTimeout(request.TimeoutNs, process.KillProcesses)
 		}
 	}
 	defer context.AfterFunc(ctx, process.KillProcesses)()
-	err := process.StartProcess(ctx, command.Process{
-		Argv: request.Argv, Env: request.Env, MemoryLimit: int64(result.MemoryLimitMib) << 20,
-		HandlePrepared: handlePrepared,
-	})
+	err := process.StartProcess(ctx, description)
 	if err == nil {
 		<-process.Done()
 		exit := process.GetExit()
@@ -209,34 +215,4 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process Command, re
 	job.HandleExit(result)
 	e.Host.HandleSlotChange()
 	return cmp.Or(ctx.Err(), err)
-}
-
-// storeOutputs treats an invalid output of a failed command as missing, because the failure is the cause to report.
-func (e *Executor) storeOutputs(job *Job, process Command, result *pb.CommandResult) error {
-	for _, path := range job.Request.Outputs {
-		file, err := process.OpenOutput(path)
-		if errors.Is(err, fs.ErrNotExist) || err != nil && result.ExitCode != 0 {
-			continue
-		}
-		var ref *pb.ArtifactRef
-		if err == nil {
-			ref, err = e.storeOutput(file)
-		}
-		if err != nil {
-			return fmt.Errorf("output %q: %w", path, err)
-		}
-		ref.Producer = job.Producer
-		result.Outputs = append(result.Outputs, &pb.CommandFile{Path: path, Artifact: ref})
-	}
-	return nil
-}
-
-// storeOutput closes file.
-func (e *Executor) storeOutput(file *os.File) (*pb.ArtifactRef, error) {
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	return e.Artifacts.PutContent(e.Build, file, info.Mode()&0o100 != 0)
 }

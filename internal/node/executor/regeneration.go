@@ -128,10 +128,11 @@ func (e *Executor) followRecipe(ctx context.Context, ref *pb.ArtifactRef, recipe
 		return nil, errors.New("it has no recipe, because it had been synced")
 	}
 	job := &Job{Request: recipe.GetCommand(), Producer: ref.Producer, HandleStart: func() {}, HandleExit: func(*pb.CommandResult) {}}
-	if err := e.fetchInputs(ctx, job.Request); err != nil {
-		return nil, err
+	job.regeneratedArtifact = ref
+	result, err := e.prepareJob(ctx, job)
+	if result == nil && err == nil {
+		result, err = e.runStagedJob(ctx, job)
 	}
-	result, err := e.runStagedJob(ctx, job)
 	if err != nil {
 		return nil, err
 	}

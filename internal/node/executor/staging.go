@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"allstop/internal/ids"
+	"allstop/internal/pb"
 )
 
 // stagingTimeout bounds how long a job takes part in the staging order, so that inputs that are
@@ -67,8 +68,8 @@ func (e *Executor) CountStagingJobs() (count int) {
 	return count
 }
 
-// stageInputs fetches the inputs of an enqueued job in its turn, and removes the job from the queue.
-func (e *Executor) stageInputs(ctx context.Context, job *Job) error {
+// stageJob calls prepareJob for an enqueued job in its turn, and removes the job from the queue.
+func (e *Executor) stageJob(ctx context.Context, job *Job) (*pb.CommandResult, error) {
 	leaveQueue := sync.OnceFunc(func() {
 		e.staging.updateQueue(func(q *stagingQueue) {
 			if index := slices.Index(q.waiting, job); index >= 0 {
@@ -82,9 +83,9 @@ func (e *Executor) stageInputs(ctx context.Context, job *Job) error {
 	defer time.AfterFunc(stagingTimeout, leaveQueue).Stop()
 	select {
 	case <-job.admitted:
-		return e.fetchInputs(ctx, job.Request)
+		return e.prepareJob(ctx, job)
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }
 

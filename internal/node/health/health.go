@@ -75,7 +75,7 @@ func (m *Monitor) GetImpairment() *pb.Impairment {
 }
 
 // MonitorResources checks network, disk and memory, and reclaims what it can of the latter two, until ctx ends.
-func (m *Monitor) MonitorResources(ctx context.Context, hasBuildEnded func(build uint64) bool) {
+func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
@@ -83,7 +83,7 @@ func (m *Monitor) MonitorResources(ctx context.Context, hasBuildEnded func(build
 	})
 	for wakeup.SleepFor(ctx, resourceCheckInterval) {
 		if m.CheckDisk() {
-			m.artifacts.ReclaimSpace(hasBuildEnded)
+			reclaimSpace()
 		}
 		m.checkMemory()
 	}

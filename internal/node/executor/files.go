@@ -1,0 +1,122 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"allstop/internal/archive"
+	"allstop/internal/pb"
+)
+
+// populateDirectory creates the working directory of job, with its inputs and the parents of its outputs.
+func (e *Executor) populateDirectory(ctx context.Context, job *Job, process Command) error {
+	request := job.Request
+	err := process.CreateDirectory(func() []byte {
+		// A regeneration has the same key. The handles of the inputs also name nodes, which may differ.
+		key := fmt.Appendf(nil, "%d %d %q %q", e.Build, job.Producer.GetId(), request.Argv, request.Env)
+		for _, input := range request.Inputs {
+			key = append(key, input.Artifact.Digest...)
+		}
+		return key
+	})
+	if err != nil || request.View != nil {
+		return err
+	}
+	err = forEachInput(ctx, request, func(ctx context.Context, input *pb.CommandFile) error {
+		path := filepath.Join(process.GetDirectory(), input.Path)
+		if err := e.Artifacts.CopyToFile(ctx, e.Build, input.Artifact, path); err != nil {
+			return err
+		}
+		return archive.UnpackFile(path, input.Artifact.Kind)
+	})
+	if err != nil {
+		return err
+	}
+	// No input is below another, but these directories may be below a link among them.
+	root, err := os.OpenRoot(process.GetDirectory())
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, path := range request.Outputs {
+		if err := root.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return fmt.Errorf("output %q: %w", path, err)
+		}
+	}
+	if err := root.MkdirAll(filepath.Clean(request.Cwd), 0o755); err != nil {
+		return fmt.Errorf("cwd %q: %w", request.Cwd, err)
+	}
+	return nil
+}
+
+// storeOutputs treats an invalid output of a failed command as missing, because the failure is the cause to report.
+func (e *Executor) storeOutputs(job *Job, process Command, result *pb.CommandResult) error {
+	for _, path := range job.Request.Outputs {
+		ref, err := e.storeOutput(process, path)
+		if errors.Is(err, fs.ErrNotExist) || err != nil && result.ExitCode != 0 {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("output %q: %w", path, err)
+		}
+		job.addOutput(result, path, ref)
+	}
+	return nil
+}
+
+func (j *Job) addOutput(result *pb.CommandResult, path string, ref *pb.ArtifactRef) {
+	ref.Producer = j.Producer
+	result.Outputs = append(result.Outputs, &pb.CommandFile{Path: path, Artifact: ref})
+}
+
+func (e *Executor) storeOutput(process Command, path string) (*pb.ArtifactRef, error) {
+	// The command may have replaced its working directory with a link, but not the parent of that.
+	parent, name := filepath.Split(process.GetDirectory())
+	root, err := os.OpenRoot(parent)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	files, err := fs.Sub(root.FS(), name)
+	if err != nil {
+		return nil, err
+	}
+	if target, err := fs.ReadLink(files, path); err == nil {
+		return e.storeContent(strings.NewReader(target), pb.ArtifactKind_ARTIFACT_KIND_LINK)
+	}
+	if info, err := fs.Lstat(files, path); err == nil && info.IsDir() {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		go func() { writer.CloseWithError(archive.WriteDirectory(writer, files, path, process.OpenOutput)) }()
+		return e.storeContent(reader, pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY)
+	}
+	file, err := process.OpenOutput(path)
+	if err != nil {
+		return nil, err
+	}
+	return e.storeFile(file)
+}
+
+func (e *Executor) storeContent(content io.Reader, kind pb.ArtifactKind) (*pb.ArtifactRef, error) {
+	ref, err := e.Artifacts.PutContent(e.Build, content, false)
+	if err == nil {
+		ref.Kind = kind
+	}
+	return ref, err
+}
+
+// storeFile closes file.
+func (e *Executor) storeFile(file *os.File) (*pb.ArtifactRef, error) {
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return e.Artifacts.PutContent(e.Build, file, info.Mode()&0o100 != 0)
+}
