@@ -39,8 +39,8 @@ const configurationProvider = {
     if (configuration.request) {
       return configuration;
     }
-    if (!vscode.window.activeTextEditor?.document.fileName.endsWith(".star")) {
-      throw new Error("Open the .star file that defines main, then start debugging.");
+    if (!/\.(star|ninja)$/.test(vscode.window.activeTextEditor?.document.fileName ?? "")) {
+      throw new Error("Open the .star file that defines main, or a build.ninja, then start debugging.");
     }
     return { ...configuration, ...LAUNCH_CONFIGURATION };
   },

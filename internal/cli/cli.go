@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
+	"allstop/internal/pb"
 )
 
 // Streams are the standard streams of one invocation.
@@ -26,15 +27,16 @@ type Streams struct {
 // application holds the streams and the flags that commands share.
 type application struct {
 	Streams
-	configFlag string
-	json       bool
+	configFlag    string
+	json          bool
+	formatLogLine func(*pb.LogLine) string
 	// hasStarted is set once cobra has accepted the arguments; any earlier error is a usage error.
 	hasStarted bool
 }
 
 // ExecuteCommand runs the command in arguments and returns the exit code.
 func ExecuteCommand(ctx context.Context, arguments []string, streams Streams) int {
-	app := &application{Streams: streams}
+	app := &application{Streams: streams, formatLogLine: client.FormatLogLine}
 	root := app.newRootCommand()
 	root.SetArgs(arguments)
 	validateHelpTopics(root)
@@ -57,7 +59,7 @@ inspect and resume on all machines at once.`,
 	root.SetOut(app.Stdout)
 	root.SetErr(app.Stderr)
 	root.PersistentFlags().StringVar(&app.configFlag, "config", "", "client configuration `FILE` (default $"+client.ConfigVariable+")")
-	addGroup(root, "Builds", app.newRunCommand(), app.newPsCommand(), app.newWaitCommand(), app.newLogsCommand(), app.newTraceCommand(),
+	addGroup(root, "Builds", app.newRunCommand(), app.newNinjaCommand(), app.newPsCommand(), app.newWaitCommand(), app.newLogsCommand(), app.newTraceCommand(),
 		app.newKillCommand(), app.newShareCommand(), app.newAuditCommand(), app.newArtifactCommand(), app.newWorkspaceCommand())
 	addGroup(root, "Debugging", app.newDebugCommand(), app.newDAPCommand(), app.newPauseCommand(), app.newInspectCommand(), app.newDumpCommand(),
 		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())

@@ -19,9 +19,10 @@ func (app *application) newDebugCommand() *cobra.Command {
 	var flags submissionFlags
 	var attachedBuild, corePath string
 	command := &cobra.Command{
-		Use:   "debug (FILE | --attach BUILD | --core FILE)",
+		Use:   "debug (FILE [TARGET...] | --attach BUILD | --core FILE)",
 		Short: "Debug a build in the terminal, with GDB's commands",
 		Long: `Debug the build program FILE, or stop the running build BUILD and debug it. Ctrl-C pauses the build.
+A FILE whose name ends in .ninja is a Ninja manifest, and its directory is the build directory.
 A BUILD that has failed opens as it was at its failure, and --core opens a file that dump has written.
 If stdin is not a terminal, it is a script with one command a line. If the build has ended when
 the debugger quits, the exit code is that of run.
@@ -29,9 +30,9 @@ the debugger quits, the exit code is that of run.
 ` + terminal.FormatHelp(),
 		Example: `  allstop debug build.star --param jobs=40
   printf 'stacks\nwaits\n' | allstop debug --attach b-12`,
-		Args: cobra.MaximumNArgs(1),
+		Args: validateDebugArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if targets := slices.DeleteFunc([]string{attachedBuild, corePath}, func(target string) bool { return target == "" }); len(targets)+len(arguments) != 1 {
+			if targets := slices.DeleteFunc([]string{attachedBuild, corePath}, func(target string) bool { return target == "" }); len(targets)+min(len(arguments), 1) != 1 {
 				return newUsageError("expected either FILE or --attach BUILD or --core FILE")
 			}
 			for _, name := range []string{"param", "workspace", "nodes", "max-nodes"} {
@@ -52,7 +53,7 @@ the debugger quits, the exit code is that of run.
 			if attachedBuild != "" {
 				return app.attachDebugger(ctx, attachedBuild)
 			}
-			return app.launchDebugger(ctx, arguments[0], &flags)
+			return app.launchDebugger(ctx, arguments[0], arguments[1:], &flags)
 		},
 	}
 	flags.registerFlags(command)
@@ -80,7 +81,7 @@ func (app *application) attachDebugger(ctx context.Context, buildID string) erro
 	})
 }
 
-func (app *application) launchDebugger(ctx context.Context, file string, flags *submissionFlags) error {
+func (app *application) launchDebugger(ctx context.Context, file string, targets []string, flags *submissionFlags) error {
 	// Until the debugger handles it, SIGINT ends the start of a temporary cluster, which then cleans up.
 	startCtx, stop := signal.NotifyContext(ctx, os.Interrupt)
 	defer stop()
@@ -93,7 +94,7 @@ func (app *application) launchDebugger(ctx context.Context, file string, flags *
 		return err
 	}
 	defer closePool()
-	submission.Options.CancelOnSessionExpiry = true
+	submission.Targets, submission.Options.CancelOnSessionExpiry = targets, true
 	return app.runDebugger(ctx, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
 		if app.getConfigPath() == "" {
 			handle = debugger.KeepOutputsAtEnd(ctx, pool, handle)

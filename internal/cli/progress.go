@@ -29,7 +29,8 @@ const (
 // progressPrinter shows the log lines and the status of a build. On a terminal the status is one
 // line that is redrawn below the log; otherwise it is an occasional plain line.
 type progressPrinter struct {
-	writer io.Writer
+	writer     io.Writer
+	formatLine func(*pb.LogLine) string
 	// getWidth returns the terminal's column count. It is nil if writer is not a terminal.
 	getWidth func() int
 
@@ -42,7 +43,7 @@ type progressPrinter struct {
 }
 
 func newProgressPrinter(writer io.Writer, now time.Time) *progressPrinter {
-	printer := &progressPrinter{writer: writer, printedTime: now}
+	printer := &progressPrinter{writer: writer, formatLine: client.FormatLogLine, printedTime: now}
 	if file, isFile := writer.(*os.File); isFile && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {
 		printer.getWidth = func() int {
 			width, _, _ := term.GetSize(int(file.Fd()))
@@ -79,7 +80,7 @@ func (p *progressPrinter) handleProgress(progress *pb.BuildProgress, now time.Ti
 	if len(progress.Lines) > 0 {
 		lines := make([]string, len(progress.Lines))
 		for index, line := range progress.Lines {
-			lines[index] = client.FormatLogLine(line)
+			lines[index] = p.formatLine(line)
 		}
 		p.printLines(lines)
 	}

@@ -11,6 +11,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/debugger"
 	"allstop/internal/interpreter"
+	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 )
 
@@ -144,6 +145,9 @@ func (app *application) newWaitCommand() *cobra.Command {
 			return err
 		}
 		status, err := app.followBuild(ctx, pool, build)
+		if err == nil {
+			err = ninjabuild.WriteDetachedOutputs(ctx, pool, status, app.printNotice)
+		}
 		if err != nil {
 			return err
 		}
@@ -157,15 +161,15 @@ func (app *application) newWaitCommand() *cobra.Command {
 // followBuild shows the log and the progress of build on stderr until the build has ended.
 func (app *application) followBuild(ctx context.Context, pool *client.Client, build uint64) (*pb.BuildStatus, error) {
 	printer := newProgressPrinter(app.Stderr, time.Now())
+	printer.formatLine = app.formatLogLine
 	defer printer.startRefreshing()()
 	return pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Logs: true, Follow: true}, func(progress *pb.BuildProgress) {
 		printer.handleProgress(progress, time.Now())
 	})
 }
 
-// reportResult writes the outputs of a build that has ended, prints its result or its error, and
-// returns an error that carries the exit code.
-func (app *application) reportResult(ctx context.Context, pool *client.Client, status *pb.BuildStatus, outputDirectory string) error {
+// printEnd prints the error and the statistics of a build that has ended.
+func (app *application) printEnd(status *pb.BuildStatus) {
 	summary := client.NewBuildSummary(status)
 	if status.End.GetError() != "" {
 		_ = writeText(app.Stderr, status.End.Error)
@@ -178,6 +182,13 @@ func (app *application) reportResult(ctx context.Context, pool *client.Client, s
 	if status.End.GetFailureCut() != nil && app.getConfigPath() != "" {
 		fmt.Fprintf(app.Stderr, "%s: `allstop debug --attach %[1]s` opens the build at its failure\n", summary.Build)
 	}
+}
+
+// reportResult writes the outputs of a build that has ended, prints its result or its error, and
+// returns an error that carries the exit code.
+func (app *application) reportResult(ctx context.Context, pool *client.Client, status *pb.BuildStatus, outputDirectory string) error {
+	app.printEnd(status)
+	summary := client.NewBuildSummary(status)
 	result := status.End.GetResult()
 	var outputErr, printErr error
 	if result != nil {

@@ -9,6 +9,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/limits"
+	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/watchdog"
 )
@@ -21,8 +22,13 @@ const (
 
 // submissionFlags are the flags that `run` and `debug` share: what to build, and where.
 type submissionFlags struct {
-	params       []string
-	workspace    string
+	params    []string
+	workspace string
+	poolFlags
+}
+
+// poolFlags select the nodes of a build.
+type poolFlags struct {
 	nodeCount    int
 	maxNodeCount uint32
 }
@@ -31,20 +37,29 @@ func (f *submissionFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.params, "param", nil, "`KEY=VALUE` for get_param; repeatable")
 	flags.StringVar(&f.workspace, "workspace", "", "workspace `DIR` (default the directory of FILE)")
-	flags.IntVar(&f.nodeCount, "nodes", defaultNodeCount, "size `N` of the temporary cluster, at least 3")
-	flags.Uint32Var(&f.maxNodeCount, "max-nodes", limits.DefaultNodeCount, "spread threads over at most `N` nodes")
-	command.ValidArgsFunction = cobra.FixedCompletions([]string{"star"}, cobra.ShellCompDirectiveFilterFileExt)
+	f.registerPoolFlags(command)
+	command.ValidArgsFunction = cobra.FixedCompletions([]string{"star", "ninja"}, cobra.ShellCompDirectiveFilterFileExt)
 }
 
-// prepareBuild validates the flags and compiles file, before any cluster is involved.
+func (f *poolFlags) registerPoolFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.IntVar(&f.nodeCount, "nodes", defaultNodeCount, "size `N` of the temporary cluster, at least 3")
+	flags.Uint32Var(&f.maxNodeCount, "max-nodes", limits.DefaultNodeCount, "spread threads over at most `N` nodes")
+}
+
+func (f *poolFlags) validatePoolFlags() error {
+	if f.maxNodeCount == 0 {
+		return newUsageError("--max-nodes is 0, expected at least 1")
+	}
+	return validateNodeCount(f.nodeCount)
+}
+
+// prepareBuild validates the flags and compiles file, before any cluster is involved. A Ninja manifest gives no build.
 func (f *submissionFlags) prepareBuild(ctx context.Context, file string) (client.Submission, *client.PreparedBuild, error) {
 	params, err := parseAssignments("param", f.params)
 	submission := client.Submission{File: file, Workspace: f.workspace, Params: params, Options: &pb.BuildOptions{MaxNodes: f.maxNodeCount}}
-	if err := cmp.Or(err, validateNodeCount(f.nodeCount)); err != nil {
+	if err := cmp.Or(err, f.validatePoolFlags()); err != nil || ninjabuild.IsManifest(file) {
 		return submission, nil, err
-	}
-	if f.maxNodeCount == 0 {
-		return submission, nil, newUsageError("--max-nodes is 0, expected at least 1")
 	}
 	build, err := client.PrepareBuild(ctx, submission)
 	return submission, build, err

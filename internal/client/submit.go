@@ -21,7 +21,9 @@ type Submission struct {
 	// Workspace is the workspace directory; empty for the directory of File.
 	Workspace string
 	Params    map[string]string
-	Options   *pb.BuildOptions
+	// Targets applies if File is a Ninja manifest.
+	Targets []string
+	Options *pb.BuildOptions
 }
 
 // PreparedBuild is a build program that compiles, with the snapshot of its workspace.
@@ -32,7 +34,18 @@ type PreparedBuild struct {
 	// Options may be changed until Submit.
 	Options *pb.BuildOptions
 
-	snapshot *workspace.Snapshot
+	snapshot Upload
+}
+
+// Upload is the workspace of a build. *workspace.Snapshot implements it.
+type Upload interface {
+	UploadFiles(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (manifest *pb.ArtifactRef, err error)
+	DescribeOmissions() string
+}
+
+// NewPreparedBuild returns the build of a generated program.
+func NewPreparedBuild(program *pb.Program, directory string, upload Upload) *PreparedBuild {
+	return &PreparedBuild{Program: program, Workspace: directory, Options: &pb.BuildOptions{}, snapshot: upload}
 }
 
 // PrepareBuild scans the workspace, compiles the program and runs its top level, all without a cluster.

@@ -72,8 +72,8 @@ func (l *buildLog) receiveLines(lines []*pb.LogLine) (newLines []*pb.LogLine) {
 func (l *buildLog) appendLines(lines []*pb.LogLine) {
 	l.tail = append(l.tail, lines...)
 	for _, line := range lines {
-		l.tailSize += shard.GetLineSize(line.Text)
-		l.totalSize += int64(shard.GetLineSize(line.Text))
+		l.tailSize += shard.GetLineSize(line)
+		l.totalSize += int64(shard.GetLineSize(line))
 	}
 }
 
@@ -169,7 +169,7 @@ func (c *Coordinator) saveLines(ctx context.Context, maxTailSize int) (int, erro
 		content.Lines, update.LogTail = log.tail[log.savedTailCount:], content
 	} else {
 		for ; len(content.Lines) < len(log.tail) && segmentSize < maxSegmentSize; content.Lines = log.tail[:len(content.Lines)+1] {
-			segmentSize += shard.GetLineSize(log.tail[len(content.Lines)].Text)
+			segmentSize += shard.GetLineSize(log.tail[len(content.Lines)])
 		}
 		ref, err := writeMessage(ctx, c.artifacts, c.record.Id, content)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/watchdog"
 )
@@ -58,6 +59,7 @@ type launchArguments struct {
 	buildArguments
 	Program     string     `json:"program"`
 	Params      parameters `json:"params"`
+	Targets     []string   `json:"targets"`
 	Nodes       int        `json:"nodes"`
 	MaxNodes    uint32     `json:"maxNodes"`
 	StopOnEntry bool       `json:"stopOnEntry"`
@@ -74,10 +76,10 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 		return a.requestDump(request, arguments.buildArguments)
 	}
 	if arguments.Program == "" {
-		return nil, errors.New("launch needs the argument program, the path of a .star file")
+		return nil, errors.New("launch needs the argument program, the path of a .star or .ninja file")
 	}
 	submission := client.Submission{
-		File: arguments.resolvePath(arguments.Program), Workspace: arguments.resolvePath(arguments.Workspace), Params: arguments.Params,
+		File: arguments.resolvePath(arguments.Program), Workspace: arguments.resolvePath(arguments.Workspace), Params: arguments.Params, Targets: arguments.Targets,
 		Options: &pb.BuildOptions{MaxNodes: arguments.MaxNodes, NoDebug: arguments.NoDebug, CancelOnSessionExpiry: true},
 	}
 	return a.requestBuild(request, arguments.buildArguments, func(ctx context.Context, configPath string, handle func(debugger.Event)) (*watchdog.Pool, *debugger.Session, error) {
@@ -104,8 +106,10 @@ func (a *adapter) preparePool(ctx context.Context, configPath string, nodeCount 
 	if configPath != "" {
 		return watchdog.ConnectPool(configPath)
 	}
-	if _, err := client.PrepareBuild(ctx, submission); err != nil {
-		return nil, err
+	if !ninjabuild.IsManifest(submission.File) {
+		if _, err := client.PrepareBuild(ctx, submission); err != nil {
+			return nil, err
+		}
 	}
 	a.announceWait("Starting a temporary cluster of " + debugger.FormatCount(nodeCount, "node") + ".")
 	return watchdog.StartTemporaryPool(ctx, nodeCount)

@@ -45,6 +45,9 @@ func NewCheckout(program *pb.Program, directory string, isCertain bool) *Checkou
 
 // NewCheckout returns the submitted workspace of a launched build. For an attached one it starts from directory.
 func (s *Session) NewCheckout(directory string) *Checkout {
+	if targets := s.program.TargetMap; targets != nil {
+		return NewCheckout(s.program, targets.Directory, true)
+	}
 	if s.IsLaunched() {
 		return NewCheckout(s.program, s.workspace, true)
 	}
@@ -171,6 +174,9 @@ func normalizePath(filePath string) string {
 
 // joinPath appends a module path to directory, with the separator that directory uses.
 func joinPath(directory, modulePath string) string {
+	if path.IsAbs(modulePath) {
+		return modulePath
+	}
 	separator := "/"
 	if strings.Contains(directory, `\`) && !strings.HasPrefix(directory, "/") {
 		separator = `\`

@@ -106,7 +106,11 @@ func fetchSnapshot(ctx context.Context, caller Caller, build uint64) (*pb.Snapsh
 }
 
 func fetchProgram(ctx context.Context, caller Caller, build uint64) (*pb.Program, error) {
-	return callMethod(ctx, caller, build, pb.DebugServiceClient.GetProgram, &pb.BuildRequest{Build: build})
+	program, err := callMethod(ctx, caller, build, pb.DebugServiceClient.GetProgram, &pb.BuildRequest{Build: build})
+	if err != nil {
+		return nil, err
+	}
+	return program, addTargetFiles(ctx, caller, build, program)
 }
 
 func fetchStop[Request any](ctx context.Context, caller Caller, build uint64, method unaryMethod[Request, *pb.Snapshot], request Request) (*Stop, error) {

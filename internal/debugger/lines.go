@@ -20,7 +20,7 @@ type LineMap []uint32
 func CompareFile(path string, module *pb.Module) (lines LineMap, isEdited bool) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return nil, false
-	} else if info.Size() > 2*limits.SourceSize {
+	} else if info.Size() > 2*int64(max(limits.SourceSize, len(module.Source))) {
 		return LineMap{}, true
 	}
 	content, err := os.ReadFile(path)

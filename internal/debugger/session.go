@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"allstop/internal/client"
+	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/replay"
 )
@@ -15,11 +16,10 @@ import (
 // Pool is the part of *client.Client that a Session uses.
 type Pool interface {
 	Caller
-	SubmitBuild(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
+	ninjabuild.Pool
 	SetCleanup(cleanup client.Cleanup)
 	GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
 	KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
-	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
 }
 
 // Session is one debug session on a build. It owns its breakpoints and shares the build's epochs
@@ -55,16 +55,13 @@ type Session struct {
 // announce also receives the files that the upload leaves out.
 func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, handle func(Event), announce func(text string)) (*Session, error) {
 	session := &Session{pool: pool, id: rand.Text()}
-	build, err := client.PrepareBuild(ctx, submission)
+	var err error
+	if ninjabuild.IsManifest(submission.File) {
+		handle, err = session.submitNinjaBuild(ctx, submission, handle, announce)
+	} else {
+		err = session.submitProgram(ctx, submission, announce)
+	}
 	if err != nil {
-		return nil, err
-	}
-	if text := build.DescribeOmissions(); text != "" {
-		announce(text)
-	}
-	build.Options.DebugSession = session.id
-	session.program, session.workspace = build.Program, build.Workspace
-	if session.status, err = pool.SubmitBuild(ctx, build); err != nil {
 		return nil, err
 	}
 	if session.status.Queued {
@@ -75,6 +72,20 @@ func LaunchBuild(ctx context.Context, pool Pool, submission client.Submission, h
 		return nil, err
 	}
 	return session, nil
+}
+
+func (s *Session) submitProgram(ctx context.Context, submission client.Submission, announce func(text string)) error {
+	build, err := client.PrepareBuild(ctx, submission)
+	if err != nil {
+		return err
+	}
+	if text := build.DescribeOmissions(); text != "" {
+		announce(text)
+	}
+	build.Options.DebugSession = s.id
+	s.program, s.workspace = build.Program, build.Workspace
+	s.status, err = s.pool.SubmitBuild(ctx, build)
+	return err
 }
 
 // AttachToBuild opens a session on a build, or on the cut of its failure if it has ended. If the build is stopped,

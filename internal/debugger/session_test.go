@@ -25,6 +25,8 @@ const testTimeout = 30 * time.Second
 // fakePool is a coordinator whose event streams a test scripts.
 type fakePool struct {
 	pb.UnimplementedDebugServiceServer
+	// Pool is nil, and stands for the methods that no test calls.
+	Pool
 	connection *grpc.ClientConn
 	// events feeds the current stream. A nil event breaks it, as a failover does.
 	events chan *pb.DebugEvent

@@ -20,6 +20,8 @@ type breakpoint struct {
 	hasHitCondition bool
 	// condition and message are nil if absent. A breakpoint with a message is a logpoint.
 	condition, message *siteExpression
+	// targets, unless it is nil, holds the only targets whose threads stop.
+	targets map[int]bool
 }
 
 // ResolveBreakpoint returns the line of the statement at which a breakpoint stops, or the reason
@@ -34,7 +36,11 @@ func ResolveBreakpoint(program *pb.Program, breakpoint *pb.Breakpoint) (line uin
 	if err != nil {
 		return 0, err
 	}
-	resolved, err := index.ResolveBreakpoint(breakpoint)
+	targets, err := newTargetTable(program)
+	if err != nil {
+		return 0, err
+	}
+	resolved, _, err := targets.resolveBreakpoint(index, breakpoint)
 	return resolved.Line, err
 }
 
@@ -48,7 +54,7 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 	}
 	armedSites := map[int][]*breakpoint{}
 	for _, definition := range set.GetBreakpoints() {
-		resolved, err := p.index.ResolveBreakpoint(definition)
+		resolved, targets, err := p.targets.resolveBreakpoint(p.index, definition)
 		if err != nil {
 			continue
 		}
@@ -58,6 +64,7 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 				hasHitCondition: definition.GetHitCondition() != "",
 				condition:       newSiteExpression(strings.TrimSpace(definition.GetCondition())),
 				message:         newSiteExpression(resolved.Message),
+				targets:         targets,
 			})
 		}
 	}
@@ -101,6 +108,9 @@ func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 
 // applyBreakpoint reports whether b stops the thread, or the error of its condition.
 func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
+	if b.targets != nil && !b.targets[t.target] {
+		return false, nil
+	}
 	if b.condition != nil {
 		if result, err := t.evaluateAtSite(b.condition); err != nil || !result.Truth() {
 			return false, err

@@ -27,6 +27,7 @@ var getBuiltins = sync.OnceValue(func() starlark.StringDict {
 		"get_param":          getParam,
 		"get_source":         getSource,
 		"glob_sources":       globSources,
+		"parse_dyndeps":      parseDyndeps,
 	} {
 		builtins[name] = newBuiltin(name, implementation)
 	}
@@ -39,6 +40,7 @@ var getBuiltins = sync.OnceValue(func() starlark.StringDict {
 		"get_time_ms":     getTime,
 		"join_thread":     joinThread,
 		"print":           printLine,
+		"publish_value":   publishValue,
 		"read_artifact":   readArtifact,
 		"receive_message": receiveMessage,
 		"run_command":     runCommand,

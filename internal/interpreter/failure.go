@@ -31,7 +31,7 @@ func (e *resultError) Error() string {
 }
 
 func (t *Thread) reportFailure(err error) Exit {
-	text := formatFailure(err)
+	text := t.formatThreadFailure(err)
 	if invalidResult := (*resultError)(nil); errors.As(err, &invalidResult) {
 		t.unwoundFrames = []guard.Frame{t.meter.GetOutermostFrame(invalidResult.function.Position())}
 	} else {

@@ -29,6 +29,9 @@ func (t *Thread) listFrames() iter.Seq[guard.Frame] {
 // AppendFrames appends a function index and a line for each frame, innermost first, up to
 // limits.ReportedFrameCount frames. It appends nothing before RunEntry.
 func (t *Thread) AppendFrames(frames []uint32) []uint32 {
+	if t.target >= 0 {
+		return t.program.targets.appendFrames(frames, t.target)
+	}
 	end := len(frames) + 2*limits.ReportedFrameCount
 	for frame := range t.listFrames() {
 		index, _ := t.program.index.FindFunction(frame.Function.Position())

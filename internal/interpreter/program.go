@@ -39,6 +39,7 @@ type Program struct {
 	index     *source.Index
 	modules   map[string]*module
 	functions functionTable
+	targets   targetTable
 	mainIndex uint32
 	// operationSlots keeps the long operations of one build from taking all processors.
 	operationSlots guard.OperationSlots
@@ -98,13 +99,18 @@ func LoadProgram(ctx context.Context, program *pb.Program, workspace Workspace) 
 	if err != nil {
 		return nil, err
 	}
-	if len(index.Functions) != len(program.GetFunctions()) {
-		return nil, fmt.Errorf("the program lists %d functions, but its source has %d", len(program.GetFunctions()), len(index.Functions))
+	targets, err := newTargetTable(program)
+	if err != nil {
+		return nil, err
+	}
+	if len(index.Functions) != targets.firstFunction {
+		return nil, fmt.Errorf("the program lists %d functions, but its source has %d", targets.firstFunction, len(index.Functions))
 	}
 	p := &Program{
 		params:          program.GetParams(),
 		workspace:       workspace,
 		index:           index,
+		targets:         targets,
 		modules:         map[string]*module{},
 		functions:       functionTable{map[*starlark.Function]uint32{}, map[uint32]starlark.Value{}},
 		operationSlots:  guard.NewOperationSlots(),

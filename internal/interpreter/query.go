@@ -29,6 +29,13 @@ func (t *Thread) AnswerQuery(query *pb.Query) *pb.QueryResult {
 
 func (t *Thread) findRoot(query *pb.Query) (value.Variable, error) {
 	frames := slices.Collect(t.listFrames())
+	if t.target >= 0 && len(frames) > 0 {
+		return t.findTargetRoot(query, frames[len(frames)-1])
+	}
+	return t.findRootInFrames(query, frames)
+}
+
+func (t *Thread) findRootInFrames(query *pb.Query, frames []guard.Frame) (value.Variable, error) {
 	if _, isArtifacts := query.GetRoot().(*pb.Query_Artifacts); isArtifacts {
 		return value.Variable{Name: "Artifacts", Members: t.listArtifacts(frames)}, nil
 	}

@@ -19,7 +19,7 @@ func (t *Thread) SetStep(kind pb.StepKind) {
 	}
 	if t.stepDepth == 0 {
 		kind, t.stepDepth = pb.StepKind_STEP_KIND_OVER, math.MaxInt
-	} else {
+	} else if t.target < 0 {
 		t.meter.SetInstructionHook(t.trapAfterReturn)
 	}
 	t.stepKind.Store(int32(kind))
@@ -36,7 +36,8 @@ func (t *Thread) endStep() {
 }
 
 func (t *Thread) doesStepEndAt(site int) bool {
-	if !t.program.IsStepTarget(site) {
+	// A target is one statement.
+	if !t.program.IsStepTarget(site) || t.target >= 0 && t.stepDepth != math.MaxInt {
 		return false
 	}
 	kind := t.getStepKind()

@@ -68,6 +68,8 @@ type Thread struct {
 	entry   *pb.Entry
 	host    Host
 	meter   *guard.Meter
+	// target indexes the targets of the program, or is -1.
+	target int
 
 	isAborted atomic.Bool
 	// failure is the argument of FailExecution.
@@ -95,7 +97,7 @@ type Thread struct {
 
 // NewThread returns a thread that will call entry. The caller runs it on a goroutine of its own.
 func (p *Program) NewThread(self *pb.ThreadRef, entry *pb.Entry, host Host) *Thread {
-	t := &Thread{program: p, self: value.NewThread(self), entry: entry, host: host}
+	t := &Thread{program: p, self: value.NewThread(self), entry: entry, host: host, target: -1}
 	t.meter = guard.NewMeter(threadObserver{t})
 	t.meter.OperationSlots = p.operationSlots
 	return t
@@ -139,6 +141,7 @@ func (t *Thread) callEntry() (*pb.Value, error) {
 		return nil, fmt.Errorf("cannot decode the arguments of %s: %w", function.Name(), err)
 	}
 	arguments, _ := decoded.(starlark.Tuple)
+	t.target = t.program.targets.getTarget(function, arguments)
 	result, err := starlark.Call(&t.meter.Thread, function, arguments, nil)
 	if err != nil {
 		return nil, err

@@ -83,7 +83,7 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 	case *pb.Request_SleepUntilNs:
 		return t.sleepUntil(kind.SleepUntilNs)
 	case *pb.Request_Print:
-		return t.printLine(kind.Print, call)
+		return t.printLine(request, call)
 	case *pb.Request_GetTime:
 		passed := t.passGate(pb.Activity_ACTIVITY_CODE)
 		t.timeReadingNs = b.clock.ReadNs()
@@ -141,15 +141,16 @@ func (t *thread) sleepUntil(deadlineNs int64) bool {
 	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.HasFired, needsBuild: true})
 }
 
-func (t *thread) printLine(text []byte, call *pb.CallRecord) bool {
+func (t *thread) printLine(request *pb.Request, call *pb.CallRecord) bool {
 	hasCapacity := func() bool { return t.host.shard.GetUnsavedLogSize() < maxUnsavedLogSize }
 	if !t.waitForSavedLines(pb.Activity_ACTIVITY_CODE, false, hasCapacity) {
 		return false
 	}
-	if size := t.image.LogSize + uint64(shard.GetLineSize(text)); size > limits.ThreadLogSize {
+	line := &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: request.GetPrint(), Attachment: request.Attachment}
+	if size := t.image.LogSize + uint64(shard.GetLineSize(line)); size > limits.ThreadLogSize {
 		call.Outcome = &pb.Outcome{Error: fmt.Sprintf("the thread's log would have %d bytes; the limit is %d", size, limits.ThreadLogSize)}
 		return true
 	}
-	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: text}
+	call.Line = line
 	return true
 }

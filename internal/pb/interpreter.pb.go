@@ -237,8 +237,12 @@ type TargetMap struct {
 	// The absolute directory that the files of targets and rules are relative to.
 	Directory string `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Target i is the function len(functions) - len(targets) + i of the program, which has its name, file and line.
-	Targets       []*Target `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
-	Rules         []*Rule   `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
+	Targets []*Target `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
+	Rules   []*Rule   `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
+	// The function with which the thread of a target starts. Its first argument is the index of the target.
+	EntryFunction string `protobuf:"bytes,4,opt,name=entry_function,json=entryFunction,proto3" json:"entry_function,omitempty"`
+	// The files of the targets and rules.
+	Files         []*WorkspaceFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,11 +298,25 @@ func (x *TargetMap) GetRules() []*Rule {
 	return nil
 }
 
+func (x *TargetMap) GetEntryFunction() string {
+	if x != nil {
+		return x.EntryFunction
+	}
+	return ""
+}
+
+func (x *TargetMap) GetFiles() []*WorkspaceFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type Target struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last line of the statement.
 	EndLine uint32 `protobuf:"varint,1,opt,name=end_line,json=endLine,proto3" json:"end_line,omitempty"`
-	// One more than the index of the target that needs this one, which is lower than this one's; 0 if the user asked for it.
+	// One more than the index of the target that needs this one; 0 if the user asked for it.
 	Parent uint32 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	// One more than an index into TargetMap.rules; 0 for a target without a command in this build.
 	Rule uint32 `protobuf:"varint,3,opt,name=rule,proto3" json:"rule,omitempty"`
@@ -435,9 +453,11 @@ func (x *Rule) GetEndLine() uint32 {
 }
 
 type Module struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Source        []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Path   string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Source []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// Set for one of TargetMap.files, which a debugger adds to its copy of the program.
+	IsTargetFile  bool `protobuf:"varint,3,opt,name=is_target_file,json=isTargetFile,proto3" json:"is_target_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +504,13 @@ func (x *Module) GetSource() []byte {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *Module) GetIsTargetFile() bool {
+	if x != nil {
+		return x.IsTargetFile
+	}
+	return false
 }
 
 type Function struct {
@@ -934,7 +961,9 @@ type Request struct {
 	//	*Request_Print
 	//	*Request_RecordNumber
 	//	*Request_SleepUntilNs
-	Kind          isRequest_Kind `protobuf_oneof:"kind"`
+	Kind isRequest_Kind `protobuf_oneof:"kind"`
+	// Goes with print.
+	Attachment    *Value `protobuf:"bytes,40,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1174,13 @@ func (x *Request) GetSleepUntilNs() int64 {
 		}
 	}
 	return 0
+}
+
+func (x *Request) GetAttachment() *Value {
+	if x != nil {
+		return x.Attachment
+	}
+	return nil
 }
 
 type isRequest_Kind interface {
@@ -2733,11 +2769,13 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"target_map\x18\x06 \x01(\v2\x15.allstop.v1.TargetMapR\ttargetMap\x1a9\n" +
 	"\vParamsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x7f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd7\x01\n" +
 	"\tTargetMap\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12,\n" +
 	"\atargets\x18\x02 \x03(\v2\x12.allstop.v1.TargetR\atargets\x12&\n" +
-	"\x05rules\x18\x03 \x03(\v2\x10.allstop.v1.RuleR\x05rules\"t\n" +
+	"\x05rules\x18\x03 \x03(\v2\x10.allstop.v1.RuleR\x05rules\x12%\n" +
+	"\x0eentry_function\x18\x04 \x01(\tR\rentryFunction\x12/\n" +
+	"\x05files\x18\x05 \x03(\v2\x19.allstop.v1.WorkspaceFileR\x05files\"t\n" +
 	"\x06Target\x12\x19\n" +
 	"\bend_line\x18\x01 \x01(\rR\aendLine\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\rR\x06parent\x12\x12\n" +
@@ -2747,10 +2785,11 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x12\x12\n" +
 	"\x04line\x18\x03 \x01(\rR\x04line\x12\x19\n" +
-	"\bend_line\x18\x04 \x01(\rR\aendLine\"4\n" +
+	"\bend_line\x18\x04 \x01(\rR\aendLine\"Z\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\fR\x06source\"F\n" +
+	"\x06source\x18\x02 \x01(\fR\x06source\x12$\n" +
+	"\x0eis_target_file\x18\x03 \x01(\bR\fisTargetFile\"F\n" +
 	"\bFunction\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x12\x12\n" +
@@ -2779,7 +2818,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\rR\bfunction\x12/\n" +
-	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\x85\a\n" +
+	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\xb8\a\n" +
 	"\aRequest\x120\n" +
 	"\x05spawn\x18\x01 \x01(\v2\x18.allstop.v1.SpawnRequestH\x00R\x05spawn\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.allstop.v1.JoinRequestH\x00R\x04join\x127\n" +
@@ -2801,7 +2840,10 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bget_node\x18\x10 \x01(\bH\x00R\agetNode\x12\x16\n" +
 	"\x05print\x18\x11 \x01(\fH\x00R\x05print\x12%\n" +
 	"\rrecord_number\x18\x12 \x01(\x04H\x00R\frecordNumber\x12&\n" +
-	"\x0esleep_until_ns\x18\x13 \x01(\x03H\x00R\fsleepUntilNsB\x06\n" +
+	"\x0esleep_until_ns\x18\x13 \x01(\x03H\x00R\fsleepUntilNs\x121\n" +
+	"\n" +
+	"attachment\x18( \x01(\v2\x11.allstop.v1.ValueR\n" +
+	"attachmentB\x06\n" +
 	"\x04kind\"\xde\x01\n" +
 	"\fSpawnRequest\x12'\n" +
 	"\x05entry\x18\x01 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12\x12\n" +
@@ -3003,50 +3045,52 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	3,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
 	4,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
 	5,  // 6: allstop.v1.TargetMap.rules:type_name -> allstop.v1.Rule
-	9,  // 7: allstop.v1.WorkspaceManifest.files:type_name -> allstop.v1.WorkspaceFile
-	11, // 8: allstop.v1.WorkspaceFile.artifact:type_name -> allstop.v1.ArtifactRef
-	10, // 9: allstop.v1.ArtifactRef.producer:type_name -> allstop.v1.ThreadRef
-	0,  // 10: allstop.v1.ArtifactRef.kind:type_name -> allstop.v1.ArtifactKind
-	11, // 11: allstop.v1.Value.artifacts:type_name -> allstop.v1.ArtifactRef
-	12, // 12: allstop.v1.Entry.arguments:type_name -> allstop.v1.Value
-	15, // 13: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
-	16, // 14: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
-	17, // 15: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
-	10, // 16: allstop.v1.Request.cancel:type_name -> allstop.v1.ThreadRef
-	18, // 17: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
-	19, // 18: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
-	20, // 19: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
-	11, // 20: allstop.v1.Request.flush_artifact:type_name -> allstop.v1.ArtifactRef
-	11, // 21: allstop.v1.Request.sync_artifact:type_name -> allstop.v1.ArtifactRef
-	11, // 22: allstop.v1.Request.read_artifact:type_name -> allstop.v1.ArtifactRef
-	13, // 23: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
-	13, // 24: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	32, // 25: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
-	10, // 26: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
-	10, // 27: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
-	10, // 28: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
-	12, // 29: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
-	22, // 30: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
-	21, // 31: allstop.v1.CommandRequest.view:type_name -> allstop.v1.CommandView
-	11, // 32: allstop.v1.CommandView.tree:type_name -> allstop.v1.ArtifactRef
-	23, // 33: allstop.v1.CommandView.changes:type_name -> allstop.v1.TreeEntry
-	11, // 34: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
-	11, // 35: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
-	22, // 36: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
-	23, // 37: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
-	12, // 38: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
-	10, // 39: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
-	11, // 40: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
-	24, // 41: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	33, // 42: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
-	27, // 43: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	30, // 44: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	30, // 45: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	9,  // 7: allstop.v1.TargetMap.files:type_name -> allstop.v1.WorkspaceFile
+	9,  // 8: allstop.v1.WorkspaceManifest.files:type_name -> allstop.v1.WorkspaceFile
+	11, // 9: allstop.v1.WorkspaceFile.artifact:type_name -> allstop.v1.ArtifactRef
+	10, // 10: allstop.v1.ArtifactRef.producer:type_name -> allstop.v1.ThreadRef
+	0,  // 11: allstop.v1.ArtifactRef.kind:type_name -> allstop.v1.ArtifactKind
+	11, // 12: allstop.v1.Value.artifacts:type_name -> allstop.v1.ArtifactRef
+	12, // 13: allstop.v1.Entry.arguments:type_name -> allstop.v1.Value
+	15, // 14: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
+	16, // 15: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
+	17, // 16: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
+	10, // 17: allstop.v1.Request.cancel:type_name -> allstop.v1.ThreadRef
+	18, // 18: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
+	19, // 19: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
+	20, // 20: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
+	11, // 21: allstop.v1.Request.flush_artifact:type_name -> allstop.v1.ArtifactRef
+	11, // 22: allstop.v1.Request.sync_artifact:type_name -> allstop.v1.ArtifactRef
+	11, // 23: allstop.v1.Request.read_artifact:type_name -> allstop.v1.ArtifactRef
+	13, // 24: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
+	12, // 25: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
+	13, // 26: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
+	32, // 27: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	10, // 28: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
+	10, // 29: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
+	10, // 30: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
+	12, // 31: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
+	22, // 32: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
+	21, // 33: allstop.v1.CommandRequest.view:type_name -> allstop.v1.CommandView
+	11, // 34: allstop.v1.CommandView.tree:type_name -> allstop.v1.ArtifactRef
+	23, // 35: allstop.v1.CommandView.changes:type_name -> allstop.v1.TreeEntry
+	11, // 36: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
+	11, // 37: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
+	22, // 38: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
+	23, // 39: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
+	12, // 40: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
+	10, // 41: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
+	11, // 42: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
+	24, // 43: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
+	33, // 44: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	27, // 45: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
+	30, // 46: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	30, // 47: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }

@@ -1289,12 +1289,14 @@ type LogLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Counts from 1 in the shard.
-	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Thread        uint32 `protobuf:"varint,3,opt,name=thread,proto3" json:"thread,omitempty"`
-	ThreadName    string `protobuf:"bytes,4,opt,name=thread_name,json=threadName,proto3" json:"thread_name,omitempty"`
-	Node          string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
-	ClockNs       int64  `protobuf:"varint,6,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	Text          []byte `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
+	Sequence   uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Thread     uint32 `protobuf:"varint,3,opt,name=thread,proto3" json:"thread,omitempty"`
+	ThreadName string `protobuf:"bytes,4,opt,name=thread_name,json=threadName,proto3" json:"thread_name,omitempty"`
+	Node       string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	ClockNs    int64  `protobuf:"varint,6,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	Text       []byte `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
+	// Data for the client that submitted the build.
+	Attachment    *Value `protobuf:"bytes,20,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1374,6 +1376,13 @@ func (x *LogLine) GetClockNs() int64 {
 func (x *LogLine) GetText() []byte {
 	if x != nil {
 		return x.Text
+	}
+	return nil
+}
+
+func (x *LogLine) GetAttachment() *Value {
+	if x != nil {
+		return x.Attachment
 	}
 	return nil
 }
@@ -1558,7 +1567,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0e\n" +
-	"\f_debug_state\"\xb7\x01\n" +
+	"\f_debug_state\"\xea\x01\n" +
 	"\aLogLine\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -1567,7 +1576,10 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"threadName\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12\x19\n" +
 	"\bclock_ns\x18\x06 \x01(\x03R\aclockNs\x12\x12\n" +
-	"\x04text\x18\a \x01(\fR\x04text\"^\n" +
+	"\x04text\x18\a \x01(\fR\x04text\x121\n" +
+	"\n" +
+	"attachment\x18\x14 \x01(\v2\x11.allstop.v1.ValueR\n" +
+	"attachment\"^\n" +
 	"\n" +
 	"LogSegment\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
@@ -1665,12 +1677,13 @@ var file_allstop_v1_pool_proto_depIdxs = []int32{
 	20, // 29: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
 	12, // 30: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
 	22, // 31: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	15, // 32: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	23, // 32: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
+	15, // 33: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }

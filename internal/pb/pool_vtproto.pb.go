@@ -364,6 +364,7 @@ func (m *LogLine) CloneVT() *LogLine {
 	r.ThreadName = m.ThreadName
 	r.Node = m.Node
 	r.ClockNs = m.ClockNs
+	r.Attachment = m.Attachment.CloneVT()
 	if rhs := m.Text; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -961,6 +962,9 @@ func (this *LogLine) EqualVT(that *LogLine) bool {
 		return false
 	}
 	if string(this.Text) != string(that.Text) {
+		return false
+	}
+	if !this.Attachment.EqualVT(that.Attachment) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2064,6 +2068,18 @@ func (m *LogLine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Attachment != nil {
+		size, err := m.Attachment.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Text) > 0 {
 		i -= len(m.Text)
 		copy(dAtA[i:], m.Text)
@@ -2604,6 +2620,10 @@ func (m *LogLine) SizeVT() (n int) {
 	l = len(m.Text)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Attachment != nil {
+		l = m.Attachment.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5842,6 +5862,42 @@ func (m *LogLine) UnmarshalVT(dAtA []byte) error {
 			m.Text = append(m.Text[:0], dAtA[iNdEx:postIndex]...)
 			if m.Text == nil {
 				m.Text = []byte{}
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attachment", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Attachment == nil {
+				m.Attachment = &Value{}
+			}
+			if err := m.Attachment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

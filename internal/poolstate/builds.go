@@ -84,7 +84,7 @@ func (s *State) submitBuild(submission *pb.BuildSubmission, timeUnixMs int64) (*
 	s.storeBuild(&pb.BuildRecord{
 		Id:               build,
 		Owner:            submission.Owner,
-		Name:             request.Program.GetMainFile(),
+		Name:             formatBuildName(request.Program),
 		Program:          request.Program,
 		Options:          request.Options,
 		SubmitTimeUnixMs: timeUnixMs,
@@ -250,4 +250,12 @@ func (s *State) shareBuild(request *pb.ShareBuildRequest) (*pb.BuildRecord, erro
 	record.SharedWith = users
 	s.storeBuild(record)
 	return record, nil
+}
+
+// formatBuildName gives the directory of a Ninja build, by which a client finds it after the program has been discarded.
+func formatBuildName(program *pb.Program) string {
+	if targets := program.GetTargetMap(); targets != nil {
+		return "ninja -C " + targets.Directory
+	}
+	return program.GetMainFile()
 }

@@ -131,8 +131,8 @@ func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
 	s.lineCount++
 	line.Shard, line.Sequence, line.Thread, line.ThreadName = uint32(s.id), s.lineCount, thread.Info.Id, thread.Info.Name
 	s.lines = append(s.lines, line)
-	s.unsavedLogSize += GetLineSize(line.Text)
-	thread.LogSize += uint64(GetLineSize(line.Text))
+	s.unsavedLogSize += GetLineSize(line)
+	thread.LogSize += uint64(GetLineSize(line))
 	thread.LastLineSequence = line.Sequence
 	s.getEvents().Lines = []*pb.LogLine{line}
 	return hash

@@ -64,7 +64,7 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	}
 	s.links, s.lines, s.lineCount = image.Links, image.Lines, image.LineCount
 	for _, line := range s.lines {
-		s.unsavedLogSize += GetLineSize(line.Text)
+		s.unsavedLogSize += GetLineSize(line)
 	}
 	for _, link := range s.links {
 		s.countEnvelopes(1, link.Outbox...)

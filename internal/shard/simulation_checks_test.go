@@ -205,7 +205,7 @@ func (w *simulation) checkEndedBuild() {
 		assertf(!texts[string(line.Text)], "the line %q is repeated", line.Text)
 		assertf(line.ClockNs == offsets[line.Thread], "the line %q is at offset %d of its thread's log, expected %d", line.Text, offsets[line.Thread], line.ClockNs)
 		texts[string(line.Text)] = true
-		offsets[line.Thread] += int64(GetLineSize(line.Text))
+		offsets[line.Thread] += int64(GetLineSize(line))
 	}
 	for id, size := range logSizes {
 		assertf(offsets[id] == size, "the log has %d bytes of thread %d, expected %d", offsets[id], id, size)

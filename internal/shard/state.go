@@ -167,7 +167,7 @@ func (s *state) moveThread(thread *pb.ThreadImage, toShard ids.Shard) {
 func (s *state) discardLines(savedCount uint64) {
 	count := 0
 	for ; count < len(s.lines) && s.lines[count].Sequence <= savedCount; count++ {
-		s.unsavedLogSize -= GetLineSize(s.lines[count].Text)
+		s.unsavedLogSize -= GetLineSize(s.lines[count])
 	}
 	s.lines = dropPrefix(s.lines, count)
 }
@@ -182,10 +182,10 @@ func (s *state) getEvents() *pb.ShardEvents {
 // MainThreadID is the id of the thread that runs main, in shard 0.
 const MainThreadID = 1
 
-// GetLineSize returns what a log line with text counts against the limits on logs.
-func GetLineSize(text []byte) int {
+// GetLineSize returns what line counts against the limits on logs.
+func GetLineSize(line *pb.LogLine) int {
 	const lineOverhead = 64
-	return len(text) + lineOverhead
+	return len(line.Text) + line.Attachment.SizeVT() + lineOverhead
 }
 
 // dropPrefix removes the first count elements of a queue, so that they can be collected.

@@ -30,9 +30,9 @@ var (
 	jsonKeyPattern = regexp.MustCompile(privateKeyHeader + `(\\r)?\\n[A-Za-z0-9+/\\]{20}`)
 )
 
-// isCredentialContent reports whether head, the start of a file, has a private key in PEM format,
+// IsCredentialContent reports whether head, the start of a file, has a private key in PEM format,
 // directly or in a JSON object such as an Allstop client configuration.
-func isCredentialContent(head []byte) bool {
+func IsCredentialContent(head []byte) bool {
 	if !bytes.Contains(head, []byte("PRIVATE KEY")) {
 		return false
 	}

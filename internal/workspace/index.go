@@ -14,7 +14,8 @@ import (
 	"allstop/internal/pb"
 )
 
-const manifestVersion = 1
+// ManifestVersion is the format version of a pb.WorkspaceManifest.
+const ManifestVersion = 1
 
 // Index answers a build program's queries about the files of a snapshot.
 // It is safe for concurrent use.
@@ -100,8 +101,8 @@ func decodeManifest(encoded []byte) (*pb.WorkspaceManifest, error) {
 	if err := manifest.UnmarshalVT(encoded); err != nil {
 		return nil, err
 	}
-	if version := manifest.GetFormatVersion(); version != manifestVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", version, manifestVersion)
+	if version := manifest.GetFormatVersion(); version != ManifestVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", version, ManifestVersion)
 	}
 	previousPath := ""
 	for _, file := range manifest.GetFiles() {

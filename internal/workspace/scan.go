@@ -66,7 +66,7 @@ func scanDirectory(directory string, bounds scanLimits) (*Snapshot, error) {
 	if err := s.walkWorkspace(); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{directory: directory, manifest: &pb.WorkspaceManifest{FormatVersion: manifestVersion}}
+	snapshot := &Snapshot{directory: directory, manifest: &pb.WorkspaceManifest{FormatVersion: ManifestVersion}}
 	if snapshot.regularFiles, err = s.hashCandidates(); err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func hashFile(root *os.Root, source candidate, buffer []byte) (*pb.WorkspaceFile
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, reasonNone, err
 	}
-	if !source.admitsCredential && isCredentialContent(buffer[:headSize]) {
+	if !source.admitsCredential && IsCredentialContent(buffer[:headSize]) {
 		return nil, ReasonCredential, nil
 	}
 	hash := sha256.New()

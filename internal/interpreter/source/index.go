@@ -59,6 +59,9 @@ func NewIndex(modules []*pb.Module) (*Index, error) {
 		comprehensions:  map[syntax.Position][2]syntax.Position{},
 	}
 	for _, module := range modules {
+		if module.IsTargetFile {
+			continue
+		}
 		file, err := ParseModule(module)
 		if err != nil {
 			return nil, err

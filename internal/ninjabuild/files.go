@@ -1,0 +1,198 @@
+package ninjabuild
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"allstop/internal/pb"
+	"allstop/internal/workspace"
+)
+
+const (
+	kindMissing    = pb.NinjaFileKind_NINJA_FILE_KIND_UNSPECIFIED
+	kindRegular    = pb.NinjaFileKind_NINJA_FILE_KIND_REGULAR
+	kindExecutable = pb.NinjaFileKind_NINJA_FILE_KIND_EXECUTABLE
+	kindLink       = pb.NinjaFileKind_NINJA_FILE_KIND_LINK
+	kindDirectory  = pb.NinjaFileKind_NINJA_FILE_KIND_DIRECTORY
+	kindOther      = pb.NinjaFileKind_NINJA_FILE_KIND_OTHER
+
+	// A write this soon after another may leave the times of a file as they are. The second is for file systems that store whole seconds.
+	timeResolution       = 20 * time.Millisecond
+	coarseTimeResolution = 2 * time.Second
+)
+
+// forEachIndex calls process on all processors.
+func forEachIndex(count int, process func(index int)) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), count) {
+		workers.Go(func() {
+			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+				process(index)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func isListing(file *pb.NinjaFile) bool { return strings.HasSuffix(file.Path, "/") && file.Path != "/" }
+
+func isRegular(file *pb.NinjaFile) bool {
+	return file.GetKind() == kindRegular || file.GetKind() == kindExecutable
+}
+
+// classifyFile accepts nil for a missing file.
+func classifyFile(info fs.FileInfo) pb.NinjaFileKind {
+	switch {
+	case info == nil:
+		return kindMissing
+	case info.IsDir():
+		return kindDirectory
+	case info.Mode()&fs.ModeSymlink != 0:
+		return kindLink
+	case !info.Mode().IsRegular():
+		return kindOther
+	case info.Mode()&0o100 != 0:
+		return kindExecutable
+	}
+	return kindRegular
+}
+
+func computeSignature(info fs.FileInfo) uint64 {
+	signature := uint64(1)
+	if info != nil {
+		changeTime, inode := getInodeStatus(info)
+		for _, field := range [...]uint64{uint64(info.Mode()), uint64(info.Size()), uint64(info.ModTime().UnixNano()), uint64(changeTime.UnixNano()), inode} {
+			signature = (signature ^ signature>>32 ^ field) * 0x9e3779b97f4a7c15
+		}
+	}
+	return signature
+}
+
+// hasChangedSince reports whether a write after moment could have left info as it is, or has produced it.
+func hasChangedSince(info fs.FileInfo, moment time.Time) bool {
+	if info == nil {
+		return false
+	}
+	changeTime, _ := getInodeStatus(info)
+	return moment.Sub(changeTime) < timeResolution || changeTime.Nanosecond() == 0 && moment.Sub(changeTime) < coarseTimeResolution
+}
+
+// examineFiles brings files up to date, and returns the result of lstat for each, or nil. It reads a file only
+// if that result has changed, and then only if needsContent is set or the file has been read before.
+func (s *state) examineFiles(files []*pb.NinjaFile, needsContent bool) []fs.FileInfo {
+	infos, now := make([]fs.FileInfo, len(files)), time.Now()
+	var isModified atomic.Bool
+	forEachIndex(len(files), func(index int) {
+		file := files[index]
+		info, _ := os.Lstat(file.Path) // A path that cannot be examined counts as missing.
+		infos[index] = info
+		if computeSignature(info) == file.Signature && (!needsContent || !isRegular(file) || len(file.Content) > 0) {
+			return
+		}
+		isModified.Store(true)
+		kind := classifyFile(info)
+		content, err := s.readContent(file, kind, needsContent || len(file.Content) > 0 || hasChangedSince(info, now))
+		if err != nil {
+			kind, content = kindOther, nil
+		}
+		s.updateFile(file, info, kind, content)
+		if hasChangedSince(info, now) {
+			file.Signature = 0
+		}
+	})
+	s.isModified = s.isModified || isModified.Load()
+	return infos
+}
+
+func (s *state) updateFile(file *pb.NinjaFile, info fs.FileInfo, kind pb.NinjaFileKind, content []byte) {
+	signature := computeSignature(info)
+	if signature != file.Signature && (kind != file.Kind || !bytes.Equal(content, file.Content) || isRegular(file) && len(content) == 0) {
+		file.Generation = max(file.Generation, s.Generation)
+	}
+	file.Kind, file.Signature, file.Content = kind, signature, content
+}
+
+func (s *state) readContent(file *pb.NinjaFile, kind pb.NinjaFileKind, needsDigest bool) ([]byte, error) {
+	switch {
+	case kind == kindLink:
+		target, err := os.Readlink(file.Path)
+		return []byte(target), err
+	case kind == kindDirectory && isListing(file):
+		return s.hashListing(file.Path)
+	case needsDigest && (kind == kindRegular || kind == kindExecutable):
+		return hashFile(file)
+	}
+	return nil, nil
+}
+
+// hashListing leaves out what builds create, whose presence depends on the order in which edges finish.
+func (s *state) hashListing(directory string) ([]byte, error) {
+	entries, err := os.ReadDir(directory)
+	hasher := sha256.New()
+	for _, entry := range entries {
+		if !isBookkeepingName(entry.Name()) && !s.findFile(directory+entry.Name()).GetIsGenerated() {
+			hasher.Write([]byte(entry.Name() + "/"))
+		}
+	}
+	return hasher.Sum(nil), err
+}
+
+func isBookkeepingName(name string) bool {
+	return name == stateDirectory || strings.HasPrefix(name, ".ninja_")
+}
+
+var readBuffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
+
+func hashFile(file *pb.NinjaFile) ([]byte, error) {
+	opened, err := os.Open(file.Path)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	buffer, hasher := readBuffers.Get().(*[64 << 10]byte), sha256.New()
+	defer readBuffers.Put(buffer)
+	for isHead := true; ; isHead = false {
+		size, err := opened.Read(buffer[:])
+		if isHead {
+			file.HasPrivateKey = workspace.IsCredentialContent(buffer[:size])
+		}
+		hasher.Write(buffer[:size])
+		if err == io.EOF {
+			return hasher.Sum(nil), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// appendDependency appends the index of a path that a command has used since startTime and, for a link, that of its target.
+func (s *state) appendDependency(indexes []int, filePath string, startTime time.Time) []int {
+	index := s.addFile(filePath)
+	file := s.Files[index]
+	if !file.IsDependency && (!isListing(file) || file.Kind == kindMissing) {
+		// The next generation marks a version that the command may not have seen.
+		previous := file.CloneVT()
+		info := s.examineFiles([]*pb.NinjaFile{file}, false)[0]
+		isChanged := previous.Kind != file.Kind || !bytes.Equal(previous.Content, file.Content)
+		if isChanged && file.Kind != kindDirectory && (previous.Kind != kindMissing || hasChangedSince(info, startTime.Add(timeResolution))) {
+			file.Generation = s.Generation + 1
+		}
+	}
+	file.IsDependency = true
+	if file.Kind == kindLink {
+		if target, err := filepath.EvalSymlinks(filePath); err == nil && target != filePath {
+			indexes = s.appendDependency(indexes, target, startTime)
+		}
+	}
+	return append(indexes, index)
+}

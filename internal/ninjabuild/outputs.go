@@ -1,0 +1,248 @@
+package ninjabuild
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"allstop/internal/durablefile"
+	"allstop/internal/ninja"
+	"allstop/internal/pb"
+)
+
+const (
+	// concurrentDownloadCount hides the round trips of many small outputs.
+	concurrentDownloadCount = 32
+	// maxQueuedReportCount lets downloads run ahead of a large one.
+	maxQueuedReportCount = 1024
+)
+
+// collector applies the reports of one build to the user's files and to the state, in the order of the build's log.
+type collector struct {
+	*Round
+	state     *state
+	startTime time.Time
+	isOmitted map[string]bool
+	// isValid is cleared once an edge has succeeded without an omitted file that it looked for. Later results may derive from that one.
+	isValid, isComplete bool
+	successCount        int
+	// changeCounts holds, by the index of a file, the value of successCount after its last change.
+	changeCounts map[int]int
+	// readers holds the records of this build that have read each generated file.
+	readers map[int][]*pb.NinjaRecord
+}
+
+// WriteOutputs writes the outputs of each edge when it finishes, and returns once the submitted build has ended. isComplete
+// is false if some edges need another round, so that the result of this build is not that of the invocation.
+func (r *Round) WriteOutputs(ctx context.Context, pool Pool) (isComplete bool, err error) {
+	c := &collector{
+		Round: r, state: r.driver.state, startTime: time.Unix(0, r.summary.ScanTimeNs), isValid: true, isComplete: true,
+		isOmitted: map[string]bool{}, changeCounts: map[int]int{}, readers: map[int][]*pb.NinjaRecord{},
+	}
+	for _, omission := range r.summary.Omissions {
+		c.isOmitted[omission] = true
+	}
+	c.state.isModified = true
+	reports := make(chan *report, maxQueuedReportCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.receiveReports(ctx, pool, reports) })
+	group.Go(func() error {
+		for received := range reports {
+			if err := c.applyReport(received); err != nil {
+				return fmt.Errorf("write the outputs of %s: %w", received.edge.Outputs[0], err)
+			}
+		}
+		return nil
+	})
+	err = group.Wait()
+	return c.isComplete, cmp.Or(err, os.RemoveAll(c.state.getPath("staging")))
+}
+
+func (c *collector) receiveReports(ctx context.Context, pool Pool, reports chan<- *report) error {
+	defer close(reports)
+	slots := make(chan struct{}, concurrentDownloadCount)
+	var decodeErr error
+	_, err := pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: c.summary.Build, Logs: true, Follow: true}, func(progress *pb.BuildProgress) {
+		for _, line := range progress.Lines {
+			if line.Attachment == nil || decodeErr != nil {
+				continue
+			}
+			var received *report
+			if received, decodeErr = decodeReport(line.Attachment, c.summary); decodeErr != nil {
+				continue
+			}
+			if received.edge != nil {
+				received.stagingPrefix = c.state.getPath(fmt.Sprintf("staging/%d-%d-", line.Shard, line.Sequence))
+				received.startDownloads(ctx, pool, slots)
+			}
+			select {
+			case reports <- received:
+			case <-ctx.Done():
+			}
+		}
+	})
+	return cmp.Or(decodeErr, err)
+}
+
+func (c *collector) applyReport(r *report) error {
+	if r.edge == nil {
+		c.isComplete = false
+		return nil
+	}
+	if err := r.waitForDownloads(); err != nil {
+		return err
+	}
+	name := r.edge.Outputs[0]
+	record := &pb.NinjaRecord{DurationMs: c.state.Records[name].GetDurationMs()}
+	delete(c.state.Records, name)
+	if omission := c.findOmission(r.accesses.Missing); omission != "" {
+		c.driver.options.Announce(fmt.Sprintf("%s needs %s, which is not uploaded. It runs on this machine from now on.", name, omission))
+		c.state.LocalEdges[name], c.isComplete, c.isValid = true, false, c.isValid && !r.isSuccess
+		return nil
+	}
+	if !c.isValid {
+		return nil
+	}
+	if !r.isSuccess {
+		c.driver.outcomes[name] = outcomeFailed
+		return nil
+	}
+	if r.isCached {
+		c.driver.cachedCount++
+	} else {
+		record.DurationMs = uint32(r.durationMs)
+	}
+	c.successCount++
+	isOwn, err := c.applyChanges(r, record)
+	if err != nil {
+		return err
+	}
+	return c.recordAccesses(r, record, isOwn)
+}
+
+// findOmission returns an omitted path that is among missingPaths or above one of them, or "".
+func (c *collector) findOmission(missingPaths []string) string {
+	for _, missing := range missingPaths {
+		for ; containsPath(c.summary.Roots, missing); missing = getParent(missing) {
+			if c.isOmitted[missing] {
+				return missing
+			}
+		}
+	}
+	return ""
+}
+
+// applyChanges returns the paths that belong to the edge.
+func (c *collector) applyChanges(r *report, record *pb.NinjaRecord) (isOwn map[string]bool, err error) {
+	isOutput, isOwn := map[string]bool{}, map[string]bool{r.edge.Depfile: true, r.edge.ResponseFile: true}
+	var outputs []*pb.NinjaFile
+	for _, output := range r.edge.Outputs {
+		index := c.state.addFile(ninja.ResolvePath(c.state.directory, output))
+		if file := c.state.Files[index]; !isOutput[file.Path] {
+			isOutput[file.Path], isOwn[file.Path], outputs = true, true, append(outputs, file)
+		}
+	}
+	var sideOutputs []int
+	isChanged := !r.edge.Restat
+	for changeIndex, change := range r.changes {
+		index, err := c.applyChange(change, r.getStagingPath(changeIndex))
+		if err != nil {
+			return nil, err
+		}
+		if !isOwn[change.Path] && !change.GetDirectory() {
+			sideOutputs = append(sideOutputs, index)
+		}
+		isOwn[change.Path], isChanged = true, isChanged || isOutput[change.Path]
+	}
+	// An output whose path leads through a link has changed under another name.
+	c.state.examineFiles(outputs, false)
+	record.SideOutputs = encodeIndexes(sideOutputs)
+	if c.driver.outcomes[r.edge.Outputs[0]] = outcomeUnchanged; isChanged {
+		c.driver.outcomes[r.edge.Outputs[0]] = outcomeChanged
+	}
+	return isOwn, nil
+}
+
+func (c *collector) applyChange(change *pb.TreeEntry, stagingPath string) (index int, err error) {
+	if err := writeEntry(change, stagingPath); err != nil {
+		return 0, err
+	}
+	index = c.state.addFile(change.Path)
+	file, content := c.state.Files[index], append([]byte(change.GetLink()), change.GetFile().GetDigest()...)
+	if !slices.Equal(content, file.Content) {
+		c.changeCounts[index] = c.successCount
+		for _, reader := range c.readers[index] {
+			reader.Generation = c.state.Generation - 1
+		}
+	}
+	info, _ := os.Lstat(change.Path) // A removed path has none.
+	c.state.updateFile(file, info, classifyFile(info), content)
+	file.IsGenerated = true
+	return index, nil
+}
+
+// writeEntry gives a file the present time, so that outputs are newer than their inputs.
+func writeEntry(change *pb.TreeEntry, stagingPath string) error {
+	existing, err := os.Lstat(change.Path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = os.MkdirAll(getParent(change.Path), 0o777)
+	case err != nil, existing.IsDir() && change.GetDirectory():
+		return err
+	case existing.IsDir() || change.GetFile() == nil:
+		err = os.RemoveAll(change.Path)
+	}
+	switch {
+	case err != nil || change.GetDeleted():
+		return err
+	case change.GetDirectory():
+		return os.Mkdir(change.Path, 0o777)
+	case change.GetFile() == nil:
+		return os.Symlink(change.GetLink(), change.Path)
+	}
+	if err := cmp.Or(touchFile(stagingPath), os.Rename(stagingPath, change.Path)); !errors.Is(err, syscall.EXDEV) {
+		return err
+	}
+	// The sources are on another file system than the build directory.
+	content, err := os.ReadFile(stagingPath)
+	info, statErr := os.Stat(stagingPath)
+	if err := cmp.Or(err, statErr); err != nil {
+		return err
+	}
+	return durablefile.ReplaceFile(change.Path, content, info.Mode())
+}
+
+// recordAccesses leaves an edge out of date if it read a file that another edge changed without being ordered before it.
+func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[string]bool) error {
+	var dependencies []int
+	addPaths := func(paths []string, suffix string) {
+		for _, accessed := range paths {
+			if !isOwn[accessed] {
+				dependencies = c.state.appendDependency(dependencies, accessed+suffix, c.startTime)
+			}
+		}
+	}
+	addPaths(r.accesses.Found, "")
+	isStale := false
+	for _, index := range dependencies {
+		isStale = isStale || c.changeCounts[index] > r.precedingCount
+		if file := c.state.Files[index]; file.IsGenerated && isRegular(file) && c.changeCounts[index] == 0 {
+			c.readers[index] = append(c.readers[index], record)
+		}
+	}
+	addPaths(r.accesses.Missing, "")
+	addPaths(r.accesses.Listed, "/")
+	err := c.state.addRecord(r.edge, record, dependencies, c.startTime)
+	if isStale {
+		record.Generation--
+	}
+	return err
+}

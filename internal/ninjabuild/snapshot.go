@@ -1,0 +1,133 @@
+package ninjabuild
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"allstop/internal/filetree"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/workspace"
+)
+
+// walker lists the paths below the roots. Its methods may run concurrently.
+type walker struct {
+	// isDeclared holds the paths of the graph's nodes, and the directories above them. They are never omitted.
+	isDeclared map[string]bool
+
+	mutex sync.Mutex
+	// paths has each directory twice: also with a final slash, for its listing.
+	paths, omissions []string
+}
+
+// walkDirectories reads one level of the trees at a time.
+func (w *walker) walkDirectories(directories []string) error {
+	for len(directories) > 0 {
+		children := make([][]string, len(directories))
+		forEachIndex(len(directories), func(index int) { children[index] = w.readDirectory(directories[index]) })
+		if len(w.paths) > limits.WorkspaceFileCount {
+			return fmt.Errorf("they have at least %d files, and the limit is %d", len(w.paths), limits.WorkspaceFileCount)
+		}
+		directories = slices.Concat(children...)
+	}
+	return nil
+}
+
+func (w *walker) readDirectory(directory string) (subdirectories []string) {
+	var paths, omissions []string
+	entries, err := os.ReadDir(directory)
+	isOtherBuild := !w.isDeclared[directory] && slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return entry.Name() == "CMakeCache.txt" || entry.Name() == "meson-private" || isBookkeepingName(entry.Name())
+	})
+	if err != nil || isOtherBuild {
+		entries, omissions = nil, []string{directory}
+	} else {
+		paths = []string{directory, directory + "/"}
+	}
+	isPrivate := workspace.NewPrivateNameFilter(directory, entries)
+	for _, entry := range entries {
+		switch entryPath := directory + "/" + entry.Name(); {
+		case entry.Name() == stateDirectory || !utf8.ValidString(entry.Name()):
+		case (isPrivate(entry.Name()) || isBookkeepingName(entry.Name())) && (entry.IsDir() || !w.isDeclared[entryPath]):
+			omissions = append(omissions, entryPath)
+		case entry.IsDir():
+			subdirectories = append(subdirectories, entryPath)
+		default:
+			paths = append(paths, entryPath)
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.paths, w.omissions = append(w.paths, paths...), append(w.omissions, omissions...)
+	return subdirectories
+}
+
+// takeSnapshot returns the tree that the commands of steps start from, and the paths that it leaves out.
+func (p *planner) takeSnapshot(roots []string, steps []*step) (tree *pb.TreeManifest, omissions []string, err error) {
+	w := &walker{isDeclared: map[string]bool{}}
+	for _, declared := range slices.Concat(p.listAbsolutePaths(p.graph.Nodes), roots, []string{p.state.directory}) {
+		for ; !w.isDeclared[declared]; declared = getParent(declared) {
+			w.isDeclared[declared] = true
+		}
+	}
+	if err := w.walkDirectories(roots); err != nil {
+		return nil, nil, fmt.Errorf("upload %s: %w", strings.Join(roots, ", "), err)
+	}
+	slices.Sort(w.paths)
+	files := p.state.replaceUnusedFiles(w.paths)
+	isObsolete := map[*pb.NinjaFile]bool{}
+	for _, s := range steps {
+		for _, output := range s.Outputs {
+			isObsolete[p.getFile(output)] = s.reason != "" && !keepsOutputs(s)
+		}
+	}
+	tree, omissions = &pb.TreeManifest{FormatVersion: filetree.FormatVersion, Roots: roots}, w.omissions
+	var totalSize int64
+	for index, info := range p.state.examineFiles(files, true) {
+		file := files[index]
+		entry := &pb.TreeEntry{Path: file.Path}
+		switch {
+		case file.Kind == kindMissing || isListing(file) || isObsolete[file] && file.Kind != kindDirectory:
+			continue
+		case file.Kind == kindDirectory:
+			entry.Kind = &pb.TreeEntry_Directory{Directory: true}
+		case file.Kind == kindLink:
+			entry.Kind = &pb.TreeEntry_Link{Link: string(file.Content)}
+		case file.Kind == kindOther || file.HasPrivateKey && !file.IsGenerated && !w.isDeclared[file.Path]:
+			omissions = append(omissions, file.Path)
+			continue
+		default:
+			entry.Kind = &pb.TreeEntry_File{File: &pb.ArtifactRef{Digest: file.Content, Size: info.Size(), Executable: file.Kind == kindExecutable}}
+			totalSize += info.Size()
+		}
+		entry.ModifiedNs = info.ModTime().UnixNano()
+		tree.Entries = append(tree.Entries, entry)
+	}
+	if totalSize > limits.WorkspaceSize {
+		return nil, nil, fmt.Errorf("upload %s: they have %d bytes, and the limit is %d", strings.Join(roots, ", "), totalSize, int64(limits.WorkspaceSize))
+	}
+	return tree, omissions, nil
+}
+
+// keepsOutputs reports whether the command of s sees its previous outputs. A dyndep file may add restat.
+func keepsOutputs(s *step) bool { return s.Dyndep != nil || s.HasVariable("restat") }
+
+// replaceUnusedFiles returns the files of paths, and forgets all others that are no dependency.
+func (s *state) replaceUnusedFiles(paths []string) []*pb.NinjaFile {
+	files, isPresent := make([]*pb.NinjaFile, len(paths)), make([]bool, len(s.Files)+len(paths))
+	for pathIndex, filePath := range paths {
+		index := s.addFile(filePath)
+		files[pathIndex], isPresent[index] = s.Files[index], true
+	}
+	for index, file := range s.Files {
+		if !isPresent[index] && !file.IsDependency {
+			file.Kind, file.Signature, file.Content = kindMissing, 0, nil
+		}
+	}
+	return files
+}

@@ -1,0 +1,66 @@
+package ninjabuild
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc"
+
+	"allstop/internal/artifact"
+	"allstop/internal/pb"
+	"allstop/internal/workspace"
+)
+
+// upload is the workspace of a round. It implements client.Upload.
+type upload struct {
+	files   []*pb.WorkspaceFile
+	sources []artifact.Source
+}
+
+func newContentSource(name string, content []byte) artifact.Source {
+	digest := sha256.Sum256(content)
+	return artifact.Source{
+		Name: name, Artifact: &pb.ArtifactRef{Digest: digest[:], Size: int64(len(content))},
+		Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil },
+	}
+}
+
+func (u *upload) addSource(name string, source artifact.Source) *pb.ArtifactRef {
+	u.files, u.sources = append(u.files, &pb.WorkspaceFile{Path: name, Artifact: source.Artifact}), append(u.sources, source)
+	return source.Artifact
+}
+
+func (u *upload) addContent(name string, content []byte) *pb.ArtifactRef {
+	return u.addSource(name, newContentSource(name, content))
+}
+
+// addTree adds tree with its files, since nodes accept only those of the workspace.
+func (u *upload) addTree(tree *pb.TreeManifest) error {
+	for index, entry := range tree.Entries {
+		if ref := entry.GetFile(); ref != nil {
+			u.addSource(strconv.Itoa(index), artifact.Source{Name: entry.Path, Artifact: ref, Open: func() (io.ReadCloser, error) { return os.Open(entry.Path) }})
+		}
+	}
+	encoded, err := tree.MarshalVT()
+	u.addContent("tree", encoded)
+	return err
+}
+
+func (u *upload) UploadFiles(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (*pb.ArtifactRef, error) {
+	slices.SortFunc(u.files, func(a, b *pb.WorkspaceFile) int { return strings.Compare(a.Path, b.Path) })
+	encoded, err := (&pb.WorkspaceManifest{FormatVersion: workspace.ManifestVersion, Files: u.files}).MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	manifest := newContentSource("workspace manifest", encoded)
+	return manifest.Artifact, artifact.UploadSources(ctx, connection, uploadID, append(slices.Clip(u.sources), manifest))
+}
+
+// DescribeOmissions has nothing to report, because an edge that looks for an omitted file runs on the client.
+func (*upload) DescribeOmissions() string { return "" }
