@@ -1,0 +1,142 @@
+package gate
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/epoch"
+	"allstop/internal/node/buildclock"
+	"allstop/internal/node/scheduler"
+	"allstop/internal/pb"
+)
+
+// fixture is the host, the freezer and the coordinator of an open gate.
+type fixture struct {
+	Host
+	mu        sync.Mutex
+	gate      *Gate
+	scheduler *scheduler.Scheduler
+	sequence  uint64
+	// confirmation belongs to the last freeze.
+	confirmation  chan struct{}
+	hasHeldOutput bool
+	reportCount   int
+}
+
+func (f *fixture) AcceptDirective(*pb.Directive, []*pb.Hit) {}
+func (f *fixture) ApplyPhase(Phase)                         {}
+func (f *fixture) CanReport() bool                          { return !f.hasHeldOutput }
+func (f *fixture) DescribeState(*pb.Report)                 {}
+func (f *fixture) ThawCommands()                            {}
+
+func (f *fixture) FreezeCommands() <-chan struct{} {
+	f.confirmation = make(chan struct{})
+	return f.confirmation
+}
+
+// runGateTest runs test in virtual time. It holds the build's lock except in passTime.
+func runGateTest(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{}
+		runLocked := func(function func()) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			function()
+		}
+		f.scheduler = scheduler.New(&f.mu, scheduler.NewPool(1))
+		f.gate = New(t.Context(), Config{
+			Participant: epoch.NewParticipant(0), Host: f, Freezer: f, Clock: buildclock.New(runLocked), Scheduler: f.scheduler, RunLocked: runLocked,
+			SendFrame: func(frame *pb.NodeFrame) {
+				if frame.GetReport() != nil {
+					f.reportCount++
+				}
+			},
+		})
+		runLocked(func() {
+			f.sendDirective(pb.Mode_MODE_RUN, nil)
+			test(t, f)
+		})
+	})
+}
+
+func (f *fixture) sendDirective(mode pb.Mode, step *pb.Step) {
+	f.sequence++
+	f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence, Mode: mode, Step: step}, step != nil, time.Now())
+}
+
+func (f *fixture) passTime(duration time.Duration) {
+	f.mu.Unlock()
+	defer f.mu.Lock()
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+func TestReportWaitsForThreadsCommandsAndOutput(t *testing.T) {
+	for lastIndex := range 3 {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			task := f.scheduler.NewTask(nil, nil)
+			task.LeaveSafePoint(false)
+			f.hasHeldOutput = true
+			f.sendDirective(pb.Mode_MODE_STOP, nil)
+			events := []func(){
+				func() { task.EnterSafePoint(scheduler.Parked); f.gate.AdvanceStop() },
+				func() { f.hasHeldOutput = false; f.gate.AdvanceStop() },
+				func() { close(f.confirmation) },
+			}
+			for count := range events {
+				require.Zero(t, f.reportCount)
+				events[(lastIndex+1+count)%len(events)]()
+				f.passTime(0)
+			}
+			require.Equal(t, 1, f.reportCount)
+			f.passTime(time.Hour)
+			require.Equal(t, 1, f.reportCount)
+		})
+	}
+}
+
+func TestLateFreezeGivesOnePartialAndOneCompleteReport(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendDirective(pb.Mode_MODE_STOP, nil)
+		f.passTime(reportTimeout - 1)
+		require.Zero(t, f.reportCount)
+		f.passTime(time.Hour)
+		f.gate.AdvanceStop()
+		require.Equal(t, 1, f.reportCount)
+		require.False(t, f.gate.IsFrozen())
+
+		close(f.confirmation)
+		f.passTime(0)
+		require.Equal(t, 2, f.reportCount)
+		require.True(t, f.gate.IsFrozen())
+	})
+}
+
+func TestConfirmationOfAnEarlierFreezeIsIgnored(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendDirective(pb.Mode_MODE_STOP, nil)
+		f.passTime(0)
+		close(f.confirmation)
+		f.sendDirective(pb.Mode_MODE_RUN, nil)
+		f.sendDirective(pb.Mode_MODE_STOP, nil)
+		f.passTime(0)
+		require.False(t, f.gate.IsFrozen())
+		require.Zero(t, f.reportCount)
+	})
+}
+
+func TestStepAdmitsOneThreadUntilItsHit(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.sendDirective(pb.Mode_MODE_STEP, &pb.Step{Id: 1, Thread: 7})
+		require.True(t, f.gate.AdmitsThread(7, false))
+		require.False(t, f.gate.AdmitsThread(8, true))
+		require.False(t, f.gate.AdmitsEnvelopes())
+
+		f.gate.AddHit(&pb.Hit{Thread: 7, StepId: 1}, nil)
+		require.False(t, f.gate.AdmitsThread(7, true))
+	})
+}

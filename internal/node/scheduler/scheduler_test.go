@@ -1,0 +1,42 @@
+package scheduler
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStopEndsTheWaitsForPermits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		pool := NewPool(1)
+		pool.tryAcquirePermit() // A thread of another build has the node's only permit.
+		s := New(&mu, pool)
+		var results []bool
+		setProgress := func(isStopping, isHalted bool) {
+			mu.Lock()
+			s.SetStopProgress(isStopping, isHalted)
+			mu.Unlock()
+			synctest.Wait()
+		}
+		setProgress(false, false)
+		for range 2 {
+			go func() {
+				mu.Lock()
+				defer mu.Unlock()
+				task := s.NewTask(nil, nil)
+				task.AcquirePermit()
+				results = append(results, task.HasPermit())
+			}()
+		}
+		synctest.Wait()
+		require.Empty(t, results)
+
+		setProgress(true, false)
+		require.Equal(t, []bool{true}, results, "a stopping build bypasses the pool, but keeps its own limit")
+		setProgress(true, true)
+		require.Equal(t, []bool{true, false}, results)
+	})
+}
