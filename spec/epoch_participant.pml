@@ -1,4 +1,4 @@
-/* epoch.Participant, and the stages in which internal/node closes a gate. */
+/* epoch.Participant, and the stages in which internal/node/gate closes a gate. */
 
 #define GATE_CLOSED 0
 #define GATE_STEPPING 1

@@ -39,7 +39,7 @@ type testCluster struct {
 	statuses  []*pb.NodeStatus
 	addresses map[[2]string]string // {from, to} -> the address that from dials
 	expired   map[uint64]bool
-	// tunnelAddress is that of a controller that only relays tunnels.
+	// tunnelAddress is that of a controller that only carries tunnels.
 	tunnelAddress string
 	members       sync.Map // node name -> *testNode
 	tunnelCount   atomic.Int32

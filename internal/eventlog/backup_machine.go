@@ -21,16 +21,16 @@ type backupMachine struct {
 	endedBuilds []uint64
 }
 
-// logCopy is a prefix of one log: a complete snapshot, if any, and the entry stream from its base.
+// logCopy is a prefix of one log: a complete image, if any, and the entry stream from its base.
 type logCopy struct {
 	writerID uint64
 	isSealed bool // A sealed copy is immutable, so reading it needs no lock.
 
-	snapshot        *pb.EventLogSnapshot
-	snapshotContent spool
-	entries         spool
-	// partial is a newer snapshot, of which partialContent has arrived.
-	partial        *pb.EventLogSnapshot
+	image        *pb.EventLogImage
+	imageContent spool
+	entries      spool
+	// partial is a newer image, of which partialContent has arrived.
+	partial        *pb.EventLogImage
 	partialContent spool
 }
 
@@ -47,7 +47,7 @@ func (m *backupMachine) openCopy(address *pb.EventLogAddress, writerID uint64) (
 	c, found := m.copies[id]
 	if !found && !slices.Contains(m.endedBuilds, id.Build) {
 		empty := spool{store: m.store}
-		c = &logCopy{writerID: writerID, snapshotContent: empty, entries: empty, partialContent: empty}
+		c = &logCopy{writerID: writerID, imageContent: empty, entries: empty, partialContent: empty}
 		m.copies[id] = c
 	}
 	if c == nil {
@@ -62,35 +62,35 @@ func (m *backupMachine) handleWrite(write *pb.EventLogWrite) *pb.EventLogWriteAc
 	if err != nil || c.isSealed || c.writerID != write.WriterId || m.store.isFull() {
 		return nil
 	}
-	if write.Snapshot == nil {
+	if write.Image == nil {
 		c.entries.writeAt(write.Offset, write.Data)
 	} else {
-		c.writeSnapshot(write)
+		c.writeImage(write)
 	}
 	return &pb.EventLogWriteAcknowledgement{
-		WriterId:       c.writerID,
-		EndOffset:      c.entries.end,
-		SnapshotNumber: c.snapshot.GetNumber(),
-		PartialNumber:  c.partial.GetNumber(),
-		PartialSize:    c.partialContent.end,
+		WriterId:      c.writerID,
+		EndOffset:     c.entries.end,
+		ImageNumber:   c.image.GetNumber(),
+		PartialNumber: c.partial.GetNumber(),
+		PartialSize:   c.partialContent.end,
 	}
 }
 
-func (c *logCopy) writeSnapshot(write *pb.EventLogWrite) {
-	number := write.Snapshot.Number
-	if number <= c.snapshot.GetNumber() || number < c.partial.GetNumber() {
+func (c *logCopy) writeImage(write *pb.EventLogWrite) {
+	number := write.Image.Number
+	if number <= c.image.GetNumber() || number < c.partial.GetNumber() {
 		return
 	}
 	if number > c.partial.GetNumber() {
 		c.partialContent.releaseBlocks()
-		c.partial, c.partialContent = write.Snapshot, spool{store: c.entries.store}
+		c.partial, c.partialContent = write.Image, spool{store: c.entries.store}
 	}
 	c.partialContent.writeAt(write.Offset, write.Data)
 	if c.partialContent.end == c.partial.Size {
-		c.snapshotContent.releaseBlocks()
-		c.snapshot, c.snapshotContent = c.partial, c.partialContent
+		c.imageContent.releaseBlocks()
+		c.image, c.imageContent = c.partial, c.partialContent
 		c.partial, c.partialContent = nil, spool{store: c.entries.store}
-		c.entries.discardBefore(c.snapshot.BaseOffset)
+		c.entries.discardBefore(c.image.BaseOffset)
 	}
 }
 
@@ -104,7 +104,7 @@ func (m *backupMachine) sealCopy(seal *pb.EventLogSeal) func() *pb.EventLogSealR
 	return func() *pb.EventLogSealResponse {
 		response := &pb.EventLogSealResponse{RecoveryId: seal.RecoveryId, Offset: seal.Offset}
 		if err == nil {
-			response.Snapshot, response.EndOffset = c.snapshot, c.entries.end
+			response.Image, response.EndOffset = c.image, c.entries.end
 			response.Data, err = c.readContent(seal.Offset, min(seal.Size, chunkSize))
 		}
 		if err != nil {
@@ -114,13 +114,13 @@ func (m *backupMachine) sealCopy(seal *pb.EventLogSeal) func() *pb.EventLogSealR
 	}
 }
 
-// readContent reads up to size bytes of the concatenation of the snapshot and the entries.
+// readContent reads up to size bytes of the concatenation of the image and the entries.
 func (c *logCopy) readContent(offset, size uint64) ([]byte, error) {
-	data, err := c.snapshotContent.appendRange(nil, offset, size)
+	data, err := c.imageContent.appendRange(nil, offset, size)
 	if err != nil {
 		return nil, err
 	}
-	entryOffset := c.snapshot.GetBaseOffset() + offset - min(offset, c.snapshot.GetSize())
+	entryOffset := c.image.GetBaseOffset() + offset - min(offset, c.image.GetSize())
 	return c.entries.appendRange(data, entryOffset, size-uint64(len(data)))
 }
 
@@ -132,7 +132,7 @@ func (m *backupMachine) dropCopy(address *pb.EventLogAddress) {
 }
 
 func (c *logCopy) releaseBlocks() {
-	c.snapshotContent.releaseBlocks()
+	c.imageContent.releaseBlocks()
 	c.entries.releaseBlocks()
 	c.partialContent.releaseBlocks()
 }

@@ -107,7 +107,7 @@ func TestDeadBackupBoundsMemoryAndCatchesUp(t *testing.T) {
 	f.advanceTime(f.now)
 	f.deliverFrames("b")
 	require.Equal(t, f.getEndOffset(), f.backups["b"].copies[testID].entries.end)
-	require.Nil(t, f.snapshotContent)
+	require.Nil(t, f.imageContent)
 }
 
 func TestBackupIgnoresSecondWriter(t *testing.T) {

@@ -93,22 +93,22 @@ func (m *recoveryMachine) handleResponse(now time.Duration, from *pb.Peer, respo
 
 func (m *recoveryMachine) chooseSource() {
 	longest := slices.MaxFunc(m.sealed, func(a, b *pb.EventLogSealResponse) int {
-		return cmp.Or(cmp.Compare(a.EndOffset, b.EndOffset), cmp.Compare(a.Snapshot.GetNumber(), b.Snapshot.GetNumber()))
+		return cmp.Or(cmp.Compare(a.EndOffset, b.EndOffset), cmp.Compare(a.Image.GetNumber(), b.Image.GetNumber()))
 	})
 	m.source = slices.Index(m.sealed, longest)
-	m.content = make([]byte, 0, longest.Snapshot.GetSize()+longest.EndOffset-longest.Snapshot.GetBaseOffset())
+	m.content = make([]byte, 0, longest.Image.GetSize()+longest.EndOffset-longest.Image.GetBaseOffset())
 }
 
 // getResult is valid once isDone.
-func (m *recoveryMachine) getResult() (snapshot []byte, entries [][]byte, err error) {
+func (m *recoveryMachine) getResult() (image []byte, entries [][]byte, err error) {
 	if m.err != nil {
 		return nil, nil, m.err
 	}
 	stream := m.content
-	if header := m.sealed[m.source].Snapshot; header != nil {
-		snapshot, stream = stream[:header.Size:header.Size], stream[header.Size:]
+	if header := m.sealed[m.source].Image; header != nil {
+		image, stream = stream[:header.Size:header.Size], stream[header.Size:]
 	}
-	return snapshot, splitEntries(stream), nil
+	return image, splitEntries(stream), nil
 }
 
 // splitEntries ignores an incomplete last entry, which cannot have been committed.

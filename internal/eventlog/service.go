@@ -4,7 +4,7 @@
 // backup stalls nothing. Recovery seals the log on all backups and reads the longest copy.
 // These invariants make it return every committed entry, whatever the timing:
 //
-//   - A copy is always a prefix of the log. A snapshot replaces entries only once it is complete.
+//   - A copy is always a prefix of the log. An image replaces entries only once it is complete.
 //   - A backup acknowledges only what it holds, and nothing once it is sealed. So the writer of a
 //     recovered log never commits an entry that the recovery did not return.
 //   - A backup answers only for its own incarnation, and keeps a tombstone of a log that it dropped.
@@ -181,12 +181,12 @@ func (s *Service) runSealAnswers() {
 }
 
 // RecoverLog seals the log on all backups, of which one may be this node, and returns the longest
-// copy: its snapshot, or nil, and the entries after it. It retries until ctx ends.
+// copy: its image, or nil, and the entries after it. It retries until ctx ends.
 //
-// A backup that never saw the log seals it as empty. For a log with a WriterConfig.Snapshot, the
+// A backup that never saw the log seals it as empty. For a log with a WriterConfig.Image, the
 // result is therefore meaningful only after OnReady or OnCommit. Every successful call for one log
 // returns the same result.
-func (s *Service) RecoverLog(ctx context.Context, id ID, backups []*pb.Peer) (snapshot []byte, entries [][]byte, err error) {
+func (s *Service) RecoverLog(ctx context.Context, id ID, backups []*pb.Peer) (image []byte, entries [][]byte, err error) {
 	machine := newRecoveryMachine(id, rand.Uint64(), backups, s.sendFrame)
 	responses := make(chan sealResponse, 4*windowFrameCount)
 	s.recoveries.Store(machine.recoveryID, responses)

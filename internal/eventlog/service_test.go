@@ -45,8 +45,10 @@ func startCluster(t testing.TB) *cluster {
 
 func (c *cluster) startNode(name, address string) *testNode {
 	member := c.pool.NewMemberAt(identity.RoleNode, name, address)
-	service, err := NewService(c.t.TempDir(), member.Peer, meshtest.NewMesh(c.t, member, c.router.Target))
+	nodeMesh := meshtest.NewMesh(c.t, member)
+	service, err := NewService(c.t.TempDir(), member.Peer, nodeMesh)
 	require.NoError(c.t, err)
+	require.NoError(c.t, nodeMesh.ConnectRouter(c.t.Context(), c.router.Target))
 	c.t.Cleanup(service.Close)
 	member.StartServer()
 	return &testNode{Member: member, service: service}
@@ -63,10 +65,10 @@ type testWriter struct {
 	commitIndex uint64
 }
 
-func (c *cluster) openWriter(id ID, snapshot []byte) *testWriter {
+func (c *cluster) openWriter(id ID, image []byte) *testWriter {
 	w := &testWriter{t: c.t, ready: make(chan struct{}), changed: make(chan struct{}, 1)}
 	w.Writer = c.owner.service.OpenWriter(WriterConfig{
-		ID: id, Backups: c.backups, Snapshot: snapshot,
+		ID: id, Backups: c.backups, Image: image,
 		OnReady: func() { close(w.ready) },
 		OnCommit: func(index uint64) {
 			w.mutex.Lock()
@@ -106,14 +108,14 @@ func (w *testWriter) commitEntries(entries ...[]byte) {
 	w.waitForCommit(index)
 }
 
-func (c *cluster) requireRecovery(node *testNode, expectedSnapshot []byte, expectedEntries ...[]byte) {
+func (c *cluster) requireRecovery(node *testNode, expectedImage []byte, expectedEntries ...[]byte) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
-	snapshot, entries, err := node.service.RecoverLog(ctx, testID, c.backups)
+	image, entries, err := node.service.RecoverLog(ctx, testID, c.backups)
 	require.NoError(c.t, err)
-	require.Equal(c.t, expectedSnapshot == nil, snapshot == nil)
-	require.True(c.t, bytes.Equal(expectedSnapshot, snapshot), "snapshot differs")
+	require.Equal(c.t, expectedImage == nil, image == nil)
+	require.True(c.t, bytes.Equal(expectedImage, image), "image differs")
 	require.True(c.t, slices.EqualFunc(expectedEntries, entries, bytes.Equal), "%d entries differ from the %d expected", len(entries), len(expectedEntries))
 }
 
@@ -151,7 +153,7 @@ func TestUnwrittenLogRecoversAsEmpty(t *testing.T) {
 	c.requireRecovery(c.owner, nil)
 }
 
-func TestEmptySnapshotIsReplicated(t *testing.T) {
+func TestEmptyImageIsReplicated(t *testing.T) {
 	c := startCluster(t)
 	<-c.openWriter(testID, []byte{}).ready
 	c.requireRecovery(c.owner, []byte{})
@@ -165,14 +167,14 @@ func TestLargeEntrySpillsRecoversAndIsDropped(t *testing.T) {
 		store.spillSize = 1 << 20
 		store.mutex.Unlock()
 	}
-	snapshot, entry := bytes.Repeat(randomContent[1:], 3), bytes.Repeat(randomContent[1:], 5)
-	w := c.openWriter(testID, snapshot)
+	image, entry := bytes.Repeat(randomContent[1:], 3), bytes.Repeat(randomContent[1:], 5)
+	w := c.openWriter(testID, image)
 	<-w.ready
 	w.commitEntries(entry, []byte("last"))
 	require.True(t, w.ShouldCompact())
 	countFiles := func() int { return c.first.countSpillFiles(t) + c.second.countSpillFiles(t) }
 	require.Eventually(t, func() bool { return countFiles() > 50 }, testTimeout, 10*time.Millisecond)
-	c.requireRecovery(c.owner, snapshot, entry, []byte("last"))
+	c.requireRecovery(c.owner, image, entry, []byte("last"))
 
 	c.second.service.DropLog(testID, c.backups)
 	require.Eventually(t, func() bool { return countFiles() == 0 }, testTimeout, 10*time.Millisecond)
@@ -181,7 +183,7 @@ func TestLargeEntrySpillsRecoversAndIsDropped(t *testing.T) {
 
 func TestCompactionReplacesEntries(t *testing.T) {
 	c := startCluster(t)
-	c.backups = c.backups[:1] // One link keeps the snapshot ahead of the later entry.
+	c.backups = c.backups[:1] // One link keeps the image ahead of the later entry.
 	w := c.openWriter(testID, nil)
 	w.commitEntries(randomContent, randomContent)
 	w.CompactLog([]byte("state"))

@@ -23,7 +23,7 @@ var (
 
 var testID = ID{Build: 12, Shard: 3, Generation: 2}
 
-// randomContent is the source of all entries and snapshots.
+// randomContent is the source of all entries and images.
 var randomContent = func() []byte {
 	content := make([]byte, 8*chunkSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It never fails.
@@ -64,13 +64,13 @@ type simulation struct {
 	maxDelay                  time.Duration
 	isCut                     [nodeCount][nodeCount]bool
 
-	backups          []*pb.Peer
-	writer           *writerMachine
-	hasFirstSnapshot bool
-	hasLostCopy      bool
-	largeRate        float64
-	entries          [][]byte
-	snapshots        [][]byte // Each starts with the number of entries that it replaces.
+	backups       []*pb.Peer
+	writer        *writerMachine
+	hasFirstImage bool
+	hasLostCopy   bool
+	largeRate     float64
+	entries       [][]byte
+	images        [][]byte // Each starts with the number of entries that it replaces.
 }
 
 func newSimulation(seed uint64) *simulation {
@@ -85,11 +85,11 @@ func newSimulation(seed uint64) *simulation {
 	for index := range 1 + min(1, s.random.IntN(5)) {
 		s.backups = append(s.backups, s.nodes[firstBackupNode+index].peer)
 	}
-	var snapshot []byte
-	if s.hasFirstSnapshot = s.random.IntN(2) == 0; s.hasFirstSnapshot {
-		snapshot = s.createSnapshot()
+	var image []byte
+	if s.hasFirstImage = s.random.IntN(2) == 0; s.hasFirstImage {
+		image = s.createImage()
 	}
-	s.writer = newWriterMachine(testID, 1, s.backups, snapshot, s.newSender(writerNode))
+	s.writer = newWriterMachine(testID, 1, s.backups, image, s.newSender(writerNode))
 	s.advanceNode(writerNode)
 	return s
 }
@@ -132,10 +132,10 @@ func (s *simulation) appendEntry() {
 	s.writer.appendEntry(s.now, transport.RawMessage(entry))
 }
 
-func (s *simulation) createSnapshot() []byte {
-	snapshot := append(binary.BigEndian.AppendUint64(nil, uint64(len(s.entries))), s.drawContent()...)
-	s.snapshots = append(s.snapshots, snapshot)
-	return snapshot
+func (s *simulation) createImage() []byte {
+	image := append(binary.BigEndian.AppendUint64(nil, uint64(len(s.entries))), s.drawContent()...)
+	s.images = append(s.images, image)
+	return image
 }
 
 func (s *simulation) newSender(from int) sendFunc {
@@ -212,7 +212,7 @@ func (s *simulation) runRandomAction() {
 	case draw < 830:
 		s.writer.flushEntries()
 	case draw < 890:
-		s.writer.compactLog(s.createSnapshot())
+		s.writer.compactLog(s.createImage())
 	case draw < 950:
 		isCut := &s.isCut[writerNode][backupNode]
 		if s.random.IntN(2) == 0 {
@@ -299,7 +299,7 @@ func (s *simulation) checkRecovery(recovery *recoveryMachine) (int, error) {
 	if !recovery.isDone() {
 		return -1, errors.New("recovery has not ended on a healthy network")
 	}
-	snapshot, entries, err := recovery.getResult()
+	image, entries, err := recovery.getResult()
 	if err != nil {
 		if s.hasLostCopy && errors.Is(err, ErrIncomplete) {
 			err = nil
@@ -307,13 +307,13 @@ func (s *simulation) checkRecovery(recovery *recoveryMachine) (int, error) {
 		return -1, err
 	}
 	baseIndex := 0
-	if snapshot != nil {
-		if !slices.ContainsFunc(s.snapshots, func(other []byte) bool { return bytes.Equal(other, snapshot) }) {
-			return -1, errors.New("recovered snapshot was never written")
+	if image != nil {
+		if !slices.ContainsFunc(s.images, func(other []byte) bool { return bytes.Equal(other, image) }) {
+			return -1, errors.New("recovered image was never written")
 		}
-		baseIndex = int(binary.BigEndian.Uint64(snapshot))
-	} else if s.hasFirstSnapshot && (s.writer.isReady() || len(entries) > 0) {
-		return -1, errors.New("recovery lost the first snapshot")
+		baseIndex = int(binary.BigEndian.Uint64(image))
+	} else if s.hasFirstImage && (s.writer.isReady() || len(entries) > 0) {
+		return -1, errors.New("recovery lost the first image")
 	}
 	lastIndex := baseIndex + len(entries)
 	if lastIndex > len(s.entries) || !slices.EqualFunc(entries, s.entries[baseIndex:lastIndex], bytes.Equal) {

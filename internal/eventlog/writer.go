@@ -16,9 +16,9 @@ type WriterConfig struct {
 	ID ID
 	// Backups are one or two other nodes.
 	Backups []*pb.Peer
-	// Snapshot is the state before entry 1, or nil for a new shard. It must not be changed later.
-	Snapshot []byte
-	// OnReady is called once, when every backup holds Snapshot.
+	// Image is the state before entry 1, or nil for a new shard. It must not be changed later.
+	Image []byte
+	// OnReady is called once, when every backup holds Image.
 	OnReady func()
 	// OnCommit is called when one backup holds all entries up to index.
 	OnCommit func(index uint64)
@@ -46,7 +46,7 @@ func (s *Service) OpenWriter(config WriterConfig) *Writer {
 		service:   s,
 		onReady:   config.OnReady,
 		onCommit:  config.OnCommit,
-		machine:   newWriterMachine(config.ID, rand.Uint64(), config.Backups, config.Snapshot, s.sendFrame),
+		machine:   newWriterMachine(config.ID, rand.Uint64(), config.Backups, config.Image, s.sendFrame),
 		timerTime: never,
 	}
 	w.timer = time.AfterFunc(never, w.handleTimer)
@@ -92,7 +92,7 @@ func (w *Writer) GetBacklogSize() int {
 	return int(w.machine.getEndOffset() - w.machine.commitOffset)
 }
 
-// ShouldCompact reports whether the entries since the last snapshot exceed both its size and 1 MiB.
+// ShouldCompact reports whether the entries since the last image exceed both its size and 1 MiB.
 // Compacting then bounds the size of the copies, and the writer's memory while a backup is dead.
 func (w *Writer) ShouldCompact() bool {
 	w.mutex.Lock()
@@ -100,12 +100,12 @@ func (w *Writer) ShouldCompact() bool {
 	return w.machine.shouldCompact()
 }
 
-// CompactLog replaces all appended entries by snapshot, which must not be changed later.
+// CompactLog replaces all appended entries by image, which must not be changed later.
 // Commits go on while the backups receive it.
-func (w *Writer) CompactLog(snapshot []byte) {
+func (w *Writer) CompactLog(image []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.machine.compactLog(snapshot)
+	w.machine.compactLog(image)
 	w.advanceTimeLocked(w.service.getTime())
 }
 

@@ -21,7 +21,7 @@ const (
 	minHedgeDelay    = 2 * time.Millisecond
 	maxHedgeDelay    = 40 * time.Millisecond
 	initialRoundTrip = 3 * time.Millisecond
-	// compactionFloor keeps small snapshots from being rewritten often.
+	// compactionFloor keeps small images from being rewritten often.
 	compactionFloor = 1 << 20
 	// maxSpareCapacity is the size above which a nearly empty buffer is replaced by a smaller one.
 	maxSpareCapacity = 1 << 20
@@ -43,7 +43,7 @@ type writerMachine struct {
 	primary  *replica
 
 	// buffer is the entry stream from bufferOffset to its end. It has all that is uncommitted, and
-	// all that a backup needs after the newest snapshot.
+	// all that a backup needs after the newest image.
 	buffer       bytes.Buffer
 	bufferOffset uint64
 
@@ -53,31 +53,31 @@ type writerMachine struct {
 	commitIndex  uint64
 	entryEnds    []uint64 // The end offsets of the entries after commitIndex.
 
-	snapshot        *pb.EventLogSnapshot // The newest; its number is 0 if there is none.
-	snapshotContent []byte               // Nil once every backup has it.
-	// firstSnapshotNumber is 1 if the log starts from a snapshot, without which entries mean nothing.
-	firstSnapshotNumber uint64
+	image        *pb.EventLogImage // The newest; its number is 0 if there is none.
+	imageContent []byte            // Nil once every backup has it.
+	// firstImageNumber is 1 if the log starts from an image, without which entries mean nothing.
+	firstImageNumber uint64
 }
 
 // replica is the writer's knowledge of one backup.
 type replica struct {
-	peer           *pb.Peer
-	address        *pb.EventLogAddress
-	entries        window
-	snapshotChunks window // Of the newest snapshot.
-	snapshotNumber uint64 // The newest that the backup has completely.
-	roundTrip      time.Duration
+	peer        *pb.Peer
+	address     *pb.EventLogAddress
+	entries     window
+	imageChunks window // Of the newest image.
+	imageNumber uint64 // The newest that the backup has completely.
+	roundTrip   time.Duration
 }
 
-func newWriterMachine(id ID, writerID uint64, backups []*pb.Peer, snapshot []byte, send sendFunc) *writerMachine {
-	m := &writerMachine{writerID: writerID, send: send, lazyDeadline: never, snapshot: &pb.EventLogSnapshot{}}
+func newWriterMachine(id ID, writerID uint64, backups []*pb.Peer, image []byte, send sendFunc) *writerMachine {
+	m := &writerMachine{writerID: writerID, send: send, lazyDeadline: never, image: &pb.EventLogImage{}}
 	for _, backup := range backups {
 		m.replicas = append(m.replicas, &replica{peer: backup, address: newAddress(id, backup), roundTrip: initialRoundTrip})
 	}
 	m.primary = m.replicas[0]
-	if snapshot != nil {
-		m.compactLog(snapshot)
-		m.firstSnapshotNumber = m.snapshot.Number
+	if image != nil {
+		m.compactLog(image)
+		m.firstImageNumber = m.image.Number
 	}
 	return m
 }
@@ -105,21 +105,21 @@ func (m *writerMachine) flushEntries() {
 }
 
 func (m *writerMachine) shouldCompact() bool {
-	return m.getEndOffset()-m.snapshot.BaseOffset > max(m.snapshot.Size, compactionFloor)
+	return m.getEndOffset()-m.image.BaseOffset > max(m.image.Size, compactionFloor)
 }
 
-func (m *writerMachine) compactLog(snapshot []byte) {
-	m.snapshot = &pb.EventLogSnapshot{Number: m.snapshot.Number + 1, BaseOffset: m.getEndOffset(), Size: uint64(len(snapshot))}
-	m.snapshotContent = snapshot
+func (m *writerMachine) compactLog(image []byte) {
+	m.image = &pb.EventLogImage{Number: m.image.Number + 1, BaseOffset: m.getEndOffset(), Size: uint64(len(image))}
+	m.imageContent = image
 	for _, r := range m.replicas {
-		r.snapshotChunks = window{timeoutCount: r.snapshotChunks.timeoutCount}
+		r.imageChunks = window{timeoutCount: r.imageChunks.timeoutCount}
 	}
 	m.trimBuffer()
 }
 
-// isReady reports whether every backup holds the first snapshot or a later one.
+// isReady reports whether every backup holds the first image or a later one.
 func (m *writerMachine) isReady() bool {
-	return !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.snapshotNumber < m.firstSnapshotNumber })
+	return !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.imageNumber < m.firstImageNumber })
 }
 
 // handleAcknowledgement needs only the backup's name, because no other incarnation answers a write to this one.
@@ -129,11 +129,11 @@ func (m *writerMachine) handleAcknowledgement(now time.Duration, from string, st
 		return
 	}
 	r := m.replicas[index]
-	r.snapshotNumber = max(r.snapshotNumber, state.SnapshotNumber)
-	if r.snapshotNumber == m.snapshot.Number {
-		r.snapshotChunks = window{}
-	} else if state.PartialNumber == m.snapshot.Number {
-		r.snapshotChunks.acknowledgeOffset(now, state.PartialSize)
+	r.imageNumber = max(r.imageNumber, state.ImageNumber)
+	if r.imageNumber == m.image.Number {
+		r.imageChunks = window{}
+	} else if state.PartialNumber == m.image.Number {
+		r.imageChunks.acknowledgeOffset(now, state.PartialSize)
 	}
 	if sample := r.entries.acknowledgeOffset(now, state.EndOffset); sample > 0 {
 		r.roundTrip += (min(sample, maxHedgeDelay) - r.roundTrip) / 4
@@ -146,17 +146,17 @@ func (m *writerMachine) handleAcknowledgement(now time.Duration, from string, st
 	m.trimBuffer()
 }
 
-// trimBuffer drops what every backup has, and what is both committed and replaced by the snapshot.
+// trimBuffer drops what every backup has, and what is both committed and replaced by the image.
 // The latter bounds the memory that a dead backup holds.
 func (m *writerMachine) trimBuffer() {
-	sharedOffset, sharedSnapshot := m.commitOffset, m.snapshot.Number
+	sharedOffset, sharedImage := m.commitOffset, m.image.Number
 	for _, r := range m.replicas {
-		sharedOffset, sharedSnapshot = min(sharedOffset, r.entries.acknowledged), min(sharedSnapshot, r.snapshotNumber)
+		sharedOffset, sharedImage = min(sharedOffset, r.entries.acknowledged), min(sharedImage, r.imageNumber)
 	}
-	if sharedSnapshot == m.snapshot.Number {
-		m.snapshotContent = nil
+	if sharedImage == m.image.Number {
+		m.imageContent = nil
 	}
-	offset := max(m.bufferOffset, sharedOffset, min(m.commitOffset, m.snapshot.BaseOffset))
+	offset := max(m.bufferOffset, sharedOffset, min(m.commitOffset, m.image.BaseOffset))
 	m.buffer.Next(int(offset - m.bufferOffset))
 	m.bufferOffset = offset
 	if m.buffer.Cap() > max(8*m.buffer.Len(), maxSpareCapacity) {
@@ -171,7 +171,7 @@ func (m *writerMachine) advanceTime(now time.Duration) time.Duration {
 	}
 	for _, r := range m.replicas {
 		r.entries.rewindIfExpired(now)
-		r.snapshotChunks.rewindIfExpired(now)
+		r.imageChunks.rewindIfExpired(now)
 	}
 	m.sendEntries(now, m.primary)
 	deadline, hedgeTime := m.lazyDeadline, m.getHedgeTime()
@@ -184,8 +184,8 @@ func (m *writerMachine) advanceTime(now time.Duration) time.Duration {
 				deadline = min(deadline, hedgeTime)
 			}
 		}
-		m.sendSnapshot(now, r)
-		deadline = min(deadline, r.entries.getDeadline(), r.snapshotChunks.getDeadline())
+		m.sendImage(now, r)
+		deadline = min(deadline, r.entries.getDeadline(), r.imageChunks.getDeadline())
 	}
 	return deadline
 }
@@ -197,7 +197,7 @@ func (m *writerMachine) getHedgeTime() time.Duration {
 	case m.commitOffset >= m.dueOffset:
 		return never
 	case entries.timeoutCount > 0 || len(entries.inFlight) == 0:
-		// With nothing in flight, the primary still lacks the first snapshot.
+		// With nothing in flight, the primary still lacks the first image.
 		return 0
 	default:
 		return entries.inFlight[0].sendTime + min(max(2*m.primary.roundTrip, minHedgeDelay), maxHedgeDelay)
@@ -205,8 +205,8 @@ func (m *writerMachine) getHedgeTime() time.Duration {
 }
 
 func (m *writerMachine) sendEntries(now time.Duration, r *replica) {
-	if r.snapshotNumber < m.firstSnapshotNumber || r.entries.sent < m.bufferOffset {
-		return // The backup continues from the snapshot, once it has it.
+	if r.imageNumber < m.firstImageNumber || r.entries.sent < m.bufferOffset {
+		return // The backup continues from the image, once it has it.
 	}
 	for {
 		start, end, found := r.entries.takeChunk(now, m.dueOffset, m.getEndOffset())
@@ -217,19 +217,19 @@ func (m *writerMachine) sendEntries(now time.Duration, r *replica) {
 	}
 }
 
-func (m *writerMachine) sendSnapshot(now time.Duration, r *replica) {
-	// The window covers one more byte than the snapshot has, so that an empty one takes a frame too.
-	size := m.snapshot.Size
-	for r.snapshotNumber < m.snapshot.Number {
-		start, end, found := r.snapshotChunks.takeChunk(now, size+1, size+1)
+func (m *writerMachine) sendImage(now time.Duration, r *replica) {
+	// The window covers one more byte than the image has, so that an empty one takes a frame too.
+	size := m.image.Size
+	for r.imageNumber < m.image.Number {
+		start, end, found := r.imageChunks.takeChunk(now, size+1, size+1)
 		if !found {
 			return
 		}
-		m.sendChunk(r, m.snapshot, start, m.snapshotContent[start:min(end, size)])
+		m.sendChunk(r, m.image, start, m.imageContent[start:min(end, size)])
 	}
 }
 
-func (m *writerMachine) sendChunk(r *replica, snapshot *pb.EventLogSnapshot, offset uint64, data []byte) {
-	write := &pb.EventLogWrite{Address: r.address, WriterId: m.writerID, Snapshot: snapshot, Offset: offset, Data: data}
+func (m *writerMachine) sendChunk(r *replica, image *pb.EventLogImage, offset uint64, data []byte) {
+	write := &pb.EventLogWrite{Address: r.address, WriterId: m.writerID, Image: image, Offset: offset, Data: data}
 	m.send(r.peer, &pb.EventLogFrame{Kind: &pb.EventLogFrame_Write{Write: write}})
 }

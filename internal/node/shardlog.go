@@ -70,7 +70,7 @@ func (h *shardHost) openLog(configuration *pb.LogConfiguration, image []byte) {
 		})
 	}
 	h.writer = h.set.logs.OpenWriter(eventlog.WriterConfig{
-		ID: h.getLogID(configuration), Backups: configuration.Backups, Snapshot: image,
+		ID: h.getLogID(configuration), Backups: configuration.Backups, Image: image,
 		OnReady:  func() { runIfCurrent(func() { h.isReady = true; h.reportLogState() }) },
 		OnCommit: func(count uint64) { runIfCurrent(func() { h.handleCommit(count) }) },
 	})

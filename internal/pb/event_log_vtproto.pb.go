@@ -104,11 +104,11 @@ func (m *EventLogAddress) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *EventLogSnapshot) CloneVT() *EventLogSnapshot {
+func (m *EventLogImage) CloneVT() *EventLogImage {
 	if m == nil {
-		return (*EventLogSnapshot)(nil)
+		return (*EventLogImage)(nil)
 	}
-	r := new(EventLogSnapshot)
+	r := new(EventLogImage)
 	r.Number = m.Number
 	r.BaseOffset = m.BaseOffset
 	r.Size = m.Size
@@ -119,7 +119,7 @@ func (m *EventLogSnapshot) CloneVT() *EventLogSnapshot {
 	return r
 }
 
-func (m *EventLogSnapshot) CloneMessageVT() proto.Message {
+func (m *EventLogImage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -130,7 +130,7 @@ func (m *EventLogWrite) CloneVT() *EventLogWrite {
 	r := new(EventLogWrite)
 	r.Address = m.Address.CloneVT()
 	r.WriterId = m.WriterId
-	r.Snapshot = m.Snapshot.CloneVT()
+	r.Image = m.Image.CloneVT()
 	r.Offset = m.Offset
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -155,7 +155,7 @@ func (m *EventLogWriteAcknowledgement) CloneVT() *EventLogWriteAcknowledgement {
 	r := new(EventLogWriteAcknowledgement)
 	r.WriterId = m.WriterId
 	r.EndOffset = m.EndOffset
-	r.SnapshotNumber = m.SnapshotNumber
+	r.ImageNumber = m.ImageNumber
 	r.PartialNumber = m.PartialNumber
 	r.PartialSize = m.PartialSize
 	if len(m.unknownFields) > 0 {
@@ -196,7 +196,7 @@ func (m *EventLogSealResponse) CloneVT() *EventLogSealResponse {
 	r := new(EventLogSealResponse)
 	r.RecoveryId = m.RecoveryId
 	r.Error = m.Error
-	r.Snapshot = m.Snapshot.CloneVT()
+	r.Image = m.Image.CloneVT()
 	r.EndOffset = m.EndOffset
 	r.Offset = m.Offset
 	if rhs := m.Data; rhs != nil {
@@ -396,7 +396,7 @@ func (this *EventLogAddress) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *EventLogSnapshot) EqualVT(that *EventLogSnapshot) bool {
+func (this *EventLogImage) EqualVT(that *EventLogImage) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -414,8 +414,8 @@ func (this *EventLogSnapshot) EqualVT(that *EventLogSnapshot) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *EventLogSnapshot) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*EventLogSnapshot)
+func (this *EventLogImage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*EventLogImage)
 	if !ok {
 		return false
 	}
@@ -433,7 +433,7 @@ func (this *EventLogWrite) EqualVT(that *EventLogWrite) bool {
 	if this.WriterId != that.WriterId {
 		return false
 	}
-	if !this.Snapshot.EqualVT(that.Snapshot) {
+	if !this.Image.EqualVT(that.Image) {
 		return false
 	}
 	if this.Offset != that.Offset {
@@ -464,7 +464,7 @@ func (this *EventLogWriteAcknowledgement) EqualVT(that *EventLogWriteAcknowledge
 	if this.EndOffset != that.EndOffset {
 		return false
 	}
-	if this.SnapshotNumber != that.SnapshotNumber {
+	if this.ImageNumber != that.ImageNumber {
 		return false
 	}
 	if this.PartialNumber != that.PartialNumber {
@@ -523,7 +523,7 @@ func (this *EventLogSealResponse) EqualVT(that *EventLogSealResponse) bool {
 	if this.Error != that.Error {
 		return false
 	}
-	if !this.Snapshot.EqualVT(that.Snapshot) {
+	if !this.Image.EqualVT(that.Image) {
 		return false
 	}
 	if this.EndOffset != that.EndOffset {
@@ -736,7 +736,7 @@ func (m *EventLogAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *EventLogSnapshot) MarshalVT() (dAtA []byte, err error) {
+func (m *EventLogImage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -749,12 +749,12 @@ func (m *EventLogSnapshot) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *EventLogSnapshot) MarshalToVT(dAtA []byte) (int, error) {
+func (m *EventLogImage) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *EventLogSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *EventLogImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -826,8 +826,8 @@ func (m *EventLogWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Snapshot != nil {
-		size, err := m.Snapshot.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Image != nil {
+		size, err := m.Image.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -895,8 +895,8 @@ func (m *EventLogWriteAcknowledgement) MarshalToSizedBufferVT(dAtA []byte) (int,
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.SnapshotNumber != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotNumber))
+	if m.ImageNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImageNumber))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1020,8 +1020,8 @@ func (m *EventLogSealResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Snapshot != nil {
-		size, err := m.Snapshot.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Image != nil {
+		size, err := m.Image.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1141,7 +1141,7 @@ func (m *EventLogAddress) SizeVT() (n int) {
 	return n
 }
 
-func (m *EventLogSnapshot) SizeVT() (n int) {
+func (m *EventLogImage) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1173,8 +1173,8 @@ func (m *EventLogWrite) SizeVT() (n int) {
 	if m.WriterId != 0 {
 		n += 9
 	}
-	if m.Snapshot != nil {
-		l = m.Snapshot.SizeVT()
+	if m.Image != nil {
+		l = m.Image.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Offset != 0 {
@@ -1200,8 +1200,8 @@ func (m *EventLogWriteAcknowledgement) SizeVT() (n int) {
 	if m.EndOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndOffset))
 	}
-	if m.SnapshotNumber != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotNumber))
+	if m.ImageNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImageNumber))
 	}
 	if m.PartialNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartialNumber))
@@ -1249,8 +1249,8 @@ func (m *EventLogSealResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Snapshot != nil {
-		l = m.Snapshot.SizeVT()
+	if m.Image != nil {
+		l = m.Image.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.EndOffset != 0 {
@@ -1641,7 +1641,7 @@ func (m *EventLogAddress) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *EventLogSnapshot) UnmarshalVT(dAtA []byte) error {
+func (m *EventLogImage) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1664,10 +1664,10 @@ func (m *EventLogSnapshot) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: EventLogSnapshot: wiretype end group for non-group")
+			return fmt.Errorf("proto: EventLogImage: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: EventLogSnapshot: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: EventLogImage: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1826,7 +1826,7 @@ func (m *EventLogWrite) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Snapshot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Image", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1853,10 +1853,10 @@ func (m *EventLogWrite) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Snapshot == nil {
-				m.Snapshot = &EventLogSnapshot{}
+			if m.Image == nil {
+				m.Image = &EventLogImage{}
 			}
-			if err := m.Snapshot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Image.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1995,9 +1995,9 @@ func (m *EventLogWriteAcknowledgement) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotNumber", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ImageNumber", wireType)
 			}
-			m.SnapshotNumber = 0
+			m.ImageNumber = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2007,7 +2007,7 @@ func (m *EventLogWriteAcknowledgement) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SnapshotNumber |= uint64(b&0x7F) << shift
+				m.ImageNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2280,7 +2280,7 @@ func (m *EventLogSealResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Snapshot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Image", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2307,10 +2307,10 @@ func (m *EventLogSealResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Snapshot == nil {
-				m.Snapshot = &EventLogSnapshot{}
+			if m.Image == nil {
+				m.Image = &EventLogImage{}
 			}
-			if err := m.Snapshot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Image.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

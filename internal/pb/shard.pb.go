@@ -1124,7 +1124,7 @@ type Record struct {
 	//	*Record_Move
 	//	*Record_Spill
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
-	// Set in the first record of a log, which may have no snapshot.
+	// Set in the first record of a log, which may have no image.
 	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1811,7 +1811,7 @@ func (x *RewindRecord) GetPrinted() []uint64 {
 	return nil
 }
 
-// ShardImage is a snapshot of a shard's state. It does not outlive the node processes of its build.
+// ShardImage is the whole state of a shard. It does not outlive the node processes of its build.
 type ShardImage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`

@@ -12,7 +12,7 @@ import (
 
 func TestCrashesCountUntilTheThreadProgresses(t *testing.T) {
 	w := newSimulation(1, map[string]int{})
-	getCrashCount := func() uint32 { return w.owners[0].shard.state.threads[MainThreadID].CrashCount }
+	getCrashCount := func() uint32 { return w.owners[0].shard.state.threads[ids.MainThread].CrashCount }
 	w.owners[0].commitRecords(1)
 	for expected := uint32(1); expected <= 3; expected++ {
 		w.recoverShard(0, true)
@@ -22,9 +22,9 @@ func TestCrashesCountUntilTheThreadProgresses(t *testing.T) {
 
 	restored, err := RestoreShard(0, w.owners[0].appendRecord, w.owners[0].shard.EncodeImage(), nil)
 	require.NoError(t, err)
-	require.EqualValues(t, 3, restored.state.threads[MainThreadID].CrashCount, "a recovery during a stop is not counted")
+	require.EqualValues(t, 3, restored.state.threads[ids.MainThread].CrashCount, "a recovery during a stop is not counted")
 
-	w.owners[0].shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: pb.Operation_OPERATION_SLEEP_MS})
+	w.owners[0].shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_SLEEP_MS})
 	require.Zero(t, getCrashCount())
 }
 
@@ -42,8 +42,8 @@ func TestRestartedThreadMustRepeatItsSends(t *testing.T) {
 		send := &pb.SendRequest{To: &pb.ThreadRef{Id: 2, Shard: 1}, Value: &pb.Value{Data: []byte(text)}}
 		return &pb.Request{Kind: &pb.Request_Send{Send: send}}
 	}
-	shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: pb.Operation_OPERATION_SEND_MESSAGE, Request: newSend("first")})
-	thread := shard.state.threads[MainThreadID]
+	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_SEND_MESSAGE, Request: newSend("first")})
+	thread := shard.state.threads[ids.MainThread]
 	owner.restartThread(thread)
 	findRedoStep := func(request *pb.Request) *pb.RedoRecord { return owner.simulation.findRedoStep(thread, request) }
 
@@ -60,7 +60,7 @@ func TestRestartedThreadMustRepeatItsSends(t *testing.T) {
 
 	redo := findRedoStep(newSend("first"))
 	require.True(t, IsRepetition(newSend("first"), redo.Step))
-	shard.RecordRedo(MainThreadID, redo)
+	shard.RecordRedo(ids.MainThread, redo)
 	require.Nil(t, thread.Redo)
 	require.Equal(t, []uint64{0, 1}, shard.NewReport().Sent)
 }
@@ -90,11 +90,11 @@ func TestReorderedBatchesNeedNoRetransmission(t *testing.T) {
 	shard.SetOpen(true)
 	for _, sequence := range []uint64{3, 5, 2, 3, 1, 4} {
 		message := &pb.ThreadMessage{From: &pb.ThreadRef{Id: 2, Shard: 1}, Sequence: sequence, Value: &pb.Value{}}
-		envelope := &pb.Envelope{Thread: MainThreadID, Kind: &pb.Envelope_Message{Message: message}}
+		envelope := &pb.Envelope{Thread: uint32(ids.MainThread), Kind: &pb.Envelope_Message{Message: message}}
 		shard.ReceiveBatch(&pb.EnvelopeBatch{FromShard: 1, FirstSequence: sequence, Envelopes: []*pb.Envelope{envelope}})
 	}
 	var sequences []uint64
-	for _, message := range shard.state.threads[MainThreadID].Mailbox {
+	for _, message := range shard.state.threads[ids.MainThread].Mailbox {
 		sequences = append(sequences, message.Sequence)
 	}
 	require.Equal(t, []uint64{1, 2, 3, 4, 5}, sequences)
@@ -120,15 +120,15 @@ func TestRestartKeepsSpilledMessagesOutOfMemoryAndInOrder(t *testing.T) {
 	const messageCount, messageSize = 40, spillSize / 8
 	w := newSimulation(1, map[string]int{})
 	owner := w.owners[0]
-	shard, thread := owner.shard, owner.shard.state.threads[MainThreadID]
+	shard, thread := owner.shard, owner.shard.state.threads[ids.MainThread]
 	receive := &pb.Request{Kind: &pb.Request_Receive{Receive: &pb.ReceiveRequest{}}}
 	receiveAll := func() {
 		for expected := range byte(messageCount) {
 			var outcome *pb.Outcome
 			if redo := w.findRedoStep(thread, receive); redo != nil {
-				outcome = shard.RecordRedo(MainThreadID, redo).Outcome
+				outcome = shard.RecordRedo(ids.MainThread, redo).Outcome
 			} else {
-				outcome = shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: GetOperation(receive), TakesMessage: true}).Outcome
+				outcome = shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: GetOperation(receive), TakesMessage: true}).Outcome
 			}
 			require.Equal(t, expected, outcome.Value.Data[0])
 			if shard.NeedsSpill() {
@@ -141,7 +141,7 @@ func TestRestartKeepsSpilledMessagesOutOfMemoryAndInOrder(t *testing.T) {
 	}
 	for number := range byte(messageCount) {
 		value := &pb.Value{Data: append([]byte{number}, make([]byte, messageSize)...)}
-		shard.state.deliverMessage(MainThreadID, &pb.ThreadMessage{From: &pb.ThreadRef{Id: 2, Shard: 1}, Value: value})
+		shard.state.deliverMessage(ids.MainThread, &pb.ThreadMessage{From: &pb.ThreadRef{Id: 2, Shard: 1}, Value: value})
 	}
 	receiveAll()
 	for range 2 {
@@ -158,7 +158,7 @@ func TestRecipeIsReadableAfterItsSpillUntilItsArtifactIsSynced(t *testing.T) {
 	w := newSimulation(1, map[string]int{})
 	shard, ref := w.owners[0].shard, &pb.ArtifactRef{Digest: []byte("digest")}
 	write := &pb.Request{Kind: &pb.Request_WriteArtifact{WriteArtifact: []byte("content")}}
-	shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: GetOperation(write), Request: write, Outcome: &pb.Outcome{Artifact: ref}})
+	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: GetOperation(write), Request: write, Outcome: &pb.Outcome{Artifact: ref}})
 	w.owners[0].advanceSpill()
 	w.owners[0].advanceSpill()
 	require.Empty(t, shard.state.recipes.Tail)
@@ -167,8 +167,8 @@ func TestRecipeIsReadableAfterItsSpillUntilItsArtifactIsSynced(t *testing.T) {
 	require.NoError(t, tieredlog.ReadReferencedEntry(shard.FindRecipe(ref.Digest), w, recipe))
 	require.True(t, write.EqualVT(recipe))
 
-	artifacts, err := ListArtifactsSinceCheckpoint(shard.state.threads[MainThreadID], w)
+	artifacts, err := ListArtifactsSinceCheckpoint(shard.state.threads[ids.MainThread], w)
 	require.NoError(t, err)
-	shard.RecordCall(MainThreadID, &pb.CallRecord{Operation: pb.Operation_OPERATION_SAVE_CHECKPOINT, SyncedDigests: shard.ListRecipeDigests(artifacts)})
+	shard.RecordCall(ids.MainThread, &pb.CallRecord{Operation: pb.Operation_OPERATION_SAVE_CHECKPOINT, SyncedDigests: shard.ListRecipeDigests(artifacts)})
 	require.Nil(t, shard.FindRecipe(ref.Digest))
 }

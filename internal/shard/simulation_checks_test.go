@@ -160,7 +160,7 @@ func checkCredit(threads map[uint32]*pb.ThreadImage, envelopes []*pb.Envelope) {
 // its full mailbox. That is the only deadlock of which the model's threads are capable.
 func (w *simulation) endDeadlockedSender() (found bool) {
 	threads, _ := w.listThreadsAndEnvelopes()
-	for id := uint32(MainThreadID); id <= w.lastThreadID; id++ {
+	for id := uint32(ids.MainThread); id <= w.lastThreadID; id++ {
 		for _, owner := range w.owners {
 			send := owner.blocked[id].GetSend()
 			if send != nil && !HasCredit(threads[id], ids.Thread(send.To.Id)) && len(threads[send.To.Id].GetMailbox())*w.messageSize >= limits.MessageWindow/2 {

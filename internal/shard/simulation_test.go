@@ -85,7 +85,7 @@ func runSchedule(t *testing.T, seed uint64, coverage map[string]int) {
 }
 
 func newSimulation(seed uint64, coverage map[string]int) *simulation {
-	w := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), messageSize: 4, coverage: coverage, lastThreadID: MainThreadID}
+	w := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), messageSize: 4, coverage: coverage, lastThreadID: uint32(ids.MainThread)}
 	if seed%largeMessagePeriod == 0 {
 		w.messageSize = limits.MessageWindow / 2
 	}

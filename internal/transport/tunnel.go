@@ -33,10 +33,10 @@ const (
 var errNoSession = errors.New("controller has no session with the node")
 
 var openTunnelCount = promauto.NewGauge(prometheus.GaugeOpts{
-	Name: "allstop_tunnels", Help: "Connections to nodes that this controller relays, because the direct path failed.",
+	Name: "allstop_tunnels", Help: "Connections to nodes that this controller carries, because the direct path failed.",
 })
 
-// HandleTunnels makes the server of a controller relay tunnels. It must be called before ServeConnections.
+// HandleTunnels makes the server of a controller carry tunnels. It must be called before ServeConnections.
 // offerTunnel has node call AcceptTunnel with token, or returns false if the node has no session.
 func (s *Server) HandleTunnels(offerTunnel func(node, token string) bool) {
 	broker := &tunnelBroker{offerTunnel: offerTunnel}

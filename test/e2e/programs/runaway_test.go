@@ -23,7 +23,7 @@ def run_away():
 def main(): return join_thread(spawn_thread(run_away, labels = {"os": "windows"}))
 `
 
-// neighborProgram needs the interpreter slot of runawayNode 500 times, so it exceeds
+// neighborProgram needs the interpreter permit of runawayNode 500 times, so it exceeds
 // harness.Timeout if each turn waits for a whole long builtin.
 const neighborProgram = `
 def count_turns():
