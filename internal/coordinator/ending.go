@@ -34,7 +34,7 @@ func (c *Coordinator) checkTermination(isStopped bool) {
 	if !c.termination.isQuiescent() {
 		return
 	}
-	blockedCount, failures := c.termination.countBlockedThreads(), c.termination.listUncollectedFailures()
+	blockedCount, failures := c.termination.countBlockedThreads(), c.termination.failures.listUncollectedFailures()
 	switch {
 	case blockedCount > 0 && (isStopped || len(failures) == 0):
 	case len(failures) > 0:
@@ -48,7 +48,7 @@ func (c *Coordinator) checkTermination(isStopped bool) {
 func (c *Coordinator) decideEnd(pendingEnd *pb.BuildEnd) {
 	if c.pendingEnd == nil {
 		if pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
-			otherFailures := describeOtherFailures(pendingEnd.Error, c.termination.failures)
+			otherFailures := describeOtherFailures(pendingEnd.Error, c.termination.failures.results)
 			pendingEnd.Error += otherFailures
 			pendingEnd.OtherFailuresSize = uint32(len(otherFailures))
 		}

@@ -28,7 +28,7 @@ func (c *Coordinator) GetStatus() (status *pb.BuildStatus) {
 
 func (c *Coordinator) describeStatus() *pb.BuildStatus {
 	result := describeBuild(c.record, c.end)
-	result.NodeCount, result.FailedThreadCount = uint32(len(c.members)), uint32(len(c.termination.failures))
+	result.NodeCount, result.FailedThreadCount = uint32(len(c.members)), uint32(len(c.termination.failures.results))
 	if c.end != nil {
 		return result
 	}

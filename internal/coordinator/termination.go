@@ -1,19 +1,14 @@
 package coordinator
 
 import (
-	"slices"
-
 	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // terminationDetector collects the results of threads, and detects when nothing can happen in the build any more.
 type terminationDetector struct {
-	shards []*shardEntry
-	// failures lists the failed threads in order of arrival.
-	failures   []*pb.ThreadResult
-	failed     map[ids.Thread]bool
-	collected  map[ids.Thread]bool
+	shards     []*shardEntry
+	failures   failureList
 	mainResult *pb.ThreadResult
 
 	// The build is quiescent when every shard has reported a passive state and every shard has
@@ -30,7 +25,7 @@ type shardEntry struct {
 }
 
 func newTerminationDetector() terminationDetector {
-	return terminationDetector{failed: map[ids.Thread]bool{}, collected: map[ids.Thread]bool{}}
+	return terminationDetector{failures: newFailureList()}
 }
 
 func (t *terminationDetector) getShard(id ids.Shard) *shardEntry {
@@ -56,13 +51,12 @@ func (t *terminationDetector) applyEvents(events *pb.ShardEvents) {
 	for _, result := range events.Results {
 		if ids.Thread(result.Thread) == ids.MainThread {
 			t.mainResult = result
-		} else if !t.failed[ids.Thread(result.Thread)] {
-			t.failed[ids.Thread(result.Thread)] = true
-			t.failures = append(t.failures, result)
+		} else {
+			t.failures.addFailure(result)
 		}
 	}
 	for _, id := range events.Collected {
-		t.collected[ids.Thread(id)] = true
+		t.failures.markCollected(ids.Thread(id))
 	}
 	if events.Passive != nil || events.Full || events.Woken {
 		t.setPassive(ids.Shard(events.Shard), events.Passive)
@@ -115,10 +109,6 @@ func (t *terminationDetector) countBlockedThreads() int {
 		count += int(entry.passive.GetThreadCount())
 	}
 	return count
-}
-
-func (t *terminationDetector) listUncollectedFailures() []*pb.ThreadResult {
-	return slices.DeleteFunc(slices.Clone(t.failures), func(result *pb.ThreadResult) bool { return t.collected[ids.Thread(result.Thread)] })
 }
 
 func (t *terminationDetector) countDroppedMessages() uint64 {

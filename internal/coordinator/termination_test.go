@@ -97,5 +97,5 @@ func TestCollectionMayPrecedeARepeatedFailure(t *testing.T) {
 	for range 2 {
 		detector.applyEvents(&pb.ShardEvents{Shard: 1, Results: failures})
 	}
-	require.Equal(t, failures[1:], detector.listUncollectedFailures())
+	require.Equal(t, failures[1:], detector.failures.listUncollectedFailures())
 }

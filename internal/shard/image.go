@@ -52,7 +52,10 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	s.results, s.recipes = image.Results, image.Recipes
 	s.countLog(s.results, 1)
 	s.countLog(s.recipes, 1)
-	s.resultThreads, s.resultOffsets, s.reportedResults = image.ResultThreads, image.ResultOffsets, image.ReportedResults
+	s.resultThreads, s.resultOffsets = image.ResultThreads, image.ResultOffsets
+	for _, result := range image.ReportedResults {
+		s.addReportedResult(result)
+	}
 	for index, thread := range s.resultThreads {
 		s.resultIndexes[ids.Thread(thread)] = uint32(index)
 	}

@@ -30,6 +30,8 @@ type state struct {
 	resultOffsets   []uint64
 	resultIndexes   map[ids.Thread]uint32
 	reportedResults []*pb.ThreadResult
+	// reportedFailureSize is the size of the errors in reportedResults.
+	reportedFailureSize int
 	// ended, watched and collected are sets of thread ids; see pb.ShardImage.
 	ended, watched, collected map[ids.Thread]bool
 	// forwards maps each thread that has moved away to its new shard.
@@ -144,7 +146,7 @@ func (s *state) endThread(thread *pb.ThreadImage, result *pb.ThreadResult) {
 	events := s.getEvents()
 	events.Ended = []uint32{uint32(id)}
 	if isReported(result) {
-		s.reportedResults = append(s.reportedResults, result)
+		s.addReportedResult(result)
 		events.Results = []*pb.ThreadResult{result}
 	}
 }
