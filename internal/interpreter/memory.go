@@ -36,7 +36,7 @@ func (c *MemoryCensus) checkSize(size int) error {
 	return nil
 }
 
-// MeasureThread returns the memory that t holds, and what it has allocated since it was last measured.
+// MeasureThread returns the memory that t holds, and the most that it has allocated between two calls of its host.
 // It is valid when AnswerQuery is.
 func (c *MemoryCensus) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
 	t.meter.WaitForOperation()
@@ -45,7 +45,7 @@ func (c *MemoryCensus) MeasureThread(t *Thread) (heldSize, allocatedSize int) {
 		roots = frame.AppendValues(roots)
 	}
 	_ = c.counter.AddValues(roots, c.checkSize)
-	return c.counter.Size - previousSize + frameSize*t.meter.Thread.CallStackDepth(), t.meter.TakeAllocatedSize()
+	return c.counter.Size - previousSize + frameSize*t.meter.Thread.CallStackDepth(), t.meter.GetAllocatedSize()
 }
 
 // DelegateHeapLimit makes the thread call notifyPressure when the heap is over its limit, or has no room
@@ -54,6 +54,9 @@ func (t *Thread) DelegateHeapLimit(notifyPressure func()) { t.meter.NotifyPressu
 
 // GetRequestedSize returns the size of the allocation that waits for room in the heap, or 0. Any goroutine may call it.
 func (t *Thread) GetRequestedSize() int { return t.meter.GetRequestedSize() }
+
+// GetAnnouncedSize returns the size of the large value for whose creation the thread has yielded, or 0.
+func (t *Thread) GetAnnouncedSize() int { return t.meter.GetAnnouncedSize() }
 
 // FailExecution makes the thread fail for its memory with err, as soon as the pending method of Host
 // returns. Only that method may call it.

@@ -210,7 +210,7 @@ func (a rerunAdapter) CallBuiltin(request *pb.Request) (outcome *pb.Outcome) {
 
 // HandleTrap is called only for a failure.
 func (a rerunAdapter) HandleTrap(Trap)            { _ = a.rerun.saveEnd() }
-func (rerunAdapter) YieldProcessor()                   {}
+func (rerunAdapter) YieldProcessor()              {}
 func (rerunAdapter) IsReplaying() bool            { return true }
 func (rerunAdapter) CountHit(uint32) bool         { return false }
 func (rerunAdapter) WriteLogpoint(uint32, string) {}

@@ -226,7 +226,7 @@ func (t threadObserver) ReachSite(site int) error {
 }
 
 func (t threadObserver) PollThread() error {
-	t.isYieldDue = t.isYieldDue || t.program.isStopRequested.Load() || time.Since(t.sliceStart) >= timeSlice
+	t.isYieldDue = t.isYieldDue || t.program.isStopRequested.Load() || time.Since(t.sliceStart) >= timeSlice || t.meter.GetAnnouncedSize() > 0
 	if t.isYieldDue && t.meter.CanSuspend() {
 		return t.yieldToHost()
 	}

@@ -80,7 +80,7 @@ func (t *thread) acquireWritePermit() bool {
 
 func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 	b := t.build
-	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) {
+	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) || !t.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, int(ref.Size)) {
 		return nil
 	}
 	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {

@@ -99,7 +99,7 @@ func newBuild(n *node, id uint64) *build {
 	b.segments = segmentStore{ctx: b.ctx, build: id, artifacts: n.artifacts, readPermits: make(chan struct{}, maxChunkReadCount)}
 	b.link = newCoordinatorLink(id, n.record.Peer.Name, firstSequence, &b.buildLock)
 	b.clock = buildclock.New(b.runLocked)
-	b.scheduler = scheduler.New(&b.Mutex, n.interpreterPool)
+	b.scheduler = scheduler.New(&b.Mutex, n.interpreterPool, getMemoryBudget())
 	b.gate = gate.New(b.ctx, gate.Config{
 		Participant: b.participant, Host: b, Freezer: b.commands, Clock: b.clock, Scheduler: b.scheduler,
 		SendFrame: b.link.sendFrame, RunLocked: b.runLocked,

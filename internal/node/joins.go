@@ -135,5 +135,6 @@ func (t *thread) waitToJoin(other *pb.ThreadRef, call *pb.CallRecord) bool {
 	set := newWaitSet(t.host, t)
 	defer set.close()
 	set.addMember(other)
-	return t.waitForAny(set) != nil && t.checkStoreError(t.host.shard.PrepareJoin(call, ids.Thread(other.Id), threadStore{t}))
+	return t.waitForAny(set) != nil && t.reserveMemory(pb.Activity_ACTIVITY_JOIN, t.host.shard.GetResultSize(ids.Thread(other.Id))) &&
+		t.checkStoreError(t.host.shard.PrepareJoin(call, ids.Thread(other.Id), threadStore{t}))
 }

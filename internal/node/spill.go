@@ -7,6 +7,7 @@ import (
 
 	"allstop/internal/artifact"
 	"allstop/internal/pb"
+	"allstop/internal/tieredlog"
 )
 
 // This file moves the histories, results and recipes of shards to the artifact store, and reads them back.
@@ -54,10 +55,16 @@ func (s threadStore) WriteSegment(content []byte) (ref *pb.ArtifactRef, err erro
 }
 
 func (s threadStore) ReadChunk(chunk *pb.LogChunk) (content []byte, err error) {
+	if !s.thread.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, int(chunk.Size)) {
+		return nil, errInterrupted
+	}
 	err = s.thread.useSegments(func(store segmentStore) (err error) {
 		content, err = store.ReadChunk(chunk)
 		return err
 	})
+	if err == nil && !s.thread.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, tieredlog.GetDecodedSize(content)) {
+		return nil, errInterrupted
+	}
 	return content, err
 }
 

@@ -119,6 +119,7 @@ func (t *thread) runGoroutine() {
 	b.Lock()
 	defer b.Unlock()
 	defer t.enterSafePoint(scheduler.Ended)
+	defer t.task.ReleaseMemory()
 	t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
 	for !t.closed {
 		if result := t.runAttempt(); result != nil {

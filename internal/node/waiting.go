@@ -94,9 +94,16 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 		case !t.hasReasonToRun():
 			t.noteWait(awaited.needsBuild)
 			t.setBlocked(awaited.blocks)
+			if t.task.HasReservedMemory() {
+				t.task.ReleaseMemory()
+			}
 			t.parkGoroutine()
 			t.wokenByPeer = t.isWaitingForPeer()
 		case !t.mayRun():
+			if t.hit != nil {
+				// The threads that wait for memory may be on their way to the same breakpoint.
+				t.task.ReleaseMemory()
+			}
 			t.task.DeferWakeup()
 			t.parkGoroutine()
 		case t.isInterrupted():
@@ -156,6 +163,9 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 	defer cancel()
 	t.activity, t.cancelOperation = activity, cancel
 	t.setNeedsBuild(true)
+	if activity == pb.Activity_ACTIVITY_COMMAND {
+		t.task.ReleaseMemory()
+	}
 	t.enterSafePoint(scheduler.InOperation)
 	t.wakeIfRunnable()
 	b.Unlock()
@@ -191,11 +201,14 @@ func (t *thread) YieldProcessor() {
 	}
 	defer func() { t.hasWholeSlice = true }()
 	t.releasePermit()
+	t.task.AgeReservation()
 	if t.isReplayingPast() {
 		t.awaitResumption()
 		return
 	}
-	t.passGate(pb.Activity_ACTIVITY_CODE)
+	if t.reserveMemory(pb.Activity_ACTIVITY_CODE, t.interpreter.GetAnnouncedSize()) {
+		t.passGate(pb.Activity_ACTIVITY_CODE)
+	}
 }
 
 // evictionTimeout is how long, on the build clock, a failure on a full disk waits for its thread to move.

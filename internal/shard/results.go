@@ -29,6 +29,15 @@ func (s *Shard) GetResultIndex(thread ids.Thread) (index uint32, known bool) {
 	return index, known
 }
 
+// GetResultSize returns the size of the result of thread, which must be known, or of this shard's reference to it.
+func (s *Shard) GetResultSize(thread ids.Thread) int {
+	offsets := s.state.resultOffsets[s.state.resultIndexes[thread]:]
+	if len(offsets) > 1 {
+		return int(offsets[1] - offsets[0])
+	}
+	return int(tieredlog.GetSize(s.state.results) - offsets[0])
+}
+
 // WatchThread makes sure that the result of thread will become known in this shard.
 func (s *Shard) WatchThread(thread *pb.ThreadRef) Effects {
 	if _, known := s.GetResultIndex(ids.Thread(thread.Id)); !known && !s.state.watched[ids.Thread(thread.Id)] && s.state.threads[ids.Thread(thread.Id)] == nil {

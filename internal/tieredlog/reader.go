@@ -80,3 +80,9 @@ func (r *Reader) loadLeaf(offset uint64) error {
 		r.indexes = append(r.indexes, parent)
 	}
 }
+
+// GetDecodedSize returns the memory that a Reader needs for a result of ReadChunk, or 0 if that is damaged.
+func GetDecodedSize(compressed []byte) int {
+	size, _ := s2.DecodedLen(compressed)
+	return size
+}

@@ -69,7 +69,7 @@ func (m *Meter) ReleaseFrames() {
 	for index := m.Thread.CallStackDepth() - 1; index < len(m.retainedFrames); index++ {
 		m.retainedFrames[index].copy.SetZero()
 	}
-	m.operand.value = nil
+	m.operand.value, m.allocatedSize = nil, 0
 }
 
 // GetFrame returns the frame at depth, where 0 is innermost, unless it belongs to a builtin.

@@ -109,11 +109,12 @@ func (m *Meter) MarkMemoryExceeded() { m.memory.isExceeded = true }
 // HasExceededMemory reports whether the execution has failed for its memory.
 func (m *Meter) HasExceededMemory() bool { return m.memory.isExceeded }
 
-// TakeAllocatedSize returns the size of the strings and collections created since its previous call.
-func (m *Meter) TakeAllocatedSize() (size int) {
-	size, m.allocatedSize = m.allocatedSize, 0
-	return size
-}
+// GetAllocatedSize returns the largest size of the strings and collections that were created between two calls of
+// ReleaseFrames. That estimates the temporary values, and does not grow with the age of the execution.
+func (m *Meter) GetAllocatedSize() int { return m.maxAllocatedSize }
+
+// GetAnnouncedSize returns the size of the large value that the execution creates after the present poll, or 0.
+func (m *Meter) GetAnnouncedSize() int { return m.announcedSize }
 
 // ReleaseMemory drops the values of an execution that has ended. If they exceeded a limit, it
 // returns their memory to the operating system, which an idle process would take minutes to do.

@@ -65,13 +65,15 @@ type Meter struct {
 	// err is the error of a poll that could not return it.
 	err error
 
-	chargedSize    int    // since the last poll
-	polledSteps    uint64 // Thread.Steps at the last poll
-	statementStart uint64 // Thread.Steps at the last site
-	operationStart uint64 // getWorkSize at the last beginOperation
-	operationSize  int    // reserved since the last beginOperation
-	allocatedSize  int    // reserved since the last TakeAllocatedSize
-	requestedSize  atomic.Int64
+	chargedSize      int    // since the last poll
+	polledSteps      uint64 // Thread.Steps at the last poll
+	statementStart   uint64 // Thread.Steps at the last site
+	operationStart   uint64 // getWorkSize at the last beginOperation
+	operationSize    int    // reserved since the last beginOperation
+	allocatedSize    int    // reserved since the last ReleaseFrames
+	maxAllocatedSize int    // the largest allocatedSize so far
+	announcedSize    int    // see GetAnnouncedSize
+	requestedSize    atomic.Int64
 	// operationDone is nil, or is closed at the end of the last long operation.
 	operationDone chan struct{}
 	// isOperationAbandoned is set once the execution no longer waits for that operation.
@@ -170,7 +172,11 @@ func (m *Meter) reserveMemory(size int) error {
 		return err
 	}
 	m.operationSize, m.allocatedSize = m.operationSize+size, m.allocatedSize+size
-	if err := m.ChargeBytes(size); err != nil || !isLargeAllocation(size) {
+	if m.maxAllocatedSize = max(m.maxAllocatedSize, m.allocatedSize); size >= longOperationSize {
+		m.announcedSize = size
+	}
+	err := m.ChargeBytes(size)
+	if m.announcedSize = 0; err != nil || !isLargeAllocation(size) {
 		return err
 	}
 	return m.awaitHeap(size)

@@ -47,7 +47,7 @@ func runGateTest(t *testing.T, test func(*testing.T, *fixture)) {
 			defer f.mu.Unlock()
 			function()
 		}
-		f.scheduler = scheduler.New(&f.mu, scheduler.NewPool(1))
+		f.scheduler = scheduler.New(&f.mu, scheduler.NewPool(1), 0)
 		f.gate = New(t.Context(), Config{
 			Participant: epoch.NewParticipant(0), Host: f, Freezer: f, Clock: buildclock.New(runLocked), Scheduler: f.scheduler, RunLocked: runLocked,
 			SendFrame: func(frame *pb.NodeFrame) {

@@ -16,11 +16,14 @@ type Scheduler struct {
 
 	activeCount, freshCount int
 	deferred                []*Task
+
+	memoryBudget, reservedSize int
+	pendingReservations        []*reservation
 }
 
-// New returns a halted scheduler. Tasks release lock while they wait.
-func New(lock sync.Locker, pool *Pool) *Scheduler {
-	s := &Scheduler{lock: lock, pool: pool, permits: make(chan struct{}, len(pool.permits)), stopping: make(latch), halted: make(latch)}
+// New returns a halted scheduler. Tasks release lock while they wait. memoryBudget bounds their reservations, in bytes.
+func New(lock sync.Locker, pool *Pool, memoryBudget int) *Scheduler {
+	s := &Scheduler{lock: lock, pool: pool, permits: make(chan struct{}, len(pool.permits)), stopping: make(latch), halted: make(latch), memoryBudget: memoryBudget}
 	s.SetStopProgress(true, true)
 	return s
 }
@@ -72,6 +75,8 @@ type Task struct {
 	wakeup                         chan struct{}
 	isFresh, isDeferred, hasPermit bool
 	grant                          permitGrant
+	// reservation is nil unless the task holds or waits for one.
+	reservation *reservation
 }
 
 // NewTask returns a parked task. Its first wakeup starts a goroutine with run.

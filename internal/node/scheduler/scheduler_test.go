@@ -13,7 +13,7 @@ func TestStopEndsTheWaitsForPermits(t *testing.T) {
 		var mu sync.Mutex
 		pool := NewPool(1)
 		pool.tryAcquirePermit() // A thread of another build has the node's only permit.
-		s := New(&mu, pool)
+		s := New(&mu, pool, 0)
 		var results []bool
 		setProgress := func(isStopping, isHalted bool) {
 			mu.Lock()

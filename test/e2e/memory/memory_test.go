@@ -101,6 +101,41 @@ def main():
 	requireSmallNodes(t, cluster, "")
 }
 
+// Each program has threads on one node whose values would together exceed its heap several times.
+func TestThreadsTakeTurnsWithLargeValues(t *testing.T) {
+	const prelude = `
+def spawn(function, *args): return spawn_thread(function, labels = {"os": "windows"}, *args)
+def run(count, function, *args): return set([join_thread(thread) for thread in [spawn(function, *args) for _ in range(count)]])
+def produce(): return "a" * 4000000
+def read(artifact): return len(read_artifact(artifact))
+def join(thread): return len(join_thread(thread))
+def compute(): return len(produce().upper())
+def main(): return `
+	sharedCluster := startSmallCluster(t, 3)
+	for name, expression := range map[string]string{
+		"artifacts":  "run(100, read, write_artifact(produce()))",
+		"results":    "run(60, join, spawn(produce))",
+		"operations": "run(100, compute)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := sharedCluster.WithTest(t)
+			e2e.RequireResult(t, "[4000000]", cluster.RunProgram(prelude+expression))
+			requireSmallNodes(t, cluster, "")
+		})
+	}
+}
+
+func TestCollectedFailuresLeaveMemory(t *testing.T) {
+	cluster := startSmallCluster(t, 3)
+	e2e.RequireResult(t, `[60000]`, cluster.RunProgram(`
+def check(): fail("#" * 60000)
+def main():
+    threads = [spawn_thread(check, labels = {"os": "windows"}) for _ in range(1600)]
+    return set([join_thread(thread, check = False).error.count("#") for thread in threads])
+`))
+	requireSmallNodes(t, cluster, "")
+}
+
 // neighborProgram holds 10 MB on node-2, and allocates all the time.
 const neighborProgram = `
 def churn():
@@ -123,18 +158,25 @@ def hold():
 def grow(size, count):
     blocks = ["a" * (size << 20) for _ in range(count)]
     sleep()
+def iterate():
+    for _ in ["a" * (1 << 20) for _ in range(20)]:
+        [1, 2, 3, 4, 5, 6, 7, 8, sleep()]
+def spawn_slowly():
+    sleep_ms(50)
+    return spawn(iterate)
 def recurse(): return ["a" * (4 << 20), recurse()]
 def main(): `
 	sharedCluster := startSmallCluster(t, 3)
 	neighbor := sharedCluster.SubmitProgram(neighborProgram)
 	sharedCluster.WaitForLog(neighbor, "started")
 	for name, test := range map[string]struct{ statement, expected string }{
-		"a growing thread":      {"join_thread(spawn(grow, 1, 800))", "at grow"},
-		"huge allocations":      {"join_thread(wait_any_thread([spawn(grow, 100, 8) for _ in range(4)]))", "its process holds more than"},
-		"a blocked thread":      {"join_thread(spawn(hold))", "at hold"},
-		"unfinished operations": {"join_thread(spawn(recurse))", "at recurse"},
-		"many threads":          {"[spawn(block) for _ in range(100000)]", "the most of any build"},
-		"a full mailbox":        {"[spawn_thread(send, receiver) for receiver in [spawn(sleep)] * 60]", "the most of any build"},
+		"a growing thread":            {"join_thread(spawn(grow, 1, 800))", "at grow"},
+		"huge allocations":            {"join_thread(wait_any_thread([spawn(grow, 100, 8) for _ in range(4)]))", "its process holds more than"},
+		"a blocked thread":            {"join_thread(spawn(hold))", "at hold"},
+		"unfinished operations":       {"join_thread(spawn(recurse))", "at recurse"},
+		"loops over temporary values": {"join_thread(wait_any_thread([spawn_slowly() for _ in range(20)]))", "at iterate"},
+		"many threads":                {"[spawn(block) for _ in range(100000)]", "the most of any build"},
+		"a full mailbox":              {"[spawn_thread(send, receiver) for receiver in [spawn(sleep)] * 60]", "the most of any build"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := sharedCluster.WithTest(t)
