@@ -266,7 +266,7 @@ func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.
 	default:
 		directive.Epoch = c.stop.epoch
 		if request := c.stop.coalescedRequest; request != nil {
-			directive.Coalesce, directive.ClockNs, directive.ReleasedFunction = true, request.ClockNs, request.ReleasedFunction
+			directive.Coalesce, directive.ClockNs, directive.WakerShard = true, request.ClockNs, request.WakerShard
 		}
 	}
 	return directive

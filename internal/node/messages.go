@@ -20,6 +20,11 @@ const maxEarlyBatchSize = 32 << 20
 // waitToSend waits for credit and for the gate. performCall then records the call, which sends the message.
 func (t *thread) waitToSend(request *pb.SendRequest) bool {
 	sentMessageCount.Inc()
+	if t.build.gate.AdmitsEnvelopes() {
+		// A stop that waits for this node's marker lets a loop of sends finish.
+		t.hasWholeSlice = false
+		t.task.RenewTimeSlice()
+	}
 	receiver := ids.Thread(request.To.Id)
 	if shard.HasCredit(t.image, receiver) {
 		return t.passGate(pb.Activity_ACTIVITY_CODE)
@@ -47,7 +52,9 @@ func (n *node) handleBatch(from mesh.Sender, frame []byte) {
 		slog.Warn("discarded a malformed envelope batch", "from", from.Name, "error", err)
 		return
 	}
-	if b := n.openBuild(batch.Build); b != nil {
+	if b := n.openBuild(batch.Build); b != nil && batch.Marker != 0 {
+		b.runLocked(func() { b.gate.HandleMarker(batch.Marker) })
+	} else if b != nil {
 		b.runLocked(func() { b.shards.receiveBatch(batch) })
 	}
 }
@@ -65,7 +72,7 @@ func (s *shardSet) receiveBatch(batch *pb.EnvelopeBatch) {
 	if s.followsPeerClocks {
 		s.clock.FollowPeer(batch.ClockNs)
 	}
-	host.applyEffects(host.shard.ReceiveBatch(batch))
+	host.applyEffectsFrom(ids.Shard(batch.FromShard), host.shard.ReceiveBatch(batch))
 }
 
 func (s *shardSet) receiveEarlyBatches() {

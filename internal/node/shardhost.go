@@ -56,6 +56,8 @@ type shardHost struct {
 	lastOutputIndex uint64
 
 	threads map[ids.Thread]hostedThread
+	// waker is set while envelopes wake threads.
+	waker waker
 	// blockedCount is the number of threads that only another thread can wake.
 	blockedCount int
 	// joiners maps a thread to the sets that wait for its result.
@@ -77,12 +79,18 @@ func (l *waitList) wakeThreads() {
 
 // applyEffects must get the result of every method that changes the shard. It returns effects.Outcome.
 func (h *shardHost) applyEffects(effects shard.Effects) *pb.Outcome {
+	return h.applyEffectsFrom(h.id, effects)
+}
+
+// applyEffectsFrom is applyEffects for the effects of envelopes from sender.
+func (h *shardHost) applyEffectsFrom(sender ids.Shard, effects shard.Effects) *pb.Outcome {
 	if effects.NeedsFlush {
 		h.writer.FlushEntries()
 	}
 	for _, image := range effects.Started {
 		h.startThread(image, false)
 	}
+	h.waker = waker{shard: sender, isSet: true}
 	for _, id := range effects.Woken {
 		h.threads[id].wakeIfRunnable()
 	}
@@ -92,6 +100,7 @@ func (h *shardHost) applyEffects(effects shard.Effects) *pb.Outcome {
 		}
 		delete(h.joiners, id)
 	}
+	h.waker = waker{}
 	for _, events := range effects.Events {
 		h.sendEvents(events)
 	}

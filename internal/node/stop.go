@@ -6,6 +6,7 @@ import (
 
 	"allstop/internal/ids"
 	"allstop/internal/interpreter"
+	"allstop/internal/mesh"
 	"allstop/internal/node/gate"
 	"allstop/internal/pb"
 )
@@ -50,11 +51,11 @@ func (t *thread) addHit(hit *pb.Hit) {
 			host.releaseOutput(func() {})
 		}
 	}
-	var releasedFunction *uint32
-	if t.wokenByPeer && hit.StepId == 0 {
-		releasedFunction = new(t.getEntry().Function)
+	var wakerShard *uint32
+	if t.waker.isSet && hit.StepId == 0 {
+		wakerShard = new(uint32(t.waker.shard))
 	}
-	t.build.gate.AddHit(hit, releasedFunction)
+	t.build.gate.AddHit(hit, wakerShard)
 }
 
 func (b *build) applyDirective(term uint64, directive *pb.Directive, receiveTime time.Time) {
@@ -94,22 +95,24 @@ func (b *build) updateShardAdmission() {
 	b.shards.setOpen(b.gate.AdmitsEnvelopes() && b.suspension.resumed == nil && !b.suspension.isPermanent)
 }
 
-func (b *build) WatchBroadcast(function uint32) (isPending func() bool) {
-	var receivers []*thread
-	for _, t := range b.threads {
-		if b.program != nil && t.getEntry().Function == function {
-			receivers = append(receivers, t)
-		}
-	}
-	return func() bool {
-		for len(receivers) > 0 && !receivers[0].isWaitingForPeer() {
-			receivers = receivers[1:]
-		}
-		return len(receivers) > 0 || b.scheduler.CountFreshTasks() > 0 ||
-			slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool { return host.isRunning && host.shard.HasUnreleasedEnvelopes() })
-	}
+// waker is the shard whose envelope wakes a thread. It is not set for other wakeups, such as a timer's.
+type waker struct {
+	shard ids.Shard
+	isSet bool
 }
 
-func (t *thread) isWaitingForPeer() bool {
-	return t.hit == nil && !t.closed && (t.activity == pb.Activity_ACTIVITY_RECEIVE || t.activity == pb.Activity_ACTIVITY_JOIN)
+func (b *build) HostsShard(id ids.Shard) bool { return b.shards.findHost(id) != nil }
+
+func (b *build) HasUnreleasedEnvelopes() bool {
+	return slices.ContainsFunc(b.shards.hosts, func(host *shardHost) bool { return host.isRunning && host.shard.HasUnreleasedEnvelopes() })
+}
+
+func (b *build) BroadcastMarker(marker uint64) {
+	batch, isSent := &pb.EnvelopeBatch{Build: b.id, Marker: marker}, map[string]bool{b.shards.self.Name: true}
+	for id := range b.shards.table {
+		if owner := b.shards.getOwner(id); owner != nil && !isSent[owner.Name] {
+			isSent[owner.Name] = true
+			b.shards.mesh.SendMessage(owner.Name, mesh.ProtocolEnvelopes, batch)
+		}
+	}
 }

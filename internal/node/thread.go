@@ -35,8 +35,8 @@ type thread struct {
 	// blocked is set while only another thread can wake this one, and needsBuild while it cannot
 	// proceed unless the whole build runs.
 	blocked, needsBuild bool
-	// wokenByPeer is set during the time slice that follows a wait in receive_message or a join.
-	wokenByPeer bool
+	// waker is that of the last wakeup, until the thread has had its time slice.
+	waker waker
 	// hasWholeSlice is set from a yield to the next wait. The interpreter counts a wait towards its
 	// time slice, so it may yield immediately after one.
 	hasWholeSlice bool

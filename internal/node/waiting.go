@@ -58,13 +58,14 @@ func (t *thread) wakeIfRunnable() {
 	case status == scheduler.InOperation:
 		t.cancelOperation()
 	default:
+		t.waker = t.host.waker
 		t.task.WakeGoroutine(t.build.gate.AdmitsEnvelopes())
 	}
 }
 
 // enterSafePoint ends the thread's activity, which a stop may be waiting for.
 func (t *thread) enterSafePoint(next scheduler.Status) {
-	t.wokenByPeer, t.hasWholeSlice = false, false
+	t.waker, t.hasWholeSlice = waker{}, false
 	t.releasePermit()
 	t.task.EnterSafePoint(next)
 	t.build.gate.AdvanceStop()
@@ -98,7 +99,6 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 				t.task.ReleaseMemory()
 			}
 			t.parkGoroutine()
-			t.wokenByPeer = t.isWaitingForPeer()
 		case !t.mayRun():
 			if t.hit != nil {
 				// The threads that wait for memory may be on their way to the same breakpoint.
@@ -195,7 +195,7 @@ func (t *thread) YieldProcessor() {
 	defer t.build.Unlock()
 	t.timeReadingNs = 0
 	if t.hasWholeSlice {
-		t.wokenByPeer = false
+		t.waker = waker{}
 		t.task.EndTimeSlice()
 		t.build.gate.AdvanceStop()
 	}

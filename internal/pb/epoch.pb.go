@@ -291,9 +291,9 @@ type Directive struct {
 	// MODE_STOP: a hit at clock_ns opened the epoch, so the node first lets concurrent hits happen.
 	Coalesce bool `protobuf:"varint,8,opt,name=coalesce,proto3" json:"coalesce,omitempty"`
 	// With coalesce: that of the StopRequest.
-	ReleasedFunction *uint32 `protobuf:"varint,9,opt,name=released_function,json=releasedFunction,proto3,oneof" json:"released_function,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	WakerShard    *uint32 `protobuf:"varint,10,opt,name=waker_shard,json=wakerShard,proto3,oneof" json:"waker_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -382,9 +382,9 @@ func (x *Directive) GetCoalesce() bool {
 	return false
 }
 
-func (x *Directive) GetReleasedFunction() uint32 {
-	if x != nil && x.ReleasedFunction != nil {
-		return *x.ReleasedFunction
+func (x *Directive) GetWakerShard() uint32 {
+	if x != nil && x.WakerShard != nil {
+		return *x.WakerShard
 	}
 	return 0
 }
@@ -554,11 +554,11 @@ type StopRequest struct {
 	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The build clock at the first unconsumed hit.
 	ClockNs int64 `protobuf:"varint,3,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	// The entry function of the thread that hit, if a message or a join had just woken it. Other
-	// threads of that function may be about to wake from the same broadcast.
-	ReleasedFunction *uint32 `protobuf:"varint,4,opt,name=released_function,json=releasedFunction,proto3,oneof" json:"released_function,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The shard whose message or result had just woken the thread that hit, if any. It may be waking other
+	// threads too, so the nodes coalesce until they have its EnvelopeBatch.marker.
+	WakerShard    *uint32 `protobuf:"varint,5,opt,name=waker_shard,json=wakerShard,proto3,oneof" json:"waker_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StopRequest) Reset() {
@@ -612,9 +612,9 @@ func (x *StopRequest) GetClockNs() int64 {
 	return 0
 }
 
-func (x *StopRequest) GetReleasedFunction() uint32 {
-	if x != nil && x.ReleasedFunction != nil {
-		return *x.ReleasedFunction
+func (x *StopRequest) GetWakerShard() uint32 {
+	if x != nil && x.WakerShard != nil {
+		return *x.WakerShard
 	}
 	return 0
 }
@@ -1908,7 +1908,7 @@ var File_allstop_v1_epoch_proto protoreflect.FileDescriptor
 const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/epoch.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xed\x02\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xe1\x02\n" +
 	"\tDirective\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x10.allstop.v1.ModeR\x04mode\x12\x14\n" +
@@ -1917,9 +1917,12 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x0fconsumed_hit_id\x18\x05 \x01(\x04R\rconsumedHitId\x12$\n" +
 	"\x04step\x18\x06 \x01(\v2\x10.allstop.v1.StepR\x04step\x12;\n" +
 	"\vbreakpoints\x18\a \x01(\v2\x19.allstop.v1.BreakpointSetR\vbreakpoints\x12\x1a\n" +
-	"\bcoalesce\x18\b \x01(\bR\bcoalesce\x120\n" +
-	"\x11released_function\x18\t \x01(\rH\x00R\x10releasedFunction\x88\x01\x01B\x14\n" +
-	"\x12_released_function\"X\n" +
+	"\bcoalesce\x18\b \x01(\bR\bcoalesce\x12$\n" +
+	"\vwaker_shard\x18\n" +
+	" \x01(\rH\x00R\n" +
+	"wakerShard\x88\x01\x01B\x0e\n" +
+	"\f_waker_shardJ\x04\b\t\x10\n" +
+	"\"X\n" +
 	"\x04Step\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06thread\x18\x02 \x01(\rR\x06thread\x12(\n" +
@@ -1932,13 +1935,14 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\trun_count\x18\x04 \x01(\x04R\brunCount\x12\x19\n" +
 	"\bclock_ns\x18\x05 \x01(\x03R\aclockNs\x12\x19\n" +
 	"\bhas_hits\x18\x06 \x01(\bR\ahasHits\x12\x19\n" +
-	"\bhas_step\x18\a \x01(\bR\ahasStep\"\xa2\x01\n" +
+	"\bhas_step\x18\a \x01(\bR\ahasStep\"\x96\x01\n" +
 	"\vStopRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bclock_ns\x18\x03 \x01(\x03R\aclockNs\x120\n" +
-	"\x11released_function\x18\x04 \x01(\rH\x00R\x10releasedFunction\x88\x01\x01B\x14\n" +
-	"\x12_released_function\"&\n" +
+	"\bclock_ns\x18\x03 \x01(\x03R\aclockNs\x12$\n" +
+	"\vwaker_shard\x18\x05 \x01(\rH\x00R\n" +
+	"wakerShard\x88\x01\x01B\x0e\n" +
+	"\f_waker_shardJ\x04\b\x04\x10\x05\"&\n" +
 	"\vStepBlocked\x12\x17\n" +
 	"\astep_id\x18\x01 \x01(\x04R\x06stepId\"\xd2\x01\n" +
 	"\x03Hit\x12\x0e\n" +

@@ -32,9 +32,9 @@ func (m *Directive) CloneVT() *Directive {
 	r.Step = m.Step.CloneVT()
 	r.Breakpoints = m.Breakpoints.CloneVT()
 	r.Coalesce = m.Coalesce
-	if rhs := m.ReleasedFunction; rhs != nil {
+	if rhs := m.WakerShard; rhs != nil {
 		tmpVal := *rhs
-		r.ReleasedFunction = &tmpVal
+		r.WakerShard = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -97,9 +97,9 @@ func (m *StopRequest) CloneVT() *StopRequest {
 	r.Sequence = m.Sequence
 	r.Epoch = m.Epoch
 	r.ClockNs = m.ClockNs
-	if rhs := m.ReleasedFunction; rhs != nil {
+	if rhs := m.WakerShard; rhs != nil {
 		tmpVal := *rhs
-		r.ReleasedFunction = &tmpVal
+		r.WakerShard = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -565,7 +565,7 @@ func (this *Directive) EqualVT(that *Directive) bool {
 	if this.Coalesce != that.Coalesce {
 		return false
 	}
-	if p, q := this.ReleasedFunction, that.ReleasedFunction; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+	if p, q := this.WakerShard, that.WakerShard; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -655,7 +655,7 @@ func (this *StopRequest) EqualVT(that *StopRequest) bool {
 	if this.ClockNs != that.ClockNs {
 		return false
 	}
-	if p, q := this.ReleasedFunction, that.ReleasedFunction; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+	if p, q := this.WakerShard, that.WakerShard; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1378,10 +1378,10 @@ func (m *Directive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReleasedFunction != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReleasedFunction))
+	if m.WakerShard != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WakerShard))
 		i--
-		dAtA[i] = 0x48
+		dAtA[i] = 0x50
 	}
 	if m.Coalesce {
 		i--
@@ -1597,10 +1597,10 @@ func (m *StopRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReleasedFunction != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReleasedFunction))
+	if m.WakerShard != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WakerShard))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x28
 	}
 	if m.ClockNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockNs))
@@ -2807,8 +2807,8 @@ func (m *Directive) SizeVT() (n int) {
 	if m.Coalesce {
 		n += 2
 	}
-	if m.ReleasedFunction != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReleasedFunction))
+	if m.WakerShard != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.WakerShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2879,8 +2879,8 @@ func (m *StopRequest) SizeVT() (n int) {
 	if m.ClockNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockNs))
 	}
-	if m.ReleasedFunction != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReleasedFunction))
+	if m.WakerShard != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.WakerShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3579,9 +3579,9 @@ func (m *Directive) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Coalesce = bool(v != 0)
-		case 9:
+		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFunction", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WakerShard", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -3598,7 +3598,7 @@ func (m *Directive) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ReleasedFunction = &v
+			m.WakerShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4001,9 +4001,9 @@ func (m *StopRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFunction", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WakerShard", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -4020,7 +4020,7 @@ func (m *StopRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ReleasedFunction = &v
+			m.WakerShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -251,8 +251,11 @@ type EnvelopeBatch struct {
 	// The sender's build clock, so that no message arrives before it was sent.
 	ClockNs int64 `protobuf:"varint,7,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// Asks for an answer at once, which has reports_gap if an envelope before first_sequence has not arrived.
-	IsProbe       bool `protobuf:"varint,8,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	ReportsGap    bool `protobuf:"varint,9,opt,name=reports_gap,json=reportsGap,proto3" json:"reports_gap,omitempty"`
+	IsProbe    bool `protobuf:"varint,8,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	ReportsGap bool `protobuf:"varint,9,opt,name=reports_gap,json=reportsGap,proto3" json:"reports_gap,omitempty"`
+	// If not 0, the batch is only a marker: the node that hosts the waker_shard of the Directive with
+	// this sequence sends no more envelopes before that stop.
+	Marker        uint64 `protobuf:"varint,15,opt,name=marker,proto3" json:"marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +351,13 @@ func (x *EnvelopeBatch) GetReportsGap() bool {
 		return x.ReportsGap
 	}
 	return false
+}
+
+func (x *EnvelopeBatch) GetMarker() uint64 {
+	if x != nil {
+		return x.Marker
+	}
+	return 0
 }
 
 type Envelope struct {
@@ -2108,7 +2118,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18\x03 \x01(\tR\tforwardTo\"\xb5\x02\n" +
+	"forward_to\x18\x03 \x01(\tR\tforwardTo\"\xcd\x02\n" +
 	"\rEnvelopeBatch\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x1d\n" +
 	"\n" +
@@ -2120,7 +2130,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\bclock_ns\x18\a \x01(\x03R\aclockNs\x12\x19\n" +
 	"\bis_probe\x18\b \x01(\bR\aisProbe\x12\x1f\n" +
 	"\vreports_gap\x18\t \x01(\bR\n" +
-	"reportsGap\"\xa5\x02\n" +
+	"reportsGap\x12\x16\n" +
+	"\x06marker\x18\x0f \x01(\x04R\x06marker\"\xa5\x02\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x125\n" +
 	"\amessage\x18\x02 \x01(\v2\x19.allstop.v1.ThreadMessageH\x00R\amessage\x12/\n" +

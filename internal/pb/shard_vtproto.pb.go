@@ -52,6 +52,7 @@ func (m *EnvelopeBatch) CloneVT() *EnvelopeBatch {
 	r.ClockNs = m.ClockNs
 	r.IsProbe = m.IsProbe
 	r.ReportsGap = m.ReportsGap
+	r.Marker = m.Marker
 	if rhs := m.Envelopes; rhs != nil {
 		tmpContainer := make([]*Envelope, len(rhs))
 		for k, v := range rhs {
@@ -810,6 +811,9 @@ func (this *EnvelopeBatch) EqualVT(that *EnvelopeBatch) bool {
 		return false
 	}
 	if this.ReportsGap != that.ReportsGap {
+		return false
+	}
+	if this.Marker != that.Marker {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2117,6 +2121,11 @@ func (m *EnvelopeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Marker != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Marker))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.ReportsGap {
 		i--
@@ -3990,6 +3999,9 @@ func (m *EnvelopeBatch) SizeVT() (n int) {
 	if m.ReportsGap {
 		n += 2
 	}
+	if m.Marker != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Marker))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5107,6 +5119,25 @@ func (m *EnvelopeBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsGap = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marker", wireType)
+			}
+			m.Marker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Marker |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

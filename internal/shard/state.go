@@ -181,9 +181,6 @@ func (s *state) getEvents() *pb.ShardEvents {
 	return s.changes.events
 }
 
-// MainThreadID is the id of the thread that runs main, in shard 0.
-const MainThreadID = 1
-
 // GetLineSize returns what line counts against the limits on logs.
 func GetLineSize(line *pb.LogLine) int {
 	const lineOverhead = 64

@@ -37,8 +37,12 @@ type Host interface {
 	AcceptDirective(directive *pb.Directive, consumed []*pb.Hit)
 	// ApplyPhase is called whenever the phase is set, before any deferred thread is woken.
 	ApplyPhase(phase Phase)
-	// WatchBroadcast returns a test of whether more threads with the entry function may be about to be woken.
-	WatchBroadcast(function uint32) (isPending func() bool)
+	// HostsShard reports whether the shard is on this node.
+	HostsShard(id ids.Shard) bool
+	// HasUnreleasedEnvelopes reports whether an envelope waits for the commit of its event log.
+	HasUnreleasedEnvelopes() bool
+	// BroadcastMarker sends marker to every other node of the build, after the envelopes released so far.
+	BroadcastMarker(marker uint64)
 	// CanReport reports whether a report could describe the present state truthfully.
 	CanReport() bool
 	// DescribeState adds the shards and threads to report.
@@ -69,13 +73,8 @@ type Gate struct {
 	config Config
 	ctx    context.Context
 
-	phase Phase
-	// phaseDeadline ends Coalescing, and each tick of Draining.
-	phaseDeadline time.Time
-	// drainTick numbers the present tick from 1.
-	drainTick, lastDrainTick int
-	// broadcast may extend Coalescing.
-	broadcast broadcast
+	phase      Phase
+	coalescing coalescing
 	// timer calls AdvanceStop at timerDeadline.
 	timer         *time.Timer
 	timerDeadline time.Time
@@ -119,7 +118,7 @@ func (g *Gate) BlockStep() { g.sendStepBlocked(g.config.Participant.BlockStep())
 
 // setPhase puts the commands, the clock, the shards and the threads into the state that next requires.
 func (g *Gate) setPhase(next Phase) {
-	g.phase, g.broadcast = next, broadcast{}
+	g.phase = next
 	g.config.Scheduler.SetStopProgress(next != Open, next == Closed)
 	if next == Open {
 		g.thawCommands()

@@ -16,7 +16,6 @@ import (
 
 // fixture is the host, the freezer and the coordinator of an open gate.
 type fixture struct {
-	Host
 	mu        sync.Mutex
 	gate      *Gate
 	scheduler *scheduler.Scheduler
@@ -25,6 +24,9 @@ type fixture struct {
 	confirmation  chan struct{}
 	hasHeldOutput bool
 	reportCount   int
+	// The node hosts shard 0.
+	hasUnreleasedEnvelopes bool
+	sentMarkers            []uint64
 }
 
 func (f *fixture) AcceptDirective(*pb.Directive, []*pb.Hit) {}

@@ -14,21 +14,8 @@ import (
 // This file is a node's part of a stop, in order: a thread hits, the node requests an epoch, the
 // coordinator's directive arrives, the gate closes in phases, and the report is sent.
 
-const (
-	// coalescingWindow is how far the build clock runs on after a hit, so that concurrent hits land in its epoch.
-	coalescingWindow = 2 * time.Millisecond
-	// minCoalescingWindow applies to a node whose clock is past the window while threads are running.
-	minCoalescingWindow = time.Millisecond
-	// broadcastTimeout bounds the extension of the window for the other receivers of a broadcast.
-	broadcastTimeout = 50 * time.Millisecond
-	// The threads that were woken in the window have drainTickCount ticks to get their turn. Each hit among them
-	// restarts that count, up to maxDrainTickCount in all. A stall of the process counts as one tick, since no thread has run in it.
-	drainTickInterval = 5 * time.Millisecond
-	drainTickCount    = 10
-	maxDrainTickCount = 24
-	// reportTimeout is when a node reports what has stopped, and names the rest as unconfirmed.
-	reportTimeout = 170 * time.Millisecond
-)
+// reportTimeout is when a node reports what has stopped, and names the rest as unconfirmed.
+const reportTimeout = 170 * time.Millisecond
 
 var stopDuration = promauto.NewHistogram(prometheus.HistogramOpts{
 	Name:    "allstop_node_stop_duration_seconds",
@@ -36,30 +23,19 @@ var stopDuration = promauto.NewHistogram(prometheus.HistogramOpts{
 	Buckets: prometheus.ExponentialBuckets(0.0005, 2, 11),
 })
 
-// broadcast keeps the hits of threads that one sender wakes together in one epoch. Its messages take
-// longer than coalescingWindow to reach all nodes, so after the hit of a thread that another had just woken,
-// a node stays open while it may have more of them to send or to receive.
-type broadcast struct {
-	deadline time.Time
-	// isPending is nil if the stop awaits no broadcast.
-	isPending func() bool
-}
-
-// AddHit asks for an epoch and begins to stop without waiting for it. releasedFunction is that of pb.StopRequest.
+// AddHit asks for an epoch and begins to stop without waiting for it. wakerShard is that of pb.StopRequest.
 // The thread that has hit must call AdvanceStop once it is at a safe point.
-func (g *Gate) AddHit(hit *pb.Hit, releasedFunction *uint32) {
+func (g *Gate) AddHit(hit *pb.Hit, wakerShard *uint32) {
 	hit.TimeUnixNs = time.Now().UnixNano()
 	request := g.config.Participant.AddHit(hit, g.config.Clock.ReadNs())
 	if request != nil {
-		request.ReleasedFunction = releasedFunction
+		request.WakerShard = wakerShard
 	}
 	g.sendStopRequest(request)
 	switch g.phase {
 	case Open:
-		g.beginCoalescing(coalescingWindow)
-		g.awaitBroadcast(releasedFunction)
-	case Draining:
-		g.lastDrainTick = min(g.drainTick+drainTickCount, maxDrainTickCount)
+		g.beginCoalescing(g.config.Clock.ReadNs())
+		g.coalescing.hasWaker = wakerShard != nil
 	case Stepping:
 		g.setPhase(Closed)
 	}
@@ -75,17 +51,6 @@ func (g *Gate) sendStepBlocked(request *pb.StepBlocked) {
 	if request != nil {
 		g.config.SendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_StepBlocked{StepBlocked: request}})
 	}
-}
-
-func (g *Gate) awaitBroadcast(function *uint32) {
-	if function != nil && g.phase == Coalescing && g.broadcast.isPending == nil {
-		g.broadcast = broadcast{time.Now().Add(broadcastTimeout), g.config.Host.WatchBroadcast(*function)}
-	}
-}
-
-func (g *Gate) beginCoalescing(window time.Duration) {
-	g.phaseDeadline = time.Now().Add(window)
-	g.setPhase(Coalescing)
 }
 
 // ApplyDirective moves the gate to the state in directive, which arrived at receiveTime. hostsStep states whether
@@ -121,16 +86,13 @@ func (g *Gate) moveGate(directive *pb.Directive) {
 	case epoch.GateClosed:
 		switch {
 		case g.phase == Open && directive.Coalesce:
-			g.config.Clock.AdvanceTo(directive.ClockNs)
-			remaining := time.Duration(directive.ClockNs-g.config.Clock.ReadNs()) + coalescingWindow
-			if g.config.Scheduler.CountActiveTasks() > g.config.Scheduler.CountFreshTasks() {
-				remaining = max(remaining, minCoalescingWindow)
-			}
-			g.beginCoalescing(remaining)
+			g.beginCoalescing(directive.ClockNs)
 		case g.phase == Open || g.phase == Stepping:
 			g.setPhase(Closed)
 		}
-		g.awaitBroadcast(directive.ReleasedFunction)
+		if directive.Mode == pb.Mode_MODE_STOP {
+			g.adoptWaker(directive)
+		}
 	}
 }
 
@@ -149,28 +111,9 @@ func (g *Gate) AdvanceStop() {
 		return
 	}
 	now := time.Now()
-	if g.phase == Coalescing && !now.Before(g.phaseDeadline) {
-		if now.Before(g.broadcast.deadline) && g.broadcast.isPending() {
-			g.setTimer(g.broadcast.deadline)
-			return
-		}
-		g.config.Clock.FireAlarms()
-		g.drainTick, g.lastDrainTick = 0, drainTickCount
-		g.setPhase(Draining)
-	}
-	if g.phase == Draining && !now.Before(g.phaseDeadline) {
-		g.phaseDeadline = now.Add(drainTickInterval)
-		g.drainTick++
-	}
-	if g.phase == Draining && (g.config.Scheduler.CountFreshTasks() == 0 || g.drainTick > g.lastDrainTick) {
-		g.setPhase(Closed)
-	}
-	if g.phase != Closed {
-		g.setTimer(g.phaseDeadline)
-		return
-	}
+	g.advanceCoalescing(now)
 	report := g.pendingReport
-	if report == nil {
+	if g.phase != Closed || report == nil {
 		return
 	}
 	if g.config.Scheduler.CountActiveTasks() == 0 && report.parkTime.IsZero() {

@@ -137,6 +137,14 @@ func (t *Task) EnterSafePoint(next Status) {
 	t.EndTimeSlice()
 }
 
+// RenewTimeSlice makes an active task fresh.
+func (t *Task) RenewTimeSlice() {
+	if !t.isFresh {
+		t.isFresh = true
+		t.scheduler.freshCount++
+	}
+}
+
 // EndTimeSlice notes that the task is no longer fresh.
 func (t *Task) EndTimeSlice() {
 	if t.isFresh {

@@ -26,8 +26,8 @@ var mutants = []mutant{
 	},
 	{
 		promise: "P1", name: "log-lines-not-held", path: "internal/debugserver/output.go",
-		original:    "if line.Sequence <= s.output.publishedLineCounts[line.Shard] {",
-		replacement: "if line.Sequence > 0 {",
+		original:    "if s.output.isHolding && !s.output.isPublished(line) {",
+		replacement: "if line.Sequence == 0 {",
 	},
 	{
 		promise: "P2", name: "release-before-commit", path: "internal/shard/release.go",

@@ -1,0 +1,73 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/ids"
+	"allstop/internal/node/scheduler"
+	"allstop/internal/pb"
+)
+
+func (f *fixture) HostsShard(id ids.Shard) bool  { return id == 0 }
+func (f *fixture) HasUnreleasedEnvelopes() bool  { return f.hasUnreleasedEnvelopes }
+func (f *fixture) BroadcastMarker(marker uint64) { f.sentMarkers = append(f.sentMarkers, marker) }
+
+func (f *fixture) stopForHit(wakerShard *uint32) {
+	f.sequence++
+	f.gate.ApplyDirective(1, &pb.Directive{Sequence: f.sequence, Mode: pb.Mode_MODE_STOP, Coalesce: true, WakerShard: wakerShard}, false, time.Now())
+}
+
+// requirePhaseAfter requires that the present phase lasts exactly for duration.
+func (f *fixture) requirePhaseAfter(t *testing.T, duration time.Duration, expected Phase) {
+	t.Helper()
+	previous := f.gate.GetPhase()
+	f.passTime(duration - 1)
+	require.Equal(t, previous, f.gate.GetPhase())
+	f.passTime(1)
+	require.Equal(t, expected, f.gate.GetPhase())
+}
+
+func TestWokenThreadGetsItsTimeSliceUntilTheTimeout(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			f.stopForHit(nil)
+			task := f.scheduler.NewTask(nil, nil)
+			task.LeaveSafePoint(true)
+			f.requirePhaseAfter(t, coalescingWindow, Draining)
+			if isStarved {
+				f.requirePhaseAfter(t, coalescingTimeout, Closed)
+			}
+			task.EnterSafePoint(scheduler.Parked)
+			f.gate.AdvanceStop()
+			require.Equal(t, Closed, f.gate.GetPhase())
+		})
+	}
+}
+
+func TestOnlyTheMarkerOfThisStopEndsTheWaitForTheWaker(t *testing.T) {
+	for offset, expectedDuration := range []time.Duration{coalescingTimeout, coalescingWindow} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			f.gate.HandleMarker(f.sequence + uint64(offset))
+			f.stopForHit(new(uint32(1)))
+			f.requirePhaseAfter(t, expectedDuration, Closed)
+			require.Empty(t, f.sentMarkers)
+		})
+	}
+}
+
+func TestWakerSendsOneMarkerAfterItsLastEnvelope(t *testing.T) {
+	runGateTest(t, func(t *testing.T, f *fixture) {
+		f.hasUnreleasedEnvelopes = true
+		f.stopForHit(new(uint32(0)))
+		f.passTime(coalescingTimeout / 2)
+		require.Empty(t, f.sentMarkers)
+		f.hasUnreleasedEnvelopes = false
+		for range 2 {
+			f.gate.AdvanceStop()
+			require.Equal(t, []uint64{f.sequence}, f.sentMarkers)
+		}
+	})
+}
