@@ -88,9 +88,6 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if config.Slots == 0 {
 		config.Slots = runtime.NumCPU()
 	}
-	if runtime.GOMAXPROCS(0) < 2 {
-		runtime.GOMAXPROCS(2)
-	}
 	guard.SetMemorySize(int64(health.GetMemorySize()))
 	credentials, err := identity.LoadCredentials(config.CredentialsFile)
 	if err != nil {
@@ -110,7 +107,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	n := &node{
 		ctx:             ctx,
 		dialer:          transport.NewDialer(credentials),
-		interpreterPool: scheduler.NewPool(runtime.GOMAXPROCS(0) - 1),
+		interpreterPool: scheduler.NewPool(scheduler.ConfigureProcessors()),
 		builds:          map[uint64]*build{},
 	}
 	defer n.dialer.Close()

@@ -3,6 +3,7 @@ package guard
 import (
 	"fmt"
 	"runtime"
+	"sync"
 	"time"
 
 	"go.starlark.net/starlark"
@@ -25,9 +26,12 @@ const (
 // OperationSlots is a semaphore for the long operations of the threads that share it.
 type OperationSlots chan struct{}
 
-// NewOperationSlots returns a semaphore that admits operations to half of Go's processors.
+// GetCPUCount returns the number of CPUs that the process may use. That is GOMAXPROCS at the first call, before a node raises it.
+var GetCPUCount = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
+
+// NewOperationSlots returns a semaphore that admits operations to half of the CPUs.
 func NewOperationSlots() OperationSlots {
-	return make(OperationSlots, max(runtime.GOMAXPROCS(0)/2, 1))
+	return make(OperationSlots, max(GetCPUCount()/2, 1))
 }
 
 // beginOperation precedes the checks of an operation, whose charges estimate its duration.
