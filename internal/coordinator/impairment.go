@@ -8,9 +8,32 @@ import (
 	"allstop/internal/pb"
 )
 
-// maxDiskEvictionCount bounds how often one shard leaves a full disk. A thread that fills every disk
-// itself then stays and fails, instead of moving for ever.
-const maxDiskEvictionCount = 3
+const (
+	// maxEvictionCount bounds how often one shard leaves a full disk or a lagging node. A thread that is itself
+	// the cause then stays, instead of moving for ever.
+	maxEvictionCount = 3
+	// Lag counts while at most one node in lagDivisor has it.
+	lagDivisor = 8
+)
+
+// ignoreCommonLag returns nodes without their lag if many have it. The pool is then overloaded, and moves would add to that.
+func ignoreCommonLag(nodes []*pb.NodeStatus) []*pb.NodeStatus {
+	var laggingIndexes []int
+	for index, node := range nodes {
+		if isUsable(node) && node.Impairment.GetKind() == pb.ImpairmentKind_IMPAIRMENT_KIND_LAG {
+			laggingIndexes = append(laggingIndexes, index)
+		}
+	}
+	if len(laggingIndexes) <= max(len(nodes)/lagDivisor, 1) {
+		return nodes
+	}
+	nodes = slices.Clone(nodes)
+	for _, index := range laggingIndexes {
+		nodes[index] = nodes[index].CloneVT()
+		nodes[index].Impairment = nil
+	}
+	return nodes
+}
 
 // preferUnimpaired removes the impaired ones from nodes, unless there are no others.
 func preferUnimpaired(nodes []*pb.NodeStatus) []*pb.NodeStatus {
@@ -26,16 +49,16 @@ func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeS
 		return cmp.Or(p.chooseOwner(record.Selector), owner)
 	}
 	kind := owner.Impairment.GetKind()
-	isDiskFull := kind == pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
-	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || isDiskFull && p.diskEvictionCounts[ids.Shard(record.Id)] >= maxDiskEvictionCount {
+	mayFollowShard := kind != pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK
+	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || mayFollowShard && p.evictionCounts[ids.Shard(record.Id)] >= maxEvictionCount {
 		return owner
 	}
 	successor := p.chooseOwner(record.Selector)
 	if successor == nil || successor.Impairment != nil {
 		return owner
 	}
-	if isDiskFull {
-		p.diskEvictionCounts[ids.Shard(record.Id)]++
+	if mayFollowShard {
+		p.evictionCounts[ids.Shard(record.Id)]++
 	}
 	return successor
 }

@@ -61,7 +61,7 @@ func TestShardThatFillsEveryDiskStopsMoving(t *testing.T) {
 	pool := newTestPool(4, 4)
 	pool.placeThreads(nil, 1)
 	moveCount := 0
-	for range 2 * maxDiskEvictionCount {
+	for range 2 * maxEvictionCount {
 		owner := pool.findNode(pool.shards[0].Current.Owner)
 		owner.Impairment = diskImpairment
 		pool.settleShards()
@@ -70,5 +70,16 @@ func TestShardThatFillsEveryDiskStopsMoving(t *testing.T) {
 			moveCount++
 		}
 	}
-	require.Equal(t, maxDiskEvictionCount, moveCount)
+	require.Equal(t, maxEvictionCount, moveCount)
+}
+
+func TestShardsStayIfManyNodesLag(t *testing.T) {
+	pool := newTestPool(8, 8)
+	pool.placeThreads(nil, 8)
+	pool.settleShards()
+	lag := &pb.Impairment{Kind: pb.ImpairmentKind_IMPAIRMENT_KIND_LAG}
+	pool.nodes[0].Impairment, pool.nodes[1].Impairment = lag, lag
+	require.Empty(t, pool.repairShards(false).changed)
+	pool.nodes[1].Impairment = nil
+	require.NotEmpty(t, pool.repairShards(false).changed)
 }

@@ -36,6 +36,7 @@ type backupKey struct {
 }
 
 func newNodeIndex(nodes []*pb.NodeStatus) nodeIndex {
+	nodes = ignoreCommonLag(nodes)
 	index := nodeIndex{all: nodes, byName: make(map[string]*pb.NodeStatus, len(nodes))}
 	for _, node := range nodes {
 		index.byName[node.Record.Peer.Name] = node

@@ -23,9 +23,9 @@ type planner struct {
 	cursors map[string]int
 	// unrecoverableTimes holds since when a shard has lacked both its owner and a backup.
 	unrecoverableTimes map[ids.Shard]time.Time
-	// diskEvictionCounts holds how often each shard has left a node whose disk was full.
-	diskEvictionCounts map[ids.Shard]int
-	silences           silenceTracker
+	// evictionCounts holds how often each shard has left a full disk or a lagging node.
+	evictionCounts map[ids.Shard]int
+	silences       silenceTracker
 }
 
 // plan is one round's change to the shard table.
@@ -52,7 +52,7 @@ type recoveryError struct {
 }
 
 func newPlanner(maxNodeCount int) *planner {
-	return &planner{maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[ids.Shard]time.Time{}, diskEvictionCounts: map[ids.Shard]int{}}
+	return &planner{maxNodeCount: maxNodeCount, cursors: map[string]int{}, unrecoverableTimes: map[ids.Shard]time.Time{}, evictionCounts: map[ids.Shard]int{}}
 }
 
 func (p *planner) newPlan(shards []*pb.Shard, nodes []*pb.NodeStatus) *plan {

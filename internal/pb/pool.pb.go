@@ -89,6 +89,8 @@ const (
 	ImpairmentKind_IMPAIRMENT_KIND_DISK ImpairmentKind = 2
 	// The machine has little memory left. Its threads stay, because a move would copy their state.
 	ImpairmentKind_IMPAIRMENT_KIND_MEMORY ImpairmentKind = 3
+	// The agent gets the CPU so late that it delays stops. Its threads move away, unless many nodes lag.
+	ImpairmentKind_IMPAIRMENT_KIND_LAG ImpairmentKind = 4
 )
 
 // Enum value maps for ImpairmentKind.
@@ -98,12 +100,14 @@ var (
 		1: "IMPAIRMENT_KIND_NETWORK",
 		2: "IMPAIRMENT_KIND_DISK",
 		3: "IMPAIRMENT_KIND_MEMORY",
+		4: "IMPAIRMENT_KIND_LAG",
 	}
 	ImpairmentKind_value = map[string]int32{
 		"IMPAIRMENT_KIND_UNSPECIFIED": 0,
 		"IMPAIRMENT_KIND_NETWORK":     1,
 		"IMPAIRMENT_KIND_DISK":        2,
 		"IMPAIRMENT_KIND_MEMORY":      3,
+		"IMPAIRMENT_KIND_LAG":         4,
 	}
 )
 
@@ -1589,12 +1593,13 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x17NODE_HEALTH_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_HEALTH_ALIVE\x10\x01\x12\x1b\n" +
 	"\x17NODE_HEALTH_UNREACHABLE\x10\x02\x12\x14\n" +
-	"\x10NODE_HEALTH_DEAD\x10\x03*\x84\x01\n" +
+	"\x10NODE_HEALTH_DEAD\x10\x03*\x9d\x01\n" +
 	"\x0eImpairmentKind\x12\x1f\n" +
 	"\x1bIMPAIRMENT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17IMPAIRMENT_KIND_NETWORK\x10\x01\x12\x18\n" +
 	"\x14IMPAIRMENT_KIND_DISK\x10\x02\x12\x1a\n" +
-	"\x16IMPAIRMENT_KIND_MEMORY\x10\x03*\xa9\x01\n" +
+	"\x16IMPAIRMENT_KIND_MEMORY\x10\x03\x12\x17\n" +
+	"\x13IMPAIRMENT_KIND_LAG\x10\x04*\xa9\x01\n" +
 	"\n" +
 	"BuildState\x12\x1b\n" +
 	"\x17BUILD_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +

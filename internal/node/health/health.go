@@ -1,10 +1,11 @@
-// Package health measures a node's disk, memory and network, and decides when the node takes no work.
+// Package health measures a node's disk, memory, network and lag, and decides when the node takes no work.
 package health
 
 import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -74,14 +75,21 @@ func (m *Monitor) GetImpairment() *pb.Impairment {
 	return &pb.Impairment{Kind: kind, Reason: m.reasons[kind]}
 }
 
-// MonitorResources checks network, disk and memory, and reclaims what it can of the latter two, until ctx ends.
+// MonitorResources checks lag, network, disk and memory, and reclaims what it can of the latter two, until ctx ends.
 func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
 		m.artifacts.MonitorReachability(ctx, func(reason string) { m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK, reason) })
 	})
-	for wakeup.SleepFor(ctx, resourceCheckInterval) {
+	var lag lagMeter
+	for {
+		// A fixed interval could stay in phase with the period of a CPU quota.
+		dueTime := time.Now().Add(resourceCheckInterval/2 + rand.N(resourceCheckInterval))
+		if !wakeup.SleepFor(ctx, time.Until(dueTime)) {
+			return
+		}
+		m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_LAG, lag.addWakeupDelay(time.Since(dueTime)))
 		if m.CheckDisk() {
 			reclaimSpace()
 		}

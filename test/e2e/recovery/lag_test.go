@@ -1,0 +1,50 @@
+package recovery_test
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/dapclient"
+	"allstop/test/harness"
+)
+
+func TestThreadsLeaveALaggingNodeWhileItIsAlive(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 5)
+	build := cluster.SubmitProgram(`
+def poll():
+    while True:
+        sleep_ms(100)
+def main():
+    threads = [spawn_thread(poll) for _ in range(10)]
+    print("started")
+    join_thread(threads[0])
+`)
+	cluster.WaitForLog(build, "started")
+	member := cluster.GetMember("node-1")
+	hasLeft := func() bool {
+		snapshot := harness.DecodeJSON[dapclient.Snapshot](t, cluster.RunAllstop("pause", build, "--json").RequireSuccess(t))
+		cluster.RunAllstop("resume", build).RequireSuccess(t)
+		return snapshot.Complete && !slices.ContainsFunc(snapshot.Threads, func(thread dapclient.Thread) bool { return thread.Node == member.Name })
+	}
+	require.False(t, hasLeft())
+
+	// The agent runs for a tenth of the time, as under a CPU quota.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil {
+			_ = syscall.Kill(member.PID, syscall.SIGSTOP)
+			time.Sleep(270 * time.Millisecond)
+			_ = syscall.Kill(member.PID, syscall.SIGCONT)
+			time.Sleep(30 * time.Millisecond)
+		}
+	}()
+	harness.WaitUntil(t, "no thread is on "+member.Name, hasLeft)
+	require.Contains(t, cluster.RunAllstop("nodes").RequireSuccess(t), "alive, impaired: the agent often waits")
+}
