@@ -32,6 +32,7 @@ var scenarios = map[string]scenario{
 	"silent":      defineSilent,
 	"overload":    defineOverload,
 	"messages":    defineMessages,
+	"round-trips": defineRoundTrips,
 	"spawns":      defineSpawns,
 	"makespan":    defineMakespan,
 	"ninja":       defineNinja,
