@@ -122,7 +122,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return fmt.Errorf("%w; set --advertise", err)
 	}
 	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
-	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: uint32(health.GetMemorySize() >> 20)}
+	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: executor.ComputeMemoryMiB(health.GetMemorySize())}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
 	n.agent = membership.NewAgent(membership.AgentConfig{
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,

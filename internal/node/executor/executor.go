@@ -82,3 +82,10 @@ func forEachInParallel[T any](ctx context.Context, items []T, process func(conte
 	}
 	return group.Wait()
 }
+
+// ComputeMemoryMiB returns what commands may use of a node with memorySize bytes. The rest is for the agent and
+// the kernel, which would otherwise kill commands that are within their limits.
+func ComputeMemoryMiB(memorySize uint64) uint32 {
+	const maxReservedSize = 1 << 30
+	return uint32((memorySize - min(memorySize/4, maxReservedSize)) >> 20)
+}
