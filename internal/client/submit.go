@@ -75,9 +75,11 @@ func compileSubmission(ctx context.Context, submission Submission) (*PreparedBui
 		return nil, err
 	}
 	program.Params = submission.Params
-	if _, err := interpreter.LoadProgram(ctx, program, snapshot.GetIndex()); err != nil {
+	loaded, err := interpreter.LoadProgram(ctx, program, snapshot.GetIndex())
+	if err != nil {
 		return nil, err
 	}
+	program.TopLevelNumbers = loaded.GetTopLevelNumbers()
 	options := submission.Options.CloneVT()
 	if options == nil {
 		options = &pb.BuildOptions{}

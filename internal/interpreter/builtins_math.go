@@ -26,6 +26,9 @@ func newMathModule() *starlarkstruct.Module {
 			members[name] = newBuiltin(name, func(c call) (starlark.Value, error) {
 				result, err := function.CallInternal(&c.meter.Thread, c.arguments, c.keywords)
 				number, isFloat := result.(starlark.Float)
+				if l, isTopLevel := c.meter.GetObserver().(*loader); isTopLevel && isFloat {
+					return l.recordNumber(number), nil
+				}
 				t := c.getThread()
 				if err != nil || !isFloat || t == nil {
 					return result, err
@@ -37,3 +40,15 @@ func newMathModule() *starlarkstruct.Module {
 	}
 	return &starlarkstruct.Module{Name: "math", Members: members}
 }
+
+// recordNumber returns what the same call of top-level code returned in the program's first run. In that run it is number.
+func (l *loader) recordNumber(number starlark.Float) starlark.Float {
+	p := l.program
+	if l.numberCount++; l.numberCount > len(p.topLevelNumbers) {
+		p.topLevelNumbers = append(p.topLevelNumbers, float64(number))
+	}
+	return starlark.Float(p.topLevelNumbers[l.numberCount-1])
+}
+
+// GetTopLevelNumbers returns the value of top_level_numbers with which the program has the same globals on every processor.
+func (p *Program) GetTopLevelNumbers() []float64 { return p.topLevelNumbers }

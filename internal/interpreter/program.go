@@ -41,6 +41,8 @@ type Program struct {
 	functions functionTable
 	targets   targetTable
 	mainIndex uint32
+	// topLevelNumbers is as in pb.Program.
+	topLevelNumbers []float64
 	// operationSlots keeps the long operations of one build from taking all processors.
 	operationSlots guard.OperationSlots
 
@@ -111,6 +113,7 @@ func LoadProgram(ctx context.Context, program *pb.Program, workspace Workspace) 
 		workspace:       workspace,
 		index:           index,
 		targets:         targets,
+		topLevelNumbers: program.GetTopLevelNumbers(),
 		modules:         map[string]*module{},
 		functions:       functionTable{map[*starlark.Function]uint32{}, map[uint32]starlark.Value{}},
 		operationSlots:  guard.NewOperationSlots(),
@@ -153,6 +156,8 @@ type loader struct {
 	program *Program
 	ctx     context.Context
 	meter   *guard.Meter
+	// numberCount is the number of calls of recordNumber.
+	numberCount int
 }
 
 func (l *loader) getProgram() *Program { return l.program }

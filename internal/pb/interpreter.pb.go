@@ -147,9 +147,11 @@ type Program struct {
 	// The encoded WorkspaceManifest.
 	Workspace *ArtifactRef `protobuf:"bytes,5,opt,name=workspace,proto3" json:"workspace,omitempty"`
 	// Set if the program runs the edges of a Ninja file.
-	TargetMap     *TargetMap `protobuf:"bytes,6,opt,name=target_map,json=targetMap,proto3" json:"target_map,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TargetMap *TargetMap `protobuf:"bytes,6,opt,name=target_map,json=targetMap,proto3" json:"target_map,omitempty"`
+	// What the processor-dependent math functions returned to the client's run of the top-level code, in order.
+	TopLevelNumbers []float64 `protobuf:"fixed64,14,rep,packed,name=top_level_numbers,json=topLevelNumbers,proto3" json:"top_level_numbers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
@@ -227,6 +229,13 @@ func (x *Program) GetWorkspace() *ArtifactRef {
 func (x *Program) GetTargetMap() *TargetMap {
 	if x != nil {
 		return x.TargetMap
+	}
+	return nil
+}
+
+func (x *Program) GetTopLevelNumbers() []float64 {
+	if x != nil {
+		return x.TopLevelNumbers
 	}
 	return nil
 }
@@ -2757,7 +2766,7 @@ var File_allstop_v1_interpreter_proto protoreflect.FileDescriptor
 const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"\x1callstop/v1/interpreter.proto\x12\n" +
-	"allstop.v1\"\xff\x02\n" +
+	"allstop.v1\"\xab\x03\n" +
 	"\aProgram\x12\x1b\n" +
 	"\tmain_file\x18\x01 \x01(\tR\bmainFile\x12\x14\n" +
 	"\x05owner\x18\x0f \x01(\tR\x05owner\x12,\n" +
@@ -2766,7 +2775,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x06params\x18\x04 \x03(\v2\x1f.allstop.v1.Program.ParamsEntryR\x06params\x125\n" +
 	"\tworkspace\x18\x05 \x01(\v2\x17.allstop.v1.ArtifactRefR\tworkspace\x124\n" +
 	"\n" +
-	"target_map\x18\x06 \x01(\v2\x15.allstop.v1.TargetMapR\ttargetMap\x1a9\n" +
+	"target_map\x18\x06 \x01(\v2\x15.allstop.v1.TargetMapR\ttargetMap\x12*\n" +
+	"\x11top_level_numbers\x18\x0e \x03(\x01R\x0ftopLevelNumbers\x1a9\n" +
 	"\vParamsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd7\x01\n" +

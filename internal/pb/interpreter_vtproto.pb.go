@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -49,6 +50,11 @@ func (m *Program) CloneVT() *Program {
 			tmpContainer[k] = v
 		}
 		r.Params = tmpContainer
+	}
+	if rhs := m.TopLevelNumbers; rhs != nil {
+		tmpContainer := make([]float64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TopLevelNumbers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1099,6 +1105,15 @@ func (this *Program) EqualVT(that *Program) bool {
 	}
 	if !this.TargetMap.EqualVT(that.TargetMap) {
 		return false
+	}
+	if len(this.TopLevelNumbers) != len(that.TopLevelNumbers) {
+		return false
+	}
+	for i, vx := range this.TopLevelNumbers {
+		vy := that.TopLevelNumbers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.Owner != that.Owner {
 		return false
@@ -2792,6 +2807,16 @@ func (m *Program) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Owner)))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if len(m.TopLevelNumbers) > 0 {
+		for iNdEx := len(m.TopLevelNumbers) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float64bits(float64(m.TopLevelNumbers[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TopLevelNumbers)*8))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.TargetMap != nil {
 		size, err := m.TargetMap.MarshalToSizedBufferVT(dAtA[:i])
@@ -5326,6 +5351,9 @@ func (m *Program) SizeVT() (n int) {
 		l = m.TargetMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.TopLevelNumbers) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TopLevelNumbers)*8)) + len(m.TopLevelNumbers)*8
+	}
 	l = len(m.Owner)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6721,6 +6749,60 @@ func (m *Program) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				v2 := float64(math.Float64frombits(v))
+				m.TopLevelNumbers = append(m.TopLevelNumbers, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TopLevelNumbers) == 0 {
+					m.TopLevelNumbers = make([]float64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					v2 := float64(math.Float64frombits(v))
+					m.TopLevelNumbers = append(m.TopLevelNumbers, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopLevelNumbers", wireType)
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
