@@ -32,8 +32,7 @@ var basePatches = []patch{
 			return func() { runtime.EnterSimulatedProcess(id); f() }
 		}`),
 	prependStatement("time", "AfterFunc(", "f = bindToProcess(f)"),
-	// As on a real machine, two readings of the clock differ.
-	prependStatement("runtime", "time_runtimeNow(", "faketime++"),
+	prependStatement("runtime", "time_runtimeNow(", "return readSimulatedClock()"),
 	prependStatement("runtime", "time_runtimeNano(", "faketime++"),
 
 	// Randomness: math/rand, hash seeds, select, map order and crypto/rand.

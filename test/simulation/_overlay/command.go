@@ -18,6 +18,7 @@ type simulatedPlatform struct {
 func (simulatedPlatform) getFreezer() string            { return FreezerCgroup }
 func (simulatedPlatform) checkOutput(fs.FileInfo) error { return nil }
 func (simulatedPlatform) close()                        {}
+func (simulatedPlatform) describeSandbox() Sandbox      { return Sandbox{} }
 
 func (p simulatedPlatform) createDirectory(func() []byte) (commandDirectory, func(), error) {
 	directory, err := createCommandDirectory(p.directory)

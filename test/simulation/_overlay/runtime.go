@@ -10,6 +10,8 @@ type SimulatedProcess struct {
 	ResumeTime int64
 	// One in StallInterval wakeups is delayed by up to MaxStall. 0 disables stalls.
 	StallInterval, MaxStall int64
+	// ClockOffset is added to the wall clock.
+	ClockOffset int64
 	// IsPreemptible lets other goroutines overtake one that is about to lock a mutex.
 	IsPreemptible bool
 }
@@ -82,6 +84,13 @@ func CollectSimulatedGarbage(growthSize uint64) {
 	gp.simulated.isSimulated, simulation.isRunning = false, false
 	GC()
 	gp.simulated.isSimulated, simulation.isRunning, simulation.randomState = true, true, randomState
+}
+
+// readSimulatedClock advances the clock, so that two readings differ, as on a real machine.
+func readSimulatedClock() (seconds int64, nanoseconds int32, monotonicTime int64) {
+	faketime++
+	wallTime := faketime + simulation.processes[getg().simulated.process].ClockOffset
+	return wallTime / 1e9, int32(wallTime % 1e9), faketime
 }
 
 // mixBits is the output function of SplitMix64.

@@ -11,15 +11,16 @@ import (
 	"time"
 )
 
-const (
-	maxSyncDuration    = 2 * time.Millisecond
-	collectionInterval = 200 * time.Millisecond
-)
+const collectionInterval = 200 * time.Millisecond
+
+// Each seed draws the speed of its disks and of its network.
+var maxSyncDuration, maxJitter time.Duration
 
 // schedulingParameters is runtime.SimulatedProcess.
 type schedulingParameters struct {
 	ResumeTime              int64
 	StallInterval, MaxStall int64
+	ClockOffset             int64
 	IsPreemptible           bool
 }
 
@@ -48,6 +49,7 @@ func StartSimulation(seed uint64, host *Host, heapGrowthSize uint64) error {
 		return errors.New("this binary lacks the patched runtime; use go run ./test/simulation")
 	}
 	scheduler.start(seed)
+	maxSyncDuration, maxJitter = time.Millisecond<<rand.N(6), 250*time.Microsecond<<rand.N(6)
 	host.NewProcess().parameters.IsPreemptible = false
 	go func() {
 		for range time.Tick(collectionInterval) {
@@ -132,12 +134,17 @@ func (p *Process) PauseFor(duration time.Duration) {
 }
 
 // waitForResume stops a goroutine that has not blocked since its process was paused.
-func (p *Process) waitForResume() { time.Sleep(time.Until(time.Unix(0, p.parameters.ResumeTime))) }
+func (p *Process) waitForResume() {
+	time.Sleep(time.Duration(p.parameters.ResumeTime - scheduler.getTime()))
+}
 
 // SetStalls delays one in interval wakeups of p's goroutines by up to maxStall. An interval of 0 ends that.
 func (p *Process) SetStalls(interval int, maxStall time.Duration) {
 	p.parameters.StallInterval, p.parameters.MaxStall = int64(interval), int64(maxStall)
 }
+
+// SetClockOffset sets the error of p's wall clock. Its monotonic clock is unaffected.
+func (p *Process) SetClockOffset(offset time.Duration) { p.parameters.ClockOffset = int64(offset) }
 
 // KillProcess closes the port and the sockets of p. Before the host's BootTime, no peer is notified.
 func (p *Process) KillProcess() {

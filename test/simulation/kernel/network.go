@@ -13,7 +13,6 @@ import (
 
 const (
 	minLatency = 50 * time.Microsecond
-	maxJitter  = 300 * time.Microsecond
 	// minRetransmissionTimeout and synTimeout are those of Linux.
 	minRetransmissionTimeout = 200 * time.Millisecond
 	synTimeout               = time.Second

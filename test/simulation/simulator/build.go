@@ -16,6 +16,7 @@ import (
 // build is one run of the workload: its ground truth, and what its debug session has seen.
 type build struct {
 	pool     *pool
+	id       uint64
 	workload workload
 
 	threads    map[string]*threadTruth
@@ -23,36 +24,80 @@ type build struct {
 
 	session                   *debugger.Session
 	isStarted, hasBreakpoints bool
+	// isObserved is set while one session has been attached since the launch.
+	isObserved bool
 	// changed is notified after each event of the session.
 	changed wakeup.Signal
 	// stop is nil unless the session has been told of a stop, and has not asked to end it.
 	stop *reportedStop
+	// stoppedDuration is the time since launchTime that the build has spent in complete stops that have ended.
+	launchTime      time.Time
+	stoppedDuration time.Duration
 	// stopCount counts the epochs that the session has seen.
 	stopCount int
 	// resumeTime is when the session last asked for a resume, and hasStepped is set if it has asked for a step since.
 	resumeTime time.Time
 	hasStepped bool
-	// sessionLines are the log lines of the session's events, and savedLines those of the last request for the log.
-	sessionLines, savedLines []string
+	// streamedLines are the log lines that the session or a follower has received, and savedLines those of the last request for the log.
+	streamedLines, savedLines []string
 	// shownHistories lists the results of digest_history that the debugger has evaluated for each peer.
 	shownHistories map[string][]string
 	// finalStatus is nil until the build has ended.
 	finalStatus *pb.BuildStatus
+	isChecked   bool
+}
+
+func newBuild(p *pool) *build {
+	b := &build{
+		pool: p, workload: drawWorkload(), changed: wakeup.NewSignal(), launchTime: time.Now(), resumeTime: time.Now(),
+		threads: map[string]*threadTruth{}, callCounts: map[string]int{}, shownHistories: map[string][]string{},
+	}
+	buildsByNonce[strconv.Itoa(b.workload.nonce)] = b
+	return b
+}
+
+func (b *build) getSubmission() client.Submission {
+	return client.Submission{File: workloadPath, Params: b.workload.getParams()}
+}
+
+// runUndebuggedBuild submits a build, follows its log and checks its outcome.
+func runUndebuggedBuild(p *pool) {
+	var b *build
+	retryUntilSuccess("the submission of a build", func(ctx context.Context) error {
+		b = newBuild(p)
+		status, err := p.client.SubmitBuild(ctx, requireValue(client.PrepareBuild(ctx, b.getSubmission())))
+		b.id = status.GetBuild()
+		return err
+	})
+	logEvent("BUILD %d without a debugger: %+v", b.id, b.workload)
+	retryUntilSuccess(fmt.Sprint("the end of build ", b.id), func(ctx context.Context) (err error) {
+		b.streamedLines = nil
+		b.finalStatus, err = p.client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: b.id, Logs: true, Follow: true}, func(progress *pb.BuildProgress) {
+			b.streamedLines = appendTexts(b.streamedLines, progress.Lines)
+		})
+		return err
+	})
+	b.checkOutcome()
+}
+
+func appendTexts(texts []string, lines []*pb.LogLine) []string {
+	for _, line := range lines {
+		texts = append(texts, string(line.Text))
+	}
+	return texts
 }
 
 // launchBuild returns a build whose main has not started.
 func launchBuild(p *pool) *build {
 	var b *build
 	retryUntilSuccess("the launch of a build", func(ctx context.Context) (err error) {
-		b = &build{
-			pool: p, workload: drawWorkload(), changed: wakeup.NewSignal(), resumeTime: time.Now(),
-			threads: map[string]*threadTruth{}, callCounts: map[string]int{}, shownHistories: map[string][]string{},
-		}
-		buildsByNonce[strconv.Itoa(b.workload.nonce)] = b
-		b.session, err = debugger.LaunchBuild(ctx, p.client, client.Submission{File: workloadPath, Params: b.workload.getParams()}, b.handleEvent, func(string) {})
+		b = newBuild(p)
+		b.isObserved = true
+		b.session, err = debugger.LaunchBuild(ctx, p.client, b.getSubmission(), b.handleEvent, func(string) {})
 		return err
 	})
-	logEvent("BUILD %d: %+v", b.session.GetBuild(), b.workload)
+	b.id = b.session.GetBuild()
+	logEvent("BUILD %d: %+v", b.id, b.workload)
 	return b
 }
 
@@ -71,9 +116,7 @@ func (b *build) handleEvent(event debugger.Event) {
 		// b.stop stays in force: only the session's own request may let a thread run.
 		logEvent("EVENT running: %v", event.Err)
 	case debugger.EventLogs:
-		for _, line := range event.Lines {
-			b.sessionLines = append(b.sessionLines, string(line.Text))
-		}
+		b.streamedLines = appendTexts(b.streamedLines, event.Lines)
 	case debugger.EventEnded:
 		logEvent("EVENT ended")
 		b.finalStatus = event.Status
@@ -88,9 +131,25 @@ func (b *build) acceptRevision(kind string, stop *debugger.Stop) {
 	snapshot := stop.GetSnapshot()
 	logEvent("EVENT %s: %s", kind, describeRevision(stop))
 	counts[fmt.Sprintf("event: %s, complete=%t", kind, snapshot.Complete)]++
-	if b.stop != nil {
+	if b.noteHits(stop); b.stop != nil {
 		b.checkRevision(stop)
 	}
+}
+
+func (b *build) noteHits(stop *debugger.Stop) {
+	for _, thread := range stop.ListThreads(debugger.Filter{}) {
+		if stop.GetHit(thread.ID).GetReason() == pb.HitReason_HIT_REASON_BUILTIN {
+			b.getThread(thread.Name).isHitShown = true
+		}
+	}
+}
+
+// releaseStop precedes each request that lets a thread run.
+func (b *build) releaseStop() {
+	if b.stop != nil && !b.stop.completionTime.IsZero() {
+		b.stoppedDuration += time.Since(b.stop.completionTime)
+	}
+	b.stop = nil
 }
 
 func describeRevision(stop *debugger.Stop) string {

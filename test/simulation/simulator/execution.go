@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"strings"
 	"time"
+
+	"allstop/test/simulation/kernel"
 
 	"allstop/internal/debugger"
 	"allstop/internal/pb"
@@ -92,7 +95,8 @@ func (b *build) resumeBuild() {
 		if stop == nil {
 			return nil
 		}
-		b.stop, b.resumeTime = nil, time.Now()
+		b.releaseStop()
+		b.resumeTime = time.Now()
 		err := b.session.ResumeBuild(ctx, stop)
 		b.hasStepped = b.hasStepped && err != nil
 		return err
@@ -106,7 +110,8 @@ func (b *build) stepThread() {
 	}
 	for _, thread := range b.stop.stoppedThreads {
 		revision, kind := b.stop.revision, drawElement([]pb.StepKind{pb.StepKind_STEP_KIND_IN, pb.StepKind_STEP_KIND_OVER, pb.StepKind_STEP_KIND_OUT})
-		b.stop, b.hasStepped = nil, true
+		b.releaseStop()
+		b.hasStepped = true
 		logEvent("step %s: %v", thread.Name, kind)
 		if sendRequest("step", func(ctx context.Context) error { return b.session.StepThread(ctx, revision, thread.ID, kind) }) != nil {
 			b.resumeBuild()
@@ -118,8 +123,45 @@ func (b *build) stepThread() {
 }
 
 func (b *build) refreshStop(ctx context.Context) error {
-	_, err := b.session.RefreshStop(ctx)
+	stop, err := debugger.RefreshStop(ctx, b.pool.client, b.id)
+	if err == nil {
+		b.noteHits(stop)
+	}
 	return err
+}
+
+// refreshPartialStop may admit some late nodes before others.
+func (b *build) refreshPartialStop() {
+	for b.isStopped() && !b.stop.revision.GetSnapshot().Complete && rand.N(4) > 0 {
+		time.Sleep(rand.N(300 * time.Millisecond))
+		_ = sendRequest("refresh", b.refreshStop) // It has logged and counted the error.
+	}
+}
+
+// replaceSession detaches, with or without a resume, and attaches a new session.
+func (b *build) replaceSession() {
+	stayStopped := rand.N(2) == 0
+	if b.isObserved, b.hasBreakpoints = false, false; !stayStopped {
+		b.releaseStop()
+	}
+	retryUntilSuccess("the replacement of the session", func(ctx context.Context) error {
+		if status, _ := b.pool.client.GetBuild(ctx, b.id); status.GetEnd() != nil {
+			b.finalStatus = status
+			return nil
+		}
+		return sendRequest("detach and attach", func(ctx context.Context) error {
+			if err := b.session.DetachFromBuild(ctx, stayStopped); err != nil {
+				return err
+			}
+			time.Sleep(kernel.DrawDuration(time.Second))
+			session, err := debugger.AttachToBuild(ctx, b.pool.client, b.id, b.handleEvent)
+			b.session = cmp.Or(session, b.session)
+			return err
+		})
+	})
+	if stayStopped && !b.waitUntil(hangTimeout, b.isStopped) {
+		reportViolation("P1 stop lost", "a new session was not told of the stop that the last one left")
+	}
 }
 
 func (b *build) restartTask(ctx context.Context) error {

@@ -16,6 +16,8 @@ const (
 	// maxDisturbanceDuration is below the silence after which a node is unreachable.
 	maxDisturbanceDuration = 1400 * time.Millisecond
 	maxFailureDuration     = 7 * time.Second
+	// A build must end during a failure of lastingFailureDuration.
+	lastingFailureDuration = 45 * time.Second
 	// logRepairDuration and artifactRepairDuration are the times that docs/guarantees.md requires between two failures.
 	logRepairDuration      = time.Second
 	artifactRepairDuration = 30 * time.Second
@@ -40,11 +42,12 @@ type faultKind struct {
 // disturbances lose no state and are too short for a verdict, so any number of them may overlap.
 var disturbances = []faultKind{
 	{"stall connections", (*fault).stallConnections},
-	{"reset connections", (*fault).resetConnections},
-	{"stall, then reset connections", func(f *fault) { f.stallConnections(); time.Sleep(f.duration); f.resetConnections() }},
+	{"reset connections", func(f *fault) { f.resetConnections(); f.endTime = time.Now() }},
+	{"stall, then reset connections", func(f *fault) { f.stallConnections(); time.Sleep(rand.N(f.duration)); f.resetConnections() }},
 	{"stall disk", func(f *fault) { extendTime(&f.target.DiskResumeTime, f.endTime) }},
 	{"stall controllers' disks", (*fault).stallControllerDisks},
 	{"slow process", (*fault).slowProcess},
+	{"clock step", (*fault).stepClock},
 	{"short pause", (*fault).pauseProcess},
 	{"short partition", (*fault).cutRandomRoutes},
 	{"latency", func(f *fault) { f.degradeRoutes(kernel.DrawDuration(100*time.Millisecond), 0) }},
@@ -119,7 +122,7 @@ func (f *fault) stallConnections() {
 		sockets = append(sockets, socket, socket.GetPeer())
 	}
 	for _, socket := range drawSubset(sockets) {
-		extendTime(&socket.ResumeTime, f.endTime)
+		extendTime(&socket.ResumeTime, f.endTime.Add(-rand.N[time.Duration](2)*rand.N(f.duration)))
 	}
 }
 
@@ -127,7 +130,6 @@ func (f *fault) resetConnections() {
 	for _, socket := range drawSubset(f.target.process.ListSockets()) {
 		socket.ResetConnection()
 	}
-	f.endTime = time.Now()
 }
 
 func (f *fault) stallControllerDisks() {
@@ -142,6 +144,14 @@ func (f *fault) slowProcess() {
 	process.SetStalls(interval, time.Duration(interval)*5*time.Millisecond)
 	time.Sleep(f.duration)
 	process.SetStalls(0, 0)
+}
+
+func (f *fault) stepClock() {
+	extendTime(&f.pool.clockStepEndTime, f.endTime)
+	process := f.target.process
+	process.SetClockOffset(kernel.DrawDuration(time.Minute) * drawElement([]time.Duration{-1, 1}))
+	time.Sleep(f.duration)
+	process.SetClockOffset(0)
 }
 
 func (f *fault) pauseProcess() {

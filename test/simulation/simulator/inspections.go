@@ -18,7 +18,7 @@ import (
 func (b *build) inspectSnapshot(ctx context.Context) error {
 	s := b.stop
 	revision := s.revision
-	fetched, err := debugger.GetStop(ctx, b.pool.client, b.session.GetBuild())
+	fetched, err := debugger.GetStop(ctx, b.pool.client, b.id)
 	if err != nil {
 		return err
 	}
@@ -79,10 +79,8 @@ func (b *build) inspectVariables(ctx context.Context) error {
 func (b *build) inspectLog(ctx context.Context) error {
 	s := b.stop
 	var lines []string
-	_, err := b.pool.client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: b.session.GetBuild(), Logs: true}, func(progress *pb.BuildProgress) {
-		for _, line := range progress.Lines {
-			lines = append(lines, string(line.Text))
-		}
+	_, err := b.pool.client.WatchBuild(ctx, &pb.WatchBuildRequest{Build: b.id, Logs: true}, func(progress *pb.BuildProgress) {
+		lines = appendTexts(lines, progress.Lines)
 	})
 	if err != nil {
 		return err
@@ -120,7 +118,7 @@ func listLineKeys(lines []string) []string {
 func (b *build) downloadSyncedArtifacts(ctx context.Context) error {
 	const path = "download"
 	contents := b.workload.computeCleanRun().syncedContents
-	for _, key := range listLineKeys(b.sessionLines) {
+	for _, key := range listLineKeys(b.streamedLines) {
 		expected, isSynced := contents[key]
 		if !isSynced {
 			continue

@@ -12,6 +12,7 @@ import (
 
 // checkOutcome compares the result and the log of an ended build with those of a clean run.
 func (b *build) checkOutcome() {
+	b.isChecked = true
 	counts["builds"]++
 	end := b.finalStatus.End
 	if end.GetState() != pb.BuildState_BUILD_STATE_SUCCEEDED {
@@ -28,7 +29,11 @@ func (b *build) checkOutcome() {
 		reportViolation("P5 wrong result", "the result is %+v with %d dropped messages, expected the reports %q", result, end.DroppedMessageCount, expected.reports)
 	}
 	retryUntilSuccess("the request for an ended build's log", b.inspectLog)
-	for source, lines := range map[string][]string{"log": b.savedLines, "session": b.sessionLines} {
+	logs := map[string][]string{"log": b.savedLines}
+	if b.isObserved || b.session == nil {
+		logs["stream"] = b.streamedLines
+	}
+	for source, lines := range logs {
 		if keys := listLineKeys(lines); !slices.Equal(keys, expected.lineKeys) {
 			reportViolation("P5 wrong log", "the %s has the lines %q, expected %q", source, keys, expected.lineKeys)
 		}
@@ -39,6 +44,12 @@ func (b *build) checkOutcome() {
 		}
 	}
 	b.checkHistories(result.Histories)
+	for name, thread := range b.threads {
+		// A recovered thread does not repeat a hit, even if its node failed before a stop showed that.
+		if b.isObserved && thread.hasTrapped && !thread.isHitShown && len(thread.runs) == 1 {
+			reportViolation("P1 missed breakpoint", "%s passed breakpoint(), and no stop showed its hit", name)
+		}
+	}
 }
 
 // checkHistories takes the messages that each peer has received, in order.

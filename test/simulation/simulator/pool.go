@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	controllerCount = 3
-	minNodeCount    = 4
-	maxNodeCount    = 6
+	minNodeCount = 4
+	maxNodeCount = 6
 	// hangTimeout is the virtual time after which a wait for the product counts as a hang.
 	hangTimeout  = 90 * time.Second
 	pollInterval = 250 * time.Millisecond
@@ -89,6 +88,8 @@ type pool struct {
 	client             *client.Client
 	// controlRecoveryTime is when the controllers and their links to the client have recovered from all faults so far.
 	controlRecoveryTime time.Time
+	// clockStepEndTime is when all wall clocks are right again.
+	clockStepEndTime time.Time
 }
 
 func (p *pool) listMembers() []*member { return slices.Concat(p.controllers, p.nodes) }
@@ -115,7 +116,7 @@ func startPool(clientHost *kernel.Host) *pool {
 	}
 	var addresses []string
 	addressesByName := map[string]string{}
-	for index := range controllerCount {
+	for index := range drawElement([]int{3, 3, 3, 3, 3, 3, 3, 5}) {
 		m := newMember(identity.RoleController, fmt.Sprint("ctl-", index))
 		addresses, addressesByName[m.Name] = append(addresses, m.getAddress()), m.getAddress()
 		m.runDaemon = func(ctx context.Context, dataDirectory string) error {

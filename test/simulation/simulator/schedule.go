@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,8 +34,9 @@ type plannedFault struct {
 
 // driver is the user of the pool, and the source of its faults.
 type driver struct {
-	pool  *pool
-	build *build
+	pool               *pool
+	build              *build
+	hasUndebuggedBuild bool
 	// One in failureInterval schedules has a failure. The others have only disturbances, and cost a tenth as much.
 	failureInterval int
 
@@ -62,13 +64,23 @@ func (d *driver) runSchedule() {
 	} else {
 		b.startBuild()
 	}
+	if !d.hasUndebuggedBuild && (rand.N(32) == 0 || d.repairDuration > 0 && rand.N(3) == 0) {
+		d.hasUndebuggedBuild = true
+		go func() {
+			runUndebuggedBuild(d.pool)
+			d.hasUndebuggedBuild = false
+		}()
+	}
 	d.enterPhase(phaseRunning)
 	b.waitUntil(kernel.DrawDuration(300*time.Millisecond), b.isStopped)
 	d.enterPhase(phaseStopping)
 	b.stopBuild()
+	b.refreshPartialStop()
 	b.inspectStop()
 	d.enterPhase(phaseStopped)
-	b.inspectStop()
+	if b.inspectStop(); b.isStopped() && rand.N(32) == 0 {
+		b.replaceSession()
+	}
 	d.enterPhase(phaseStepping)
 	for range rand.N(2) * rand.N(4) {
 		b.stepThread()
@@ -93,6 +105,9 @@ func (d *driver) drawPlan() {
 	}
 	addFailure := func(target *member) {
 		kind, duration := drawElement(failures), rand.N(maxFailureDuration)
+		if rand.N(24) == 0 {
+			duration = lastingFailureDuration
+		}
 		if rand.N(16) == 0 {
 			kind = drawElement(diskFailures)
 		} else if rand.N(3) == 0 {
@@ -161,6 +176,13 @@ func (d *driver) waitForRepair() {
 		b.stopBuild()
 		b.inspectStop()
 	}
+	if slices.ContainsFunc(d.plan, func(planned plannedFault) bool { return planned.duration == lastingFailureDuration }) {
+		waitStartTime := time.Now()
+		if d.finishBuild(); d.activeFaultCount == 0 && time.Since(waitStartTime) > lastingFailureDuration/2 {
+			reportViolation("P0 no progress", "the build took %v, and ended only after a lasting failure did", time.Since(waitStartTime))
+		}
+		counts["check: progress beside a lasting failure"]++
+	}
 	d.activeFaults.Wait()
 	d.pool.waitForMembers()
 	if err := sendRequest("download", b.downloadSyncedArtifacts); err != nil {
@@ -172,7 +194,7 @@ func (d *driver) waitForRepair() {
 // finishBuild lets the present build, if any, run to its end, and checks its outcome.
 func (d *driver) finishBuild() {
 	b := d.build
-	if b == nil {
+	if b == nil || b.isChecked {
 		return
 	}
 	for !b.hasEnded() {

@@ -21,6 +21,8 @@ type reportedStop struct {
 	stoppedThreads map[string]stoppedThread
 	// printedKeys holds the keys of the lines that must be in the log, if the first revision was complete.
 	printedKeys []string
+	// completionTime is when the first revision arrived, if that was complete.
+	completionTime time.Time
 	// inspection is the first result of an inspection of revision, and lines the log when it was first read.
 	inspection []byte
 	lines      *[]string
@@ -52,7 +54,7 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 	}
 	if snapshot.Complete {
 		if printedKeys := b.checkDescendantsListed("main", listedNames); isFirst {
-			s.printedKeys = printedKeys
+			s.printedKeys, s.completionTime = printedKeys, time.Now()
 		}
 	}
 	if len(snapshot.CutViolations) > 0 {
@@ -77,7 +79,7 @@ func (b *build) findStoppedRun(thread *debugger.Thread) *threadRun {
 // It returns the keys of the lines that they have printed.
 func (b *build) checkDescendantsListed(name string, listedNames map[string]bool) (printedKeys []string) {
 	run := b.stop.stoppedThreads[name].run
-	if !listedNames[name] {
+	if !listedNames[name] && !b.getThread(name).isCancelled {
 		if run = b.getThread(name).findLastRun(func(run *threadRun) bool { return run.hasEnded }); run == nil {
 			reportViolation("P1 falsely complete", "the stop omits %s, which has been spawned and has not ended", name)
 		}
@@ -96,6 +98,9 @@ func (b *build) checkDescendantsListed(name string, listedNames map[string]bool)
 func (b *build) checkConfirmation(thread *debugger.Thread, snapshot *pb.Snapshot) {
 	node := b.pool.findMember(thread.Node)
 	openTime := time.Unix(0, snapshot.Timing.GetOpenUnixNs())
+	if b.pool.controlRecoveryTime.After(b.resumeTime) {
+		openTime = b.resumeTime // The coordinator's clock may be wrong.
+	}
 	if !b.hasStepped && node.silenceStart.Before(openTime) && node.silenceEnd.After(time.Now()) {
 		reportViolation("P3 falsely stopped", "%s is shown as stopped, but %s has been silent since before the epoch", thread.Name, node.Name)
 	}
@@ -134,6 +139,13 @@ func (b *build) checkCommandMayRun(name string) {
 	}
 	if thread := b.stop.stoppedThreads[name]; thread.run != nil && thread.run.process == kernel.GetProcess() {
 		reportViolation("P1 stopped command ran", "%s is shown as stopped on %s, and its command runs", name, thread.Node)
+	}
+}
+
+// checkBuildClock is called when a thread's timer for clockTime has fired.
+func (b *build) checkBuildClock(name string, clockTime time.Duration) {
+	if runningDuration := time.Since(b.launchTime) - b.stoppedDuration; clockTime > runningDuration && b.pool.clockStepEndTime.Before(b.launchTime) {
+		reportViolation("P1 build clock", "%s woke at %v, but the build has been outside complete stops for only %v", name, clockTime, runningDuration)
 	}
 }
 

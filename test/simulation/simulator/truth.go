@@ -3,6 +3,7 @@ package main
 import (
 	"hash/crc64"
 	"slices"
+	"time"
 
 	"allstop/test/simulation/kernel"
 )
@@ -16,6 +17,9 @@ type threadTruth struct {
 	runs []*threadRun
 	// knownStates holds every value that the checksum of a run has had. A replay reaches only known states.
 	knownStates map[uint64]bool
+	// hasTrapped is set once the thread has passed breakpoint(), and isHitShown once a stop has shown that hit.
+	hasTrapped, isHitShown bool
+	isCancelled            bool
 }
 
 // threadRun is one execution of a thread from its first statement.
@@ -51,7 +55,7 @@ func (b *build) beginRun(name string) *threadRun {
 }
 
 func (r *threadRun) recordEvent(kind, detail string) {
-	logDetail("%s: %s %s", r.thread.name, kind, detail)
+	logDetail("build %d %s: %s %s", r.build.id, r.thread.name, kind, detail)
 	switch kind {
 	case "spawn":
 		r.children = append(r.children, detail)
@@ -63,6 +67,12 @@ func (r *threadRun) recordEvent(kind, detail string) {
 		}
 	case "print":
 		r.printed = append(r.printed, detail)
+	case "wake":
+		r.build.checkBuildClock(r.thread.name, requireValue(time.ParseDuration(detail+"ms")))
+	case "breakpoint":
+		r.thread.hasTrapped = true
+	case "cancel":
+		r.build.getThread(detail).isCancelled = true
 	case "end":
 		r.hasEnded = true
 	}

@@ -41,7 +41,7 @@ def run_peer(name, directory):
     peers = observe("join", "", join_thread(directory))
     history = []
     for index in range(ROUND_COUNT):
-        observe("sleep", "", sleep_until_ms((index + 1) * ROUND_MS))
+        observe("wake", str((index + 1) * ROUND_MS), sleep_until_ms((index + 1) * ROUND_MS))
         begin_round(index)
         for peer_name, peer in peers.items():
             message = "%s %s %d %s" % (name, peer_name, index, digest_history(history))
@@ -71,6 +71,8 @@ def run_chain(name, chain, index, parent):
     else:
         observe("report", "", send_message(parent, name))
     begin_round(index)
+    if draw_number(name + " traps", 8) == 0:
+        observe("breakpoint", "", breakpoint())
     print_line(name)
 
 # Jobs compete for CPU slots, so some of them move.
@@ -79,10 +81,15 @@ def compile_file(name, label, inputs):
     argv = ["compile", str(BUILD), name, label, "%dms" % draw_number(label, 4 * ROUND_MS)]
     return observe("command", label, run_command(argv, inputs = inputs, outputs = ["output"])).outputs["output"]
 
+def finish_job(name):
+    return compile_file(name, name, {})
+
 def run_job(name):
     if draw_number(name + " prints", 2) == 0:
         print_line(name)
-    return compile_file(name, name, {})
+    if draw_number(name + " continues", 4) == 0:
+        continue_as(run_thread, finish_job, name, ())
+    return finish_job(name)
 
 # Tasks sync artifacts, fail once after each checkpoint, and are restarted by the debugger.
 
@@ -119,7 +126,11 @@ def run_main(_):
     reports = []
     for _ in range(CHAIN_COUNT + 2 * STEP_COUNT * TASK_COUNT):
         reports.append(observe("collect", "", receive_message()))
-    for producer in producers:
+    if TASK_COUNT:
+        observe("cancel", "idler", cancel_thread(start_thread(run_directory, "idler")))
+    while producers:
+        producer = observe("wait", "", wait_any_thread(producers))
+        producers.remove(producer)
         artifact = observe("join", "", join_thread(producer))
         reports.append(observe("read", "", read_artifact(artifact)))
     histories = {}
