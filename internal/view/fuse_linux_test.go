@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ func init() {
 	if os.Getenv("VIEW_BENCHMARK_FUSE") == "" {
 		return
 	}
+	otherVariants["fuse-observer"] = runBelowObserver
 	otherVariants["fuse-trees"] = func(b *testing.B, script string) {
 		defer mountLoopback(b, *projectDirectory)()
 		require.NoError(b, syscall.Mount(fuseMountPoint, *projectDirectory, "", syscall.MS_BIND, ""))
@@ -27,8 +29,7 @@ func init() {
 	}
 	otherVariants["fuse-all"] = func(b *testing.B, script string) {
 		defer mountLoopback(b, "/")()
-		shell := exec.Command("sh", "-c", script)
-		shell.SysProcAttr = &syscall.SysProcAttr{Chroot: fuseMountPoint}
+		shell := exec.Command("chroot", fuseMountPoint, "sh", "-c", script)
 		output, err := shell.CombinedOutput()
 		require.NoError(b, err, "%s", output)
 	}
@@ -54,4 +55,52 @@ func mountLoopback(b *testing.B, directory string) (unmount func()) {
 	})
 	require.NoError(b, err)
 	return func() { require.NoError(b, syscall.Unmount(fuseMountPoint, syscall.MNT_DETACH)) }
+}
+
+// lookupObserver has the host's directories and no files. As the top lower layer of an overlay it learns of each
+// path once, while all reads go to the layer below it.
+type lookupObserver struct {
+	fuse.RawFileSystem
+	mutex sync.Mutex
+	// paths is indexed by node id.
+	paths []string
+}
+
+func (o *lookupObserver) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	path := o.paths[header.NodeId] + "/" + name
+	if !readStamp(path).isDirectory() {
+		return fuse.ENOENT
+	}
+	*out = fuse.EntryOut{NodeId: uint64(len(o.paths)), EntryValid: 3600, AttrValid: 3600, Attr: fuse.Attr{Ino: uint64(len(o.paths)), Mode: typeDirectory | 0o777, Nlink: 1}}
+	o.paths = append(o.paths, path)
+	return fuse.OK
+}
+
+func (o *lookupObserver) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	*out = fuse.AttrOut{AttrValid: 3600, Attr: fuse.Attr{Ino: in.NodeId, Mode: typeDirectory | 0o777, Nlink: 1}}
+	return fuse.OK
+}
+
+func runBelowObserver(b *testing.B, script string) {
+	require.NoError(b, syscall.Mount("tmpfs", fuseMountPoint, "tmpfs", 0, ""))
+	for _, name := range []string{"observer", "upper", "work", "root"} {
+		require.NoError(b, os.Mkdir(fuseMountPoint+"/"+name, 0o755))
+	}
+	observer := &lookupObserver{RawFileSystem: fuse.NewDefaultRawFileSystem(), paths: []string{"", ""}}
+	server, err := fuse.NewServer(observer, fuseMountPoint+"/observer", &fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true})
+	require.NoError(b, err)
+	go server.Serve()
+	options := fmt.Sprintf("userxattr,lowerdir=%[1]s/observer:/,upperdir=%[1]s/upper,workdir=%[1]s/work", fuseMountPoint)
+	require.NoError(b, syscall.Mount("overlay", fuseMountPoint+"/root", "overlay", 0, options))
+	shell := exec.Command("chroot", fuseMountPoint+"/root", "sh", "-c", script)
+	output, err := shell.CombinedOutput()
+	require.NoError(b, err, "%s", output)
+	require.NoError(b, syscall.Unmount(fuseMountPoint, syscall.MNT_DETACH))
+}
+
+func (*lookupObserver) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{NameLen: 255}
+	return fuse.OK
 }
