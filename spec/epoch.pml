@@ -146,7 +146,7 @@ inline runEvent() {
 		C.stop.isRequired = true;
 		openEpoch()
 	}
-	:: MAY_REQUEST && node == 0 && C.phase == STOPPED -> d_step { requestCount++; resumeAll() }
+	:: MAY_REQUEST && node == 0 && C.phase == STOPPED -> d_step { requestCount++; resumeBuild() }
 	:: MAY_REQUEST && C.phase == STOPPED && C.view.states[node] == SHOWN_STOPPED -> d_step { requestCount++; beginStep() }
 	:: MAY_REQUEST && C.phase == STOPPED && C.view.states[node] != SHOWN_STOPPED && M(node).hasReport -> d_step {
 		requestCount++;

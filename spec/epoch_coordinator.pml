@@ -68,6 +68,7 @@ inline directMember(peer) {
 	assert(M(peer).sequence <= MAX_SEQUENCE);
 	output.sequence = M(peer).sequence;
 	output.mode = CHOOSE_MODE(peer);
+	output.hits = (output.mode == MODE_STOP && (M(peer).mode == MODE_RUN || M(peer).mode == MODE_STEP) -> 0 : C.consumedHits);
 	if
 	:: output.mode != M(peer).mode ->
 		M(peer).mode = output.mode;
@@ -75,7 +76,6 @@ inline directMember(peer) {
 		dropReport(peer)
 	:: else
 	fi;
-	output.hits = C.consumedHits;
 	output.step = C.step;
 	if
 	:: output.mode != MODE_STOP -> output.epoch = C.endedEpoch
@@ -152,7 +152,7 @@ inline endEpoch() {
 	closeStop()
 }
 
-inline resumeAll() {
+inline resumeBuild() {
 	endEpoch();
 	clearUnprobed();
 	runAll()
