@@ -7,14 +7,15 @@ const TIMEOUT_MS = 15000;
 const OUTPUT_LIMIT_BYTES = 64 << 20;
 
 /**
- * Converts the output of `allstop ps --json` to quick pick items, one for each build that has not ended.
+ * Converts the output of `allstop ps --json` to quick pick items:
+ * one for each build that has not ended, and then one for each that has failed, the newest first.
  * @param {string} output
  */
 function describeBuilds(output) {
   /** @type {{builds: {build: string, name: string, owner: string, state: string}[]}} */
   const { builds } = JSON.parse(output);
-  return builds
-    .filter(({ state }) => state === "running" || state === "stopped")
+  const liveBuilds = builds.filter(({ state }) => state === "running" || state === "stopped");
+  return [...liveBuilds, ...builds.filter(({ state }) => state === "failed").reverse()]
     .map(({ build, name, owner, state }) => ({ label: build, description: `${name} · ${owner} · ${state}` }));
 }
 

@@ -4,8 +4,8 @@ const assert = require("node:assert/strict");
 const { test } = require("node:test");
 const { checkExecutable, describeBuilds } = require("./cli");
 
-test("describeBuilds omits builds that have ended", () => {
-  const builds = ["running", "succeeded", "stopped", "failed"].map((state, index) => ({
+test("describeBuilds lists live builds, and then failed ones", () => {
+  const builds = ["running", "succeeded", "stopped", "failed", "failed"].map((state, index) => ({
     build: `b-${index + 1}`,
     name: "build.star",
     owner: "ada",
@@ -14,6 +14,8 @@ test("describeBuilds omits builds that have ended", () => {
   assert.deepEqual(describeBuilds(JSON.stringify({ builds })), [
     { label: "b-1", description: "build.star · ada · running" },
     { label: "b-3", description: "build.star · ada · stopped" },
+    { label: "b-5", description: "build.star · ada · failed" },
+    { label: "b-4", description: "build.star · ada · failed" },
   ]);
 });
 

@@ -24,7 +24,7 @@ function getSetting(name) {
 async function pickBuild(configPath) {
   const items = await listBuilds(getSetting("executable"), configPath);
   if (items.length === 0) {
-    throw new Error("No build is running.");
+    throw new Error("No build is running or has failed.");
   }
   const item = await vscode.window.showQuickPick(items, { placeHolder: "Build to attach to", matchOnDescription: true });
   return item?.label;
@@ -55,6 +55,9 @@ const configurationProvider = {
       return resolved;
     }
     resolved.workspace ??= directory;
+    if (resolved.core) {
+      return resolved;
+    }
     resolved.build ||= await pickBuild(resolved.config);
     return resolved.build ? resolved : undefined;
   },
@@ -69,7 +72,10 @@ async function runConsoleCommand(line) {
   if (session?.type !== DEBUG_TYPE) {
     throw new Error("No Allstop debug session is active.");
   }
-  const response = await session.customRequest("evaluate", { expression: `:${line}`, context: "repl" });
+  // Without a selected frame, the command applies to the thread of the stop.
+  const selection = vscode.debug.activeStackItem;
+  const frameId = selection instanceof vscode.DebugStackFrame ? selection.frameId : undefined;
+  const response = await session.customRequest("evaluate", { expression: `:${line}`, context: "repl", frameId });
   vscode.debug.activeDebugConsole.appendLine(response.result);
 }
 
@@ -89,6 +95,13 @@ async function filterThreads() {
   }
 }
 
+async function openDump() {
+  const [file] = (await vscode.window.showOpenDialog({ title: "Dump to open" })) ?? [];
+  if (file) {
+    await vscode.debug.startDebugging(vscode.workspace.workspaceFolders?.[0], { ...ATTACH_CONFIGURATION, name: path.basename(file.fsPath), core: file.fsPath });
+  }
+}
+
 /** @param {vscode.ExtensionContext} context */
 function activate(context) {
   const { debug, commands } = vscode;
@@ -104,6 +117,10 @@ function activate(context) {
     commands.registerCommand("allstop.showWaits", () => showReport("waits")),
     commands.registerCommand("allstop.showMessages", () => showReport("messages")),
     commands.registerCommand("allstop.filterThreads", filterThreads),
+    commands.registerCommand("allstop.openDump", openDump),
+    commands.registerCommand("allstop.showReceived", () => showReport("received")),
+    commands.registerCommand("allstop.goToSender", () => runConsoleCommand("sender")),
+    commands.registerCommand("allstop.returnToPresent", () => runConsoleCommand("present")),
   );
 }
 

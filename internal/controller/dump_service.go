@@ -11,8 +11,16 @@ import (
 
 // dumpService gives those who may debug a build the recordings of its threads.
 type dumpService struct {
-	pb.UnimplementedDumpServiceServer
+	pb.UnsafeDumpServiceServer
 	controller *controller
+}
+
+func (s *dumpService) GetNodeDump(ctx context.Context, request *pb.GetNodeDumpRequest) (*pb.StoredPart, error) {
+	access, err := requireRunning(s.controller.routeBuild(ctx, request.Build))
+	if err != nil {
+		return nil, err
+	}
+	return access.server.GetNodeDump(ctx, access.user.Name, request)
 }
 
 func (s *dumpService) GetFailureCut(ctx context.Context, request *pb.BuildRequest) (*pb.ArtifactRef, error) {

@@ -67,6 +67,7 @@ func (c *Coordinator) failBuild(reason string) {
 // finishBuild records pendingEnd in Raft before the nodes drop their state, since a successor would
 // otherwise find a build with neither an end nor shards.
 func (c *Coordinator) finishBuild() {
+	waitForCut := c.startFailureCut()
 	c.collectLastLines()
 	waitForTraceUpdate := c.startLastTraceWrite()
 	logContext, abandonLog := context.WithCancel(c.done)
@@ -81,6 +82,7 @@ func (c *Coordinator) finishBuild() {
 	}
 
 	update := waitForTraceUpdate()
+	pendingEnd.FailureCut = waitForCut()
 	pendingEnd.EndTimeUnixMs = time.Now().UnixMilli()
 	var err error
 	if update.End, err = storeOutcome(logContext, c.artifacts, c.record.Id, pendingEnd); err != nil {

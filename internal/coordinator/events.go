@@ -49,6 +49,8 @@ func (c *Coordinator) applyFrame(node string, frame *pb.NodeFrame) {
 		c.admitLeaseRequest(node, frame.GetLeaseRequest())
 	case m != nil && frame.GetSlotStatus() != nil:
 		c.applySlotStatus(m, frame.GetSlotStatus())
+	case m != nil && frame.GetCut() != nil:
+		m.cut = frame.GetCut()
 	case m != nil && frame.GetEnded():
 		m.ended, m.survivors = true, frame.Survivors
 	default:

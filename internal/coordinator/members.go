@@ -20,6 +20,8 @@ type member struct {
 	ended bool
 	// survivors describes the exceptions to that.
 	survivors []string
+	// cut is the answer to take_cut.
+	cut *pb.StoredPart
 }
 
 // HandleSessionStart brings node up to date. It is called before any frame of a new node session.

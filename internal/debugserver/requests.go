@@ -153,7 +153,7 @@ func (t *requestTable) cacheAnswer(request *nodeRequest) {
 }
 
 func estimateResponseMemory(response *pb.NodeResponse) int {
-	size := answerOverhead + response.Query.SizeVT() + variableOverhead*len(response.Query.GetChildren())
+	size := answerOverhead + response.Query.SizeVT() + response.Dump.SizeVT() + variableOverhead*len(response.Query.GetChildren())
 	for _, message := range response.Messages {
 		size += snapshot.EstimateMessageMemory(message)
 	}

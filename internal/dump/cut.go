@@ -98,8 +98,7 @@ func mergeReports(content *pb.Dump, cut *pb.FailureCut, parts []*pb.NodeDump) er
 	content.Snapshot.Build, content.Snapshot.Revision = content.Status.Build, 1
 	for index, node := range cut.Nodes {
 		content.Snapshot.Nodes = append(content.Snapshot.Nodes, node.Node)
-		report := parts[index].GetReport()
-		content.Snapshot.Epoch, content.Snapshot.ClockNs = max(content.Snapshot.Epoch, report.GetEpoch()+1), max(content.Snapshot.ClockNs, report.GetClockNs())
+		content.Snapshot.ClockNs = max(content.Snapshot.ClockNs, parts[index].GetReport().GetClockNs())
 	}
 	return revision.MergeMessages(readers, 0, func(message *pb.PendingMessage) error {
 		content.Messages = append(content.Messages, message)

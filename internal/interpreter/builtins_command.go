@@ -261,11 +261,11 @@ func (c *command) newError(result *pb.CommandResult, problem string) error {
 	}
 	lines := []string{
 		fmt.Sprintf("the command on node %s %s", result.GetNode(), problem),
-		"command: " + shortenText(strings.Join(words, " "), commandLineSize),
+		"command: " + ShortenText(strings.Join(words, " "), commandLineSize),
 	}
 	appendOutput := func(name string, output []byte) {
 		if text := strings.TrimRight(string(output), "\n"); text != "" {
-			lines = append(lines, name+":", shortenText(text, outputSize))
+			lines = append(lines, name+":", ShortenText(text, outputSize))
 		}
 	}
 	appendOutput("stdout", result.GetStdout())

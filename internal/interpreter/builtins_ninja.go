@@ -20,7 +20,7 @@ func publishValue(t *Thread, c call) (starlark.Value, error) {
 		return nil, err
 	}
 	const noticeSize = 64
-	return t.performRequest(&pb.Request{Kind: &pb.Request_Print{Print: []byte(shortenText(text, limits.LogLineSize-noticeSize))}, Attachment: encoded})
+	return t.performRequest(&pb.Request{Kind: &pb.Request_Print{Print: []byte(ShortenText(text, limits.LogLineSize-noticeSize))}, Attachment: encoded})
 }
 
 // parseDyndeps implements parse_dyndeps(file, text, edge_outputs), which is ninja.ParseDyndeps.

@@ -125,7 +125,7 @@ func (t *Thread) evaluateExpression(compiled *expression, frame guard.Frame) (st
 func formatEvaluationError(err error) string {
 	const sizeLimit = 4 << 10
 	if list := resolve.ErrorList(nil); errors.As(err, &list) {
-		return shortenText(list[0].Msg, sizeLimit)
+		return ShortenText(list[0].Msg, sizeLimit)
 	}
-	return shortenText(err.Error(), sizeLimit)
+	return ShortenText(err.Error(), sizeLimit)
 }

@@ -58,7 +58,7 @@ func (t *Thread) reportFailure(err error) Exit {
 // formatFailure returns the message of err, followed by its Starlark stack, innermost frame first.
 func formatFailure(err error) string {
 	var text strings.Builder
-	text.WriteString(shortenText(err.Error(), failureSize))
+	text.WriteString(ShortenText(err.Error(), failureSize))
 	if failure := (*starlark.EvalError)(nil); errors.As(err, &failure) {
 		stack := slices.DeleteFunc(slices.Clone(failure.CallStack), func(frame starlark.CallFrame) bool {
 			return frame.Pos.Filename() == "<builtin>"
@@ -74,8 +74,8 @@ func formatFailure(err error) string {
 	return text.String()
 }
 
-// shortenText returns valid UTF-8 of about sizeLimit bytes at most, by omitting the middle of text.
-func shortenText(text string, sizeLimit int) string {
+// ShortenText returns valid UTF-8 of about sizeLimit bytes at most, by omitting the middle of text.
+func ShortenText(text string, sizeLimit int) string {
 	if half := sizeLimit / 2; len(text) > sizeLimit {
 		text = fmt.Sprintf("%s\n[%d bytes omitted]\n%s", text[:half], len(text)-2*half, text[len(text)-half:])
 	}

@@ -105,7 +105,7 @@ func (t *Thread) formatThreadFailure(err error) string {
 	if table.TargetMap == nil {
 		return formatFailure(err)
 	}
-	lines := []string{strings.TrimSpace(shortenText(strings.TrimPrefix(err.Error(), "fail: "), failureSize))}
+	lines := []string{strings.TrimSpace(ShortenText(strings.TrimPrefix(err.Error(), "fail: "), failureSize))}
 	chain := table.listChain(t.target)
 	for _, index := range chain[:min(len(chain), failureFrameCount)] {
 		lines = append(lines, fmt.Sprintf("  at %s (%s:%d)", table.functions[index].Name, table.functions[index].File, table.functions[index].Line))

@@ -89,6 +89,12 @@ const (
 const (
 	// ArchiveSize bounds the recordings of the threads that have ended in one shard. Those of failed threads may take twice that.
 	ArchiveSize = 256 << 20
+	// ArchivedMailboxSize bounds the unreceived messages in the recording of a failed thread.
+	ArchivedMailboxSize = 4 << 20
+	// RecordedOutputSize bounds each of stdout and stderr of the frozen or failed command in a recording.
+	RecordedOutputSize = 128 << 10
+	// RecordedErrorSize bounds the failure in a recording, since every thread that joins a failed one repeats it.
+	RecordedErrorSize = 8 << 10
 	// NodeDumpSize bounds one node's compressed part of a dump, or of the cut of a failed build.
 	NodeDumpSize = ReadSize
 	// CutFailureCount bounds the failed threads that the cut of a failed build lists.

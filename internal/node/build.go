@@ -102,7 +102,7 @@ func newBuild(n *node, id uint64) *build {
 	b.scheduler = scheduler.New(&b.Mutex, n.interpreterPool, getMemoryBudget())
 	b.gate = gate.New(b.ctx, gate.Config{
 		Participant: b.participant, Host: b, Freezer: b.commands, Clock: b.clock, Scheduler: b.scheduler,
-		SendFrame: b.link.sendFrame, RunLocked: b.runLocked,
+		SendFrame: b.sendGateFrame, RunLocked: b.runLocked,
 	})
 	b.shards = newShardSet(shardServices{
 		ctx: b.ctx, build: id, self: n.record.Peer, lock: &b.buildLock, link: b.link, mesh: n.mesh, logs: n.logs, segments: b.segments,
@@ -142,6 +142,8 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 	switch kind := frame.Kind.(type) {
 	case *pb.ControllerFrame_Directive:
 		b.applyDirective(frame.Term, kind.Directive, receiveTime)
+	case *pb.ControllerFrame_TakeCut:
+		b.stopForCut(frame.Term, receiveTime)
 	case *pb.ControllerFrame_Assignment:
 		b.applyAssignment(kind.Assignment)
 		// The stop may have been waiting for a shard that has left the node.

@@ -39,6 +39,11 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 		if response.Error = b.checkStopped(request.RunCount); response.Error == "" {
 			response.Messages, response.More = selectPage(b.listMessages(), kind.Messages)
 		}
+	case *pb.NodeRequest_Dump:
+		if response.Error = b.checkStopped(request.RunCount); response.Error == "" {
+			b.answerDumpRequest(kind.Dump, response)
+			return
+		}
 	case *pb.NodeRequest_Query:
 		t := b.threads[ids.Thread(kind.Query.Thread)]
 		switch response.Error = b.checkStopped(request.RunCount); {

@@ -230,6 +230,7 @@ func (t *thread) restartAttempt(usesRetry bool) {
 func (t *thread) endWithResult(result *pb.ThreadResult) {
 	b := t.build
 	t.build.link.trace.EndSpan(t.span, describeResult(result))
+	t.archiveRecording(result)
 	t.close()
 	t.host.applyEffects(t.host.shard.EndThread(result))
 	if step := b.participant.GetStep(); step != nil && (b.stepper == t || ids.Thread(step.Thread) == t.id && t.stepID != step.Id) {

@@ -90,8 +90,9 @@ type ThreadRecording struct {
 	History *TieredLog `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	// Absent if the thread has not run.
 	Point *ExecutionPoint `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"`
-	// For each receiver, the sequence of the last message that any attempt has sent to it.
-	SentCounts map[uint32]uint64 `protobuf:"bytes,5,rep,name=sent_counts,json=sentCounts,proto3" json:"sent_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The threads to which any attempt has sent messages, in ascending order, and the sequence of the last message to each.
+	Receivers  []uint32 `protobuf:"varint,13,rep,packed,name=receivers,proto3" json:"receivers,omitempty"`
+	SentCounts []uint64 `protobuf:"varint,5,rep,packed,name=sent_counts,json=sentCounts,proto3" json:"sent_counts,omitempty"`
 	// The steps of earlier attempts that the thread has yet to repeat, whose messages sent_counts includes.
 	Redo    *LogEntryRef `protobuf:"bytes,6,opt,name=redo,proto3" json:"redo,omitempty"`
 	Node    string       `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
@@ -166,7 +167,14 @@ func (x *ThreadRecording) GetPoint() *ExecutionPoint {
 	return nil
 }
 
-func (x *ThreadRecording) GetSentCounts() map[uint32]uint64 {
+func (x *ThreadRecording) GetReceivers() []uint32 {
+	if x != nil {
+		return x.Receivers
+	}
+	return nil
+}
+
+func (x *ThreadRecording) GetSentCounts() []uint64 {
 	if x != nil {
 		return x.SentCounts
 	}
@@ -430,13 +438,14 @@ var File_allstop_v1_recording_proto protoreflect.FileDescriptor
 const file_allstop_v1_recording_proto_rawDesc = "" +
 	"\n" +
 	"\x1aallstop/v1/recording.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/tiered_log.proto\"\xd9\x04\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/tiered_log.proto\"\x8b\x04\n" +
 	"\x0fThreadRecording\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12/\n" +
 	"\ahistory\x18\x03 \x01(\v2\x15.allstop.v1.TieredLogR\ahistory\x120\n" +
-	"\x05point\x18\x04 \x01(\v2\x1a.allstop.v1.ExecutionPointR\x05point\x12L\n" +
-	"\vsent_counts\x18\x05 \x03(\v2+.allstop.v1.ThreadRecording.SentCountsEntryR\n" +
+	"\x05point\x18\x04 \x01(\v2\x1a.allstop.v1.ExecutionPointR\x05point\x12\x1c\n" +
+	"\treceivers\x18\r \x03(\rR\treceivers\x12\x1f\n" +
+	"\vsent_counts\x18\x05 \x03(\x04R\n" +
 	"sentCounts\x12+\n" +
 	"\x04redo\x18\x06 \x01(\v2\x17.allstop.v1.LogEntryRefR\x04redo\x12\x12\n" +
 	"\x04node\x18\a \x01(\tR\x04node\x12\x18\n" +
@@ -445,10 +454,7 @@ const file_allstop_v1_recording_proto_rawDesc = "" +
 	"\amailbox\x18\n" +
 	" \x03(\v2\x1a.allstop.v1.PendingMessageR\amailbox\x125\n" +
 	"\acommand\x18\v \x01(\v2\x1b.allstop.v1.RecordedCommandR\acommand\x12#\n" +
-	"\rhas_continued\x18\f \x01(\bR\fhasContinued\x1a=\n" +
-	"\x0fSentCountsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8f\x02\n" +
+	"\rhas_continued\x18\f \x01(\bR\fhasContinued\"\x8f\x02\n" +
 	"\x0eExecutionPoint\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.allstop.v1.ExecutionPoint.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -484,36 +490,34 @@ func file_allstop_v1_recording_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_recording_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_allstop_v1_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_allstop_v1_recording_proto_goTypes = []any{
 	(ExecutionPoint_Kind)(0), // 0: allstop.v1.ExecutionPoint.Kind
 	(*ThreadRecording)(nil),  // 1: allstop.v1.ThreadRecording
 	(*ExecutionPoint)(nil),   // 2: allstop.v1.ExecutionPoint
 	(*RecordedCommand)(nil),  // 3: allstop.v1.RecordedCommand
 	(*RecordingArchive)(nil), // 4: allstop.v1.RecordingArchive
-	nil,                      // 5: allstop.v1.ThreadRecording.SentCountsEntry
-	(*ThreadInfo)(nil),       // 6: allstop.v1.ThreadInfo
-	(*Entry)(nil),            // 7: allstop.v1.Entry
-	(*TieredLog)(nil),        // 8: allstop.v1.TieredLog
-	(*LogEntryRef)(nil),      // 9: allstop.v1.LogEntryRef
-	(*PendingMessage)(nil),   // 10: allstop.v1.PendingMessage
+	(*ThreadInfo)(nil),       // 5: allstop.v1.ThreadInfo
+	(*Entry)(nil),            // 6: allstop.v1.Entry
+	(*TieredLog)(nil),        // 7: allstop.v1.TieredLog
+	(*LogEntryRef)(nil),      // 8: allstop.v1.LogEntryRef
+	(*PendingMessage)(nil),   // 9: allstop.v1.PendingMessage
 }
 var file_allstop_v1_recording_proto_depIdxs = []int32{
-	6,  // 0: allstop.v1.ThreadRecording.info:type_name -> allstop.v1.ThreadInfo
-	7,  // 1: allstop.v1.ThreadRecording.entry:type_name -> allstop.v1.Entry
-	8,  // 2: allstop.v1.ThreadRecording.history:type_name -> allstop.v1.TieredLog
-	2,  // 3: allstop.v1.ThreadRecording.point:type_name -> allstop.v1.ExecutionPoint
-	5,  // 4: allstop.v1.ThreadRecording.sent_counts:type_name -> allstop.v1.ThreadRecording.SentCountsEntry
-	9,  // 5: allstop.v1.ThreadRecording.redo:type_name -> allstop.v1.LogEntryRef
-	10, // 6: allstop.v1.ThreadRecording.mailbox:type_name -> allstop.v1.PendingMessage
-	3,  // 7: allstop.v1.ThreadRecording.command:type_name -> allstop.v1.RecordedCommand
-	0,  // 8: allstop.v1.ExecutionPoint.kind:type_name -> allstop.v1.ExecutionPoint.Kind
-	8,  // 9: allstop.v1.RecordingArchive.log:type_name -> allstop.v1.TieredLog
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5, // 0: allstop.v1.ThreadRecording.info:type_name -> allstop.v1.ThreadInfo
+	6, // 1: allstop.v1.ThreadRecording.entry:type_name -> allstop.v1.Entry
+	7, // 2: allstop.v1.ThreadRecording.history:type_name -> allstop.v1.TieredLog
+	2, // 3: allstop.v1.ThreadRecording.point:type_name -> allstop.v1.ExecutionPoint
+	8, // 4: allstop.v1.ThreadRecording.redo:type_name -> allstop.v1.LogEntryRef
+	9, // 5: allstop.v1.ThreadRecording.mailbox:type_name -> allstop.v1.PendingMessage
+	3, // 6: allstop.v1.ThreadRecording.command:type_name -> allstop.v1.RecordedCommand
+	0, // 7: allstop.v1.ExecutionPoint.kind:type_name -> allstop.v1.ExecutionPoint.Kind
+	7, // 8: allstop.v1.RecordingArchive.log:type_name -> allstop.v1.TieredLog
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_recording_proto_init() }
@@ -530,7 +534,7 @@ func file_allstop_v1_recording_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_recording_proto_rawDesc), len(file_allstop_v1_recording_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,7 +66,10 @@ func (t *Timeline) FindOrigin(ctx context.Context, input Input) (Position, error
 	}
 	operation, laterCount, action := input.Operation, uint64(0), fmt.Sprintf("spawned thread %d", input.To)
 	if operation == pb.Operation_OPERATION_RECEIVE_MESSAGE {
-		sentCount := t.recording.SentCounts[input.To]
+		var sentCount uint64
+		if index, found := slices.BinarySearch(t.recording.Receivers, input.To); found && index < len(t.recording.SentCounts) {
+			sentCount = t.recording.SentCounts[index]
+		}
 		if input.Sequence == 0 || input.Sequence > sentCount {
 			return 0, fmt.Errorf("thread %d has sent %d messages to thread %d, so there is no message #%d", input.From, sentCount, input.To, input.Sequence)
 		}

@@ -87,7 +87,7 @@ func newOriginal(t testing.TB, text string) *original {
 	source, err := interpreter.CompileProgram("build.star", func(string) ([]byte, error) { return []byte(text), nil })
 	require.NoError(t, err)
 	o := &original{source: source, segments: map[string][]byte{}, onYield: func() {}}
-	o.recording = &pb.ThreadRecording{Info: &pb.ThreadInfo{Id: 1}, History: &pb.TieredLog{}, SentCounts: map[uint32]uint64{}}
+	o.recording = &pb.ThreadRecording{Info: &pb.ThreadInfo{Id: 1}, History: &pb.TieredLog{}, Receivers: []uint32{1}, SentCounts: []uint64{0}}
 	o.program, err = interpreter.LoadProgram(t.Context(), source, nil)
 	require.NoError(t, err)
 	o.thread = o.program.NewThread(&pb.ThreadRef{Id: 1}, o.program.GetMainEntry(), o)
@@ -98,9 +98,9 @@ func (o *original) CallBuiltin(request *pb.Request) *pb.Outcome {
 	step, history := &pb.HistoryStep{Operation: shard.GetOperation(request)}, o.recording.History
 	switch step.Operation {
 	case pb.Operation_OPERATION_SEND_MESSAGE:
-		o.recording.SentCounts[1]++
+		o.recording.SentCounts[0]++
 		step.Request = request
-		o.mailbox = append(o.mailbox, &pb.ThreadMessage{From: &pb.ThreadRef{Id: 1}, Sequence: o.recording.SentCounts[1], Value: request.GetSend().Value})
+		o.mailbox = append(o.mailbox, &pb.ThreadMessage{From: &pb.ThreadRef{Id: 1}, Sequence: o.recording.SentCounts[0], Value: request.GetSend().Value})
 	case pb.Operation_OPERATION_RECEIVE_MESSAGE:
 		step.Message, o.mailbox = o.mailbox[0], o.mailbox[1:]
 	default:
@@ -271,7 +271,7 @@ def main():
 func TestOriginOfAMessageIsTheStatementThatSentIt(t *testing.T) {
 	o := newOriginal(t, fmt.Sprintf(echoProgram, 3))
 	// An earlier run, before a continue_as, has sent 10 messages.
-	o.recording.SentCounts[1] = 10
+	o.recording.SentCounts[0] = 10
 	o.thread.RunEntry()
 	timeline := o.newTimeline(t)
 	require.Contains(t, describePosition(t, timeline, timeline.GetEnd()), "line 11 \ntotals = {0: 0, 1: 2, 2: 4}")

@@ -56,6 +56,8 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	for _, result := range image.ReportedResults {
 		s.addReportedResult(result)
 	}
+	s.archive = image.Archive
+	s.countLog(s.archive.Log, 1)
 	for index, thread := range s.resultThreads {
 		s.resultIndexes[ids.Thread(thread)] = uint32(index)
 	}
@@ -87,6 +89,7 @@ func (s *state) buildImage() *pb.ShardImage {
 		ResultOffsets:       s.resultOffsets,
 		ReportedResults:     s.reportedResults,
 		Recipes:             s.recipes,
+		Archive:             s.archive,
 		Ended:               encodeSet(s.ended),
 		Watched:             encodeSet(s.watched),
 		Collected:           encodeSet(s.collected),

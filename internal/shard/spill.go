@@ -9,7 +9,7 @@ import (
 	"allstop/internal/tieredlog"
 )
 
-// Histories, redo steps, results and recipes grow for as long as a build runs, so they are tiered logs.
+// Histories, redo steps, results, recipes and the archive grow for as long as a build runs, so they are tiered logs.
 // The node spills their tails in the background, which keeps the state, its images and its event log small.
 
 const (
@@ -61,7 +61,7 @@ func (s *Shard) planSpill(tailSize, totalSize int) *Spill {
 			}
 		}
 	}
-	addTargets(0, pb.SpillRecord_LOG_RESULTS, pb.SpillRecord_LOG_RECIPES)
+	addTargets(0, pb.SpillRecord_LOG_RESULTS, pb.SpillRecord_LOG_RECIPES, pb.SpillRecord_LOG_ARCHIVE)
 	for id := range s.state.threads {
 		addTargets(id, pb.SpillRecord_LOG_HISTORY, pb.SpillRecord_LOG_REDO)
 	}
@@ -104,6 +104,8 @@ func (s *state) getLog(thread ids.Thread, kind pb.SpillRecord_Log) *pb.TieredLog
 		return s.threads[thread].GetHistory()
 	case pb.SpillRecord_LOG_REDO:
 		return s.threads[thread].GetRedo().GetSteps()
+	case pb.SpillRecord_LOG_ARCHIVE:
+		return s.archive.Log
 	case pb.SpillRecord_LOG_RESULTS:
 		return s.results
 	}

@@ -45,6 +45,7 @@ type state struct {
 	// recipeOffsets maps a digest to its offset in recipes.
 	recipes       *pb.TieredLog
 	recipeOffsets map[string]uint64
+	archive       *pb.RecordingArchive
 	// spillableSize is the size of the tails worth spilling, and outboxSize that of the spawns and results in outboxes.
 	spillableSize, outboxSize int
 
@@ -80,6 +81,7 @@ func newState(id ids.Shard) *state {
 		forwards:      map[ids.Thread]ids.Shard{},
 		recipes:       &pb.TieredLog{},
 		recipeOffsets: map[string]uint64{},
+		archive:       &pb.RecordingArchive{Log: &pb.TieredLog{}},
 	}
 }
 
@@ -98,6 +100,8 @@ func (s *state) applyRecord(record *pb.Record) {
 		s.discardEnvelopes(ids.Shard(kind.Acknowledge.ToShard), kind.Acknowledge.Sequence)
 	case *pb.Record_End:
 		s.endThread(thread, kind.End)
+	case *pb.Record_Archive:
+		s.applyArchive(thread, kind.Archive)
 	case *pb.Record_Rewind:
 		s.rewindThread(thread, kind.Rewind)
 	case *pb.Record_Watch:

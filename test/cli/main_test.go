@@ -72,13 +72,4 @@ func requireFailure(t *testing.T, result harness.Result, exitCode int, message s
 	require.Contains(t, result.Stderr, message)
 }
 
-// requireInOrder checks that text contains each of expected, after the previous one.
-func requireInOrder(t *testing.T, text string, expected ...string) {
-	t.Helper()
-	rest := text
-	for _, part := range expected {
-		var found bool
-		_, rest, found = strings.Cut(rest, part)
-		require.True(t, found, "%q is missing or out of order in:\n%s", part, text)
-	}
-}
+var requireInOrder = harness.RequireInOrder

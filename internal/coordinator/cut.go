@@ -1,0 +1,128 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"allstop/internal/eventloop"
+	"allstop/internal/ids"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/snapshot"
+)
+
+// A failed build keeps one last stop. Each node closes its gate and stores its own part, as a report with the recordings
+// of its threads. The coordinator only lists the parts, and whoever opens the cut merges them (package dump).
+
+const (
+	// cutTimeout bounds the wait for the parts of live nodes. Every cutCheckInterval, the wait drops the nodes that have fallen silent.
+	cutTimeout       = 6 * time.Second
+	cutCheckInterval = 250 * time.Millisecond
+)
+
+// startFailureCut begins to store the cut, if the build has failed. waitForCut returns nil if there is none.
+func (c *Coordinator) startFailureCut() (waitForCut func() *pb.ArtifactRef) {
+	hasFailed := false
+	c.loop.RunEvent(func() {
+		if hasFailed = c.pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED; hasFailed {
+			c.broadcastFrame(slices.Sorted(maps.Keys(c.members)), &pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}})
+		}
+	})
+	if !hasFailed {
+		return func() *pb.ArtifactRef { return nil }
+	}
+	result := make(chan *pb.ArtifactRef, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(c.done, failedLogTimeout)
+		defer cancel()
+		c.waitForCutParts()
+		nodes := newNodeIndex(c.pool.ListNodes())
+		var cut *pb.FailureCut
+		c.loop.RunEvent(func() { cut = c.describeCut(nodes) })
+		ref, err := writeMessage(ctx, c.artifacts, c.record.Id, cut)
+		if err != nil {
+			slog.Warn("the cut of a failed build was not saved", "build", c.record.Id, "error", err)
+		}
+		result <- ref
+	}()
+	return func() *pb.ArtifactRef { return <-result }
+}
+
+func (c *Coordinator) waitForCutParts() {
+	ctx, cancel := context.WithTimeout(c.done, cutTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		nodes := newNodeIndex(c.pool.ListNodes())
+		index := 0
+		err := c.loop.WaitUntil(ctx, eventloop.Condition{Timeout: cutCheckInterval, IsMet: func() bool {
+			for ; index < len(c.shards); index++ {
+				if owner := c.shards[index].Current.GetOwner(); !nodes.isSilent(owner) && c.members[owner.Name].cut == nil {
+					return false
+				}
+			}
+			return true
+		}})
+		if err == nil {
+			return
+		}
+	}
+}
+
+func (c *Coordinator) describeCut(nodes nodeIndex) *pb.FailureCut {
+	cut := &pb.FailureCut{FormatVersion: snapshot.FailureCutVersion, Program: c.record.Program, FailedThreads: c.rankFailedThreads()}
+	indexes := map[string]uint32{}
+	for _, record := range c.shards {
+		owner := record.Current.GetOwner()
+		if _, isListed := indexes[owner.GetName()]; !isListed {
+			indexes[owner.GetName()] = uint32(len(cut.Nodes))
+			cut.Nodes = append(cut.Nodes, c.describeCutNode(owner, nodes))
+		}
+		shard := &pb.CutShard{Node: indexes[owner.GetName()], Generation: record.Current.GetGeneration()}
+		if cut.Nodes[shard.Node].Dump == nil || shard.Generation > 1 {
+			shard.Threads = c.threads.ListShardThreads(ids.Shard(record.Id))
+		}
+		cut.Shards = append(cut.Shards, shard)
+	}
+	return cut
+}
+
+func (c *Coordinator) describeCutNode(owner *pb.Peer, nodes nodeIndex) *pb.CutNode {
+	node := &pb.SnapshotNode{Name: owner.GetName(), Labels: nodes.findStatus(owner).GetRecord().GetLabels(), State: pb.ThreadState_THREAD_STATE_UNCONFIRMED}
+	switch m := c.members[owner.GetName()]; {
+	case m != nil && m.cut.SizeVT() > 0:
+		node.State = pb.ThreadState_THREAD_STATE_STOPPED
+		return &pb.CutNode{Node: node, Dump: m.cut}
+	case owner == nil:
+		node.State = pb.ThreadState_THREAD_STATE_LOST
+	case nodes.isSilent(owner):
+		node.State = pb.ThreadState_THREAD_STATE_UNREACHABLE
+	}
+	return &pb.CutNode{Node: node}
+}
+
+// rankFailedThreads returns the threads that the first line of the build's error quotes, the innermost first, and then the other failed ones.
+func (c *Coordinator) rankFailedThreads() (threads []uint32) {
+	addThread := func(thread uint32) {
+		if len(threads) < limits.CutFailureCount && !slices.Contains(threads, thread) {
+			threads = append(threads, thread)
+		}
+	}
+	firstLine, _, _ := strings.Cut(c.pendingEnd.Error, "\n")
+	for _, text := range slices.Backward(listFailedThreads(firstLine)) {
+		if thread, err := strconv.ParseUint(text, 10, 32); err == nil {
+			addThread(uint32(thread))
+		}
+	}
+	if c.termination.mainResult.GetError() != "" {
+		addThread(uint32(ids.MainThread))
+	}
+	for _, failure := range c.termination.failures.results {
+		addThread(failure.Thread)
+	}
+	return threads
+}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"allstop/internal/ids"
+	"allstop/internal/interpreter"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+// This file hands out the recordings of threads: to a debugger during a stop, and as this node's part of the cut of a failed build.
+
+const (
+	// cutSequence is that of the directive that stops a failed build. No other directive of its term can override it.
+	cutSequence = math.MaxUint64
+	// A larger part goes to the artifact store. The coordinator holds the parts of all nodes of a cut at once.
+	maxInlineDumpSize = 1 << 20
+	maxInlineCutSize  = 32 << 10
+)
+
+// newRecording returns the fields of the thread's recording that its shard does not hold.
+func (t *thread) newRecording() *pb.ThreadRecording {
+	recording := &pb.ThreadRecording{Node: t.build.node.record.Peer.Name, Command: t.build.executor.RecordJob(t.job)}
+	if command := recording.Command; command != nil {
+		command.Stdout = []byte(interpreter.ShortenText(string(command.Stdout), limits.RecordedOutputSize))
+		command.Stderr = []byte(interpreter.ShortenText(string(command.Stderr), limits.RecordedOutputSize))
+	}
+	if t.interpreter != nil {
+		recording.Point = t.interpreter.GetExecutionPoint()
+	}
+	return recording
+}
+
+// archiveRecording keeps the past of a thread that is about to end with result.
+func (t *thread) archiveRecording(result *pb.ThreadResult) {
+	recording := t.newRecording()
+	recording.Error = interpreter.ShortenText(result.Error, limits.RecordedErrorSize)
+	t.host.applyEffects(t.host.shard.ArchiveThread(result, recording))
+}
+
+// newNodeDump returns the recordings of the shards in the last report. selected is as in pb.DumpRequest.
+// The result shares memory with the shards.
+func (b *build) newNodeDump(selected ids.Thread) *pb.NodeDump {
+	dump := &pb.NodeDump{}
+	for _, host := range b.shards.hosts {
+		if host.isReported {
+			dump.Archives = append(dump.Archives, host.shard.SelectArchive(selected))
+		}
+	}
+	for id, t := range b.threads {
+		if (selected == 0 || selected == id) && t.host.isReported && t.getState() == pb.ThreadState_THREAD_STATE_STOPPED {
+			dump.Threads = append(dump.Threads, shard.CompleteRecording(t.newRecording(), t.image))
+		}
+	}
+	return dump
+}
+
+// storeNodeDump encodes dump, and stores it without the lock. It then calls send with the lock held.
+func (b *build) storeNodeDump(dump *pb.NodeDump, maxInlineSize int, send func(*pb.StoredPart, error)) {
+	encoded, err := dump.MarshalVT()
+	go func() {
+		part := &pb.StoredPart{}
+		switch compressed := s2.Encode(nil, encoded); {
+		case err != nil:
+		case len(compressed) <= maxInlineSize:
+			part.Content = compressed
+		case len(compressed) > limits.NodeDumpSize:
+			err = fmt.Errorf("the recordings have %d bytes when compressed, which exceeds the limit of %d", len(compressed), limits.NodeDumpSize)
+		default:
+			part.Artifact, err = b.node.artifacts.WriteSegment(b.ctx, b.id, compressed)
+		}
+		b.runLocked(func() { send(part, err) })
+	}()
+}
+
+func (b *build) answerDumpRequest(request *pb.DumpRequest, response *pb.NodeResponse) {
+	b.storeNodeDump(b.newNodeDump(ids.Thread(request.Thread)), maxInlineDumpSize, func(part *pb.StoredPart, err error) {
+		if response.Dump = part; err != nil {
+			response.Error = err.Error()
+		}
+		b.sendResponse(response)
+	})
+}
+
+// stopForCut closes the gate of a failed build. sendGateFrame gets the report.
+func (b *build) stopForCut(term uint64, receiveTime time.Time) {
+	b.applyDirective(term, &pb.Directive{Sequence: cutSequence, Mode: pb.Mode_MODE_STOP}, receiveTime)
+}
+
+// sendGateFrame sends a frame of the gate to the coordinator. The report for a cut goes with the recordings and messages.
+func (b *build) sendGateFrame(frame *pb.NodeFrame) {
+	if frame.GetReport().GetSequence() != cutSequence {
+		b.link.sendFrame(frame)
+		return
+	}
+	dump, term := b.newNodeDump(0), b.participant.GetTerm()
+	dump.Report, dump.Messages = frame.GetReport(), b.listMessages()
+	b.storeNodeDump(dump, maxInlineCutSize, func(part *pb.StoredPart, err error) {
+		if err != nil {
+			slog.Warn("cannot store this node's part of the cut of a failed build", "build", b.id, "error", err)
+		}
+		// A later coordinator may have let the build run since.
+		if term == b.participant.GetTerm() {
+			b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: part}})
+		}
+	})
+}

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"allstop/internal/ids"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/tieredlog"
+)
+
+// A debugger follows a message to its sender also after that has ended, and opens a failed thread after its build has.
+// So the history of a thread moves into its shard's archive when the thread ends.
+
+// CompleteRecording adds the logged state of thread to recording, which then shares memory with it.
+func CompleteRecording(recording *pb.ThreadRecording, thread *pb.ThreadImage) *pb.ThreadRecording {
+	recording.Info, recording.Entry, recording.History = thread.Info, thread.Entry, thread.History
+	recording.Attempt, recording.HasContinued = thread.Attempt, thread.HasContinued
+	if redo := thread.Redo; redo != nil {
+		recording.Redo = &pb.LogEntryRef{Log: redo.Steps, Offset: redo.Offset}
+	}
+	recording.Receivers = slices.Sorted(maps.Keys(thread.Channels))
+	for _, receiver := range recording.Receivers {
+		recording.SentCounts = append(recording.SentCounts, thread.Channels[receiver].Sequence)
+	}
+	return recording
+}
+
+// ArchiveThread precedes EndThread with the same result. recording has the fields that only the node knows.
+// It does nothing once the archive has reached limits.ArchiveSize.
+func (s *Shard) ArchiveThread(result *pb.ThreadResult, recording *pb.ThreadRecording) Effects {
+	sizeLimit := uint64(limits.ArchiveSize)
+	if isFailure(result) {
+		sizeLimit *= 2
+	}
+	// Cancelled threads end without waiting for a spill, and the tail must fit into one segment.
+	if log := s.state.archive.Log; tieredlog.GetSize(log) < sizeLimit && len(log.Tail) < 2*maxSpillableSize {
+		s.appendRecord(&pb.Record{Thread: result.Thread, Kind: &pb.Record_Archive{Archive: &pb.ArchiveRecord{Recording: recording, KeepsMailbox: isFailure(result)}}})
+	}
+	return s.takeEffects()
+}
+
+func (s *state) applyArchive(thread *pb.ThreadImage, record *pb.ArchiveRecord) {
+	recording := CompleteRecording(record.Recording.CloneVT(), thread)
+	for index, size := 0, 0; record.KeepsMailbox && index < len(thread.Mailbox) && size < limits.ArchivedMailboxSize; index++ {
+		message := thread.Mailbox[index]
+		recording.Mailbox = append(recording.Mailbox, &pb.PendingMessage{From: message.From.Id, To: thread.Info.Id, Sequence: message.Sequence, Value: message.Value})
+		size += message.SizeVT()
+	}
+	s.archive.Threads = append(s.archive.Threads, thread.Info.Id)
+	s.archive.Offsets = append(s.archive.Offsets, s.appendEntry(s.archive.Log, recording))
+}
+
+// SelectArchive returns the whole archive if thread is 0, and otherwise the part with that thread, if any. It shares memory with the shard.
+func (s *Shard) SelectArchive(thread ids.Thread) *pb.RecordingArchive {
+	archive := s.state.archive
+	if thread == 0 {
+		return archive
+	}
+	// A thread is archived twice if its node fails between ArchiveThread and EndThread.
+	for index, archived := range slices.Backward(archive.Threads) {
+		if ids.Thread(archived) == thread {
+			ref := tieredlog.NewEntryRef(archive.Log, archive.Offsets[index])
+			return &pb.RecordingArchive{Log: ref.Log, Threads: []uint32{archived}, Offsets: []uint64{ref.Offset}}
+		}
+	}
+	return &pb.RecordingArchive{}
+}
