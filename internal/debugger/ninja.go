@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -107,4 +108,25 @@ func addTargetFiles(ctx context.Context, caller Caller, build uint64, program *p
 		})
 	}
 	return group.Wait()
+}
+
+// GetMainFile returns the file that the user submitted.
+func GetMainFile(program *pb.Program) string {
+	return cmp.Or(getElement(program.GetTargetMap().GetFiles(), 0).GetPath(), program.MainFile)
+}
+
+// FindTarget returns the statement of the output or rule called name, if program runs a Ninja manifest.
+func FindTarget(program *pb.Program, name string) (location Frame, found bool) {
+	targets := program.GetTargetMap().GetTargets()
+	for index, function := range program.Functions[max(len(program.Functions)-len(targets), 0):] {
+		if function.Name == name || slices.Contains(targets[index].OtherOutputs, name) {
+			return Frame{Function: name, File: function.File, Line: function.Line}, true
+		}
+	}
+	for _, rule := range program.GetTargetMap().GetRules() {
+		if rule.Name == name {
+			return Frame{Function: name, File: rule.File, Line: rule.Line}, true
+		}
+	}
+	return Frame{}, false
 }

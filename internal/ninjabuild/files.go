@@ -182,7 +182,7 @@ func (s *state) appendDependency(indexes []int, filePath string, startTime time.
 	if !file.IsDependency && (!isListing(file) || file.Kind == kindMissing) {
 		// The next generation marks a version that the command may not have seen.
 		previous := file.CloneVT()
-		info := s.examineFiles([]*pb.NinjaFile{file}, false)[0]
+		info := s.examineFiles([]*pb.NinjaFile{file}, true)[0]
 		isChanged := previous.Kind != file.Kind || !bytes.Equal(previous.Content, file.Content)
 		if isChanged && file.Kind != kindDirectory && (previous.Kind != kindMissing || hasChangedSince(info, startTime.Add(timeResolution))) {
 			file.Generation = s.Generation + 1

@@ -17,11 +17,11 @@ MAX_EXTRA_JOB_COUNT = 128
 
 def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, outputs, reason, details):  # buildifier: disable=unused-variable
     """A debugger shows the parameters as the variables of the edge."""
-    result = execute_command(command, inputs + implicit_inputs, details)
+    result = execute_command(index, command, inputs + implicit_inputs, details)
     output = filter_output(result.stdout + result.stderr, details.include_prefix)
     report = {"index": index, "accesses": sync_artifact(result.accesses)}
     if result.exit_code != 0:
-        publish_value(report, "FAILED: " + " ".join(outputs))
+        publish_value(report, "FAILED: %s\n%s\n%s" % (" ".join(outputs), command, output))
         problem = "ran out of memory" if result.out_of_memory else "exited with code %d" % result.exit_code
         fail("the command %s\n%s\n%s" % (problem, command, output))
     if SETTINGS["explain"]:
@@ -35,12 +35,12 @@ def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, o
             sync_artifact(change)
     return report | {"changes": changes, "cached": result.cached, "description": details.description}
 
-def execute_command(command, declared_inputs, details):
+def execute_command(index, command, declared_inputs, details):
     """Runs the command of an edge in a view of the source and build trees."""
     changes = dict(details.changes)
     apply_changes(changes, {path: None for path in details.hidden_paths})
     if details.response_file:
-        apply_changes(changes, {details.response_file: write_artifact(details.response_text)})
+        apply_changes(changes, {details.response_file: get_source("responses/%d" % index)})
     force, cpus = SETTINGS["force"], 1
     while True:
         result = run_in_tree(
@@ -221,7 +221,7 @@ def main():
         leave_pool(schedule, index)
         report = join_thread(thread, check = False).value
         if not report:
-            failures.append(schedule.names[index])
+            failures.append(thread)
             continue
 
         # A removal must reach a layer before a later change of the same path replaces it.
@@ -237,7 +237,7 @@ def main():
         report.update(preceding_count = preceding_count, duration_ms = get_time_ms() - start_ms)
         publish_value(report, "[%d/%d] %s" % (finished_count, total_count, report.pop("description")))
     if failures:
-        fail("cannot build " + ", ".join(failures))
+        join_thread(failures[0])
     if finished_count < total_count:
         publish_value({}, "Dyndep files have added dependencies that need another build.")
     return {"edges": finished_count, "cached": cached_count}

@@ -183,9 +183,13 @@ func (c *collector) applyChange(change *pb.TreeEntry, stagingPath string) (index
 			reader.Generation = c.state.Generation - 1
 		}
 	}
+	wasListed := !file.IsGenerated && file.Kind != kindMissing
 	info, _ := os.Lstat(change.Path) // A removed path has none.
 	c.state.updateFile(file, info, classifyFile(info), content)
-	file.IsGenerated = true
+	file.IsGenerated = !wasListed
+	if listing := c.state.findFile(getParent(change.Path) + "/"); listing != nil && wasListed && info == nil {
+		c.state.examineFiles([]*pb.NinjaFile{listing}, false)
+	}
 	return index, nil
 }
 

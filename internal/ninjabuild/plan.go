@@ -46,7 +46,6 @@ type plannedEdge struct {
 	Outputs         []string `json:"outputs"`
 	IncludePrefix   string   `json:"include_prefix"`
 	IsCacheable     bool     `json:"is_cacheable"`
-	ResponseText    string   `json:"response_text"`
 	// The remaining paths are absolute. A cached result that does not create ExpectedPath is not used.
 	ResponseFile string   `json:"response_file"`
 	HiddenPaths  []string `json:"hidden_paths"`
@@ -147,10 +146,10 @@ func (p *planner) newPlannedEdge(s *step) (*plannedEdge, error) {
 	edge := &plannedEdge{
 		Rule: s.Rule.Name, Command: s.GetVariable("command"), Description: p.describeEdge(s.Edge), IsCacheable: !s.isVolatile,
 		Inputs: ninja.ListPaths(s.Inputs), ImplicitInputs: ninja.ListPaths(s.ImplicitInputs), OrderOnlyInputs: ninja.ListPaths(s.OrderOnlyInputs),
-		Outputs: ninja.ListPaths(s.Outputs), ResponseFile: p.resolveVariable(s.Edge, "rspfile"), ResponseText: s.GetVariable("rspfile_content"),
+		Outputs: ninja.ListPaths(s.Outputs), ResponseFile: p.resolveVariable(s.Edge, "rspfile"),
 		HiddenPaths: []string{},
 	}
-	if !utf8.ValidString(edge.Command + edge.ResponseText + p.getFile(s.Outputs[0]).Path) {
+	if !utf8.ValidString(edge.Command + p.getFile(s.Outputs[0]).Path) {
 		return nil, s.NewError("a command or path that is not valid UTF-8 is not supported")
 	}
 	if s.GetVariable("deps") == "msvc" {

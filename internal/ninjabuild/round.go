@@ -138,6 +138,11 @@ func (p *planner) addPlan(files *upload, steps []*step, indexes map[*ninja.Edge]
 			files.addContent("dyndep"+dyndep.Path, text)
 		}
 	}
+	for index, s := range steps {
+		if s.hasCommand() && s.HasVariable("rspfile") {
+			files.addContent("responses/"+strconv.Itoa(index), []byte(s.GetVariable("rspfile_content")))
+		}
+	}
 	chunks := slices.Collect(slices.Chunk(steps, chunkSize))
 	encodedChunks, errs := make([][]byte, len(chunks)), make([]error, len(chunks))
 	forEachIndex(len(chunks), func(index int) { encodedChunks[index], errs[index] = p.encodeEdges(chunks[index]) })
@@ -159,12 +164,15 @@ func (p *planner) encodeEdges(steps []*step) (encoded []byte, err error) {
 
 // addManifests uploads the text that debuggers show.
 func (p *planner) addManifests(files *upload, targets *pb.TargetMap, steps []*step) error {
-	names := []string{p.graph.Files[0]}
+	isNeeded := map[string]bool{p.graph.Files[0]: true}
 	for _, s := range steps {
-		names = append(names, s.File, cmp.Or(s.Rule.File, s.File))
+		isNeeded[s.File], isNeeded[s.Rule.File] = true, true
 	}
-	slices.Sort(names)
-	for index, name := range slices.Compact(names) {
+	for index, name := range p.graph.Files {
+		if !isNeeded[name] {
+			continue
+		}
+		delete(isNeeded, name)
 		text, err := os.ReadFile(ninja.ResolvePath(p.state.directory, name))
 		if err != nil {
 			return err

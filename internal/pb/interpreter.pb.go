@@ -250,7 +250,7 @@ type TargetMap struct {
 	Rules   []*Rule   `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
 	// The function with which the thread of a target starts. Its first argument is the index of the target.
 	EntryFunction string `protobuf:"bytes,4,opt,name=entry_function,json=entryFunction,proto3" json:"entry_function,omitempty"`
-	// The files of the targets and rules.
+	// The manifest, and then the other files of the targets and rules.
 	Files         []*WorkspaceFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

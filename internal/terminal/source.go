@@ -40,11 +40,14 @@ func (s *shell) parseLocation(text string) (debugger.Frame, error) {
 
 // getCurrentFile returns the file last shown, to which a bare line number refers.
 func (s *shell) getCurrentFile() string {
-	return cmp.Or(s.listing.file, s.session.GetProgram().MainFile)
+	return cmp.Or(s.listing.file, debugger.GetMainFile(s.session.GetProgram()))
 }
 
 // resolveLocation sets Function in its result only if text names a function.
 func resolveLocation(program *pb.Program, checkout *debugger.Checkout, currentFile, text string) (debugger.Frame, error) {
+	if location, found := debugger.FindTarget(program, text); found {
+		return location, nil
+	}
 	file, lineText := currentFile, text
 	if index := strings.LastIndexByte(text, ':'); index >= 0 {
 		var err error
@@ -60,6 +63,9 @@ func resolveLocation(program *pb.Program, checkout *debugger.Checkout, currentFi
 		if function.Name == text {
 			return debugger.Frame{Function: text, File: function.File, Line: function.Line}, nil
 		}
+	}
+	if program.TargetMap != nil {
+		return debugger.Frame{}, fmt.Errorf("no edge of this build has the output or rule %q; edges that are up to date or not needed do not run", text)
 	}
 	return debugger.Frame{}, fmt.Errorf("no location %q in the program, expected FILE:LINE, LINE or FUNCTION", text)
 }

@@ -130,14 +130,14 @@ func (s *shell) openSession(ctx context.Context) error {
 // announceBuild names the build. Like GDB, it stops a build to which it has attached.
 func (s *shell) announceBuild(ctx context.Context) error {
 	if s.session.IsLaunched() {
-		s.printf("Loaded %s as build %s. Set breakpoints, then type `run`; `help` lists the commands.\n", s.session.GetProgram().MainFile, s.getBuildID())
+		s.printf("Loaded %s as build %s. Set breakpoints, then type `run`; `help` lists the commands.\n", debugger.GetMainFile(s.session.GetProgram()), s.getBuildID())
 		return nil
 	}
 	action := "Attached to"
 	if s.session.IsPostMortem() {
 		action = "Opened the recording of"
 	}
-	s.printf("%s build %s (%s). `help` lists the commands.\n", action, s.getBuildID(), s.session.GetProgram().MainFile)
+	s.printf("%s build %s (%s). `help` lists the commands.\n", action, s.getBuildID(), debugger.GetMainFile(s.session.GetProgram()))
 	return s.pauseBuild(ctx, "")
 }
 

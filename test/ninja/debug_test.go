@@ -1,0 +1,127 @@
+//go:build linux
+
+package ninja_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/google/go-dap"
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/dapclient"
+	"allstop/test/harness"
+)
+
+func TestDebugger(t *testing.T) {
+	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){"terminal": testTerminal, "failure": testFailureStop, "editor": testEditor})
+}
+
+func (p *project) runDebugger(script string, targets ...string) harness.Result {
+	command := p.cluster.NewCommand(append([]string{"debug", p.getPath("out/build.ninja")}, targets...)...)
+	command.Stdin = strings.NewReader(script)
+	return harness.RunCommand(p.t, command)
+}
+
+func testTerminal(t *testing.T, cluster *harness.Cluster) {
+	p := newCompilationProject(t, cluster)
+	output := p.runDebugger(`break cc if "../other.c" in inputs
+break result
+break build.ninja:9
+run
+backtrace
+print command
+up
+info locals
+continue
+print inputs
+continue
+continue
+`, "all").RequireSuccess(t)
+	require.Regexp(t, `(?s)obj/other.o at build.ninja:15.*app at build.ninja:16.*all at build.ninja:19.*-c ../other.c -o obj/other.o`+
+		`.*outputs = \["app"\].*\["obj/main.o", "obj/other.o"\].*17\tbuild result: run app`, output)
+	p.requireFile("out/result", "11")
+	p.requireEdges(nil)
+}
+
+func testFailureStop(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build a: run\n  script = echo partial > a; exit 7\n", nil)
+	result := p.runDebugger("run\nprint outputs\ncontinue\ncontinue\n")
+	require.Equal(t, 1, result.ExitCode, result.Stdout+result.Stderr)
+	require.Regexp(t, `(?s)exited with code 7.*3\tbuild a: run.*\["a"\]`, result.Stdout)
+}
+
+func testEditor(t *testing.T, cluster *harness.Cluster) {
+	p := newCompilationProject(t, cluster)
+	ctx, adapter, manifest := harness.NewContext(t), p.cluster.StartAdapter(), p.getPath("out/build.ninja")
+	require.NoError(t, adapter.BeginSession(ctx, "launch", dapclient.Object{"program": manifest, "config": cluster.ConfigPath}, func() error {
+		require.ErrorContains(t, adapter.SetBreakpoints(ctx, manifest, dap.SourceBreakpoint{Line: 19}), "no command of this build")
+		return adapter.SetBreakpoints(ctx, manifest, dap.SourceBreakpoint{Line: 14})
+	}))
+	stop, err := adapter.WaitForStop(ctx)
+	require.NoError(t, err)
+	frames, err := adapter.GetStack(ctx, stop.ThreadId)
+	require.NoError(t, err)
+	var locations []string
+	for _, frame := range frames {
+		require.Equal(t, manifest, frame.Source.Path)
+		locations = append(locations, fmt.Sprint(frame.Name, ":", frame.Line))
+	}
+	require.Equal(t, []string{"obj/main.o:14", "app:16", "all:19"}, locations)
+	inputs, err := adapter.EvaluateExpression(ctx, frames[0].Id, "inputs + order_only_inputs")
+	require.NoError(t, err)
+	require.Equal(t, `["../main.c", "generated.h"]`, inputs)
+	require.NoFileExists(t, p.getPath("out/obj/main.o"))
+	require.NoError(t, adapter.ContinueBuild(ctx, stop.ThreadId))
+	_, err = adapter.WaitForEnd(ctx)
+	require.NoError(t, err)
+	p.requireFile("out/result", "11")
+}
+
+// The outputs are random, so an edge that ran twice must not leave one version in its file and another in its dependents.
+func TestAttachedBuildSurvivesLossOfMainNode(t *testing.T) {
+	const edgeCount = 40
+	manifest := "rule link\n  command = (cat $in; date +%N) > $out\nbuild 0: link ../seed\n"
+	for index := 1; index < edgeCount; index++ {
+		manifest += fmt.Sprintf("build %d: link %d\n", index, index-1)
+	}
+	cluster := harness.StartCluster(t, 4)
+	p := newProject(t, cluster, manifest, map[string]string{"seed": ""})
+	ctx, launcher, observer := harness.NewContext(t), cluster.StartAdapter(), cluster.StartAdapter()
+	manifestPath := p.getPath("out/build.ninja")
+	require.NoError(t, launcher.BeginSession(ctx, "launch", dapclient.Object{"program": manifestPath, "config": cluster.ConfigPath}, func() error {
+		return launcher.SetBreakpoints(ctx, manifestPath, dap.SourceBreakpoint{Line: 5 + 20})
+	}))
+	stop, err := launcher.WaitForStop(ctx)
+	require.NoError(t, err)
+	snapshot, err := launcher.GetSnapshot(ctx)
+	require.NoError(t, err)
+	require.NoError(t, observer.BeginSession(ctx, "attach", dapclient.Object{"build": snapshot.Build, "config": cluster.ConfigPath}, func() error {
+		return observer.SetBreakpoints(ctx, manifestPath, dap.SourceBreakpoint{Line: 5 + 30})
+	}))
+	_, err = observer.WaitForStop(ctx)
+	require.NoError(t, err)
+	require.NoError(t, observer.ContinueBuild(ctx, stop.ThreadId))
+	cluster.KillMember(snapshot.Threads[0].Node)
+
+	stop, err = observer.WaitForStop(ctx)
+	require.NoError(t, err)
+	frames, err := observer.GetStack(ctx, stop.ThreadId)
+	require.NoError(t, err)
+	require.Equal(t, []string{"30", manifestPath}, []string{frames[0].Name, frames[0].Source.Path})
+	_, err = launcher.WaitForStop(ctx)
+	require.NoError(t, err)
+	require.NoError(t, observer.ContinueBuild(ctx, stop.ThreadId))
+	build, err := launcher.WaitForEnd(ctx)
+	require.NoError(t, err)
+	require.Equal(t, "succeeded", build.State)
+	last, err := os.ReadFile(p.getPath(fmt.Sprint("out/", edgeCount-1)))
+	require.NoError(t, err)
+	lines := strings.SplitAfter(string(last), "\n")
+	for index := range edgeCount {
+		p.requireFile(fmt.Sprint("out/", index), strings.Join(lines[:index+1], ""))
+	}
+	p.requireEdges(nil)
+}

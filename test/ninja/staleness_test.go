@@ -1,0 +1,109 @@
+//go:build linux
+
+package ninja_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+var (
+	editSeed  = flag.Uint64("edit-seed", 1, "seed of TestRandomEditsLeaveNoStaleOutput")
+	editCount = flag.Int("edit-count", 25, "number of builds in TestRandomEditsLeaveNoStaleOutput")
+)
+
+// After each edit, the outputs must equal those of running all commands in a copy of the sources. Every file
+// keeps its size and modification time, and the compiler is installed outside the uploaded directories.
+func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
+	const headerCount, unitCount = 4, 5
+	random := rand.New(rand.NewPCG(*editSeed, 0))
+	p := newProject(t, harness.StartCluster(t, 3), "", nil)
+	compiler := filepath.Join(harness.CreateSearchableDirectory(t), "compiler")
+	writeFile := func(name, content string) {
+		p.writeFile(name, content)
+		require.NoError(t, os.Chtimes(p.getPath(name), time.Time{}, time.Unix(1e9, 0)))
+	}
+	// Few values make earlier states recur, so that the cache has hits.
+	drawText := func() string { return fmt.Sprintf("value%d\n", random.IntN(3)) }
+	writeCompiler := func() {
+		require.NoError(t, os.WriteFile(compiler, fmt.Appendf(nil, "#!/bin/sh\nexec cc -DVERSION=%d \"$@\"\n", random.IntN(3)), 0o755))
+	}
+	flags := map[int]int{}
+	writeUnit := func(unit int) {
+		flags[unit] += 0
+		writeFile(fmt.Sprintf("src/%d.c", unit), fmt.Sprintf("#include <%d.h>\n#include \"%d.h\"\nVERSION FLAG\n", random.IntN(headerCount+1), random.IntN(headerCount+1)))
+	}
+	drawShadow := func() string {
+		return fmt.Sprintf("%s/%d.h", []string{"src", "first"}[random.IntN(2)], random.IntN(headerCount+1))
+	}
+	edits := []func(){
+		writeCompiler,
+		func() { writeUnit(random.IntN(unitCount)) },
+		func() { delete(flags, 1+random.IntN(unitCount)) },
+		func() { flags[0] = random.IntN(3) },
+		func() { writeFile(fmt.Sprintf("include/%d.h", random.IntN(headerCount)), drawText()) },
+		func() { writeFile(drawShadow(), "shadow "+drawText()) },
+		func() { require.NoError(t, os.RemoveAll(p.getPath(drawShadow()))) },
+		func() { require.NoError(t, os.RemoveAll(p.getPath("first"))) },
+		func() { writeFile(fmt.Sprint("data/", random.IntN(3)), drawText()) },
+		func() { require.NoError(t, os.RemoveAll(p.getPath(fmt.Sprint("data/", 1+random.IntN(2))))) },
+		func() { require.NoError(t, os.RemoveAll(p.getPath(fmt.Sprintf("out/%d.i", random.IntN(unitCount))))) },
+		func() { writeFile("out/0.i", "damaged") },
+	}
+	writeCompiler()
+	writeFile("data/0", drawText())
+	writeFile("generate.sh", "cat ../data/* | cmp -s - $1 || cat ../data/* > $1")
+	for index := range headerCount {
+		writeFile(fmt.Sprintf("include/%d.h", index), drawText())
+		writeUnit(index)
+	}
+	for step := range *editCount {
+		for range 1 + random.IntN(2) {
+			edits[random.IntN(len(edits))]()
+		}
+		manifest, script := "rule run\n  command = $script\n", ""
+		var outputs []string
+		addEdge := func(output, inputs, command string) {
+			manifest += fmt.Sprintf("build %s: run %s\n  script = %s\n", output, inputs, command)
+			script, outputs = script+command+"\n", append(outputs, output)
+		}
+		generated := fmt.Sprint(headerCount, ".h")
+		addEdge(generated, "../generate.sh\n  restat = 1", "sh ../generate.sh "+generated)
+		for unit := range unitCount {
+			if value, isPresent := flags[unit]; isPresent {
+				addEdge(fmt.Sprint(unit, ".i"), fmt.Sprintf("../src/%d.c || %s", unit, generated),
+					fmt.Sprintf("%s -DFLAG=%d -I../first -I../include -I. -E -P ../src/%d.c -o %[3]d.i", compiler, value, unit))
+			}
+		}
+		units := strings.Join(outputs[1:], " ")
+		addEdge("all", units, "cat "+units+" > all")
+		writeFile("out/build.ninja", manifest)
+		if random.IntN(4) == 0 {
+			outputs = outputs[:2]
+		}
+		result := p.runNinja("--explain", outputs[len(outputs)-1])
+		result.RequireSuccess(t)
+
+		reference := exec.Command("sh", "-ec", `cp -r "$0"/* .; rm -r out; mkdir out; cd out`+"\n"+script, p.directory)
+		reference.Dir = t.TempDir()
+		harness.RunCommand(t, reference).RequireSuccess(t)
+		t.Logf("step %d:\n%s", step, result.Stderr)
+		for _, output := range outputs {
+			expected, err := os.ReadFile(filepath.Join(reference.Dir, "out", output))
+			require.NoError(t, err)
+			p.requireFile("out/"+output, string(expected))
+		}
+		p.requireEdges(nil, outputs...)
+	}
+}
