@@ -156,11 +156,16 @@ func callRoute[Response any](ctx context.Context, r *Remote, path route, call no
 
 // CallNode runs an idempotent call on the node with the given name, through a controller if the direct route has failed.
 func CallNode[Response any](ctx context.Context, s *Service, name string, call nodeCall[Response]) (response Response, err error) {
-	target := s.remote.getView().membersByName[name]
+	return CallRemoteNode(ctx, s.remote, name, call)
+}
+
+// CallRemoteNode is CallNode for a member without a store.
+func CallRemoteNode[Response any](ctx context.Context, r *Remote, name string, call nodeCall[Response]) (response Response, err error) {
+	target := r.getView().membersByName[name]
 	if target == nil {
-		return response, status.Errorf(codes.Unavailable, "node %s does not know node %q", s.name, name)
+		return response, status.Errorf(codes.Unavailable, "the pool view has no node %q", name)
 	}
-	response, _, err = callNode(ctx, s.remote, target, call)
+	response, _, err = callNode(ctx, r, target, call)
 	return response, err
 }
 

@@ -62,6 +62,7 @@ inspect and resume on all machines at once.`,
 	addGroup(root, "Builds", app.newRunCommand(), app.newNinjaCommand(), app.newPsCommand(), app.newWaitCommand(), app.newLogsCommand(), app.newTraceCommand(),
 		app.newKillCommand(), app.newShareCommand(), app.newAuditCommand(), app.newArtifactCommand(), app.newWorkspaceCommand())
 	addGroup(root, "Debugging", app.newDebugCommand(), app.newDAPCommand(), app.newPauseCommand(), app.newInspectCommand(), app.newDumpCommand(),
+		app.newShellCommand(), app.newGDBCommand(), app.newExportCommand(),
 		app.newRefreshCommand(), app.newResumeCommand(), app.newRestartCommand())
 	addGroup(root, "Clusters", app.newClusterCommand(), app.newNodesCommand(), app.newControllersCommand(), app.newDrainCommand(),
 		app.newProfileCommand(), app.newCredentialsCommand(), app.newControllerCommand(), app.newNodeCommand())

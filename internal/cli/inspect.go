@@ -13,6 +13,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/debugger"
 	"allstop/internal/htmlreport"
+	"allstop/internal/pb"
 )
 
 func (app *application) newInspectCommand() *cobra.Command {
@@ -21,26 +22,34 @@ func (app *application) newInspectCommand() *cobra.Command {
 	var reportHelp strings.Builder
 	for _, report := range debugger.Reports {
 		reportNames = append(reportNames, report.Name)
-		fmt.Fprintf(&reportHelp, "  %-19s%s\n", report.Name+" "+report.Arguments, report.Summary)
+		fmt.Fprintf(&reportHelp, "  %-20s%s\n", report.Name+" "+report.Arguments, report.Summary)
 	}
 	command := &cobra.Command{
 		Use:   "inspect BUILD [REPORT [ARGUMENT]...]",
 		Short: "Show the threads, stacks and messages of a stopped or failed build",
 		Long: "Show the summary and the merged stacks of a stopped or failed build, or one REPORT:\n\n" + reportHelp.String() + "\n" + debugger.FilterHelp + `
 
-With --json, print the whole snapshot. Two inspections of one revision are identical.`,
+processes and native also take a FILTER, and --json. Without a REPORT, --json prints the whole snapshot.
+Two inspections of one revision are identical.`,
 		Example: `  allstop inspect b-12 waits
   allstop inspect b-12 stacks label=os=linux activity=command
   allstop inspect b-12 --html stop.html`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
-		if len(arguments) > 0 && (app.json || htmlPath != "") {
+		if len(arguments) > 0 && (app.json && !debugger.IsNativeReport(arguments[0]) || htmlPath != "") {
 			return newUsageError("--json and --html show the whole snapshot, so they exclude the report %q", arguments[0])
 		}
 		stop, err := openStop(ctx, pool, build)
 		if err != nil {
 			return err
+		}
+		if len(arguments) > 0 && app.json {
+			commands, err := stop.SelectCommands(ctx, arguments[0], strings.Join(arguments[1:], " "))
+			if err != nil {
+				return classifyReportError(err)
+			}
+			return writeJSON(app.Stdout, map[string]any{"commands": append([]*pb.NativeCommand{}, commands...)})
 		}
 		if len(arguments) > 0 {
 			return app.printStop(ctx, stop, strings.Join(arguments, " "))

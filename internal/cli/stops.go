@@ -59,11 +59,8 @@ func (app *application) printRevision(ctx context.Context, stop *debugger.Stop, 
 	var texts []string
 	for _, report := range reports {
 		text, err := stop.RunReport(ctx, report)
-		if _, isFromPool := status.FromError(err); !isFromPool {
-			return withExitCode(exitUsage, err)
-		}
 		if err != nil {
-			return err
+			return classifyReportError(err)
 		}
 		texts = append(texts, strings.TrimRight(text, "\n"))
 	}
@@ -118,4 +115,12 @@ func (app *application) confirmAction(ctx context.Context, pool *client.Client, 
 		return err
 	}
 	return writeJSON(app.Stdout, client.NewBuildSummary(buildStatus))
+}
+
+// classifyReportError takes an error that does not come from the pool for one in the report's arguments.
+func classifyReportError(err error) error {
+	if _, isFromPool := status.FromError(err); isFromPool {
+		return err
+	}
+	return withExitCode(exitUsage, err)
 }

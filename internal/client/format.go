@@ -71,13 +71,18 @@ func FormatLogLine(line *pb.LogLine) string {
 
 // ListSourceLines returns the lines of the module file, without line endings or a byte order mark.
 func ListSourceLines(program *pb.Program, file string) []string {
-	var lines []string
 	for _, module := range program.Modules {
 		if module.Path == file {
-			for line := range strings.Lines(strings.TrimPrefix(string(module.Source), "\ufeff")) {
-				lines = append(lines, strings.TrimRight(line, "\r\n"))
-			}
+			return SplitSourceLines(module.Source)
 		}
+	}
+	return nil
+}
+
+// SplitSourceLines returns the lines of source without their endings.
+func SplitSourceLines(source []byte) (lines []string) {
+	for line := range strings.Lines(strings.TrimPrefix(string(source), "\ufeff")) {
+		lines = append(lines, strings.TrimRight(line, "\r\n"))
 	}
 	return lines
 }

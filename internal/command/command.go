@@ -27,6 +27,9 @@ type Process struct {
 	// Overlay, unless nil, adds directories to the sandbox. Observer, unless nil, gets each path that the command uses.
 	Overlay  *Overlay
 	Observer intercept.Handler
+	// CopyOverlay must accompany Overlay. It gives the process of a session its own Overlay, Observer and HandleClose,
+	// with this command's changes so far.
+	CopyOverlay func(ctx context.Context, process *Process, killProcesses func()) error
 	// HandleClose, unless nil, is called when the command's directory is removed.
 	HandleClose func()
 
@@ -169,6 +172,8 @@ func (c *Command) markStarted(process Process) error {
 	if c.isStarted {
 		return errors.New("command was already started")
 	}
+	// A retained command outlives the build that this function refers to.
+	process.HandlePrepared = nil
 	c.isStarted, c.process = true, process
 	return nil
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -89,15 +90,11 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 	}
 	defer root.Close()
 	pattern := readCorePattern()
-	for _, path := range listCorePaths(ctx, root, pattern.compileName()) {
-		file, err := p.openCore(root, path)
-		if err != nil {
-			continue
-		}
-		if image, err := native.ReadCore(file); err == nil {
+	paths := listCorePaths(ctx, root, ".")
+	for _, path := range paths[max(len(paths)-maxCoreCount, 0):] {
+		if image := p.readCore(root, path); image != nil {
 			result.processes = append(result.processes, &capturedProcess{savedProcess: savedProcess{summarizeImage(image), image, path}})
 		}
-		file.Close()
 	}
 	if signal := unix.Signal(c.GetExit().Code - signalExitBase); len(result.processes) == 0 && slices.Contains(crashSignals, signal) {
 		cause := "the process has disabled core files, or a file or directory of that name exists"
@@ -110,19 +107,74 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 	return result, ctx.Err()
 }
 
-// listCorePaths returns the files below root that match name and are no inputs, oldest first.
-func listCorePaths(ctx context.Context, root *os.Root, name *regexp.Regexp) []string {
-	times := map[string]int64{}
-	var paths []string
+// readCore returns nil unless path is a core file of the command.
+func (p *linuxPlatform) readCore(root *os.Root, path string) *native.Image {
+	file, err := p.openCore(root, path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	image, _ := native.ReadCore(file)
+	return image
+}
+
+// listCorePaths returns the files below directory that have the name and the mode of the kernel's core files, oldest first.
+func listCorePaths(ctx context.Context, root *os.Root, directory string) (paths []string) {
+	name, times := readCorePattern().compileName(), map[string]int64{}
 	// The walk skips what it cannot read.
-	_ = fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(root.FS(), directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() && name.MatchString(entry.Name()) {
-			if info, err := entry.Info(); err == nil && info.ModTime().Unix() != inputTime {
+			if info, err := entry.Info(); err == nil && info.Mode() == 0o600 {
 				paths, times[path] = append(paths, path), info.ModTime().UnixNano()
 			}
 		}
 		return ctx.Err()
 	})
 	slices.SortStableFunc(paths, func(a, b string) int { return cmp.Compare(times[a], times[b]) })
-	return paths[max(len(paths)-maxCoreCount, 0):]
+	return paths
+}
+
+func (p *linuxPlatform) moveCoreFiles(c *Command, outputs []string) error {
+	parent, directories := string(c.directory), []string(nil)
+	for _, output := range outputs {
+		if info, err := os.Lstat(filepath.Join(c.GetDirectory(), output)); err == nil && info.IsDir() {
+			directories = append(directories, filepath.Join(commandDirectory("").getWorkPath(), output))
+		}
+	}
+	if overlay := c.process.Overlay; overlay != nil {
+		parent, directories = overlay.UpperDirectory, []string{"."}
+	}
+	if directories == nil {
+		return nil
+	}
+	root, err := os.OpenRoot(parent)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, directory := range directories {
+		for _, path := range listCorePaths(context.Background(), root, directory) {
+			if !slices.Contains(outputs, strings.TrimPrefix(path, "work/")) && p.readCore(root, path) != nil {
+				// No process can change the links in path, which root has resolved within parent.
+				target, mkdirErr := os.MkdirTemp(string(c.directory), "crash-")
+				if mkdirErr != nil {
+					return mkdirErr
+				}
+				err = errors.Join(err, os.Chmod(target, 0o755), os.Rename(filepath.Join(parent, path), filepath.Join(target, filepath.Base(path))))
+			}
+		}
+	}
+	return err
+}
+
+// measureTree counts blocks, because core files are sparse. It skips what it cannot read.
+func (p *linuxPlatform) measureTree(path string) (size int64) {
+	const blockSize = 512
+	_ = filepath.WalkDir(path, func(child string, _ fs.DirEntry, _ error) error {
+		if status := new(unix.Stat_t); unix.Lstat(child, status) == nil {
+			size += status.Blocks * blockSize
+		}
+		return nil
+	})
+	return size
 }

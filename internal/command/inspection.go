@@ -124,25 +124,19 @@ func (c *Command) holdUntilKilled(tree processTree) (exit Exit, hasExited bool) 
 
 // DescribeProcesses returns the processes of a frozen command, or those that left a core file if it has ended.
 // It lets no process run. unwinder is needed for stacks. The result is shared, and has no thread, node or failure.
-func (c *Command) DescribeProcesses(ctx context.Context, detail pb.NativeDetail, unwinder Unwinder) (*pb.NativeCommand, error) {
-	state, err := c.getStableState()
-	if err != nil {
-		return nil, err
-	}
-	report, isCached := state.reports.Load(detail)
-	if !isCached {
-		release, err := c.RetainDirectory()
-		if err != nil {
-			return nil, err
+func (c *Command) DescribeProcesses(ctx context.Context, detail pb.NativeDetail, unwinder Unwinder) (report *pb.NativeCommand, err error) {
+	err = c.examineState(func(state *stableState) (err error) {
+		cached, isCached := state.reports.Load(detail)
+		if !isCached {
+			if cached, err = c.group.runner.platform.describeProcesses(ctx, c, state, detail, unwinder); err != nil {
+				return err
+			}
+			cached, _ = state.reports.LoadOrStore(detail, cached)
 		}
-		defer release()
-		report, err = c.group.runner.platform.describeProcesses(ctx, c, state, detail, unwinder)
-		if err = state.checkStable(err); err != nil {
-			return nil, err
-		}
-		report, _ = state.reports.LoadOrStore(detail, report)
-	}
-	return report.(*pb.NativeCommand), nil
+		report = cached.(*pb.NativeCommand)
+		return nil
+	})
+	return report, err
 }
 
 // checkStable returns ErrRunning if the period has ended, so that what was read may be torn, and otherwise err.
@@ -185,6 +179,43 @@ func (c *Command) SaveProcesses(ctx context.Context) error {
 		c.ended.reports.Store(detail, report)
 	}
 	return nil
+}
+
+// ReadStableFiles calls read while the files of the command exist. It fails unless they cannot have changed meanwhile.
+func (c *Command) ReadStableFiles(read func() error) error {
+	return c.examineState(func(*stableState) error { return read() })
+}
+
+// examineState is ReadStableFiles for a function that needs the period.
+func (c *Command) examineState(examine func(*stableState) error) error {
+	state, err := c.getStableState()
+	if err != nil {
+		return err
+	}
+	release, err := c.RetainDirectory()
+	if err != nil {
+		return err
+	}
+	defer release()
+	return state.checkStable(examine(state))
+}
+
+// MeasureDiskUsage returns the bytes that the files of an ended command take.
+func (c *Command) MeasureDiskUsage() (size int64) {
+	paths := []string{string(c.directory)}
+	if overlay := c.process.Overlay; overlay != nil {
+		paths = append(append(paths, overlay.UpperDirectory), overlay.LowerDirectories...)
+	}
+	for _, path := range paths {
+		size += c.group.runner.platform.measureTree(path)
+	}
+	return size
+}
+
+// MoveCoreFiles takes the core files of crashes out of the command's overlay and of the directories among outputs,
+// where they would make its result differ from run to run. No process of the command may run.
+func (c *Command) MoveCoreFiles(outputs []string) error {
+	return c.group.runner.platform.moveCoreFiles(c, outputs)
 }
 
 // RetainDirectory postpones the removal of the command's directory by Close until release is called.

@@ -17,6 +17,9 @@ type platform interface {
 	prepareTree(directory commandDirectory, process Process) (processTree, error)
 	// checkOutput refuses a file that a command cannot have written.
 	checkOutput(info fs.FileInfo) error
+	// measureTree returns the disk space of the files below path.
+	measureTree(path string) int64
+	moveCoreFiles(c *Command, outputs []string) error
 	newUnwinder(ctx context.Context) Unwinder
 	// The next three examine c during state.
 	describeProcesses(ctx context.Context, c *Command, state *stableState, detail pb.NativeDetail, unwinder Unwinder) (*pb.NativeCommand, error)

@@ -30,14 +30,17 @@ type sessionView struct {
 	NeedsRoot bool
 }
 
-// newSessionProcess returns a process that has the view of c.
-func (c *Command) newSessionProcess() Process {
-	process := c.process
-	process.HandlePrepared, process.session = nil, &sessionView{Directory: c.directory, Argv: process.Argv}
-	if process.Observer, process.HandleClose = nil, nil; process.Overlay != nil {
-		process.Overlay, process.WorkPath = nil, ""
+// newSessionProcess returns a process that runs argv in a copy of the view of c. closeView must follow its end.
+func (c *Command) newSessionProcess(ctx context.Context, argv []string, killProcesses func()) (process Process, closeView func(), err error) {
+	process = Process{
+		Argv: argv, Env: c.process.Env, WorkPath: c.process.WorkPath, MemoryLimit: c.process.MemoryLimit, HandleClose: func() {},
+		session: &sessionView{Directory: c.directory, Argv: c.process.Argv},
 	}
-	return process
+	if c.process.Overlay != nil {
+		err = c.process.CopyOverlay(ctx, &process, killProcesses)
+	}
+	closeView, process.HandleClose = process.HandleClose, nil
+	return process, closeView, err
 }
 
 // RunSession runs session to its end, or to that of ctx. handleStarted is called once its process exists.
@@ -62,14 +65,18 @@ func (c *Command) RunSession(ctx context.Context, session Session, handleStarted
 	if err := program.CreateDirectory(func() []byte { return []byte(c.directory) }); err != nil {
 		return Exit{}, err
 	}
-	process := c.newSessionProcess()
+	argv, err := runner.platform.prepareSession(ctx, c, state, session, program.directory)
+	if err = state.checkStable(err); err != nil {
+		return Exit{}, err
+	}
+	process, closeView, err := c.newSessionProcess(ctx, argv, program.KillProcesses)
+	if err != nil {
+		return Exit{}, err
+	}
+	defer closeView()
 	process.Env, process.session.IsTerminal = slices.Concat(session.Env, process.Env), session.IsTerminal
 	process.streams = []*os.File{session.Stdout, session.Stderr, session.Stdin}
-	process.Argv, err = runner.platform.prepareSession(ctx, c, state, session, program.directory)
-	if err = state.checkStable(err); err == nil {
-		err = program.StartProcess(ctx, process)
-	}
-	if err != nil {
+	if err := program.StartProcess(ctx, process); err != nil {
 		return Exit{}, err
 	}
 	handleStarted()

@@ -99,11 +99,11 @@ func mountOverlay(target string, sizeLimit int64, layers ...string) error {
 }
 
 // protectHostFiles makes every mount read-only but the private ones, because the build may use any file that a command can write.
-func protectHostFiles() error {
+func protectHostFiles(overlay *Overlay) error {
 	if err := unix.MountSetattr(unix.AT_FDCWD, "/", unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
 		return fmt.Errorf("make the node's files read-only, which needs Linux 5.12: %w", err)
 	}
-	for _, path := range append([]string{sandboxPath, "/proc"}, privatePaths...) {
+	for _, path := range slices.Concat([]string{sandboxPath, "/proc"}, privatePaths, cmp.Or(overlay, &Overlay{}).Roots) {
 		err := unix.MountSetattr(unix.AT_FDCWD, path, 0, &unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY})
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("make %s writable: %w", path, err)
@@ -114,7 +114,7 @@ func protectHostFiles() error {
 
 // completeSessionView follows mountView on the launcher thread.
 func (j *job) completeSessionView() error {
-	if err := protectHostFiles(); err != nil || !j.request.Session.NeedsRoot {
+	if err := protectHostFiles(j.request.Overlay); err != nil || !j.request.Session.NeedsRoot {
 		return err
 	}
 	root, err := openPath("/")
@@ -133,7 +133,7 @@ func (j *job) configureSession(attributes *syscall.ProcAttr) {
 }
 
 // openEndedView returns the root directory that the ended command c had, whose mounts last until release.
-func (p *linuxPlatform) openEndedView(c *Command) (root *os.File, release func(), err error) {
+func (p *linuxPlatform) openEndedView(ctx context.Context, c *Command) (root *os.File, release func(), err error) {
 	if !p.isIsolated() {
 		root, err = openPath("/")
 		return root, func() { root.Close() }, err
@@ -142,18 +142,25 @@ func (p *linuxPlatform) openEndedView(c *Command) (root *os.File, release func()
 	if err != nil {
 		return nil, nil, err
 	}
-	process := c.newSessionProcess()
-	process.session.NeedsRoot = true
-	tree, err := p.prepareTree(directory, process)
+	process, closeView, err := c.newSessionProcess(ctx, c.process.Argv, func() {})
+	removeView := func() {
+		closeView()
+		_ = removeTree(string(directory)) // The next agent removes what is left.
+	}
+	var tree processTree
+	if process.session.NeedsRoot = true; err == nil {
+		tree, err = p.prepareTree(directory, process)
+	}
 	if err != nil {
-		return nil, nil, errors.Join(err, removeTree(string(directory)))
+		removeView()
+		return nil, nil, err
 	}
 	root = tree.(*supervisedTree).supervisor.socket.takeFiles()[0]
 	return root, func() {
 		root.Close()
 		tree.killProcesses() // This discards the prepared command.
 		tree.releaseResources()
-		_ = removeTree(string(directory)) // The next agent removes what is left.
+		removeView()
 	}, nil
 }
 

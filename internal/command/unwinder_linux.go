@@ -36,6 +36,8 @@ type unwinderRequest struct {
 	// SourceSizeLimit bounds the total size of the sources in the reply, which leaves out KnownSources.
 	SourceSizeLimit int
 	KnownSources    map[string]bool
+	// WorkPath replaces the working directory of the compiler, which differs if commands are not isolated.
+	WorkPath string
 }
 
 type unwinderReply struct {
@@ -120,7 +122,7 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 		return root, memory, cmp.Or(rootErr, err)
 	}
 	if state.tree == nil {
-		view, release, err := p.openEndedView(c)
+		view, release, err := p.openEndedView(ctx, c)
 		if err != nil {
 			return nil, err
 		}
@@ -136,7 +138,7 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 			return root, memory, cmp.Or(rootErr, err)
 		}
 	}
-	request := unwinderRequest{KnownSources: map[string]bool{}}
+	request := unwinderRequest{KnownSources: map[string]bool{}, WorkPath: c.directory.getView(p.isIsolated()).workPath}
 	if detail == pb.NativeDetail_NATIVE_DETAIL_SOURCES {
 		request.SourceSizeLimit, report.Sources = limits.NativeSourceSize, map[string][]byte{}
 	}
@@ -197,7 +199,11 @@ func (r unwinderRequest) readSources(threads []*pb.NativeThread, root *os.File) 
 				continue
 			}
 			isTried[frame.File] = true
-			file, info, err := native.OpenFile(root, frame.File)
+			path := native.TrimWorkDirectory(frame.File)
+			if !filepath.IsAbs(path) {
+				path = filepath.Join(r.WorkPath, path)
+			}
+			file, info, err := native.OpenFile(root, path)
 			if err == nil && info.Size() <= int64(r.SourceSizeLimit) {
 				content := make([]byte, info.Size())
 				if _, err := io.ReadFull(file, content); err == nil {

@@ -89,7 +89,8 @@ func mountRoots(request *prepareRequest, mountSandbox func(*prepareRequest) erro
 		}
 	}
 	// Without volatile, the end of each command would sync the whole file system of the upper layer.
-	options := fmt.Sprintf("userxattr,volatile,upperdir=%s,workdir=%s,lowerdir=%s", layers[0], layers[1], strings.Join(layers[2:], ":"))
+	// With an index, that layer could not also lie below the overlay of a session.
+	options := fmt.Sprintf("userxattr,volatile,index=off,upperdir=%s,workdir=%s,lowerdir=%s", layers[0], layers[1], strings.Join(layers[2:], ":"))
 	if err := mountFileSystem("overlay", overlay.Roots[0], unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("%w; to show a command its source and build directories, a node needs Linux 5.11 with overlayfs, "+
 			"and a data directory on a local file system that is not itself an overlay", err)

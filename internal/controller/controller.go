@@ -184,6 +184,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	pb.RegisterDumpServiceServer(server.GetRegistrar(), &dumpService{controller: c})
 	pb.RegisterAdministrationServiceServer(server.GetRegistrar(), &administrationService{controller: c})
 	registerProfileServices(server, c)
+	pb.RegisterNativeServiceServer(server.GetRegistrar(), &nativeGateway{controller: c})
 	pb.RegisterControllerServiceServer(server.GetRegistrar(), &controllerService{controller: c})
 	return c, nil
 }

@@ -3,9 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -88,13 +86,8 @@ func (g *profileGateway) forwardProfile(target transport.Target, request *pb.Pro
 		return err
 	}
 	input, err := pb.NewProfileServiceClient(connection).RecordProfile(ctx, request)
-	for err == nil {
-		var chunk *pb.ProfileChunk
-		if chunk, err = input.Recv(); errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			err = output.Send(chunk)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return transport.ForwardStream(input.Recv, output.Send)
 }

@@ -75,8 +75,9 @@ type adapter struct {
 	// deferredRequests wait for the threads of stop.
 	deferredRequests []deferredRequest
 	presentation
-	frames    handleTable[frameKey]
-	variables handleTable[variableKey]
+	frames           handleTable[frameKey]
+	variables        handleTable[variableKey]
+	lastStackRequest lastStackRequest
 }
 
 // ServeClient runs one debug session on input and output. It returns after the client has disconnected,

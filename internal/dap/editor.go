@@ -31,16 +31,18 @@ type profile struct {
 	hasNarrowLabels bool
 	// terminatesOnExit is set if the client sends terminate whenever the user leaves a session, also an attached one.
 	terminatesOnExit bool
+	// requestsStacksOnDemand is set if the client requests only the stacks that the user looks at.
+	requestsStacksOnDemand bool
 	// openingTimeout replaces defaultOpeningTimeout, unless it is 0.
 	openingTimeout time.Duration
 }
 
 // profiles is indexed by clientID.
 var profiles = map[string]profile{
-	"vscode": {isInteractive: true, pausesOnlyAllThreads: true, keepsThreadNames: true, hasNarrowLabels: true},
-	"zed":    {isInteractive: true, pausesOnlyAllThreads: true, terminatesOnExit: true},
+	"vscode": {isInteractive: true, requestsStacksOnDemand: true, pausesOnlyAllThreads: true, keepsThreadNames: true, hasNarrowLabels: true},
+	"zed":    {isInteractive: true, requestsStacksOnDemand: true, pausesOnlyAllThreads: true, terminatesOnExit: true},
 	"dape":   {isInteractive: true, pausesOnlyAllThreads: true, needsRepeatedStop: true, terminatesOnExit: true},
-	"neovim": {isInteractive: true, pausesOnlyAllThreads: true, needsRepeatedStop: true, cachesThreads: true, openingTimeout: 3 * time.Second},
+	"neovim": {isInteractive: true, requestsStacksOnDemand: true, pausesOnlyAllThreads: true, needsRepeatedStop: true, cachesThreads: true, openingTimeout: 3 * time.Second},
 	"hx":     {isInteractive: true, terminatesOnExit: true},
 }
 

@@ -1,6 +1,7 @@
 package dap
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path"
@@ -20,6 +21,8 @@ type sourceMap struct {
 	clientPaths map[string]string
 	// sources caches getSource, by module path.
 	sources map[string]*godap.Source
+	// nativeFiles holds the source files of native frames. Their references follow those of the modules.
+	nativeFiles []*pb.Module
 	// copyDirectory holds the submitted text of modules whose local file is missing or differs.
 	copyDirectory   string
 	createDirectory func(prefix string) (string, error)
@@ -33,6 +36,9 @@ func newSourceMap(checkout *debugger.Checkout, createDirectory func(prefix strin
 // is the user's file, or empty if the source is the submitted text.
 func (m *sourceMap) findModule(clientPath string, reference int) (module *pb.Module, localPath string, err error) {
 	modules := m.checkout.ListModules()
+	if file := m.findNativeFile(reference); file != nil {
+		return nil, "", fmt.Errorf("%s is native code, and not part of this build's program", file.Path)
+	}
 	if reference > len(modules) {
 		return nil, "", fmt.Errorf("sourceReference %d is unknown", reference)
 	}
@@ -74,15 +80,44 @@ func (m *sourceMap) getSource(modulePath string) *godap.Source {
 	if index < 0 {
 		return nil
 	}
-	module := modules[index]
-	source := &godap.Source{Name: path.Base(modulePath), Path: m.getClientPath(module)}
+	return m.describeSource(modules[index], m.getClientPath(modules[index]), index+1)
+}
+
+// getNativeSource is getSource for a native frame. name is absolute, or relative to the workspace.
+func (m *sourceMap) getNativeSource(name string, content []byte) *godap.Source {
+	index := slices.IndexFunc(m.nativeFiles, func(file *pb.Module) bool { return file.Path == name && bytes.Equal(file.Source, content) })
+	if index < 0 {
+		index, m.nativeFiles = len(m.nativeFiles), append(m.nativeFiles, &pb.Module{Path: name, Source: content})
+	}
+	// Two commands can have different files of one name.
+	copyPath := fmt.Sprintf(".native-%d/%s", index, path.Base(name))
+	if source, found := m.sources[copyPath]; found {
+		return source
+	}
+	if !path.IsAbs(name) {
+		name = m.checkout.GetPath(m.nativeFiles[index])
+	}
+	return m.describeSource(&pb.Module{Path: copyPath, Source: content}, name, len(m.checkout.ListModules())+index+1)
+}
+
+// findNativeFile returns nil unless getNativeSource has issued reference.
+func (m *sourceMap) findNativeFile(reference int) *pb.Module {
+	if index := reference - len(m.checkout.ListModules()) - 1; index >= 0 && index < len(m.nativeFiles) {
+		return m.nativeFiles[index]
+	}
+	return nil
+}
+
+// describeSource adds its result to the cache.
+func (m *sourceMap) describeSource(module *pb.Module, clientPath string, reference int) *godap.Source {
+	source := &godap.Source{Name: path.Base(module.Path), Path: clientPath}
 	if !hasContent(source.Path, module) {
-		source.SourceReference, source.Origin = index+1, "as submitted"
+		source.SourceReference, source.Origin = reference, "as submitted"
 		if copyPath, err := m.writeCopy(module); err == nil {
 			source.Path = copyPath
 		}
 	}
-	m.sources[modulePath] = source
+	m.sources[module.Path] = source
 	return source
 }
 
@@ -127,6 +162,9 @@ func (a *adapter) handleSource(_ *request, arguments godap.SourceArguments) (any
 	source := godap.Source{SourceReference: arguments.SourceReference}
 	if arguments.Source != nil && source.SourceReference <= 0 {
 		source = *arguments.Source
+	}
+	if file := a.sources.findNativeFile(source.SourceReference); file != nil {
+		return godap.SourceResponseBody{Content: string(file.Source)}, nil
 	}
 	module, _, err := a.sources.findModule(source.Path, source.SourceReference)
 	if err != nil {

@@ -20,6 +20,8 @@ const mainThreadID = 1
 // frameKey names a frame. An index past the thread's Starlark frames names a frame that the adapter added.
 type frameKey struct {
 	thread, index uint32
+	// nativeHeight counts the frames from a native one down to the caller of run_command, which index then names.
+	nativeHeight uint32
 }
 
 // stackTraceBody replaces that of go-dap, which omits a totalFrames of 0.
@@ -159,10 +161,14 @@ type stackTraceArguments struct {
 	Levels     uint32 `json:"levels"`
 }
 
-func (a *adapter) handleStackTrace(request *request, arguments stackTraceArguments) (any, error) {
+// sendStackTrace answers request, with nativeFrames above the thread's own, unless it returns an error.
+func (a *adapter) sendStackTrace(request *request, arguments stackTraceArguments, nativeFrames []debugger.NativeFrame) (any, error) {
 	var frames []godap.StackFrame
 	if thread, err := a.getThread(arguments.ThreadID); err == nil {
-		frames = a.describeFrames(thread)
+		if !thread.MayHaveCommand() {
+			nativeFrames = nil
+		}
+		frames = a.describeFrames(thread, nativeFrames)
 	} else if arguments.ThreadID == a.focusThread && a.focusThread != 0 && a.editor.isInteractive {
 		// Helix panics if this request fails, as it would after another session's resume.
 		frames = []godap.StackFrame{{Name: err.Error(), PresentationHint: "label"}}
@@ -174,7 +180,8 @@ func (a *adapter) handleStackTrace(request *request, arguments stackTraceArgumen
 		body.StackFrames = body.StackFrames[:arguments.Levels]
 	}
 	for index := range body.StackFrames {
-		body.StackFrames[index].Id = a.frames.getID(frameKey{arguments.ThreadID, arguments.StartFrame + uint32(index)})
+		depth := int(arguments.StartFrame) + index - len(nativeFrames)
+		body.StackFrames[index].Id = a.frames.getID(frameKey{arguments.ThreadID, uint32(max(depth, 0)), uint32(max(-depth, 0))})
 	}
 	a.sendResponse(request, body, nil)
 	if a.needsCorrection {
@@ -184,8 +191,11 @@ func (a *adapter) handleStackTrace(request *request, arguments stackTraceArgumen
 }
 
 // describeFrames returns frames without ids.
-func (a *adapter) describeFrames(thread *debugger.Thread) []godap.StackFrame {
-	frames := make([]godap.StackFrame, 0, len(thread.Frames)+1)
+func (a *adapter) describeFrames(thread *debugger.Thread, nativeFrames []debugger.NativeFrame) []godap.StackFrame {
+	frames := make([]godap.StackFrame, 0, len(nativeFrames)+len(thread.Frames)+1)
+	for _, frame := range nativeFrames {
+		frames = append(frames, a.describeNativeFrame(frame))
+	}
 	for _, frame := range thread.Frames {
 		frames = append(frames, a.describeFrame(frame))
 	}

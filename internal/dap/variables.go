@@ -48,6 +48,10 @@ func (a *adapter) handleScopes(_ *request, arguments godap.ScopesArguments) (any
 		return nil, err
 	}
 	var scopes []godap.Scope
+	if frame.nativeHeight > 0 {
+		key := variableKey{selector: debugger.Selector{Scope: debugger.ScopeProcesses, Thread: frame.thread}}
+		scopes = append(scopes, godap.Scope{Name: string(debugger.ScopeProcesses), VariablesReference: a.variables.getID(key)})
+	}
 	for _, entry := range frameScopes {
 		if entry.needsFrame && int(frame.index) >= len(thread.Frames) {
 			continue

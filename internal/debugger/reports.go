@@ -41,6 +41,8 @@ var Reports = []Report{
 	{"threads", "[FILTER]", "one line for each thread"},
 	{"messages", "[THREAD]", "pending messages by receiver, or those to and from one thread"},
 	{"waits", "", "the wait-for graph, with cycles and deadlock"},
+	{"processes", "[THREAD]", "the process trees of commands, with time and memory"},
+	{"native", "[THREAD]", "merged native stacks of commands, or one thread's stack with source lines"},
 	{"timing", "", "the phases of this stop and its slowest node"},
 }
 
@@ -61,6 +63,8 @@ func (s *Stop) RunReport(ctx context.Context, line string) (string, error) {
 		err = s.writeFiltered(&text, arguments, writeThreads)
 	case "messages":
 		err = s.writeMessages(ctx, &text, arguments)
+	case "processes", "native":
+		err = s.writeNativeReport(ctx, &text, name, arguments)
 	case "summary":
 		s.writeSummary(&text)
 	case "waits":

@@ -100,6 +100,7 @@ type Stop struct {
 
 	queries  cache[queryKey, *pb.QueryResult]
 	messages cache[uint32, []*pb.PendingMessage]
+	native   nativeStacks
 
 	// dump is nil unless it stands in for the nodes.
 	dump      *dump.Dump

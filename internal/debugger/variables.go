@@ -18,6 +18,7 @@ const (
 	ScopeGlobals    Scope = "Globals"
 	ScopeMessages   Scope = "Messages"
 	ScopeCommand    Scope = "Command"
+	ScopeProcesses  Scope = "Processes"
 	ScopeArtifacts  Scope = "Artifacts"
 	ScopeBuild      Scope = "Build"
 	ScopeExpression Scope = "Expression"
@@ -115,8 +116,11 @@ func (s *Stop) runQuery(ctx context.Context, selector Selector, query *pb.Query)
 			return nil, err
 		}
 		return s.queryTree(s.newMessageTree(thread, messages), query), nil
+	case ScopeProcesses:
+		commands, err := s.ListCommands(ctx, []*Thread{thread}, pb.NativeDetail_NATIVE_DETAIL_PROCESSES)
+		return s.queryTree(newProcessTree(commands), query), err
 	case ScopeCommand:
-		if thread.IsStopped() && thread.Activity != pb.Activity_ACTIVITY_COMMAND {
+		if thread.IsStopped() && !thread.MayHaveCommand() {
 			return s.queryTree(treeNode{}, query), nil
 		}
 		query.Root = &pb.Query_Command{Command: true}
@@ -137,7 +141,10 @@ func (s *Stop) runQuery(ctx context.Context, selector Selector, query *pb.Query)
 	if s.dump != nil || s.IsInPast(thread.ID) {
 		return s.replayQuery(ctx, query)
 	}
-	var result *pb.QueryResult
+	return s.queryNode(ctx, query)
+}
+
+func (s *Stop) queryNode(ctx context.Context, query *pb.Query) (result *pb.QueryResult, err error) {
 	err = s.callInEpoch(ctx, func(id revisionID) (err error) {
 		request := &pb.QueryThreadRequest{Build: s.snapshot.Build, Epoch: id.epoch, Query: query}
 		result, err = callMethod(ctx, s.caller, request.Build, pb.DebugServiceClient.QueryThread, request)

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"allstop/internal/interpreter/value"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
+	"allstop/internal/safetext"
 )
 
 // command is a call of run_command.
@@ -248,20 +248,12 @@ func (c *command) convertResult(result *pb.CommandResult) (starlark.Value, error
 	return newRecord(fields), nil
 }
 
-var plainWordPattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
-
 // newError shows the command line as a shell would read it, and the beginning and end of the output.
 func (c *command) newError(result *pb.CommandResult, problem string) error {
 	const commandLineSize, outputSize = 4 << 10, 16 << 10
-	words := slices.Clone(c.request.Argv)
-	for index, word := range words {
-		if !plainWordPattern.MatchString(word) {
-			words[index] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-		}
-	}
 	lines := []string{
 		fmt.Sprintf("the command on node %s %s", result.GetNode(), problem),
-		"command: " + ShortenText(strings.Join(words, " "), commandLineSize),
+		"command: " + ShortenText(safetext.QuoteWords(c.request.Argv), commandLineSize),
 	}
 	appendOutput := func(name string, output []byte) {
 		if text := strings.TrimRight(string(output), "\n"); text != "" {

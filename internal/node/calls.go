@@ -38,6 +38,9 @@ func (t *thread) CallBuiltin(request *pb.Request) *pb.Outcome {
 
 // performCall executes a builtin and records it. It returns nil if the thread is interrupted or rewound.
 func (t *thread) performCall(request *pb.Request) *pb.Outcome {
+	if !preservesFailedJob(request) && !t.releaseFailedJob(false) {
+		return nil
+	}
 	h, operation := t.host, shard.GetOperation(request)
 	if redo, isRead := t.findRedoStep(operation); !isRead {
 		return nil

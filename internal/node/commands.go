@@ -48,7 +48,9 @@ func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 		}
 		return &pb.Outcome{Command: result}
 	})
-	t.job = nil
+	if t.job = nil; job.NeedsRelease() {
+		t.failedJob = job
+	}
 	b.link.trace.EndSpan(span, "")
 	return outcome
 }

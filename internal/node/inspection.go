@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -51,7 +52,7 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 		case t == nil || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED:
 			response.Error = fmt.Sprintf("thread %d is not stopped on %s", kind.Query.Thread, b.node.record.Peer.Name)
 		case kind.Query.GetCommand():
-			response.Query = b.executor.QueryJob(t.job, kind.Query)
+			response.Query = b.executor.QueryJob(cmp.Or(t.job, t.failedJob), kind.Query)
 		case t.interpreter == nil:
 			response.Query = &pb.QueryResult{Error: fmt.Sprintf("thread %d has not started", t.id)}
 		default:

@@ -29,6 +29,7 @@ import (
 	"allstop/internal/membership"
 	"allstop/internal/mesh"
 	"allstop/internal/metrics"
+	"allstop/internal/node/commanddebug"
 	"allstop/internal/node/executor"
 	"allstop/internal/node/health"
 	"allstop/internal/node/heaplimit"
@@ -162,6 +163,10 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return builds
 	})
 	n.health = health.NewMonitor(config.DataDirectory, n.artifacts)
+	n.shared.Debugger = commanddebug.NewService(commanddebug.Config{
+		NodeName: self.Name, TemporaryDirectory: filepath.Join(config.DataDirectory, "commands"), IsDiskFull: n.health.CheckDisk,
+	})
+	pb.RegisterNativeServiceServer(n.server.GetRegistrar(), n.shared.Debugger)
 	pb.RegisterRegenerationServiceServer(n.server.GetRegistrar(), n)
 	profile.RegisterService(n.server)
 
@@ -170,6 +175,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
 	group.Go(func() error { n.health.MonitorResources(ctx, n.reclaimSpace); return nil })
+	group.Go(func() error { n.shared.Debugger.ExpireSubjects(ctx); return nil })
 	group.Go(func() error { n.heap.EnforceLimit(ctx); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	group.Go(func() error { return metrics.ServeMetrics(ctx, config.MetricsAddress, n.agent.CheckHealth, gauges...) })

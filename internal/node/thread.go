@@ -70,8 +70,8 @@ type thread struct {
 	// queryCount is the number of debugger queries that keep the thread from running. queryMutex serializes them.
 	queryCount int
 	queryMutex sync.Mutex
-	// job is the thread's native command, if it has one.
-	job *executor.Job
+	// job is the thread's native command, if it has one. failedJob is the last one, until releaseFailedJob.
+	job, failedJob *executor.Job
 	// isArriving is set until the end of the thread's first time slice.
 	isArriving, hasRunCommand bool
 	span                      *pb.Span
@@ -141,6 +141,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 		return t.failWithoutRunning(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
 	default:
 		exit = t.runInterpreter()
+		t.releaseFailedJob(exit.Error != "" && image.RetriesLeft == 0 && !t.isInterrupted())
 	}
 	switch {
 	case t.closed:

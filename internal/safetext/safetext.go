@@ -8,6 +8,8 @@ package safetext
 import (
 	"bytes"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -66,4 +68,17 @@ func isUnsafe(r rune) bool {
 		return r != '\t' && unicode.IsControl(r)
 	}
 	return unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+}
+
+var plainWordPattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// QuoteWords returns a line from which a POSIX shell reads words.
+func QuoteWords(words []string) string {
+	quoted := slices.Clone(words)
+	for index, word := range words {
+		if !plainWordPattern.MatchString(word) {
+			quoted[index] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(quoted, " ")
 }

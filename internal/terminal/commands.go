@@ -51,7 +51,7 @@ func listCommands() []command {
 		{name: "refresh", summary: "add the threads that confirmed the stop late", run: (*shell).refreshStop, needsStop: true},
 		{name: "thread", aliases: []string{"t"}, arguments: "[N | apply THREADS COMMAND]", summary: "select thread N, which may have ended, or run COMMAND in each of THREADS", run: (*shell).runThreadCommand, needsStop: true},
 		{name: "backtrace", aliases: []string{"bt", "where"}, arguments: "[full]", summary: "show the stack of the selected thread; full adds the locals", run: (*shell).printBacktrace, needsStop: true},
-		{name: "frame", aliases: []string{"f"}, arguments: "[N]", summary: "select frame N; 0 is the innermost", run: (*shell).selectFrame, needsStop: true},
+		{name: "frame", aliases: []string{"f"}, arguments: "[N | function NAME]", summary: "select a frame; 0 is the innermost", run: (*shell).selectFrame, needsStop: true},
 		{name: "up", arguments: "[COUNT]", summary: "select the caller's frame", run: newFrameMoveCommand(1), needsStop: true, repeats: true},
 		{name: "down", arguments: "[COUNT]", summary: "select the callee's frame", run: newFrameMoveCommand(-1), needsStop: true, repeats: true},
 		{name: "print", aliases: []string{"p", "pr", "call"}, arguments: "EXPRESSION", summary: "evaluate in the selected frame; cannot change the build", run: (*shell).printExpression, needsStop: true},

@@ -44,7 +44,7 @@ func (s *shell) listExpressionCompletions(ctx context.Context, expression string
 	}
 	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
-	names, _ := s.stop.ListCompletions(ctx, s.thread, uint32(s.frameIndex), expression)
+	names, _ := s.stop.ListCompletions(ctx, s.thread, uint32(s.getStarlarkFrameIndex()), expression)
 	return names
 }
 

@@ -1,6 +1,7 @@
 package terminal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,9 @@ func (s *shell) getSelectedFrame() (debugger.Frame, error) {
 	frames, err := s.getSelectedStack()
 	if err != nil {
 		return debugger.Frame{}, err
+	}
+	if s.frameIndex < 0 {
+		return s.nativeFrame.Frame, nil
 	}
 	return frames[s.frameIndex], nil
 }
@@ -154,12 +158,16 @@ func (s *shell) printBacktrace(ctx context.Context, mode string) error {
 	if mode != "" && mode != "full" {
 		return fmt.Errorf("invalid argument %q, expected `bt` or `bt full`", mode)
 	}
+	nativeFrames := s.fetchNativeFrames(ctx)
 	frames, err := s.getSelectedStack()
 	if err != nil {
 		return err
 	}
-	for index, frame := range frames {
+	for index, frame := range nativeFrames {
 		s.printFrame(index, frame)
+	}
+	for index, frame := range frames {
+		s.printFrame(len(nativeFrames)+index, frame)
 		if mode == "full" {
 			if err := s.printScope(ctx, debugger.ScopeLocals, index, "        "); err != nil {
 				return err
@@ -172,41 +180,63 @@ func (s *shell) printBacktrace(ctx context.Context, mode string) error {
 	return nil
 }
 
-func (s *shell) printFrame(index int, frame debugger.Frame) {
+func (s *shell) printFrame(index int, frame fmt.Stringer) {
 	s.printf("#%-2d %s\n", index, safetext.EscapeLine(frame.String()))
 }
 
-func (s *shell) selectFrame(_ context.Context, indexText string) error {
+func (s *shell) selectFrame(ctx context.Context, indexText string) error {
 	if indexText == "" {
-		return s.moveToFrame(s.frameIndex)
+		return s.moveToFrame(s.fetchNativeFrames(ctx), s.frameIndex)
+	}
+	if word, name := cutWord(indexText); word == "function" {
+		return s.selectFunctionFrame(ctx, name)
 	}
 	index, err := strconv.Atoi(indexText)
 	if err != nil {
 		return fmt.Errorf("invalid frame number %q, expected an integer", indexText)
 	}
-	return s.moveToFrame(index)
+	nativeFrames := s.fetchNativeFrames(ctx)
+	return s.moveToFrame(nativeFrames, index-len(nativeFrames))
+}
+
+// selectFunctionFrame selects the innermost frame of the function called name.
+func (s *shell) selectFunctionFrame(ctx context.Context, name string) error {
+	nativeFrames := s.fetchNativeFrames(ctx)
+	if number := slices.IndexFunc(nativeFrames, func(frame debugger.NativeFrame) bool { return frame.Function == name }); number >= 0 {
+		return s.moveToFrame(nativeFrames, number-len(nativeFrames))
+	}
+	frames, err := s.getSelectedStack()
+	if index := slices.IndexFunc(frames, func(frame debugger.Frame) bool { return frame.Function == name }); index >= 0 {
+		return s.moveToFrame(nativeFrames, index)
+	}
+	return cmp.Or(err, fmt.Errorf("the thread has no frame of the function %q", name))
 }
 
 func newFrameMoveCommand(direction int) func(*shell, context.Context, string) error {
-	return func(s *shell, _ context.Context, countText string) error {
+	return func(s *shell, ctx context.Context, countText string) error {
 		count, err := parseCount(countText)
 		if err != nil {
 			return err
 		}
-		return s.moveToFrame(s.frameIndex + direction*count)
+		return s.moveToFrame(s.fetchNativeFrames(ctx), s.frameIndex+direction*count)
 	}
 }
 
-func (s *shell) moveToFrame(index int) error {
+func (s *shell) moveToFrame(nativeFrames []debugger.NativeFrame, index int) error {
 	frames, err := s.getSelectedStack()
 	if err != nil {
 		return err
 	}
-	if index < 0 || index >= len(frames) {
-		return fmt.Errorf("no frame %d: the thread has frames 0 to %d", index, len(frames)-1)
+	number := len(nativeFrames) + index
+	if number < 0 || index >= len(frames) {
+		return fmt.Errorf("no frame %d: the thread has frames 0 to %d", number, len(nativeFrames)+len(frames)-1)
 	}
-	s.frameIndex = index
-	s.printFrame(index, frames[index])
+	if s.frameIndex = index; index < 0 {
+		s.nativeFrame = nativeFrames[number]
+		s.printFrame(number, s.nativeFrame)
+	} else {
+		s.printFrame(number, frames[index])
+	}
 	s.printSourceLine()
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"allstop/internal/client"
 	"allstop/internal/debugger"
 	"allstop/internal/pb"
 )
@@ -105,7 +104,7 @@ func (s *shell) listSource(_ context.Context, locationText string) error {
 		}
 		s.listing.centerOn(location)
 	}
-	lines := client.ListSourceLines(s.session.GetProgram(), s.listing.file)
+	lines := s.listSourceLines(s.listing.file)
 	if s.listing.nextLine > len(lines) {
 		return fmt.Errorf("line %d is out of range: %s has %d lines", s.listing.nextLine, s.listing.file, len(lines))
 	}
@@ -130,7 +129,7 @@ func (s *shell) printSourceLine() {
 	}
 	s.listing.centerOn(frame)
 	s.listing.function = frame.Function
-	if lines := client.ListSourceLines(s.session.GetProgram(), frame.File); frame.Line >= 1 && int(frame.Line) <= len(lines) {
+	if lines := s.listSourceLines(frame.File); frame.Line >= 1 && int(frame.Line) <= len(lines) {
 		s.printf("%d\t%s\n", frame.Line, lines[frame.Line-1])
 	}
 }

@@ -63,7 +63,9 @@ type shell struct {
 	// thread and frameIndex are the selection in stop. thread is 0 if no thread is selected.
 	thread     uint32
 	frameIndex int
-	listing    listing
+	// nativeFrame is the selected frame while frameIndex is negative.
+	nativeFrame debugger.NativeFrame
+	listing     listing
 	// isInPast is set if the last stop showed its thread in the past.
 	isInPast bool
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"allstop/internal/client"
 	"allstop/internal/debugger"
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
@@ -28,6 +29,7 @@ func listInfoTopics() []command {
 		{name: "locals", aliases: []string{"args"}, run: newScopeCommand(debugger.ScopeLocals), needsStop: true},
 		{name: "globals", run: newScopeCommand(debugger.ScopeGlobals), needsStop: true},
 		{name: "command", run: newScopeCommand(debugger.ScopeCommand), needsStop: true},
+		{name: "processes", run: newScopeCommand(debugger.ScopeProcesses), needsStop: true},
 		{name: "artifacts", run: newScopeCommand(debugger.ScopeArtifacts), needsStop: true},
 		{name: "sources", run: (*shell).printSources},
 	}
@@ -86,7 +88,9 @@ func (s *shell) printSources(context.Context, string) error {
 }
 
 func newScopeCommand(scope debugger.Scope) func(*shell, context.Context, string) error {
-	return func(s *shell, ctx context.Context, _ string) error { return s.printScope(ctx, scope, s.frameIndex, "") }
+	return func(s *shell, ctx context.Context, _ string) error {
+		return s.printScope(ctx, scope, s.getStarlarkFrameIndex(), "")
+	}
 }
 
 func (s *shell) printScope(ctx context.Context, scope debugger.Scope, frameIndex int, indent string) error {
@@ -116,7 +120,7 @@ func (s *shell) evaluateExpression(ctx context.Context, expression string) (stri
 	}
 	var variable *pb.Variable
 	err := s.inspectStop(ctx, func() (err error) {
-		variable, err = s.stop.InspectWholeValue(ctx, debugger.Selector{Scope: debugger.ScopeExpression, Thread: s.thread, Frame: uint32(s.frameIndex), Expression: expression})
+		variable, err = s.stop.InspectWholeValue(ctx, debugger.Selector{Scope: debugger.ScopeExpression, Thread: s.thread, Frame: uint32(s.getStarlarkFrameIndex()), Expression: expression})
 		return err
 	})
 	return variable.GetValue(), err
@@ -129,6 +133,9 @@ func (s *shell) printExpression(ctx context.Context, expression string) error {
 	value, err := s.evaluateExpression(ctx, expression)
 	if err != nil && strings.Contains(err.Error(), "unexpected input character '$'") {
 		return errors.New("there is no value history: `$N` only numbers the results, so repeat the expression")
+	}
+	if err != nil && s.frameIndex < 0 {
+		return fmt.Errorf("%w; expressions are Starlark, and `allstop gdb %s %d` reads native variables", err, client.FormatBuildID(s.session.GetBuild()), s.thread)
 	}
 	if err != nil {
 		return err

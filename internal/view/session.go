@@ -3,11 +3,14 @@ package view
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"allstop/internal/command"
 	"allstop/internal/filetree"
@@ -26,6 +29,7 @@ type Session struct {
 	isHostPath    func(path string) bool
 	// directory holds the command's own layers. It and sharedLayer are empty without a tree.
 	directory, sharedLayer string
+	isClosed               atomic.Bool
 
 	mutex sync.Mutex
 	top   *entry
@@ -49,6 +53,8 @@ func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *
 	if tree == nil {
 		return session, nil
 	}
+	s.sessionCount.Add(1)
+	process.CopyOverlay = session.startCopy
 	session.top.node, session.top.base = tree.Top, tree.Base
 	var err error
 	if process.Overlay, err = session.createLayers(); err == nil {
@@ -59,6 +65,18 @@ func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *
 		return nil, err
 	}
 	return session, nil
+}
+
+// startCopy implements command.Process.CopyOverlay. The copy records nothing in s.
+func (s *Session) startCopy(ctx context.Context, process *command.Process, killProcesses func()) error {
+	copied, err := s.store.StartSession(ctx, s.tree, process, killProcesses)
+	if err != nil {
+		return err
+	}
+	// Only the kernel knows the links that the command of s has made.
+	copied.top.isRelinked = true
+	process.Overlay.LowerDirectories = slices.Insert(process.Overlay.LowerDirectories, 0, s.getUpperLayer(), s.getPrivateLayer())
+	return nil
 }
 
 // materializeProgram fetches what the first execve needs, because a freeze waits for that call.
@@ -137,7 +155,10 @@ func (s *Session) EndTransfers() error {
 // Close removes the command's layers. It may be repeated.
 func (s *Session) Close() {
 	_ = s.EndTransfers() // The caller that needs the error has had it.
-	if err := command.RemoveTree(s.directory); err != nil {
+	if s.tree == nil || s.isClosed.Swap(true) {
+		return
+	}
+	if err := errors.Join(command.RemoveTree(s.directory), s.store.releaseFiles()); err != nil {
 		slog.Warn("cannot remove the view of a command", "error", err)
 	}
 }

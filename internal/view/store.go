@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type Store struct {
 	// creations maps a key to its *creation.
 	creations  sync.Map
 	lastNumber atomic.Uint64
+	// sessionCount counts the open sessions with a tree, minus one after Close.
+	sessionCount atomic.Int64
 }
 
 type treeKey struct {
@@ -56,8 +59,22 @@ func NewStore(config Config) *Store {
 	return &Store{Config: config, loadLock: semaphore.NewWeighted(1)}
 }
 
-// Close removes all files. It requires that no command runs.
-func (s *Store) Close() error { return command.RemoveTree(s.Directory) }
+// Close removes all files, once all sessions are closed too. LoadTree fails afterwards.
+func (s *Store) Close() error {
+	// The session of a failed command may last for hours, and must not keep the memory of its build.
+	_ = s.loadLock.Acquire(context.Background(), 1) // It fails only with its context.
+	s.ReadManifest, s.ListUploads = func(context.Context, *pb.ArtifactRef) ([]byte, error) { return nil, fs.ErrClosed }, nil
+	s.trees.Clear()
+	s.loadLock.Release(1)
+	return s.releaseFiles()
+}
+
+func (s *Store) releaseFiles() error {
+	if s.sessionCount.Add(-1) >= 0 {
+		return nil
+	}
+	return command.RemoveTree(s.Directory)
+}
 
 // LoadTree returns the tree that view describes.
 func (s *Store) LoadTree(ctx context.Context, view *pb.CommandView) (*filetree.Tree, error) {

@@ -3,12 +3,19 @@
 package security_test
 
 import (
+	"context"
+	"io"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"allstop/internal/client"
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
 	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
@@ -114,4 +121,44 @@ func TestAuthorization(t *testing.T) {
 		p.runAs(operator, "credentials", "revoke", "user", "stranger").RequireSuccess(t)
 		require.Regexp(t, "operator +revoke.*user stranger", p.runAs(operator, "audit").RequireSuccess(t))
 	})
+}
+
+func TestSessionsNeedAccessAndAreAudited(t *testing.T) {
+	p := startPool(t)
+	owner, guest := p.issueCredentials("user", "owner"), p.issueCredentials("user", "guest")
+	program := harness.WriteProgram(t, `def main(): run_command(["sh", "-c", "echo confidential >file; false"])`)
+	requireRefusal(t, p.runAs(owner, "run", program), exitBuildFailed, "exit code 1")
+	operations := [][]string{
+		{"shell", "b-1", "1", "--", "cat", "file"}, {"export", "b-1", "1", "--output-directory", t.TempDir()}, {"gdb", "b-1", "1"}, {"inspect", "b-1", "native"},
+	}
+	for _, operation := range operations {
+		requireRefusal(t, p.runAs(guest, operation...), exitPermission, "has not shared it")
+	}
+	// The command line asks for the stop first, so the service needs a client of its own.
+	config, err := client.LoadConfig(guest)
+	require.NoError(t, err)
+	guestClient, err := client.New(config)
+	require.NoError(t, err)
+	defer guestClient.Close()
+	target := &pb.CommandTarget{Thread: 1}
+	_, err = debugger.InspectCommands(t.Context(), guestClient, &pb.InspectCommandsRequest{Build: 1, Targets: []*pb.CommandTarget{target}})
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	session := client.Session{Start: &pb.SessionStart{Build: 1, Target: target, Kind: pb.SessionKind_SESSION_KIND_SHELL}, Stdout: io.Discard, Stderr: io.Discard}
+	_, err = guestClient.RunSession(t.Context(), session)
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+
+	p.runAs(owner, "share", "b-1", "guest").RequireSuccess(t)
+	require.Equal(t, "confidential\n", p.runAs(guest, operations[0]...).RequireSuccess(t))
+	p.runAs(guest, operations[1]...).RequireSuccess(t)
+	requireRefusal(t, p.runAs(guest, operations[2]...), exitUsage, "has ended without a core file")
+	require.Regexp(t, `(?s)guest +shell.*thread 1 on node-\d cat file.*guest +export.*guest +gdb`, p.runAs(owner, "audit", "b-1").RequireSuccess(t))
+
+	session.HandleStarted = func(context.Context) <-chan *pb.SessionInput {
+		p.runAs(owner, "share", "b-1", "guest", "--remove").RequireSuccess(t)
+		inputs := make(chan *pb.SessionInput, 1)
+		inputs <- &pb.SessionInput{Stdin: []byte("cat file\n")}
+		return inputs
+	}
+	_, err = guestClient.RunSession(harness.NewContext(t), session)
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
 }

@@ -142,7 +142,12 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"ProfileGatewayService": {controllerTarget, []identity.Role{administrator}},
 		"ProfileService":        {nodeTarget, []identity.Role{controller}},
 		"RegenerationService":   nodeRule,
+		"ActionCacheService":    nodeRule,
+		"DumpService":           clientRule,
 	}
+	serviceRules["NativeService"], serviceRules["NativeService of a node"] = clientRule, serviceRules["ProfileService"]
+	methodsByService := listMethods()
+	methodsByService["NativeService of a node"] = methodsByService["NativeService"]
 	laneRules := map[transport.Lane]rule{
 		transport.LaneControl: nodeSessionRule, transport.LaneBulk: nodeSessionRule, transport.LaneRaft: controllerRule, transport.LanePeer: nodeRule,
 	}
@@ -164,7 +169,7 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 				require.ErrorIs(t, err, transport.ErrRefused, "%s on lane %s", role, lane)
 			}
 		}
-		for service, methods := range listMethods() {
+		for service, methods := range methodsByService {
 			require.Contains(t, serviceRules, service)
 			if slices.Contains(serviceRules[service].roles, role) {
 				continue

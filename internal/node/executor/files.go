@@ -28,8 +28,13 @@ func (e *Executor) populateDirectory(ctx context.Context, job *Job, process Comm
 	if err != nil || request.View != nil {
 		return err
 	}
-	err = forEachInput(ctx, request, func(ctx context.Context, input *pb.CommandFile) error {
-		path := filepath.Join(process.GetDirectory(), input.Path)
+	return e.copyInputs(ctx, request, process.GetDirectory())
+}
+
+// copyInputs gives the empty directory the content with which the command of request starts.
+func (e *Executor) copyInputs(ctx context.Context, request *pb.CommandRequest, directory string) error {
+	err := forEachInput(ctx, request, func(ctx context.Context, input *pb.CommandFile) error {
+		path := filepath.Join(directory, input.Path)
 		if err := e.Artifacts.CopyToFile(ctx, e.Build, input.Artifact, path); err != nil {
 			return err
 		}
@@ -39,7 +44,7 @@ func (e *Executor) populateDirectory(ctx context.Context, job *Job, process Comm
 		return err
 	}
 	// No input is below another, but these directories may be below a link among them.
-	root, err := os.OpenRoot(process.GetDirectory())
+	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/command"
 	"allstop/internal/filetree"
+	"allstop/internal/node/commanddebug"
 	"allstop/internal/pb"
 )
 
@@ -44,6 +45,8 @@ type Job struct {
 	// cacheKey is nil unless the result may be cached. runReason is why the cache did not answer.
 	cacheKey  *actioncache.Key
 	runReason string
+	// subject is nil unless debuggers can examine the command.
+	subject *commanddebug.Subject
 
 	mu      sync.Mutex
 	command Command
@@ -126,12 +129,12 @@ func forEachInput(ctx context.Context, request *pb.CommandRequest, use func(cont
 	})
 }
 
-func (e *Executor) executeInSlot(ctx context.Context, job *Job) (*pb.CommandResult, error) {
+func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.CommandResult, err error) {
 	process, err := e.Commands.NewCommand()
 	if err != nil {
 		return nil, err
 	}
-	defer closeCommand(process)
+	defer func() { e.finishCommand(job, process, result) }()
 	slotCount, memoryMiB := computeReservation(e.Node, job.Request)
 	if err := e.acquireSlots(ctx, job, process, slotCount); err != nil {
 		return nil, err
@@ -139,14 +142,18 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (*pb.CommandResu
 	if err := e.populateDirectory(ctx, job, process); err != nil {
 		return nil, err
 	}
-	result := &pb.CommandResult{Node: e.Node.Peer.Name, MemoryLimitMib: memoryMiB, RunReason: job.runReason}
+	result = &pb.CommandResult{Node: e.Node.Peer.Name, MemoryLimitMib: memoryMiB, RunReason: job.runReason}
 	description := command.Process{Argv: job.Request.Argv, Env: job.Request.Env, WorkPath: job.Request.Cwd, MemoryLimit: int64(memoryMiB) << 20}
 	session, err := e.startSession(ctx, job, process, &description)
 	if err != nil {
 		return nil, err
 	}
+	e.exposeCommand(job, process, session)
 	if err = e.runProcess(ctx, job, process, description, result); session != nil {
 		err = cmp.Or(session.EndTransfers(), err)
+	}
+	if native, isNative := process.(*command.Command); isNative && err == nil {
+		err = native.MoveCoreFiles(job.Request.Outputs)
 	}
 	switch {
 	case err != nil:
@@ -185,21 +192,26 @@ func (e *Executor) acquireSlots(ctx context.Context, job *Job, process Command, 
 	return ctx.Err()
 }
 
-// runProcess starts process and fills in result once it has ended. It kills it when ctx ends or the build clock
+// runProcess starts process and fills in result once it has ended. It kills it when ctx ends, and ends it when the build clock
 // reaches its timeout, also during a start that blocks.
 func (e *Executor) runProcess(ctx context.Context, job *Job, process Command, description command.Process, result *pb.CommandResult) error {
 	request := job.Request
 	stopTimeout := func() bool { return false }
+	expire, held := job.getTimeoutAction(process)
 	description.HandlePrepared = func() {
 		if job.HandleStart(); request.TimeoutNs >= 0 {
-			stopTimeout = e.Host.StartTimeout(request.TimeoutNs, process.KillProcesses)
+			stopTimeout = e.Host.StartTimeout(request.TimeoutNs, expire)
 		}
 	}
 	defer context.AfterFunc(ctx, process.KillProcesses)()
 	err := process.StartProcess(ctx, description)
 	if err == nil {
-		<-process.Done()
-		exit := process.GetExit()
+		exit := command.Exit{Code: command.KilledExitCode}
+		select {
+		case <-process.Done():
+			exit = process.GetExit()
+		case <-held:
+		}
 		result.ExitCode, result.OutOfMemory = int32(exit.Code), exit.IsOutOfMemory
 		result.Stdout, result.Stderr = process.ReadOutput()
 	} else if failure, isProgramError := errors.AsType[command.ProgramError](err); isProgramError {

@@ -13,6 +13,7 @@ import (
 
 	"allstop/internal/actioncache"
 	"allstop/internal/command"
+	"allstop/internal/node/commanddebug"
 	"allstop/internal/pb"
 	"allstop/internal/view"
 	"allstop/internal/workspace"
@@ -21,6 +22,7 @@ import (
 // Shared holds what the executors of one node have in common.
 type Shared struct {
 	Cache         *actioncache.Cache
+	Debugger      *commanddebug.Service
 	viewDirectory string
 	sandbox       command.Sandbox
 	hostFiles     view.HostFiles
@@ -55,10 +57,11 @@ func (e *Executor) SetSubmission(owner string, index *workspace.Index) {
 }
 
 func (e *Executor) newViewStore() *view.Store {
+	artifacts, build := e.Artifacts, e.Build
 	return view.NewStore(view.Config{
 		Directory: filepath.Join(e.Shared.viewDirectory, strconv.FormatUint(e.Build, 10)), Sandbox: e.Shared.sandbox, HostFiles: &e.Shared.hostFiles,
 		CopyFile: func(ctx context.Context, ref *pb.ArtifactRef, path string) error {
-			return e.Artifacts.CopyToFile(ctx, e.Build, ref, path)
+			return artifacts.CopyToFile(ctx, build, ref, path)
 		},
 		ReadManifest: func(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
 			err = e.useArtifact(ctx, ref, func(ctx context.Context, build uint64, ref *pb.ArtifactRef) (err error) {

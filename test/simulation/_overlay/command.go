@@ -1,9 +1,11 @@
 package command
 
 import (
+	"context"
 	"io/fs"
 	"time"
 
+	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 	"allstop/test/simulation/kernel"
 )
@@ -19,6 +21,24 @@ func (simulatedPlatform) getFreezer() string            { return FreezerCgroup }
 func (simulatedPlatform) checkOutput(fs.FileInfo) error { return nil }
 func (simulatedPlatform) close()                        {}
 func (simulatedPlatform) describeSandbox() Sandbox      { return Sandbox{} }
+
+// A simulated command has no processes to inspect.
+
+type simulatedUnwinder struct{}
+
+func (simulatedUnwinder) Close() {}
+
+func (simulatedPlatform) measureTree(string) int64               { return 0 }
+func (simulatedPlatform) moveCoreFiles(*Command, []string) error { return nil }
+func (simulatedPlatform) newUnwinder(context.Context) Unwinder   { return simulatedUnwinder{} }
+
+func (simulatedPlatform) describeProcesses(context.Context, *Command, *stableState, pb.NativeDetail, Unwinder) (*pb.NativeCommand, error) {
+	return &pb.NativeCommand{}, nil
+}
+
+func (simulatedPlatform) saveProcesses(context.Context, *Command, *stableState) ([]savedProcess, error) {
+	return nil, nil
+}
 
 func (p simulatedPlatform) createDirectory(func() []byte) (commandDirectory, func(), error) {
 	directory, err := createCommandDirectory(p.directory)

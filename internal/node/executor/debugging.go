@@ -1,0 +1,84 @@
+package executor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"allstop/internal/command"
+	"allstop/internal/node/commanddebug"
+	"allstop/internal/pb"
+	"allstop/internal/view"
+	"allstop/internal/wakeup"
+)
+
+// The command of a job that has failed outlives RunJob, so that a stop at the failure finds its files, and after a timeout
+// its frozen processes. The job's thread ends that with ReleaseJob.
+
+// exposeCommand lets debuggers find the command of job, unless it has no thread or no real processes.
+func (e *Executor) exposeCommand(job *Job, process Command, session *view.Session) {
+	native, isNative := process.(*command.Command)
+	if !isNative || job.regeneratedArtifact != nil {
+		return
+	}
+	// A subject may outlive the build, so it refers to neither the host nor the job.
+	exporter := exporter{&Executor{Config: Config{Build: e.Build, Artifacts: e.Artifacts}}, job.Request, process, session}
+	job.subject = &commanddebug.Subject{Build: e.Build, Thread: job.Producer.GetId(), Command: native, HasTree: job.tree != nil, WriteExport: exporter.writeExport}
+	e.Shared.Debugger.AddSubject(job.subject)
+}
+
+// getTimeoutAction returns what ends the run of process at its timeout, and a channel that may close instead of Done.
+func (j *Job) getTimeoutAction(process Command) (expire func(), held <-chan struct{}) {
+	if j.subject == nil {
+		return process.KillProcesses, nil
+	}
+	return j.subject.Command.HoldProcesses, j.subject.Command.Held()
+}
+
+// describeFailure returns "" if the command has succeeded, or result is nil.
+func describeFailure(request *pb.CommandRequest, result *pb.CommandResult) string {
+	switch {
+	case result.GetTimedOut():
+		return "timed out"
+	case result.GetOutOfMemory():
+		return "ran out of memory"
+	case result.GetExitCode() != 0:
+		return fmt.Sprint("failed with exit code ", result.ExitCode)
+	case result != nil && len(result.Outputs) < len(request.Outputs):
+		return "left a declared output missing"
+	}
+	return ""
+}
+
+// finishCommand closes process, unless it has failed with result and the node can keep it.
+func (e *Executor) finishCommand(job *Job, process Command, result *pb.CommandResult) {
+	if job.subject != nil {
+		if failure := describeFailure(job.Request, result); failure != "" && !e.Shared.Debugger.IsDiskFull() {
+			job.subject.SetFailure(failure)
+			return
+		}
+		e.Shared.Debugger.RemoveSubject(job.subject)
+		job.subject = nil
+	}
+	closeCommand(process)
+}
+
+// NeedsRelease reports, after RunJob, whether ReleaseJob must follow.
+func (j *Job) NeedsRelease() bool { return j.subject != nil }
+
+// HasProcesses reports whether ReleaseJob has processes to kill, and so may block.
+func (j *Job) HasProcesses() bool { return !wakeup.IsClosed(j.subject.Command.Done()) }
+
+// ReleaseJob returns once the processes of job are dead. If its thread has failed, the node keeps the command for debuggers.
+func (e *Executor) ReleaseJob(ctx context.Context, job *Job, hasThreadFailed bool) {
+	subject := job.subject
+	defer closeCommand(subject.Command)
+	if !hasThreadFailed {
+		e.Shared.Debugger.RemoveSubject(subject)
+		return
+	}
+	if err := subject.Command.SaveProcesses(ctx); err != nil && ctx.Err() == nil {
+		slog.Warn("cannot save the processes of a command that has timed out", "build", e.Build, "thread", subject.Thread, "error", err)
+	}
+	e.Shared.Debugger.RetainSubject(subject)
+}

@@ -1,0 +1,53 @@
+package executor
+
+import (
+	"bytes"
+	"strings"
+	"text/template"
+
+	"allstop/internal/command"
+	"allstop/internal/pb"
+	"allstop/internal/safetext"
+)
+
+// rerunScript runs a command in a fresh copy of its inputs. Of two values of a variable, env keeps the last.
+// nice only separates the variables from a program whose name may contain an equals sign.
+var rerunScript = template.Must(template.New("").Funcs(template.FuncMap{"quote": safetext.QuoteWords}).Parse(`#!/bin/sh
+# Runs the command again in ./run, which becomes a fresh copy of ./inputs.
+# Arguments go in front of the command, as in: ./rerun.sh gdb --args
+set -eu
+cd "$(dirname "$0")"
+run=$PWD/run
+rm -rf "$run"
+mkdir "$run" "$run/home" "$run/tmp"
+cp -RP inputs "$run/work"
+[ $# -gt 0 ] || exec </dev/null
+set -- env -i {{quote .Path}} "HOME=$run/home" "TMPDIR=$run/tmp" {{quote .Env}} "$(command -v nice)" -n 0 "$@" \
+  {{quote .Argv}}
+{{- if .Roots}}
+# The command needs its directories at their own paths. A private mount namespace leaves this machine's files there untouched.
+cd "$run/work"
+exec unshare --map-root-user --mount sh -euc '
+  while [ "$1" != -- ]; do
+    mkdir -p "$1"
+    mount --no-canonicalize --bind ".$1" "$1"
+    shift
+  done
+  mkdir -p "$0/home" "$0/tmp"
+  cd "$2"
+  shift 2
+  exec "$@"' "$run" {{quote .Roots}} -- {{quote .Cwd}} "$@"
+{{- else}}
+cd "$run/work/"{{quote .Cwd}}
+exec "$@"
+{{- end}}
+`))
+
+// formatRerunScript returns rerun.sh. roots are those of the request's view, if it has one.
+func formatRerunScript(request *pb.CommandRequest, roots []string) []byte {
+	var script bytes.Buffer
+	path := "PATH=" + strings.Join(new(command.Process).ListSearchPath(), ":")
+	// A buffer cannot fail.
+	_ = rerunScript.Execute(&script, map[string][]string{"Path": {path}, "Env": request.Env, "Argv": request.Argv, "Cwd": {request.Cwd}, "Roots": roots})
+	return script.Bytes()
+}

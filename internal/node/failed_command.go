@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+
+	"allstop/internal/pb"
+)
+
+// A thread keeps a command that has failed while it examines and reports the result. It releases the command before it
+// waits or does anything that another thread can observe, so no program can tell that a timed-out process outlived its call.
+
+// preservesFailedJob reports whether a thread may keep its failed command during request.
+func preservesFailedJob(request *pb.Request) bool {
+	switch request.Kind.(type) {
+	case *pb.Request_Print, *pb.Request_GetTime, *pb.Request_GetNode, *pb.Request_RecordNumber,
+		*pb.Request_ReadArtifact, *pb.Request_WriteArtifact, *pb.Request_FlushArtifact, *pb.Request_SyncArtifact:
+		return true
+	}
+	return false
+}
+
+// releaseFailedJob returns false if the thread is interrupted.
+func (t *thread) releaseFailedJob(hasThreadFailed bool) bool {
+	job, executor := t.failedJob, t.build.executor
+	if job == nil {
+		return true
+	}
+	t.failedJob = nil
+	release := func(ctx context.Context) *pb.Outcome {
+		executor.ReleaseJob(ctx, job, hasThreadFailed)
+		return &pb.Outcome{}
+	}
+	switch {
+	case !job.HasProcesses():
+		release(t.build.ctx)
+	case t.closed:
+		go release(t.build.ctx)
+	default:
+		return t.runOperation(pb.Activity_ACTIVITY_COMMAND, release) != nil
+	}
+	return true
+}

@@ -1,0 +1,69 @@
+//go:build linux
+
+package native_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/google/go-dap"
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/dapclient"
+	"allstop/test/e2e"
+	"allstop/test/harness"
+)
+
+// attachEditor returns once the editor has the stop of build.
+func attachEditor(t *testing.T, cluster *harness.Cluster, build, workspace string) *dapclient.Client {
+	client, ctx := harness.StartAdapter(t), harness.NewContext(t)
+	require.NoError(t, client.BeginSession(ctx, "attach", dapclient.Object{"build": build, "config": cluster.ConfigPath, "workspace": workspace}, nil))
+	_, err := client.WaitForStop(ctx)
+	require.NoError(t, err)
+	return client
+}
+
+func findFrame(t *testing.T, client *dapclient.Client, thread int, name string) dap.StackFrame {
+	t.Helper()
+	frames, err := client.GetStack(harness.NewContext(t), thread)
+	require.NoError(t, err)
+	index := slices.IndexFunc(frames, func(frame dap.StackFrame) bool { return frame.Name == name })
+	require.NotEqual(t, -1, index, "no frame %s in %v", name, frames)
+	return frames[index]
+}
+
+func TestOnlySmallListingHasNativeFrames(t *testing.T) {
+	t.Parallel()
+	const program = `
+def run_sleep():
+    run_command(["sleep", "3600"])
+def wait():
+    receive_message()
+def main():
+    for _ in range(get_param("idle", 0)):
+        spawn_thread(wait)
+    join_thread(spawn_thread(run_sleep))
+`
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	for param, isLarge := range map[string]bool{"idle=10": false, "idle=1000": true} {
+		build := cluster.SubmitProgram(program, param)
+		pauseAtReport(t, cluster, build, "processes", "sleep 3600")
+		snapshot, client := cluster.InspectBuild(build), attachEditor(t, cluster, build, t.TempDir())
+		thread := e2e.FindThread(t, snapshot, "run_sleep").ID
+		var pending dapclient.Pending
+		for _, listed := range snapshot.Threads {
+			if request := client.SendRequest("stackTrace", dapclient.Object{"threadId": listed.ID}); listed.ID == thread {
+				pending = request
+			}
+		}
+		var stack dap.StackTraceResponseBody
+		require.NoError(t, pending.WaitForResponse(harness.NewContext(t), &stack))
+		require.Equal(t, isLarge, len(stack.StackFrames) == 1, stack)
+
+		// A repeated request is never part of a listing. The Starlark frame keeps its id.
+		_, err := client.GetStack(harness.NewContext(t), thread)
+		require.NoError(t, err)
+		findFrame(t, client, thread, "run_command")
+		require.Equal(t, stack.StackFrames[len(stack.StackFrames)-1], findFrame(t, client, thread, "run_sleep"))
+	}
+}
