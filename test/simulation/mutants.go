@@ -7,11 +7,32 @@ import (
 	"maps"
 	"slices"
 
+	"allstop/test/faults/defects"
 	"allstop/test/simulation/report"
 )
 
 // mutants maps the name of a defect to the patches that build it into the product.
-var mutants = map[string][]patch{}
+var mutants = listMutants()
+
+// listMutants returns the defects that the product once had, and those that test the fault suite.
+func listMutants() map[string][]patch {
+	const epoch = "allstop/internal/epoch"
+	mutants := map[string][]patch{
+		"stop-before-main-is-placed": {replaceText(epoch, "c.phase == PhaseStopping && len(c.shards) > 0", "c.phase == PhaseStopping")},
+		"stop-before-shard-state":    {replaceText(epoch, "len(c.unlistedShards) > 0 && ", "false && ")},
+		"refresh-beside-added-shard": {replaceText(epoch, " && !v.hasSentToAddedShard(m.report)", "")},
+		"main-listed-in-first-term": {
+			replaceMatches("allstop/internal/coordinator", `c.threads.PlaceThread\(shard.NewMainInfo.*`, "if c.record.Term == 1 { ${0} }"),
+		},
+		"complete-from-thread-table": {
+			replaceText("allstop/internal/snapshot", "return shard.State != stateStopped ||", "return shard.State != stateStopped && (shard.Report != nil || len(shard.KnownThreads) > 0) ||"),
+		},
+	}
+	for _, defect := range defects.All {
+		mutants[defect.Name] = []patch{replaceInFile("allstop/"+defect.Path, defect.Original, defect.Replacement)}
+	}
+	return mutants
+}
 
 // findMutantPatches returns no patches for the name "".
 func findMutantPatches(name string) ([]patch, error) {

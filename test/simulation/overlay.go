@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -28,6 +30,16 @@ func addFile(importPath, source string) patch {
 // replaceText replaces every occurrence of original in a package. There must be one.
 func replaceText(importPath, original, replacement string) patch {
 	return replaceMatches(importPath, regexp.QuoteMeta(original), replacement)
+}
+
+// replaceInFile is replaceText for one file. filePath is an import path and a file name.
+func replaceInFile(filePath, original, replacement string) patch {
+	edit := replaceText(path.Dir(filePath), original, replacement)
+	return patch{edit.importPath, func(sources map[string]string) error {
+		selected := map[string]string{path.Base(filePath): sources[path.Base(filePath)]}
+		defer maps.Copy(sources, selected)
+		return edit.apply(selected)
+	}}
 }
 
 // prependStatement inserts statement at the start of the function whose declaration starts with "func " and prefix.

@@ -18,6 +18,8 @@ import (
 	"strings"
 	"syscall"
 
+	"allstop/test/faults/defects"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -51,7 +53,7 @@ func checkMutants(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--run: %w", err)
 	}
-	selected := slices.DeleteFunc(slices.Clone(mutants), func(m mutant) bool { return !selector.MatchString(m.name) })
+	selected := slices.DeleteFunc(slices.Clone(defects.All), func(m defects.Defect) bool { return !selector.MatchString(m.Name) })
 	if len(selected) == 0 || *parallelCount < 1 {
 		return fmt.Errorf("--run %q selects %d mutants and --parallel is %d, expected at least 1 for both", *pattern, len(selected), *parallelCount)
 	}
@@ -73,8 +75,8 @@ func checkMutants(ctx context.Context) error {
 	group.SetLimit(*parallelCount)
 	for index, m := range selected {
 		group.Go(func() error {
-			if err := checkMutant(ctx, m, moduleRoot, suitePath, filepath.Join(outputDirectory, m.name)); err != nil {
-				errs[index] = fmt.Errorf("%s: %w", m.name, err)
+			if err := checkMutant(ctx, m, moduleRoot, suitePath, filepath.Join(outputDirectory, m.Name)); err != nil {
+				errs[index] = fmt.Errorf("%s: %w", m.Name, err)
 			}
 			return nil
 		})
@@ -86,11 +88,11 @@ func checkMutants(ctx context.Context) error {
 }
 
 // checkMutant builds m in directory, and runs the suite on it with consecutive seeds until m's promise is violated.
-func checkMutant(ctx context.Context, m mutant, moduleRoot, suitePath, directory string) error {
+func checkMutant(ctx context.Context, m defects.Defect, moduleRoot, suitePath, directory string) error {
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return err
 	}
-	overlayPath, err := m.writeOverlay(moduleRoot, directory)
+	overlayPath, err := writeOverlay(m, moduleRoot, directory)
 	if err != nil {
 		return err
 	}
@@ -100,16 +102,16 @@ func checkMutant(ctx context.Context, m mutant, moduleRoot, suitePath, directory
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		rules, err := runSuite(ctx, suitePath, binaryPath, seed)
-		if breaksPromise(rules, m.promise) {
-			fmt.Printf("caught %s %s with seed %d: %q\n", m.promise, m.name, seed, rules)
+		if breaksPromise(rules, m.Promise) {
+			fmt.Printf("caught %s %s with seed %d: %q\n", m.Promise, m.Name, seed, rules)
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		fmt.Printf("missed %s %s with seed %d: %q\n", m.promise, m.name, seed, rules)
+		fmt.Printf("missed %s %s with seed %d: %q\n", m.Promise, m.Name, seed, rules)
 	}
-	return fmt.Errorf("no violation of %s with %d seeds", m.promise, *seedCount)
+	return fmt.Errorf("no violation of %s with %d seeds", m.Promise, *seedCount)
 }
 
 // runSuite writes the suite's records and output beside binaryPath, and returns the violated rules.

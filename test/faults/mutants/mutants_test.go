@@ -8,18 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/faults/checker"
+	"allstop/test/faults/defects"
 )
 
 func TestEveryEditAppliesAndCompiles(t *testing.T) {
 	moduleRoot, err := findModuleRoot(t.Context())
 	require.NoError(t, err)
 	promises := map[string]bool{}
-	for _, m := range mutants {
-		promises[m.promise] = true
-		t.Run(m.name, func(t *testing.T) {
-			overlayPath, err := m.writeOverlay(moduleRoot, t.TempDir())
+	for _, m := range defects.All {
+		promises[m.Promise] = true
+		t.Run(m.Name, func(t *testing.T) {
+			overlayPath, err := writeOverlay(m, moduleRoot, t.TempDir())
 			require.NoError(t, err)
-			_, err = runGo(t.Context(), moduleRoot, "build", "-overlay", overlayPath, "./"+path.Dir(m.path))
+			_, err = runGo(t.Context(), moduleRoot, "build", "-overlay", overlayPath, "./"+path.Dir(m.Path))
 			require.NoError(t, err)
 		})
 	}

@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"allstop/internal/client"
@@ -87,13 +89,33 @@ func appendTexts(texts []string, lines []*pb.LogLine) []string {
 	return texts
 }
 
-// launchBuild returns a build whose main has not started.
-func launchBuild(p *pool) *build {
+// observedClient lets faults and requests coincide with the placement of a new build.
+type observedClient struct {
+	*client.Client
+	handleSubmission func(*pb.BuildStatus)
+	once             sync.Once
+}
+
+func (c *observedClient) SubmitBuild(ctx context.Context, prepared *client.PreparedBuild) (*pb.BuildStatus, error) {
+	status, err := c.Client.SubmitBuild(ctx, prepared)
+	if err != nil {
+		return nil, err
+	}
+	if rand.N(4) == 0 {
+		go func() { _, _ = debugger.PauseBuild(context.WithoutCancel(ctx), c.Client, status.Build) }() // The session checks the stop.
+	}
+	c.once.Do(func() { c.handleSubmission(status) })
+	return status, nil
+}
+
+// launchBuild returns a build whose main has not started. It calls handleSubmission once, before the session attaches.
+func launchBuild(p *pool, handleSubmission func(*pb.BuildStatus)) *build {
 	var b *build
+	observed := &observedClient{Client: p.client, handleSubmission: handleSubmission}
 	retryUntilSuccess("the launch of a build", func(ctx context.Context) (err error) {
 		b = newBuild(p)
 		b.isObserved = true
-		b.session, err = debugger.LaunchBuild(ctx, p.client, b.getSubmission(), b.handleEvent, func(string) {})
+		b.session, err = debugger.LaunchBuild(ctx, observed, b.getSubmission(), b.handleEvent, func(string) {})
 		return err
 	})
 	b.id = b.session.GetBuild()

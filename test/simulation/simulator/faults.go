@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -70,6 +73,7 @@ var failures = []faultKind{
 var diskFailures = []faultKind{
 	{"empty disk", func(f *fault) { f.replaceDisk("") }},
 	{"old disk", func(f *fault) { f.replaceDisk(f.target.getBackupDirectory()) }},
+	{"corrupt artifacts", (*fault).corruptArtifacts},
 }
 
 var drain = faultKind{"drain", (*fault).drainNode}
@@ -216,7 +220,19 @@ func (f *fault) cutPower() {
 }
 
 func (f *fault) replaceDisk(sourceDirectory string) {
+	f.pool.diskFailureTime = time.Now()
 	if f.restartDaemon(sourceDirectory); !f.target.isController {
+		f.repairDuration = artifactRepairDuration
+	}
+}
+
+// corruptArtifacts flips a bit in every stored artifact, as a failing disk does.
+func (f *fault) corruptArtifacts() {
+	f.pool.diskFailureTime = time.Now()
+	for _, path := range requireValue(filepath.Glob(f.target.getArtifactPath("*"))) {
+		info, content := requireValue(os.Stat(path)), requireValue(os.ReadFile(path))
+		content[rand.N(len(content))] ^= 1
+		requireSuccess(errors.Join(os.Chmod(path, 0o600), os.WriteFile(path, content, 0), os.Chtimes(path, time.Time{}, info.ModTime())))
 		f.repairDuration = artifactRepairDuration
 	}
 }

@@ -91,10 +91,13 @@ func (b *build) inspectLog(ctx context.Context) error {
 	if b.savedLines = lines; s == nil || s != b.stop || b.hasEnded() {
 		return nil
 	}
-	if s.lines != nil && !slices.Equal(*s.lines, lines) {
-		reportViolation("P1 log changed", "during one stop the log was %q, and then %q", *s.lines, lines)
+	if s.linesEpoch != 0 && !slices.Equal(s.lines, lines) {
+		// After a failover, a new epoch may have replaced a partial stop.
+		if present, err := debugger.GetStop(ctx, b.pool.client, b.id); err == nil && present.GetSnapshot().Epoch == s.linesEpoch {
+			reportViolation("P1 log changed", "during epoch %d the log was %q, and then %q", s.linesEpoch, s.lines, lines)
+		}
 	}
-	s.lines = &lines
+	s.lines, s.linesEpoch = lines, s.revision.GetSnapshot().Epoch
 	keys := listLineKeys(lines)
 	for _, key := range s.printedKeys {
 		if !slices.Contains(keys, key) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,5 +78,16 @@ func checkHistoryDigest(action, peer, digest string, histories map[string][]stri
 	history := histories[peer]
 	if digest != digestHistory(history[:min(requireValue(strconv.Atoi(lengthText)), len(history))]) {
 		reportViolation("P5 history rewritten", "%s has %s the digest %s, which matches no prefix of its final history %q", peer, action, digest, history)
+	}
+}
+
+// checkDurability is called when the sync of the artifact with a hexadecimal digest has returned.
+func (b *build) checkDurability(digest string) {
+	holders := slices.DeleteFunc(slices.Clone(b.pool.nodes), func(node *member) bool {
+		_, err := os.Stat(node.getArtifactPath(digest))
+		return err != nil
+	})
+	if len(holders) < 2 && b.pool.diskFailureTime.Before(b.launchTime) {
+		reportViolation("P4 not durable", "the sync of %s has returned, and %d nodes have it", digest, len(holders))
 	}
 }

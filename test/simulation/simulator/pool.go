@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -53,6 +54,15 @@ func (m *member) getBackupDirectory() string { return m.Name + "-backup" }
 
 func (m *member) getDataDirectory(run int) string { return fmt.Sprintf("%s-run-%d", m.Name, run) }
 
+// getArtifactPath returns where the member's disk holds the artifact with a hexadecimal digest.
+func (m *member) getArtifactPath(digest string) string {
+	run := m.runCount
+	if m.process.IsKilled {
+		run++
+	}
+	return filepath.Join(m.getDataDirectory(run), "artifacts", "objects", digest)
+}
+
 func (m *member) startDaemon() {
 	m.runCount++
 	ctx, cancel := context.WithCancel(context.Background())
@@ -90,6 +100,7 @@ type pool struct {
 	controlRecoveryTime time.Time
 	// clockStepEndTime is when all wall clocks are right again.
 	clockStepEndTime time.Time
+	diskFailureTime  time.Time
 }
 
 func (p *pool) listMembers() []*member { return slices.Concat(p.controllers, p.nodes) }

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"allstop/internal/pb"
 	"allstop/test/simulation/kernel"
 	"allstop/test/simulation/report"
 )
@@ -49,21 +51,18 @@ type driver struct {
 
 // runSchedule stops, inspects, steps and resumes a build under a random plan of faults, and waits for their repair.
 func (d *driver) runSchedule() {
+	stopCount := 0
 	if d.build == nil || d.build.hasEnded() {
 		d.finishBuild()
-		d.build = launchBuild(d.pool)
-	}
-	b, stopCount := d.build, d.build.stopCount
-	logEvent("SCHEDULE %d", counts[report.Schedules]+1)
-	// Disturbances may last into the following schedules.
-	if d.drawPlan(); d.repairDuration > 0 || d.activeFaultCount >= maxCarriedFaultCount {
-		d.activeFaults.Wait()
-	}
-	if d.enterPhase(phaseResuming); b.isStarted {
-		b.resumeBuild()
+		d.build = launchBuild(d.pool, d.beginFaults)
+		d.build.startBuild()
 	} else {
-		b.startBuild()
+		stopCount = d.build.stopCount
+		status, _ := d.pool.client.GetBuild(context.Background(), d.build.id) // After an error, any controller stands for the coordinator.
+		d.beginFaults(status)
+		d.build.resumeBuild()
 	}
+	b := d.build
 	if !d.hasUndebuggedBuild && (rand.N(32) == 0 || d.repairDuration > 0 && rand.N(3) == 0) {
 		d.hasUndebuggedBuild = true
 		go func() {
@@ -95,10 +94,20 @@ func (d *driver) runSchedule() {
 	}
 }
 
+func (d *driver) beginFaults(status *pb.BuildStatus) {
+	logEvent("SCHEDULE %d", counts[report.Schedules]+1)
+	d.drawPlan(cmp.Or(d.pool.findMember(status.GetCoordinator()), drawElement(d.pool.controllers)))
+	// Disturbances may last into the following schedules.
+	if d.repairDuration > 0 || d.activeFaultCount >= maxCarriedFaultCount {
+		d.activeFaults.Wait()
+	}
+	d.enterPhase(phaseResuming)
+}
+
 // drawPlan selects at least one fault. Half of them affect the same node or the coordinator, so that they interact.
-func (d *driver) drawPlan() {
+func (d *driver) drawPlan(coordinator *member) {
 	d.plan, d.repairDuration = nil, 0
-	node, coordinator := drawElement(d.pool.nodes), d.findCoordinator()
+	node := drawElement(d.pool.nodes)
 	addFault := func(kind faultKind, target *member, duration time.Duration) {
 		phases := []phase{phaseRunning, phaseRunning, phaseStopping, phaseStopping, phaseStopped, phaseStepping, phaseResuming}
 		d.plan = append(d.plan, plannedFault{kind, target, drawElement(phases), duration})
@@ -134,15 +143,6 @@ func (d *driver) drawPlan() {
 	}
 }
 
-// findCoordinator returns any controller if the build has no coordinator.
-func (d *driver) findCoordinator() *member {
-	status, _ := d.pool.client.GetBuild(context.Background(), d.build.session.GetBuild())
-	if coordinator := d.pool.findMember(status.GetCoordinator()); coordinator != nil {
-		return coordinator
-	}
-	return drawElement(d.pool.controllers)
-}
-
 // enterPhase starts the faults of a phase, shortly before or after it returns.
 func (d *driver) enterPhase(entered phase) {
 	const maxDelay = 20 * time.Millisecond
@@ -157,7 +157,11 @@ func (d *driver) enterPhase(entered phase) {
 			if d.repairDuration > 0 && rand.N(3) == 0 {
 				time.Sleep(rand.N(verdictTimeout)) // The fault may coincide with another's failover or recovery.
 			}
-			defer time.AfterFunc(verdictTimeout, func() { d.build.checkVerdict(planned.target) }).Stop()
+			defer time.AfterFunc(verdictTimeout, func() {
+				if d.build != nil {
+					d.build.checkVerdict(planned.target)
+				}
+			}).Stop()
 			repairDuration := d.pool.injectFault(planned.kind, planned.target, planned.duration)
 			d.repairDuration = max(d.repairDuration, repairDuration)
 		})

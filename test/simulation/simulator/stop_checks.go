@@ -23,9 +23,10 @@ type reportedStop struct {
 	printedKeys []string
 	// completionTime is when the first revision arrived, if that was complete.
 	completionTime time.Time
-	// inspection is the first result of an inspection of revision, and lines the log when it was first read.
+	// inspection is the first result of an inspection of revision, and lines the log as it was read in linesEpoch.
 	inspection []byte
-	lines      *[]string
+	lines      []string
+	linesEpoch uint64
 }
 
 type stoppedThread struct {

@@ -69,6 +69,8 @@ func (r *threadRun) recordEvent(kind, detail string) {
 		r.printed = append(r.printed, detail)
 	case "wake":
 		r.build.checkBuildClock(r.thread.name, requireValue(time.ParseDuration(detail+"ms")))
+	case "sync":
+		r.build.checkDurability(detail)
 	case "breakpoint":
 		r.thread.hasTrapped = true
 	case "cancel":

@@ -103,7 +103,7 @@ def run_task(name, parent):
         begin_round(step)
         label = "%s.%d" % (name, step)
         artifact = compile_file(name, label, {"input": artifact})
-        observe("sync", "", sync_artifact(artifact))
+        observe("sync", artifact.digest, sync_artifact(artifact))
         print_line(label, "synced")
         start_thread(run_reader, "reader-" + label, artifact, parent)
         observe("report", "", send_message(parent, label))

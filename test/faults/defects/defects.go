@@ -1,0 +1,63 @@
+// Package defects lists edits that break the product's promises. The fault suite and the simulation must find each.
+package defects
+
+// Defect breaks Promise. It replaces the only occurrence of Original in the file at Path, which is relative to the module's root.
+type Defect struct {
+	Promise, Name         string
+	Path                  string
+	Original, Replacement string
+}
+
+// All has two defects for each promise.
+var All = []Defect{
+	{
+		Promise: "P1", Name: "commands-not-frozen", Path: "internal/node/gate/gate.go",
+		Original:    "confirmed := g.config.Freezer.FreezeCommands()",
+		Replacement: "confirmed := make(chan struct{}); close(confirmed)",
+	},
+	{
+		Promise: "P1", Name: "log-lines-not-held", Path: "internal/debugserver/output.go",
+		Original:    "if s.output.isHolding && !s.output.isPublished(line) {",
+		Replacement: "if line.Sequence == 0 {",
+	},
+	{
+		Promise: "P2", Name: "release-before-commit", Path: "internal/shard/release.go",
+		Original:    " && s.pendingEnvelopes[count].index <= s.committedIndex;",
+		Replacement: ";",
+	},
+	{
+		Promise: "P2", Name: "accept-while-closed", Path: "internal/shard/links.go",
+		Original:    "if s.open {\n\t\ts.acceptWaitingEnvelopes()",
+		Replacement: "if s.active {\n\t\ts.acceptWaitingEnvelopes()",
+	},
+	{
+		Promise: "P3", Name: "silent-node-shown-stopped", Path: "internal/snapshot/threads.go",
+		Original:    "unreported[source.index]; shard.State == stateStopped {",
+		Replacement: "unreported[source.index]; shard.State <= pb.ThreadState_THREAD_STATE_UNCONFIRMED { thread.State = stateStopped",
+	},
+	{
+		Promise: "P3", Name: "no-revision-for-silent-node", Path: "internal/epoch/members.go",
+		Original:    "\tc.reviseSilentShards()\n",
+		Replacement: "",
+	},
+	{
+		Promise: "P4", Name: "sync-with-one-copy", Path: "internal/artifact/sync.go",
+		Original:    "return slices.ContainsFunc(confirmed, func(m *member) bool { return !view.shareDomain(m, confirmed[0]) })",
+		Replacement: "return len(confirmed) > 0",
+	},
+	{
+		Promise: "P4", Name: "read-without-verification", Path: "internal/artifact/verification.go",
+		Original:    "err = c.id.checkMatch(hashed.getID())",
+		Replacement: "_ = c.id.checkMatch(hashed.getID())",
+	},
+	{
+		Promise: "P5", Name: "restart-repeats-sends", Path: "internal/shard/rewind.go",
+		Original:    "thread.Redo = rewind.Redo",
+		Replacement: "thread.Redo = nil",
+	},
+	{
+		Promise: "P5", Name: "restart-repeats-log-lines", Path: "internal/shard/rewind.go",
+		Original:    "thread.Printed = append(thread.Printed, rewind.Printed...)",
+		Replacement: "",
+	},
+}
