@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,9 +19,6 @@ import (
 )
 
 var projectDirectory = flag.String("project", "", "for BenchmarkCompile: a directory with sources, and a finished Ninja build of them in build/")
-
-// otherVariants holds further ways to run a script of BenchmarkCompile.
-var otherVariants = map[string]func(b *testing.B, script string){}
 
 func (f *fixture) readProject() *filetree.Tree {
 	var entries []*pb.TreeEntry
@@ -75,7 +71,6 @@ func BenchmarkCompile(b *testing.B) {
 			last.waitForSuccess()
 		},
 	}
-	maps.Copy(variants, otherVariants)
 	totals := map[string]float64{}
 	measureTime := func(name string, operation func()) {
 		startTime := time.Now()
