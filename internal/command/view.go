@@ -21,6 +21,8 @@ type Sandbox struct {
 	// HasOwnAccount is set if commands run as UID and GID instead of as the agent.
 	HasOwnAccount bool
 	UID, GID      int
+	// CanExecute, which is nil unless HasOwnAccount, reports whether that account may execute or search a path of the host.
+	CanExecute func(path string) bool
 	// NewHostFilter returns a function that reports whether an isolated command sees a file of the host at a path
 	// without links. It does not for its private directories, hidden paths and the kernel's file systems.
 	NewHostFilter func(argv, env []string) func(path string) bool

@@ -3,14 +3,12 @@ package command
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -22,8 +20,24 @@ func (p *linuxPlatform) describeSandbox() Sandbox {
 	description := Sandbox{IsIsolated: p.isIsolated(), NewHostFilter: p.sandbox.newHostFilter}
 	if p.account != nil {
 		description.HasOwnAccount, description.UID, description.GID = true, int(p.account.Uid), int(p.account.Gid)
+		description.CanExecute = p.account.canExecute
 	}
 	return description
+}
+
+// canExecute asks the kernel, which also knows access control lists.
+func (a *account) canExecute(path string) bool {
+	var groups []int
+	for _, group := range a.Groups {
+		groups = append(groups, int(group))
+	}
+	thread := startDisposableThread()
+	defer thread.close()
+	return !errors.Is(<-thread.submitOperation(func() error {
+		// These calls of package unix affect one thread.
+		return errors.Join(unix.Setgroups(groups), unix.Setfsgid(int(a.Gid)), unix.Setfsuid(int(a.Uid)),
+			unix.Faccessat2(unix.AT_FDCWD, path, unix.X_OK, unix.AT_EACCESS))
+	}), unix.EACCES)
 }
 
 func (s *sandbox) newHostFilter(argv, env []string) func(string) bool {
@@ -106,16 +120,24 @@ func mountRoots(request *prepareRequest, mountSandbox func(*prepareRequest) erro
 
 // createMountPoint makes path a directory that the commands of owner reach without a link. It writes nothing on the host.
 func createMountPoint(path string, owner *account) error {
+	// The supervisor relies on these directories, with privileges that the command lacks.
+	isWithin := func(directory string) bool { return filetree.IsWithin(path, directory) }
+	if slices.ContainsFunc([]string{sandboxPath, "/proc", "/sys", "/dev"}, isWithin) && !isWithin(sharedMemoryPath) {
+		return errors.New("the sandbox reserves this path")
+	}
 	parent := "/"
 	for name := range strings.SplitSeq(path[1:], "/") {
 		child := filepath.Join(parent, name)
-		if info, err := os.Lstat(child); err == nil && isSearchable(child, info, owner) {
+		switch info, err := os.Lstat(child); {
+		case hasPermission(child, owner, unix.X_OK):
 			parent = child
 			continue
-		} else if err == nil && info.IsDir() {
+		case err == nil && info.IsDir():
 			return coverDirectory(child, path)
-		} else if err != nil && slices.Contains(privatePaths, parent) {
+		case err != nil && slices.Contains(privatePaths, parent):
 			return os.MkdirAll(path, 0o755)
+		case !hasPermission(parent, owner, unix.R_OK):
+			return coverDirectory(parent, path)
 		}
 		if err := addDirectoryEntry(parent, name); err != nil {
 			return err
@@ -125,19 +147,20 @@ func createMountPoint(path string, owner *account) error {
 	return nil
 }
 
-func isSearchable(path string, info fs.FileInfo, owner *account) bool {
-	status, permission := info.Sys().(*syscall.Stat_t), fs.FileMode(0o001)
+// hasPermission reports whether path is a directory whose mode gives permission to the commands of owner.
+func hasPermission(path string, owner *account, permission uint32) bool {
+	var status unix.Stat_t
 	switch {
-	case !info.IsDir():
+	case unix.Lstat(path, &status) != nil || status.Mode&unix.S_IFMT != unix.S_IFDIR:
 		return false
 	case owner == nil:
-		return unix.Access(path, unix.X_OK) == nil
+		return unix.Access(path, permission) == nil
 	case status.Uid == owner.Uid:
-		permission = 0o100
+		permission <<= 6
 	case status.Gid == owner.Gid || slices.Contains(owner.Groups, status.Gid):
-		permission = 0o010
+		permission <<= 3
 	}
-	return info.Mode()&permission != 0
+	return status.Mode&permission != 0
 }
 
 // coverDirectory replaces directory with one that holds only its descendant.

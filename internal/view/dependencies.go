@@ -16,7 +16,9 @@ const (
 	fileState      = "f"
 	directoryState = "d"
 	linkState      = "l"
-	specialState   = "s"
+	// deniedState is that of a directory that the commands' account cannot search.
+	deniedState  = "x"
+	specialState = "s"
 )
 
 func formatFileState(permissions uint32, size int64) string {
@@ -59,7 +61,7 @@ func (s *Store) FindDifference(tree *filetree.Tree, dependencies []*pb.Dependenc
 			case checksTree:
 				state = computeTreeState(tree.FindNode(name), dependency.HasContent)
 			default:
-				state = s.HostFiles.computeState(name, readStamp(name), dependency.HasContent)
+				state = s.computeHostState(name, readStamp(name), dependency.HasContent)
 			}
 			if state != string(dependency.State) {
 				return describeDifference(dependency, state)
@@ -76,7 +78,7 @@ func describeDifference(dependency *pb.Dependency, state string) string {
 		format = "%q was removed"
 	case len(dependency.State) == 0:
 		format = "%q was added"
-	case state[:1] == directoryState && dependency.State[0] == state[0]:
+	case dependency.HasContent && state[:1] == directoryState && dependency.State[0] == state[0]:
 		format = "the entries of %q changed"
 	}
 	return fmt.Sprintf(format, dependency.Path)
@@ -99,7 +101,7 @@ func (s *Session) ListDependencies() (dependencies []*pb.Dependency, obstacle st
 		}
 		// Either the command has changed the node's files, or it may have seen two versions of one.
 		stamp := readStamp(name)
-		if state := s.store.HostFiles.computeState(name, stamp, e.hasContent); state != e.hostState || e.hasContent && stamp != e.stamp {
+		if state := s.store.computeHostState(name, stamp, e.hasContent); state != e.hostState || e.hasContent && stamp != e.stamp {
 			return nil, describeDifference(dependency, state) + " while it ran"
 		}
 	}

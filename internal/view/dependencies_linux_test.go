@@ -1,6 +1,7 @@
 package view
 
 import (
+	"os"
 	"os/exec"
 	"testing"
 
@@ -94,4 +95,18 @@ func TestSideEffectsPreventCaching(t *testing.T) {
 		_, obstacle := r.ListDependencies()
 		require.Contains(t, obstacle, expectedObstacle, script)
 	}
+}
+
+func TestAccessesRevealNothingThatTheAccountCannotSee(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root runs commands as another account")
+	}
+	f, directory := newFixture(t, command.Config{User: "nobody"}), t.TempDir()
+	runOnHost(t, "cd "+directory+"; chmod 755 . ..; mkdir -m 700 closed; touch closed/secret; echo '#!/secret' >script; chmod 700 script")
+	r := f.startScript(nil, "cd "+directory+"; test -e closed/secret || ./script || true")
+	r.waitForSuccess()
+	require.NotContains(t, r.ListAccesses().String(), "secret")
+	dependencies, _ := r.ListDependencies()
+	runOnHost(t, "chown nobody "+directory+"/closed")
+	require.Contains(t, f.FindDifference(nil, dependencies), `/closed" changed`)
 }

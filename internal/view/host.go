@@ -48,7 +48,19 @@ type HostFiles struct {
 	digests map[fileStamp]func() (string, error)
 }
 
-// computeState returns pb.Dependency.State for the path name on this node, which has stamp.
+// isDenied reports whether commands cannot execute or search the path name on this node, although the agent can.
+func (s *Store) isDenied(name string, stamp fileStamp) bool {
+	return s.Sandbox.HasOwnAccount && stamp.mode&0o001 == 0 && !s.Sandbox.CanExecute(name)
+}
+
+// computeHostState returns pb.Dependency.State for the path name on this node, which has stamp.
+func (s *Store) computeHostState(name string, stamp fileStamp, hasContent bool) string {
+	if stamp.isDirectory() && s.isDenied(name, stamp) {
+		return deniedState
+	}
+	return s.HostFiles.computeState(name, stamp, hasContent)
+}
+
 func (h *HostFiles) computeState(name string, stamp fileStamp, hasContent bool) string {
 	state := directoryState
 	switch stamp.mode & typeMask {

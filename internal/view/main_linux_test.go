@@ -135,13 +135,18 @@ type run struct {
 }
 
 func (f *fixture) startProcess(tree *filetree.Tree, process command.Process) *run {
+	r, err := f.tryProcess(tree, process)
+	require.NoError(f, err)
+	return r
+}
+
+func (f *fixture) tryProcess(tree *filetree.Tree, process command.Process) (*run, error) {
 	started, err := f.group.NewCommand()
 	require.NoError(f, err)
 	require.NoError(f, started.CreateDirectory(nil))
 	session, err := f.StartSession(f.Context(), tree, &process, started.KillProcesses)
 	require.NoError(f, err)
-	require.NoError(f, started.StartProcess(f.Context(), process))
-	return &run{session, f, started}
+	return &run{session, f, started}, started.StartProcess(f.Context(), process)
 }
 
 func (f *fixture) startScript(tree *filetree.Tree, script string) *run {

@@ -77,11 +77,11 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	}
 	e.isWritten = e.isWritten || effect&intercept.Writes != 0
 	e.isRelinked = e.isRelinked || effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()
-	if e.zone == zoneHost && e.exists() && !e.isDirectory {
+	if e.zone == zoneHost && e.exists() {
 		if effect&intercept.Writes != 0 {
-			s.noteSideEffect("it wrote to " + e.path)
-		} else if effect&intercept.Reads != 0 && !e.isFile() && e.link == "" {
-			s.noteSideEffect("it read the special file " + e.path)
+			s.noteSideEffect("it wrote to " + strconv.Quote(e.path))
+		} else if effect&intercept.Reads != 0 && e.hostState == specialState {
+			s.noteSideEffect("it read the special file " + strconv.Quote(e.path))
 		}
 	}
 	if !e.hasContent && (e.isDirectory && effect&intercept.Lists != 0 || e.isFile() && effect&intercept.Reads != 0) {
@@ -103,7 +103,7 @@ func (s *Session) useContent(e *entry) error {
 		s.entries = append(s.entries, e)
 		fallthrough
 	case zoneHost:
-		e.hostState = s.store.HostFiles.computeState(cmp.Or(e.path, "/"), e.stamp, true)
+		e.hostState = s.store.computeHostState(cmp.Or(e.path, "/"), e.stamp, true)
 	case zonePrivate:
 	}
 	return nil
@@ -111,7 +111,7 @@ func (s *Session) useContent(e *entry) error {
 
 // useInterpreter uses the program that the kernel opens, without a system call, in order to execute e.
 func (s *Session) useInterpreter(tid int, e *entry) error {
-	if e.isExecuted {
+	if e.isExecuted || e.stamp.exists() && s.store.isDenied(e.path, e.stamp) {
 		return nil
 	}
 	program := e.diskPath
@@ -235,7 +235,8 @@ func (s *Session) newChild(parent *entry, name string) *entry {
 		}
 	case s.isHostPath(e.path):
 		e.zone, e.diskPath, e.stamp = zoneHost, e.path, readStamp(e.path)
-		e.hostState, e.isDirectory = s.store.HostFiles.computeState(e.path, e.stamp, false), e.stamp.isDirectory()
+		e.hostState = s.store.computeHostState(e.path, e.stamp, false)
+		e.isDirectory = e.hostState == directoryState
 		if target, isLink := strings.CutPrefix(e.hostState, linkState); isLink {
 			e.link = target
 		}

@@ -165,3 +165,23 @@ func TestManifestCannotNameForeignArtifacts(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestRootsAtUnusualPaths(t *testing.T) {
+	f, directory := newFixture(t, command.Config{}), t.TempDir()
+	runOnHost(t, "cd "+directory+"; mkdir real; touch real/host file; ln -s real link")
+	startInRoot := func(root string) (*run, error) {
+		tree, err := filetree.NewTree([]string{root}, f.convertFiles(files{root + "/own": ""}))
+		require.NoError(t, err)
+		return f.tryProcess(tree, command.Process{Argv: []string{"sh", "-ec", "pwd -P; ls; touch new /tmp/new; test -e " + directory}, WorkPath: root})
+	}
+	for _, root := range []string{directory + "/real", directory + "/link", directory + "/link/a", directory + "/file/a,b:c", "/tmp/allstop-absent/a", f.Directory} {
+		r, err := startInRoot(root)
+		require.NoError(t, err, root)
+		require.Equal(t, root+"\nown\n", r.waitForSuccess())
+	}
+	runOnHost(t, "cd "+directory+`; test "$(echo * real/*)" = "file link real real/host"`)
+	for _, root := range []string{"/proc", "/proc/sys", "/allstop/work"} {
+		_, err := startInRoot(root)
+		require.ErrorContains(t, err, "reserves this path")
+	}
+}
