@@ -2,7 +2,7 @@
 
 ## Problem
 
-All earlier tests were written with the implementation in view. `test/audit` was written from the documents alone, and
+All earlier tests were written with the implementation in view. `test/promises` was written from the documents alone, and
 run once before any product code was read.
 
 ## Findings
@@ -42,7 +42,7 @@ were not built: the first slows every stop, and the second changes a model-check
 ## Second audit: forwarding, replica groups and the early `stopped`
 
 Written from the documents alone, and run with all members on six cores of one shared host. Seeds 1 to 3 of the traffic ran
-before `8e91d83`, and seeds 4 and 5 after it. `test/audit/README.md` has the commands.
+before `8e91d83`, and seeds 4 and 5 after it. `test/promises/README.md` has the commands.
 
 | Campaign | Faults | Checked | Violations |
 |---|---|---|---|
@@ -94,13 +94,13 @@ corrupted earlier. The scrubber covers only synced artifacts, so it still listed
 while two nodes are dead, so the batch timed out and was repeated for ever. That is from reading the code; the run's logs do not prove it. A draining node now verifies its produced
 copies first, and skips those that it has lost (`TestDrainingSkipsLostFlushedArtifacts`).
 
-`test/audit/fleet --duration 100s --hold 12s` ran on 7b73577 on 298 one-core machines; two of the 300 had been killed in the run before. During three held stops a node lost power, the coordinator lost power and
+`test/promises/fleet --duration 100s --hold 12s` ran on 7b73577 on 298 one-core machines; two of the 300 had been killed in the run before. During three held stops a node lost power, the coordinator lost power and
 later returned, and a machine was destroyed. It passed: 2 builds, 50 storms in 50 stops, 9,955 hits (45 late workers skipped their storm), 195 inspections, 21,948 links and 8,049 pending messages
 checked, 164 downloads. Hit to `stopped` was 42 ms at p50 and 65 at most.
 
 ## Third audit: the interface and the manual
 
-The rows that `test/audit/README.md` lists as not checked were run by script against local clusters, before any product code was read.
+The rows that `test/promises/README.md` lists as not checked were run by script against local clusters, before any product code was read.
 
 | Finding | Change |
 |---|---|
@@ -151,9 +151,9 @@ beside a barrier that was no faster. The machines differed and the commits did n
 On an otherwise idle 32-core host, alternating, the p99 was 39, 33 and 30 ms at 1304b6e and 32, 30 and 28 ms at daebde2, so the audit's fixes cost nothing measurable.
 On another host, which was 2.5 times slower than usual that hour, it was 90 and 91 ms at 1304b6e, and 145 ms in one run of 357b8b3 between them.
 
-`test/audit/fleet --duration 100s --hold 14s` passed on the same 300 machines: 2 builds, 50 storms in 50 stops, 9,945 hits (55 late workers skipped their storm), 222 inspections,
+`test/promises/fleet --duration 100s --hold 14s` passed on the same 300 machines: 2 builds, 50 storms in 50 stops, 9,945 hits (55 late workers skipped their storm), 222 inspections,
 21,948 links and 8,131 pending messages checked, 164 downloads. A machine was destroyed during a held stop, and the coordinator was killed during another. A power
 loss of the coordinator, meant for a held stop, came a few seconds after it. Hit to `stopped` was 36 ms at p50 and 205 at most.
 
-On the same commit the campaigns of `test/audit/README.md`, except `TestFleetProgram`, passed, with 600 storms in 600 epochs. `test/faults --seed 3 --faults 500` had 3,068 stops and no violation. It had also had none on the commits with the false complete stops that
+On the same commit the campaigns of `test/promises/README.md`, except `TestFleetProgram`, passed, with 600 storms in 600 epochs. `test/faults --seed 3 --faults 500` had 3,068 stops and no violation. It had also had none on the commits with the false complete stops that
 [test-reliability.md](test-reliability.md) and [epoch-protocol.md](epoch-protocol.md) describe. Those need a slow member together with a failover or an idle node, and slow machines and reading found them.

@@ -107,7 +107,7 @@ for a large value among many of its length, `strip` with a long set of character
 huge tuple, and a JSON number with millions of digits. Each could have run for hours.
 
 A node also sets Go's memory limit to half of the machine unless `GOMEMLIMIT` is set, and returns memory to
-the system when a thread has failed for it. I did not measure these two. `test/e2e/programs/runaway_test.go` checks
+the system when a thread has failed for it. I did not measure these two. `test/programs/runaway_test.go` checks
 each kind of runaway on real processes.
 
 ## The rehash of a dict or set

@@ -13,8 +13,8 @@ import (
 
 	"allstop/internal/pb"
 	"allstop/test/dapclient"
-	"allstop/test/e2e"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
 
 // writeTreeProgram returns the path of a program whose variable TREE holds files below /project.

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
-	"allstop/test/e2e"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
 
 // writeReadmeBuild returns the program of README.md with -g, in a workspace with sources, and the line of its link.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/test/e2e"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
 
 func TestResultTellsTimeoutFromMemoryLimit(t *testing.T) {

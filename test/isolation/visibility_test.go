@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/test/e2e"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
 
 // holderProgram leaves a marker wherever a command can, and waits with a terminal open.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
-	"allstop/test/e2e"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
 
 // attachEditor returns once the editor has the stop of build.

@@ -15,8 +15,8 @@ import (
 	"github.com/creack/pty"
 	"github.com/stretchr/testify/require"
 
-	"allstop/test/e2e"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
 
 func TestExport(t *testing.T) {

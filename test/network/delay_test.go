@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"allstop/test/e2e"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 	"allstop/test/harness/testnet"
 )
 

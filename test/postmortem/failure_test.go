@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/dapclient"
-	"allstop/test/e2e"
 	"allstop/test/harness"
+	"allstop/test/harness/e2e"
 )
 
 // followScript follows the wrong number of relayProgram from the checker to its origin.
