@@ -37,6 +37,7 @@ var scenarios = map[string]scenario{
 	"makespan":    defineMakespan,
 	"ninja":       defineNinja,
 	"artifacts":   defineArtifacts,
+	"replay":      defineReplay,
 	"memory":      defineMemory,
 }
 

@@ -1,8 +1,9 @@
 "use strict";
 
 const assert = require("node:assert/strict");
+const path = require("node:path");
 const { test } = require("node:test");
-const { Fixture, findLine, waitUntil } = require("./support/harness");
+const { Fixture, findLine, runProgram, waitUntil } = require("./support/harness");
 const { RETRY_INTERVAL_MS, Workbench } = require("./support/vscode");
 
 test("F5 debugs a .star file without any configuration", async (testContext) => {
@@ -94,4 +95,47 @@ test("a partial stop pauses only the threads of live nodes, until all recover", 
   await waitForThreads(threads.map(({ name }) => `${name}: Running`));
   await workbench.addBreakpoint(line);
   await waitForThreads(threads.map(({ name }) => `${name}: Paused`));
+});
+
+test("a failure is followed back through two messages, after the build's end and from its dump", async (testContext) => {
+  const fixture = new Fixture(testContext);
+  const program = fixture.copyProgram("examples/pipeline/build.star");
+  const cluster = await fixture.startCluster(3);
+  const { build } = await cluster.runCommand("run", program, "--detach");
+  await assert.rejects(cluster.runCommand("wait", build), /does not fit/);
+  const dumpPath = path.join(path.dirname(program), "failure.dump");
+  await runProgram("allstop", ["dump", build, "--output", dumpPath, "--config", cluster.configPath]);
+  const workbench = await Workbench.open(fixture, program, { "allstop.config": cluster.configPath });
+
+  const followWrongValue = async () => {
+    const failureLine = findLine(program, "fail(");
+    await workbench.waitForFrame("main", failureLine);
+    await workbench.getRows("variables", /^end\s*=\s*5\d{7}/).waitFor();
+    await workbench.clickDebugAction("Go to the Sender");
+    await workbench.waitForFrame("link_modules", findLine(program, "send_message(writer"));
+    await workbench.getRows("variables", /^size\s*=\s*50331648/).waitFor();
+    await workbench.clickDebugAction("Go to the Sender");
+    const sendLine = findLine(program, "send_message(linker");
+    await workbench.waitForFrame("measure_module", sendLine);
+    await workbench.getRows("variables", /^name\s*=\s*"module_137"/).waitFor();
+    await workbench.clickDebugAction("Step Back");
+    await workbench.waitForFrame("measure_module", sendLine - 1);
+    await workbench.getRows("variables", /^size\s*=/).waitFor({ state: "detached" });
+    await workbench.clickDebugAction("Step Into");
+    await workbench.waitForFrame("parse_size", findLine(program, "number, unit ="));
+    await workbench.getRows("variables", /^text\s*=\s*"48K"/).waitFor();
+    await workbench.clickDebugAction("Reverse");
+    await workbench.waitForFrame("measure_module", sendLine - 2);
+    await workbench.page.keyboard.press("Shift+F5");
+    await workbench.waitForSessionEnd();
+  };
+
+  await workbench.runCommand("Allstop: Attach to a Running Build");
+  await workbench.getQuickPickItems(/build\.star.*failed/).click();
+  await followWrongValue();
+
+  await runProgram("allstop", ["cluster", "down", "--directory", path.dirname(cluster.configPath)]);
+  await workbench.runCommand("Allstop: Open a Dump");
+  await workbench.getQuickPickItems("failure.dump").click();
+  await followWrongValue();
 });

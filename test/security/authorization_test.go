@@ -92,6 +92,16 @@ func TestAuthorization(t *testing.T) {
 		require.NotContains(t, p.RunAllstop("audit").RequireSuccess(t), "stranger")
 	})
 
+	p.runSubtest("only those who may debug a failed build open its cut", func(t *testing.T, p *pool) {
+		result := p.runAs(owner, "run", "--json", harness.WriteProgram(t, "def main(): fail('confidential')"))
+		build := harness.DecodeJSON[dapclient.Build](t, result.Stdout).Build
+		for _, operation := range [][]string{{"inspect", build}, {"debug", "--attach", build}, {"dump", build, "--output", filepath.Join(t.TempDir(), "dump")}} {
+			requireRefusal(t, p.runAs(otherUser, operation...), exitPermission, "has not shared it")
+			p.runAs(operator, operation...).RequireSuccess(t)
+		}
+		require.Regexp(t, "operator +open failure", p.runAs(owner, "audit", build).RequireSuccess(t))
+	})
+
 	p.runSubtest("sharing can be withdrawn", func(t *testing.T, p *pool) {
 		build, digest := p.submitIdleBuild(owner)
 		guest := p.issueCredentials("user", "guest")

@@ -38,7 +38,7 @@ var normalizations = []struct {
 	{regexp.MustCompile(`[ \t]+`), " "},
 	{regexp.MustCompile(`node-\d+`), "NODE"},
 	{regexp.MustCompile(`\b(\d+m)?\d+(\.\d)?s\b`), "DURATION"},
-	{regexp.MustCompile(`\d+ \(windows/`), "ID (windows/"},
+	{regexp.MustCompile(`\d+ \((windows/|module_)`), "ID ($1"},
 	{regexp.MustCompile(`Paused by \S+`), "Paused by USER"},
 	{regexp.MustCompile(`build.star \S+ running`), "build.star USER running"},
 }

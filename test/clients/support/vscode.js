@@ -104,6 +104,11 @@ class Workbench {
     await this.page.locator(".editor-instance .cgmr[class*=codicon-debug-breakpoint]").waitFor();
   }
 
+  /** Clicks the button of the debug toolbar whose label starts with title. */
+  async clickDebugAction(title) {
+    await this.page.locator(`.debug-toolbar .action-label[aria-label^="${title}"]:not(.disabled)`).click();
+  }
+
   async removeBreakpoints() {
     await this.runCommand("Remove All Breakpoints");
     await this.getRows("breakpoints", "build.star").waitFor({ state: "detached" });
@@ -113,7 +118,7 @@ class Workbench {
   async waitForFrame(functionName, line) {
     await this.getRows("call-stack", new RegExp(`^${functionName}\\s*build\\.star\\s*${line}:1`)).waitFor();
     await this.page.locator(".statusbar-item", { hasText: `Ln ${line},` }).waitFor();
-    await this.page.locator(".editor-instance .debug-top-stack-frame-line").waitFor();
+    await this.page.locator(".editor-instance .debug-top-stack-frame-line").first().waitFor();
   }
 
   /** Expands a row. It repeats the click if a refresh of the view has replaced the row. */
