@@ -1,0 +1,37 @@
+# The action cache
+
+## Problem
+
+A clean checkout rebuilt everything. A cache needs a key, but a command's inputs are known only after it has run, and include the compiler of whichever node runs it.
+A hit had to cost about 2 ms and no CPU slot, and must never be stale.
+
+## Decisions
+
+Only the chosen designs were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Key | The request selects a record of runs, and each run lists its dependencies. | A digest of the whole tree: any edit misses. Depfiles: they omit failed lookups, the compiler, and most generators' inputs. |
+| Who compares | The asking node, because only it knows its own files | The record's node, which would save sending the lists |
+| The node's files | `lstat` of each at every lookup, with digests remembered by inode, size and times | A snapshot for each build: it would save about 0.9 ms, and attribute a new compiler's output to the old one. |
+| Where outputs are | On their producer, as hard links | On the record's node: one call fewer for a hit, but a cold build would copy every output. Pins of the artifact store expire by time, not by size. |
+| Replication | None | A lost entry costs one run of its command. |
+| Users | Separate entries, by the name in the certificate | Shared entries: the record is not proof against a command that changes a path after the agent has read it. |
+| Writes to the node | Judged by their effect when the command ends | Judged by the attempt: Python tries to write `__pycache__` below `/usr`, and would never be cached. |
+
+`stat` and `open` are different dependencies. Otherwise `ls -l /usr/lib` would hash gigabytes. The assembler and the linker examine their old output, so a Ninja edge hides it; a
+clean build could not use the entries of an incremental one otherwise. `cc -march=native` reads no file, so the processor's model is in the key, at the price of no sharing between models.
+
+A directory output is one tar archive. Syncs, pins, regeneration and downloads then work unchanged, and a handle cannot name content that its build does not own. Equal files in two directories are stored twice.
+
+## Measurements
+
+libgit2 has 772 edges, with about 860 dependencies for a compilation. It was built with `allstop ninja` on a local cluster of three nodes, on a shared 32-core machine at a load average near 100.
+After `ninja -t clean`, the pool took 1.4, 2.4, 2.1, 1.7 and 2.1 s, where the cold build took 59 s. A run with `--explain` showed 772 hits.
+
+| CPU time of the nodes for one edge, from profiles of three such builds | ms |
+|---|---|
+| The lookup on the asking node | 2.1 |
+| Of that, comparing the dependencies | 1.6 |
+| Of that, `lstat` | 0.9 |
+| Everything, with the thread and the syncs of its outputs | 12.2 |
