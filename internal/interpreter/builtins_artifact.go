@@ -2,6 +2,7 @@ package interpreter
 
 import (
 	"fmt"
+	"unsafe"
 
 	"go.starlark.net/starlark"
 
@@ -63,5 +64,7 @@ func readArtifact(t *Thread, c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	return starlark.String(outcome.GetContent()), t.meter.ChargeBytes(len(outcome.GetContent()))
+	// Nothing mutates an outcome, so the string needs no copy.
+	content := starlark.String(unsafe.String(unsafe.SliceData(outcome.GetContent()), len(outcome.GetContent())))
+	return content, t.meter.ChargeResult(content)
 }

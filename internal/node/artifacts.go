@@ -83,12 +83,11 @@ func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) || !t.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, int(ref.Size)) {
 		return nil
 	}
+	defer func() { t.loadedSize = 0 }()
 	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 		outcome := &pb.Outcome{}
 		err := b.executor.UseArtifacts(ctx, func(ctx context.Context, _ uint64, ref *pb.ArtifactRef) (err error) {
-			if outcome.Content, err = b.node.artifacts.ReadArtifact(ctx, b.id, ref); err == nil && ref.Size > maxInlineSize {
-				err = b.node.artifacts.RetainArtifact(ctx, b.id, ref)
-			}
+			outcome.Content, err = t.loadArtifact(ctx, ref)
 			return err
 		}, ref)
 		if err != nil {
@@ -96,6 +95,27 @@ func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 		}
 		return outcome
 	})
+}
+
+// loadArtifact is called without the lock. For large content it first does all that may wait for other nodes.
+func (t *thread) loadArtifact(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
+	b, artifacts := t.build, t.build.node.artifacts
+	if ref.Size <= maxInlineSize {
+		return artifacts.ReadArtifact(ctx, b.id, ref)
+	}
+	if err := artifacts.PrefetchArtifact(ctx, b.id, ref); err != nil {
+		return nil, err
+	}
+	if err := artifacts.RetainArtifact(ctx, b.id, ref); err != nil {
+		return nil, err
+	}
+	err = b.node.memory.runLoad(ctx, int(ref.Size), func() (err error) {
+		b.awaitCensus()
+		content, err = artifacts.ReadArtifact(ctx, b.id, ref)
+		b.runLocked(func() { t.loadedSize = len(content) })
+		return err
+	})
+	return content, err
 }
 
 func (t *thread) syncArtifacts(refs []*pb.ArtifactRef) *pb.Outcome {

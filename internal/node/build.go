@@ -106,7 +106,7 @@ func newBuild(n *node, id uint64) *build {
 	})
 	b.shards = newShardSet(shardServices{
 		ctx: b.ctx, build: id, self: n.record.Peer, lock: &b.buildLock, link: b.link, mesh: n.mesh, logs: n.logs, segments: b.segments,
-		clock: b.clock, isStopOrdered: b.participant.IsStopOrdered, newThread: b.newThread, notifyCommit: b.gate.AdvanceStop,
+		clock: b.clock, isStopOrdered: b.participant.IsStopOrdered, newThread: b.newThread, notifyCommit: b.gate.AdvanceStop, memory: n.memory,
 	})
 	b.balancer = newBalancer(b.link, n.runner, b.executor, &b.buildLock)
 	return b

@@ -37,7 +37,7 @@ func (c *wakeCounter) wakeIfRunnable() { c.count++ }
 // The backlog ends with the previous log, and no commit of the new one may follow.
 func TestNewGenerationWakesThreadsThatWaitedForThePreviousLog(t *testing.T) {
 	lock, waiter := &buildLock{}, &wakeCounter{}
-	set := newShardSet(shardServices{lock: lock, link: newCoordinatorLink(1, "node-1", 0, lock), notifyCommit: func() {}})
+	set := newShardSet(shardServices{memory: newSharedMemory(), lock: lock, link: newCoordinatorLink(1, "node-1", 0, lock), notifyCommit: func() {}})
 	host := &shardHost{
 		set: set, id: 1, configuration: &pb.LogConfiguration{Generation: 2}, writer: emptyLog{},
 		isRunning: true, congestionWaiters: waitList{waiter},

@@ -64,6 +64,14 @@ func (t *thread) awaitResumption() {
 	}
 }
 
+// awaitCensus returns once the census in progress, if any, has ended. It is called without the lock.
+func (b *build) awaitCensus() {
+	var resumed chan struct{}
+	if b.runLocked(func() { resumed = b.suspension.resumed }); resumed != nil {
+		<-resumed
+	}
+}
+
 func (b *build) GetRequestedSize() (size int) {
 	b.runLocked(func() {
 		for _, t := range b.threads {
@@ -95,7 +103,7 @@ func (b *build) MeasureMemory(sizeLimit int) *heaplimit.BuildCharge {
 				continue
 			}
 			t.queryCount++
-			measured := heaplimit.ThreadCharge{Size: t.getRequestedSize()}
+			measured := heaplimit.ThreadCharge{Size: t.getRequestedSize() + t.loadedSize}
 			if !t.hasExceededMemory && t.activity != pb.Activity_ACTIVITY_FAILED {
 				measured.Fail = t.failForMemory
 			}

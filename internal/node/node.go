@@ -78,6 +78,7 @@ type node struct {
 	// interpreterPool leaves one of Go's processors
 	// free, so that a control frame never waits behind a thread.
 	interpreterPool *scheduler.Pool
+	memory          *sharedMemory
 	heap            *heaplimit.Enforcer
 
 	mu     sync.RWMutex
@@ -109,6 +110,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		ctx:             ctx,
 		dialer:          transport.NewDialer(credentials),
 		interpreterPool: scheduler.NewPool(scheduler.ConfigureProcessors()),
+		memory:          newSharedMemory(),
 		builds:          map[uint64]*build{},
 	}
 	defer n.dialer.Close()
@@ -225,6 +227,7 @@ func (n *node) openBuild(id uint64) *build {
 	defer n.mu.Unlock()
 	if n.builds[id] == nil {
 		n.builds[id] = newBuild(n, id)
+		n.memory.setBuildCount(len(n.builds))
 	}
 	return n.builds[id]
 }
@@ -238,6 +241,7 @@ func (n *node) removeBuild(b *build) {
 	defer n.mu.Unlock()
 	if n.builds[b.id] == b {
 		delete(n.builds, b.id)
+		n.memory.setBuildCount(len(n.builds))
 	}
 }
 

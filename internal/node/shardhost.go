@@ -10,9 +10,6 @@ import (
 	"allstop/internal/transport"
 )
 
-// maxLogBacklog is the size of uncommitted records at which the threads of a shard wait.
-const maxLogBacklog = 16 << 20
-
 // hostedThread is a thread, as its shard host sees it.
 type hostedThread interface {
 	// wakeIfRunnable lets the thread check again what it waits for. A spurious call is harmless.
@@ -104,6 +101,7 @@ func (h *shardHost) applyEffectsFrom(sender ids.Shard, effects shard.Effects) *p
 	for _, events := range effects.Events {
 		h.sendEvents(events)
 	}
+	h.shard.SetBufferSize(h.set.memory.getBufferSize())
 	if h.isRunning && !h.isSpilling && h.shard.NeedsSpill() {
 		h.isSpilling = true
 		go h.runSpill(h.shard.PlanSpill())
@@ -154,7 +152,7 @@ func (h *shardHost) requestTick() {
 
 // isCongested reports whether the threads of the shard must wait, so that its state stops growing.
 func (h *shardHost) isCongested() bool {
-	return h.shard.IsAwaitingSpill() || h.shard.IsOutboxFull() || h.writer.GetBacklogSize() > maxLogBacklog
+	return h.shard.IsAwaitingSpill() || h.shard.IsOutboxFull() || h.writer.GetBacklogSize() > h.shard.GetBufferSize()
 }
 
 func (h *shardHost) discardLines(savedCount uint64) {

@@ -26,6 +26,7 @@ type shardServices struct {
 	logs     *eventlog.Service
 	segments tieredlog.Store
 	clock    *buildclock.Clock
+	memory   *sharedMemory
 	// newThread returns the parked thread for an image of host. isRecovered is set if the image comes from an event log.
 	newThread func(host *shardHost, image *pb.ThreadImage, isRecovered bool) hostedThread
 	// isStopOrdered is the method of epoch.Participant.

@@ -53,6 +53,8 @@ type thread struct {
 	// memoryError is the failure that the thread is yet to take. hasExceededMemory stays set until its next run.
 	memoryError                          error
 	hasExceededMemory, isReplaySuspended bool
+	// loadedSize is the content that read_artifact has loaded, and has yet to return.
+	loadedSize int
 	// recovering is set until a recovered thread has replayed its history.
 	recovering bool
 	// waitSet is nil until the present run of the interpreter calls wait_any_thread.

@@ -35,7 +35,7 @@ func (s *Shard) ArchiveThread(result *pb.ThreadResult, recording *pb.ThreadRecor
 		sizeLimit *= 2
 	}
 	// Cancelled threads end without waiting for a spill, and the tail must fit into one segment.
-	if log := s.state.archive.Log; tieredlog.GetSize(log) < sizeLimit && len(log.Tail) < 2*maxSpillableSize {
+	if log := s.state.archive.Log; tieredlog.GetSize(log) < sizeLimit && len(log.Tail) < 2*MaxBufferSize {
 		s.appendRecord(&pb.Record{Thread: result.Thread, Kind: &pb.Record_Archive{Archive: &pb.ArchiveRecord{Recording: recording, KeepsMailbox: isFailure(result)}}})
 	}
 	return s.takeEffects()

@@ -42,13 +42,13 @@ func (s *state) discardEnvelopes(toShard ids.Shard, sequence uint64) {
 // canAccept is false for an envelope that has overtaken the spawn of its thread, which travels on
 // another link. It then holds up its own link. That cannot deadlock, since the spawn was sent first.
 // A result, which has no flow control of its own, also waits for a spill, which needs no envelope.
-func (s *state) canAccept(envelope *pb.Envelope) bool {
+func (s *Shard) canAccept(envelope *pb.Envelope) bool {
 	if envelope.GetResult() != nil {
-		return s.spillableSize < maxSpillableSize
+		return !s.IsAwaitingSpill()
 	}
 	id := ids.Thread(envelope.Thread)
-	_, forwarded := s.forwards[id]
-	return id == 0 || s.threads[id] != nil || s.ended[id] || forwarded
+	_, forwarded := s.state.forwards[id]
+	return id == 0 || s.state.threads[id] != nil || s.state.ended[id] || forwarded
 }
 
 func (s *state) applyAccept(accept *pb.AcceptRecord) {

@@ -138,7 +138,7 @@ func (s *Shard) acceptWaitingEnvelopes() {
 func (s *Shard) acceptInbox(id ids.Shard) bool {
 	peer := &s.peers[id]
 	count := 0
-	for ; count < len(peer.inbox) && s.state.canAccept(peer.inbox[count]); count++ {
+	for ; count < len(peer.inbox) && s.canAccept(peer.inbox[count]); count++ {
 		envelope := peer.inbox[count]
 		s.appendRecord(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: uint32(id), Envelope: envelope}}})
 		s.pendingEnvelopes = append(s.pendingEnvelopes, pendingEnvelope{index: s.lastIndex, peer: id, isAcknowledgement: true})
@@ -154,7 +154,7 @@ func (s *Shard) acceptInbox(id ids.Shard) bool {
 func (s *Shard) acceptOwnEnvelopes() bool {
 	link := s.state.getLink(s.state.id)
 	acceptedBefore := link.Accepted
-	for s.open && len(link.Outbox) > 0 && s.state.canAccept(link.Outbox[0]) {
+	for s.open && len(link.Outbox) > 0 && s.canAccept(link.Outbox[0]) {
 		s.appendRecord(&pb.Record{Kind: &pb.Record_Accept{Accept: &pb.AcceptRecord{FromShard: uint32(s.state.id)}}})
 	}
 	return link.Accepted > acceptedBefore

@@ -35,6 +35,8 @@ type Shard struct {
 	appendToLog func(*pb.Record)
 	// effects accumulates during one call of a method.
 	effects Effects
+	// bufferSize is 0 until SetBufferSize.
+	bufferSize int
 
 	// open is the gate. A closed shard accepts, acknowledges and releases no envelope.
 	open bool

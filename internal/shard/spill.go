@@ -13,15 +13,11 @@ import (
 // The node spills their tails in the background, which keeps the state, its images and its event log small.
 
 const (
-	// spillSize is the size of a shard's tails from which they are spilled.
-	spillSize = 4 << 20
-	// maxSpillableSize is the size of a shard's tails at which it accepts no result and its threads wait.
-	maxSpillableSize = 4 * spillSize
+	// MaxBufferSize is the default of SetBufferSize, and spillSize the size of the tails from which it spills.
+	MaxBufferSize = 16 << 20
+	spillSize     = MaxBufferSize / 4
 	// minTailSize is the size below which a tail is not worth the references that replace it.
 	minTailSize = 4 << 10
-	// maxOutboxSize is the size of unacknowledged spawns and results at which a shard's threads wait.
-	// Flow control bounds its messages.
-	maxOutboxSize = 16 << 20
 )
 
 // Spill moves the tails of some logs of a shard to one segment.
@@ -37,18 +33,25 @@ type spillTarget struct {
 	log    *pb.TieredLog
 }
 
+// SetBufferSize sets the size of the tails, and of the unacknowledged spawns and results, at which the shard's threads
+// wait. Flow control bounds its messages. The host must check NeedsSpill afterwards.
+func (s *Shard) SetBufferSize(size int) { s.bufferSize = size }
+
+// GetBufferSize returns the argument of SetBufferSize.
+func (s *Shard) GetBufferSize() int { return cmp.Or(s.bufferSize, MaxBufferSize) }
+
 // NeedsSpill reports whether the caller is to call PlanSpill, unless a spill is in progress.
-func (s *Shard) NeedsSpill() bool { return s.state.spillableSize >= spillSize }
+func (s *Shard) NeedsSpill() bool { return s.state.spillableSize >= s.GetBufferSize()/4 }
 
 // IsAwaitingSpill reports whether threads must wait for a spill.
-func (s *Shard) IsAwaitingSpill() bool { return s.state.spillableSize >= maxSpillableSize }
+func (s *Shard) IsAwaitingSpill() bool { return s.state.spillableSize >= s.GetBufferSize() }
 
 // IsOutboxFull reports whether threads must wait for other shards to accept spawns and results.
-func (s *Shard) IsOutboxFull() bool { return s.state.outboxSize >= maxOutboxSize }
+func (s *Shard) IsOutboxFull() bool { return s.state.outboxSize >= s.GetBufferSize() }
 
 // PlanSpill selects the longest tails. The short ones often end with their thread or at its next continue_as.
 func (s *Shard) PlanSpill() *Spill {
-	return s.planSpill(minTailSize, min(s.state.spillableSize-spillSize/4, maxSpillableSize))
+	return s.planSpill(minTailSize, min(s.state.spillableSize-s.GetBufferSize()/16, MaxBufferSize))
 }
 
 // planSpill selects tails of at least tailSize bytes until they amount to totalSize.

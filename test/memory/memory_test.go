@@ -125,6 +125,36 @@ def main(): return `
 	}
 }
 
+// The buffers of each build alone fit a node, but those of all builds do not.
+func TestManyBuildsShareTheMemoryOfANode(t *testing.T) {
+	const buildCount = 12
+	cluster, directory := startSmallCluster(t, 3), t.TempDir()
+	var builds []string
+	for range buildCount {
+		builds = append(builds, cluster.SubmitProgram(e2e.WaitForFileFunction+`
+def work():
+    artifact = run_command(["truncate", "--size=24M", "zeros"], outputs = ["zeros"]).outputs["zeros"]
+    print("ready")
+    wait_for_file(get_param("path"))
+    size = len(read_artifact(artifact))
+    for _ in range(100):
+        send_message(get_current_thread(), "a" * 100000)
+        receive_message()
+    return size
+
+def main(): return join_thread(spawn_thread(work, labels = {"os": "windows"}))
+`, "path="+directory+"/released"))
+	}
+	for _, build := range builds {
+		cluster.WaitForLog(build, "ready")
+	}
+	e2e.CreateFile(t, directory+"/released")
+	for _, build := range builds {
+		e2e.RequireResult(t, fmt.Sprint(24<<20), cluster.WaitForBuild(build))
+	}
+	requireSmallNodes(t, cluster, "")
+}
+
 func TestCollectedFailuresLeaveMemory(t *testing.T) {
 	cluster := startSmallCluster(t, 3)
 	e2e.RequireResult(t, `[60000]`, cluster.RunProgram(`

@@ -38,6 +38,8 @@ type memoryAudit struct {
 	starts   []int
 	// dicts holds the results of the unfinished dict comprehensions, innermost last.
 	dicts []*starlark.Dict
+	// pendingResult is the argument of ChargeResult while that runs.
+	pendingResult starlark.String
 }
 
 func (a *memoryAudit) beginComprehension() { a.starts = append(a.starts, len(a.elements)) }
@@ -103,6 +105,13 @@ func (m *Meter) auditMemory() error {
 	return m.checkHeap(0)
 }
 
+// ChargeResult is ChargeBytes for the result of a builtin, which ListRoots finds during the poll.
+func (m *Meter) ChargeResult(result starlark.String) error {
+	m.memory.pendingResult = result
+	defer func() { m.memory.pendingResult = "" }()
+	return m.ChargeBytes(len(result))
+}
+
 // MarkMemoryExceeded notes that the execution fails for its memory.
 func (m *Meter) MarkMemoryExceeded() { m.memory.isExceeded = true }
 
@@ -128,7 +137,7 @@ func (m *Meter) ReleaseMemory() {
 
 // ListRoots returns the variables, operands and unfinished comprehensions of the execution.
 func (m *Meter) ListRoots() []starlark.Value {
-	roots := m.listVariables()
+	roots := append(m.listVariables(), m.memory.pendingResult)
 	for depth := range m.Thread.CallStackDepth() {
 		if frame, isFunction := m.GetFrame(depth); isFunction {
 			roots = frame.appendOperands(roots)
