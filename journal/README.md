@@ -9,6 +9,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [execution-model](execution-model.md) | Safe points, frames and evaluation without a fork of Starlark |
 | [interpreter-isolation](interpreter-isolation.md) | The interpreter in the node, against one process for each build |
 | [runaway-threads](runaway-threads.md) | How a runaway thread fails alone |
+| [flat-memory](flat-memory.md) | Histories on disk, charging each build for its memory, and turns with large values |
 | [epoch-protocol](epoch-protocol.md) | The all-stop protocol |
 | [freeze-confirmation](freeze-confirmation.md) | Confirming that commands are frozen |
 | [stop-latency](stop-latency.md) | The roofline of a stop, and the `baseline` figures |
@@ -31,6 +32,8 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [log-failover](log-failover.md) | The log of a build across a failover |
 | [build-limits](build-limits.md) | Refusing a build at its limits |
 | [artifact-store](artifact-store.md) | Replication, repair and transfer speed |
+| [impaired-nodes](impaired-nodes.md) | Nodes that are short of disk or memory, or reach no other node |
+| [artifact-routes](artifact-routes.md) | Tunnels, proofs of absence, and the load on a holder |
 | [workspace-selection](workspace-selection.md) | Asking Git for the files, matching its patterns, and writing every output |
 | [build-time](build-time.md) | The order of commands, and which threads move |
 | [debug-adapter](debug-adapter.md) | The DAP adapter |
