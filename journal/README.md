@@ -6,6 +6,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | Entry | Subject |
 |---|---|
 | [shards](shards.md) | Why threads are addressed and recovered in groups; end detection; placement |
+| [node-structure](node-structure.md) | The gate, scheduler, executor and shard hosts as separate parts; explicit effects |
 | [execution-model](execution-model.md) | Safe points, frames and evaluation without a fork of Starlark |
 | [interpreter-isolation](interpreter-isolation.md) | The interpreter in the node, against one process for each build |
 | [runaway-threads](runaway-threads.md) | How a runaway thread fails alone |
