@@ -17,6 +17,8 @@ Any method could reach any field, so no rule could be tested without a cluster. 
 | `scheduler.Scheduler` | Goroutines, permits, the counts that a stop waits for | Two functions for each task |
 | `executor.Executor` | Inputs, CPU slots, processes, outputs, regeneration | `executor.Host`; it has locks of its own |
 | `shardSet`, `shardHost` | The shard table, event logs, routing | `shardServices` and `hostedThread`; no pointer to the build |
+| `thread` | Attempts, waits, interruptions and the end of one thread | The parts above |
+| `threadRun` | The builtins and replay, for one run of the interpreter | It embeds its thread |
 | `coordinatorLink` | The session, and what a new coordinator must be sent again | Nothing |
 | `heaplimit.Enforcer`, `health.Monitor` | The node's heap; its disk, memory and network | `heaplimit.Build`; the artifact store |
 

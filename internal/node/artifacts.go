@@ -24,12 +24,12 @@ const (
 	maxWriteCount = 4
 )
 
-func (t *thread) getProducer() *pb.ThreadRef {
+func (t *threadRun) getProducer() *pb.ThreadRef {
 	return &pb.ThreadRef{Id: t.image.Info.Id, Shard: uint32(t.host.id)}
 }
 
 // writeArtifact keeps the thread active while it writes, so that no file appears during a stop.
-func (t *thread) writeArtifact(content []byte) *pb.Outcome {
+func (t *threadRun) writeArtifact(content []byte) *pb.Outcome {
 	b := t.build
 	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) || !t.acquireWritePermit() {
 		return nil
@@ -56,7 +56,7 @@ func (t *thread) writeArtifact(content []byte) *pb.Outcome {
 }
 
 // acquireWritePermit waits at a safe point. It returns false, without a permit, if the thread is interrupted.
-func (t *thread) acquireWritePermit() bool {
+func (t *threadRun) acquireWritePermit() bool {
 	permits := t.build.writePermits
 	select {
 	case permits <- struct{}{}:
@@ -78,7 +78,7 @@ func (t *thread) acquireWritePermit() bool {
 	return outcome != nil
 }
 
-func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
+func (t *threadRun) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 	b := t.build
 	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) || !t.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, int(ref.Size)) {
 		return nil
@@ -98,7 +98,7 @@ func (t *thread) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
 }
 
 // loadArtifact is called without the lock. For large content it first does all that may wait for other nodes.
-func (t *thread) loadArtifact(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
+func (t *threadRun) loadArtifact(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
 	b, artifacts := t.build, t.build.node.artifacts
 	if ref.Size <= maxInlineSize {
 		return artifacts.ReadArtifact(ctx, b.id, ref)
@@ -118,7 +118,7 @@ func (t *thread) loadArtifact(ctx context.Context, ref *pb.ArtifactRef) (content
 	return content, err
 }
 
-func (t *thread) syncArtifacts(refs []*pb.ArtifactRef) *pb.Outcome {
+func (t *threadRun) syncArtifacts(refs []*pb.ArtifactRef) *pb.Outcome {
 	b := t.build
 	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) {
 		return nil
@@ -134,8 +134,8 @@ func (t *thread) syncArtifacts(refs []*pb.ArtifactRef) *pb.Outcome {
 	})
 }
 
-func (t *thread) newErrorOutcome(err error) *pb.Outcome {
-	t.outputs.noteLoss(err)
+func (t *threadRun) newErrorOutcome(err error) *pb.Outcome {
+	t.noteLoss(err)
 	return &pb.Outcome{Error: err.Error(), Lost: errors.Is(err, artifact.ErrLost)}
 }
 

@@ -51,7 +51,7 @@ func isPinning(request *pb.Request) bool {
 
 // addThread offers a thread that has just enqueued a job for a move.
 func (b *balancer) addThread(t *thread) {
-	if t.host.shard.CanMoveAfterLogSave(t.image) && !t.pinned && shard.GetHistorySize(t.image) <= maxMovableHistorySize {
+	if t.host.shard.CanMoveAfterLogSave(t.image) && !t.isPinned && shard.GetHistorySize(t.image) <= maxMovableHistorySize {
 		added := waitingThread{thread: t, job: t.job}
 		index, _ := slices.BinarySearchFunc(b.waiting, added, func(a, b waitingThread) int { return executor.CompareJobs(a.job, b.job) })
 		b.waiting = slices.Insert(b.waiting, index, added)

@@ -5,7 +5,7 @@ import (
 )
 
 // CountHit asks the coordinator, which counts the passes of a breakpoint on all nodes.
-func (t *thread) CountHit(breakpointID uint32) bool {
+func (t *threadRun) CountHit(breakpointID uint32) bool {
 	b := t.build
 	b.Lock()
 	defer b.Unlock()
@@ -19,7 +19,7 @@ func (t *thread) CountHit(breakpointID uint32) bool {
 	return t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: func() bool { return response != nil }}) && response.Satisfied
 }
 
-func (t *thread) WriteLogpoint(breakpointID uint32, text string) {
+func (t *threadRun) WriteLogpoint(breakpointID uint32, text string) {
 	t.build.Lock()
 	defer t.build.Unlock()
 	if t.passGate(pb.Activity_ACTIVITY_CODE) {

@@ -16,10 +16,10 @@ const maxUnsavedLogSize = 2 << 20
 // interruptedOutcome answers a call of a thread whose interpreter has been aborted. Nothing records it.
 var interruptedOutcome = &pb.Outcome{Error: errInterrupted.Error()}
 
-func (t *thread) CallBuiltin(request *pb.Request) *pb.Outcome {
+func (t *threadRun) CallBuiltin(request *pb.Request) *pb.Outcome {
 	t.build.Lock()
 	defer t.build.Unlock()
-	t.pinned = t.pinned || isPinning(request)
+	t.isPinned = t.isPinned || isPinning(request)
 	if waitAny := request.GetWaitAny(); waitAny != nil {
 		t.updateWaitSet(waitAny)
 	}
@@ -37,7 +37,7 @@ func (t *thread) CallBuiltin(request *pb.Request) *pb.Outcome {
 }
 
 // performCall executes a builtin and records it. It returns nil if the thread is interrupted or rewound.
-func (t *thread) performCall(request *pb.Request) *pb.Outcome {
+func (t *threadRun) performCall(request *pb.Request) *pb.Outcome {
 	if !preservesFailedJob(request) && !t.releaseFailedJob(false) {
 		return nil
 	}
@@ -61,7 +61,7 @@ func (t *thread) performCall(request *pb.Request) *pb.Outcome {
 
 // prepareCall waits until request can complete and the thread has passed the gate, and fills in
 // call. It returns false if the thread is interrupted.
-func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
+func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 	b := t.build
 	switch kind := request.Kind.(type) {
 	case *pb.Request_Send:
@@ -115,7 +115,7 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 	case *pb.Request_SyncArtifact:
 		call.Request, call.Outcome = request, t.syncArtifacts([]*pb.ArtifactRef{kind.SyncArtifact})
 	case *pb.Request_SaveCheckpoint, *pb.Request_ContinueAs:
-		artifacts, err := shard.ListArtifactsSinceCheckpoint(t.image, threadStore{t})
+		artifacts, err := shard.ListArtifactsSinceCheckpoint(t.image, threadStore{t.thread})
 		if t.checkStoreError(err) {
 			call.Request, call.Outcome = request, t.syncArtifacts(artifacts)
 			call.SyncedDigests = t.host.shard.ListRecipeDigests(artifacts)
@@ -125,17 +125,17 @@ func (t *thread) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 }
 
 // waitForSavedLines waits until isMet, which only the saving of the shard's log lines can make true.
-func (t *thread) waitForSavedLines(activity pb.Activity, needsBuild bool, isMet func() bool) bool {
+func (t *threadRun) waitForSavedLines(activity pb.Activity, needsBuild bool, isMet func() bool) bool {
 	return t.waitUntil(activity, condition{needsBuild: needsBuild, isMet: func() bool {
 		if isMet() {
 			return true
 		}
-		t.host.lineWaiters = append(t.host.lineWaiters, t)
+		t.host.lineWaiters = append(t.host.lineWaiters, t.thread)
 		return false
 	}})
 }
 
-func (t *thread) sleepUntil(deadlineNs int64) bool {
+func (t *threadRun) sleepUntil(deadlineNs int64) bool {
 	if deadlineNs <= t.build.clock.ReadNs() {
 		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
@@ -144,7 +144,7 @@ func (t *thread) sleepUntil(deadlineNs int64) bool {
 	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.HasFired, needsBuild: true})
 }
 
-func (t *thread) printLine(request *pb.Request, call *pb.CallRecord) bool {
+func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord) bool {
 	hasCapacity := func() bool { return t.host.shard.GetUnsavedLogSize() < maxUnsavedLogSize }
 	if !t.waitForSavedLines(pb.Activity_ACTIVITY_CODE, false, hasCapacity) {
 		return false
@@ -156,4 +156,26 @@ func (t *thread) printLine(request *pb.Request, call *pb.CallRecord) bool {
 	}
 	call.Line = line
 	return true
+}
+
+// YieldProcessor implements interpreter.Host.
+func (t *threadRun) YieldProcessor() {
+	t.build.Lock()
+	defer t.build.Unlock()
+	t.timeReadingNs = 0
+	if t.hasWholeSlice {
+		t.waker = waker{}
+		t.task.EndTimeSlice()
+		t.build.gate.AdvanceStop()
+	}
+	defer func() { t.hasWholeSlice = true }()
+	t.releasePermit()
+	t.task.AgeReservation()
+	if t.isReplayingPast() {
+		t.awaitResumption()
+		return
+	}
+	if t.reserveMemory(pb.Activity_ACTIVITY_CODE, t.interpreter.GetAnnouncedSize()) {
+		t.passGate(pb.Activity_ACTIVITY_CODE)
+	}
 }

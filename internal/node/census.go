@@ -50,7 +50,7 @@ func (b *build) HasUnsuspendedThreads() (found bool) {
 }
 
 // awaitResumption suspends a thread that must stay active for the gate, if its build is suspended.
-func (t *thread) awaitResumption() {
+func (t *threadRun) awaitResumption() {
 	b := t.build
 	for b.suspension.resumed != nil {
 		resumed := b.suspension.resumed

@@ -13,7 +13,7 @@ import (
 )
 
 // runCommand executes run_command. It returns nil if the thread is interrupted.
-func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
+func (t *threadRun) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	b := t.build
 	if !t.passGate(pb.Activity_ACTIVITY_CODE) {
 		return nil
@@ -38,12 +38,12 @@ func (t *thread) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	b.executor.EnqueueJob(job, !t.hasRunCommand)
 	t.job, t.hasRunCommand = job, true
 	if t.fitsEveryCandidate(request) {
-		b.balancer.addThread(t)
+		b.balancer.addThread(t.thread)
 	}
 	outcome := t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
 		result, err := b.executor.RunJob(ctx, job)
 		if err != nil {
-			t.outputs.noteLoss(err)
+			t.noteLoss(err)
 			return &pb.Outcome{Error: err.Error()}
 		}
 		return &pb.Outcome{Command: result}
@@ -78,7 +78,7 @@ func (b *build) FindShardOwner(id ids.Shard) (owner *pb.Peer) {
 func (b *build) HandleSlotChange() { b.runLocked(b.balancer.scheduleStatus) }
 
 // listCandidateNodes returns the registered nodes that have the labels of t.
-func (t *thread) listCandidateNodes() (nodes []*pb.NodeRecord) {
+func (t *threadRun) listCandidateNodes() (nodes []*pb.NodeRecord) {
 	for _, status := range t.build.node.agent.ListNodes() {
 		if shard.MatchNode(status.Record, t.getSelector()) {
 			nodes = append(nodes, status.Record)
@@ -87,18 +87,18 @@ func (t *thread) listCandidateNodes() (nodes []*pb.NodeRecord) {
 	return nodes
 }
 
-func (t *thread) getSelector() map[string]string {
+func (t *threadRun) getSelector() map[string]string {
 	return t.build.shards.table[t.host.id].GetSelector()
 }
 
 // fitsEveryCandidate reports whether t can run request wherever load balancing moves it.
-func (t *thread) fitsEveryCandidate(request *pb.CommandRequest) bool {
+func (t *threadRun) fitsEveryCandidate(request *pb.CommandRequest) bool {
 	return request.Cpus == 1 && request.MemoryMib == 0 ||
 		!slices.ContainsFunc(t.listCandidateNodes(), func(node *pb.NodeRecord) bool { return !executor.FitsNode(node, request) })
 }
 
 // moveToLargerNode handles a command that is too large for this node. It returns nil if t is interrupted, as it is by the move.
-func (t *thread) moveToLargerNode(request *pb.CommandRequest) *pb.Outcome {
+func (t *threadRun) moveToLargerNode(request *pb.CommandRequest) *pb.Outcome {
 	self := t.build.node.record
 	problem := fmt.Sprintf("cpus is %d, but node %s has %d CPU slots", request.Cpus, self.Peer.Name, self.Slots)
 	if request.Cpus <= self.Slots {
@@ -109,7 +109,7 @@ func (t *thread) moveToLargerNode(request *pb.CommandRequest) *pb.Outcome {
 	if index < 0 {
 		return &pb.Outcome{Error: problem + ", and no other node with the thread's labels is large enough"}
 	}
-	if t.pinned || !t.host.shard.CanMoveAfterLogSave(t.image) {
+	if t.isPinned || !t.host.shard.CanMoveAfterLogSave(t.image) {
 		return &pb.Outcome{Error: fmt.Sprintf("%s; %s is large enough, but the thread cannot move there, because it is main, has "+
 			"exchanged messages, has called get_node or has moved before; run the command in a new thread", problem, candidates[index].Peer.Name)}
 	}

@@ -33,7 +33,7 @@ func (t *thread) releaseFailedJob(hasThreadFailed bool) bool {
 	switch {
 	case !job.HasProcesses():
 		release(t.build.ctx)
-	case t.closed:
+	case t.isClosed:
 		go release(t.build.ctx)
 	default:
 		return t.runOperation(pb.Activity_ACTIVITY_COMMAND, release) != nil

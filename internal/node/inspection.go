@@ -29,7 +29,7 @@ func (b *build) answerRequest(request *pb.NodeRequest) {
 	switch kind := request.Kind.(type) {
 	case *pb.NodeRequest_RestartThread:
 		if t := b.threads[ids.Thread(kind.RestartThread)]; t != nil {
-			t.restartRequested = true
+			t.isRestartRequested = true
 			t.wakeIfRunnable()
 			// This precedes the response on the same link, and therefore any resume that follows the restart.
 			t.host.applyEffects(t.host.shard.WithdrawPassive())

@@ -104,10 +104,10 @@ func (s *waitSet) findFirstEnded() *pb.ThreadRef {
 func (s *waitSet) listMembers() []ids.Thread { return slices.Sorted(maps.Keys(s.members)) }
 
 // updateWaitSet applies request, whether the call is then performed, replayed or redone.
-func (t *thread) updateWaitSet(request *pb.WaitAnyRequest) {
+func (t *threadRun) updateWaitSet(request *pb.WaitAnyRequest) {
 	if !request.IsChange {
 		t.waitSet.close()
-		t.waitSet = newWaitSet(t.host, t)
+		t.waitSet = newWaitSet(t.host, t.thread)
 	}
 	for _, ref := range request.Threads {
 		t.waitSet.addMember(ref)
@@ -118,7 +118,7 @@ func (t *thread) updateWaitSet(request *pb.WaitAnyRequest) {
 }
 
 // waitForAny returns the first member of set to have ended, or nil if this thread is interrupted.
-func (t *thread) waitForAny(set *waitSet) *pb.ThreadRef {
+func (t *threadRun) waitForAny(set *waitSet) *pb.ThreadRef {
 	if !t.passGate(pb.Activity_ACTIVITY_JOIN) {
 		return nil
 	}
@@ -131,10 +131,10 @@ func (t *thread) waitForAny(set *waitSet) *pb.ThreadRef {
 }
 
 // waitToJoin waits for the result of other, and puts it into call.
-func (t *thread) waitToJoin(other *pb.ThreadRef, call *pb.CallRecord) bool {
-	set := newWaitSet(t.host, t)
+func (t *threadRun) waitToJoin(other *pb.ThreadRef, call *pb.CallRecord) bool {
+	set := newWaitSet(t.host, t.thread)
 	defer set.close()
 	set.addMember(other)
 	return t.waitForAny(set) != nil && t.reserveMemory(pb.Activity_ACTIVITY_JOIN, t.host.shard.GetResultSize(ids.Thread(other.Id))) &&
-		t.checkStoreError(t.host.shard.PrepareJoin(call, ids.Thread(other.Id), threadStore{t}))
+		t.checkStoreError(t.host.shard.PrepareJoin(call, ids.Thread(other.Id), threadStore{t.thread}))
 }

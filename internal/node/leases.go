@@ -36,7 +36,7 @@ type placement struct {
 
 // takePlacement waits for a thread id and a shard that matches selector, or for the coordinator's refusal of more threads.
 // hasAnswer is false if t is interrupted.
-func (t *thread) takePlacement(selector map[string]string) (next placement, refusal string, hasAnswer bool) {
+func (t *threadRun) takePlacement(selector map[string]string) (next placement, refusal string, hasAnswer bool) {
 	b := t.build
 	key := shard.FormatLabels(selector)
 	l := b.leases[key]
@@ -49,7 +49,7 @@ func (t *thread) takePlacement(selector map[string]string) (next placement, refu
 		if len(l.placements) > 0 || l.refused != previouslyRefused {
 			return true
 		}
-		l.waiters = append(l.waiters, t)
+		l.waiters = append(l.waiters, t.thread)
 		l.requestPlacements()
 		return false
 	}
@@ -64,7 +64,7 @@ func (t *thread) takePlacement(selector map[string]string) (next placement, refu
 }
 
 // placeChild gives a new thread its id and shard, or fails the call if the coordinator refuses more threads.
-func (t *thread) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) bool {
+func (t *threadRun) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) bool {
 	next, refusal, hasAnswer := t.takePlacement(request.Labels)
 	if !hasAnswer {
 		return false

@@ -18,7 +18,7 @@ import (
 const maxEarlyBatchSize = 32 << 20
 
 // waitToSend waits for credit and for the gate. performCall then records the call, which sends the message.
-func (t *thread) waitToSend(request *pb.SendRequest) bool {
+func (t *threadRun) waitToSend(request *pb.SendRequest) bool {
 	sentMessageCount.Inc()
 	if t.build.gate.AdmitsEnvelopes() {
 		// A stop that waits for this node's marker lets a loop of sends finish.
@@ -85,7 +85,7 @@ func (s *shardSet) receiveEarlyBatches() {
 
 // waitToReceive waits for a message or for timeoutNs, and for the gate. performCall then records
 // the call, which takes the message from the mailbox.
-func (t *thread) waitToReceive(timeoutNs int64, call *pb.CallRecord) bool {
+func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) bool {
 	var timeout *buildclock.Alarm
 	if timeoutNs > 0 && len(t.image.Mailbox) == 0 {
 		timeout = t.build.clock.SetAlarm(timeoutNs, t.wakeIfRunnable)

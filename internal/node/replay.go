@@ -24,27 +24,27 @@ type replay struct {
 	pastHit bool
 }
 
-func (t *thread) beginReplay() {
+func (t *threadRun) beginReplay() {
 	t.replay = replay{end: shard.GetHistorySize(t.image), pastHit: t.image.Trapped}
 	if t.replay.end > 0 {
-		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t})
+		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}
-	t.recovering = t.recovering && t.replay.end > 0
+	t.isRecovering = t.isRecovering && t.replay.end > 0
 }
 
-func (t *thread) IsReplaying() bool {
+func (t *threadRun) IsReplaying() bool {
 	return t.replay.offset < t.replay.end || t.replay.pastHit
 }
 
 // isReplayingPast reports whether a restarted thread is on its way to its checkpoint. It then has a stack from
 // its past, which a stop must not show. Replay has no effects, so it goes on, and the stop waits for it.
 func (t *thread) isReplayingPast() bool {
-	return t.replay.offset < t.replay.end && !t.recovering && !t.isInterrupted()
+	return t.replay.offset < t.replay.end && !t.isRecovering && !t.isInterrupted()
 }
 
 // replayCall answers request from the history. replayed is false if the call is a new one.
 // Otherwise a nil outcome means that the thread is interrupted.
-func (t *thread) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed bool) {
+func (t *threadRun) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed bool) {
 	r := &t.replay
 	if r.offset == r.end {
 		r.pastHit = false
@@ -63,7 +63,7 @@ func (t *thread) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed 
 	if ref := request.GetReadArtifact(); ref.GetSize() > maxInlineSize && outcome.Error == "" {
 		outcome = t.readArtifact(ref)
 	}
-	if t.recovering && r.offset >= max(t.image.EffectOffset, t.image.CheckpointOffset) && len(outcome.GetCommand().GetOutputs()) > 0 {
+	if t.isRecovering && r.offset >= max(t.image.EffectOffset, t.image.CheckpointOffset) && len(outcome.GetCommand().GetOutputs()) > 0 {
 		// No other thread has seen these outputs. If they are lost, running the command again is
 		// right even if it then produces different ones.
 		availability := t.checkOutputs(outcome.Command.Outputs)
@@ -76,35 +76,35 @@ func (t *thread) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed 
 				return nil, true
 			}
 			t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
-			t.replay, t.recovering = replay{}, false
+			t.replay, t.isRecovering = replay{}, false
 			return nil, false
 		}
 	}
-	if t.recovering && r.offset >= t.image.CheckpointOffset {
+	if t.isRecovering && r.offset >= t.image.CheckpointOffset {
 		t.outputs.noteRecoveredStep(step)
 	}
 	if r.offset = nextOffset; r.offset == r.end {
-		t.recovering, r.reader = false, nil
+		t.isRecovering, r.reader = false, nil
 	}
 	return outcome, true
 }
 
 // findRedoStep is shard.FindRedoStep. isRead is false if the thread is interrupted.
-func (t *thread) findRedoStep(operation pb.Operation) (redo *pb.RedoRecord, isRead bool) {
+func (t *threadRun) findRedoStep(operation pb.Operation) (redo *pb.RedoRecord, isRead bool) {
 	r := &t.replay
 	if t.image.Redo == nil {
 		r.redoReader = nil
 		return nil, true
 	}
 	if r.redoReader == nil {
-		r.redoReader = tieredlog.NewReader(t.image.Redo.Steps, threadStore{t})
+		r.redoReader = tieredlog.NewReader(t.image.Redo.Steps, threadStore{t.thread})
 	}
 	redo, err := shard.FindRedoStep(t.image, operation, r.redoReader)
 	return redo, t.checkStoreError(err)
 }
 
 // redoCall answers request as in an earlier attempt, or fails it if it differs from that attempt's call.
-func (t *thread) redoCall(request *pb.Request, redo *pb.RedoRecord) *pb.Outcome {
+func (t *threadRun) redoCall(request *pb.Request, redo *pb.RedoRecord) *pb.Outcome {
 	if !t.passGate(pb.Activity_ACTIVITY_CODE) {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (t *thread) redoCall(request *pb.Request, redo *pb.RedoRecord) *pb.Outcome 
 	return t.host.applyEffects(t.host.shard.RecordCall(t.id, &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}}))
 }
 
-func (t *thread) checkOutputs(outputs []*pb.CommandFile) *pb.Outcome {
+func (t *threadRun) checkOutputs(outputs []*pb.CommandFile) *pb.Outcome {
 	b := t.build
 	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 		for _, output := range outputs {
@@ -129,13 +129,13 @@ func (t *thread) checkOutputs(outputs []*pb.CommandFile) *pb.Outcome {
 }
 
 // describeDivergence explains that a restarted thread did actual where an earlier attempt did expected.
-func (t *thread) describeDivergence(expected *pb.HistoryStep, actual string) string {
+func (t *threadRun) describeDivergence(expected *pb.HistoryStep, actual string) string {
 	return fmt.Sprintf("the restarted thread diverged from its earlier attempt, whose effects other threads have seen\n  earlier: %s\n  now:     %s",
 		t.describeCall(expected.Operation, expected.Request), actual)
 }
 
 // describeCall formats a call. request may be nil.
-func (t *thread) describeCall(operation pb.Operation, request *pb.Request) string {
+func (t *threadRun) describeCall(operation pb.Operation, request *pb.Request) string {
 	functions := t.build.source.Functions
 	format := func(value *pb.Value) string {
 		if value == nil {

@@ -43,8 +43,8 @@ func (t *thread) newReport() *pb.ThreadReport {
 	if report.State != pb.ThreadState_THREAD_STATE_STOPPED {
 		return report
 	}
-	report.Frames, report.Blocked = t.getFrames(), t.blocked
-	if t.blocked && t.condition.listAwaited != nil {
+	report.Frames, report.Blocked = t.getFrames(), t.isBlocked
+	if t.isBlocked && t.condition.listAwaited != nil {
 		for _, id := range t.condition.listAwaited() {
 			report.WaitsFor = append(report.WaitsFor, uint32(id))
 		}
@@ -54,7 +54,7 @@ func (t *thread) newReport() *pb.ThreadReport {
 
 func (t *thread) getState() pb.ThreadState {
 	switch {
-	case t.recovering:
+	case t.isRecovering:
 		return pb.ThreadState_THREAD_STATE_LOST
 	case t.task.GetStatus() == scheduler.Active, !t.build.gate.IsFrozen() && t.build.commands.ListUnconfirmed()[t.job.GetCommand()]:
 		return pb.ThreadState_THREAD_STATE_UNCONFIRMED

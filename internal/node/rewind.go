@@ -17,8 +17,6 @@ const maxRewindCount = 3
 // thread has the handle of a lost output, the thread can go back to the command and use whatever that
 // produces then. The state belongs to the thread's goroutine.
 type outputState struct {
-	// lost is the artifact that the present call could neither find nor regenerate.
-	lost *pb.ArtifactRef
 	// unverified holds the digests of outputs from before a recovery that have not left the thread.
 	unverified map[string]bool
 	// rewindCounts is keyed by the command's offset in the history.
@@ -26,7 +24,9 @@ type outputState struct {
 }
 
 // noteLoss records the artifact that err reports as permanently lost, if any.
-func (o *outputState) noteLoss(err error) { o.lost = cmp.Or(executor.FindLostArtifact(err), o.lost) }
+func (t *threadRun) noteLoss(err error) {
+	t.lostArtifact = cmp.Or(executor.FindLostArtifact(err), t.lostArtifact)
+}
 
 // noteRecoveredStep tracks the outputs that may have been lost with the thread's previous node.
 func (o *outputState) noteRecoveredStep(step *pb.HistoryStep) {
@@ -43,7 +43,7 @@ func (o *outputState) noteRecoveredStep(step *pb.HistoryStep) {
 
 // verifyOutputs checks refs before they leave the thread, after which it could not replace them. It
 // returns false if the thread is interrupted or has been rewound.
-func (t *thread) verifyOutputs(refs []*pb.ArtifactRef) bool {
+func (t *threadRun) verifyOutputs(refs []*pb.ArtifactRef) bool {
 	b, o := t.build, &t.outputs
 	if len(o.unverified) == 0 {
 		return true
@@ -53,7 +53,7 @@ func (t *thread) verifyOutputs(refs []*pb.ArtifactRef) bool {
 		delete(o.unverified, string(ref.Digest))
 		outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
 			// Any other error is for the thread that uses the artifact to report.
-			o.noteLoss(b.executor.UseArtifacts(ctx, b.node.artifacts.FetchArtifact, ref))
+			t.noteLoss(b.executor.UseArtifacts(ctx, b.node.artifacts.FetchArtifact, ref))
 			return &pb.Outcome{}
 		})
 		if outcome == nil || t.rewindToLostOutput() {
@@ -66,13 +66,13 @@ func (t *thread) verifyOutputs(refs []*pb.ArtifactRef) bool {
 // rewindToLostOutput aborts the interpreter and truncates the history before the command whose output
 // the present call found lost. It returns false if there is no such command, or the output has left the thread.
 // It also returns true if the thread is interrupted.
-func (t *thread) rewindToLostOutput() bool {
+func (t *threadRun) rewindToLostOutput() bool {
 	o := &t.outputs
-	lost := o.lost
-	if o.lost = nil; lost == nil {
+	lost := t.lostArtifact
+	if t.lostArtifact = nil; lost == nil {
 		return false
 	}
-	offset, found, err := shard.FindPrivateOutput(t.image, lost, threadStore{t})
+	offset, found, err := shard.FindPrivateOutput(t.image, lost, threadStore{t.thread})
 	if !t.checkStoreError(err) {
 		return true
 	}

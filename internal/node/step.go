@@ -34,10 +34,10 @@ func (t *thread) beginEntryStep(isFirstRun bool) {
 
 // passStepToChild turns a step into spawn_thread into a step to the child's first statement.
 // It returns the id of that step, or 0.
-func (t *thread) passStepToChild() uint64 {
+func (t *threadRun) passStepToChild() uint64 {
 	b := t.build
 	step := b.participant.GetStep()
-	if b.stepper != t || step.GetId() != t.stepID || step.Kind != pb.StepKind_STEP_KIND_IN {
+	if b.stepper != t.thread || step.GetId() != t.stepID || step.Kind != pb.StepKind_STEP_KIND_IN {
 		return 0
 	}
 	t.interpreter.ClearStep()

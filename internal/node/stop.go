@@ -14,7 +14,7 @@ import (
 // This file connects the threads and shards of a build to its gate. With report.go, it implements gate.Host.
 
 // HandleTrap parks the thread at a hit until the epoch that publishes the hit has ended.
-func (t *thread) HandleTrap(trap interpreter.Trap) {
+func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 	b := t.build
 	b.Lock()
 	defer b.Unlock()
@@ -29,7 +29,7 @@ func (t *thread) HandleTrap(trap interpreter.Trap) {
 		} else {
 			hit.StepId = t.stepID
 		}
-		if b.stepper == t {
+		if b.stepper == t.thread {
 			b.stepper = nil
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // maxCrashCount is the number of node failures without progress after which a thread is taken to be their cause.
 const maxCrashCount = 5
 
-// thread is the goroutine of one virtual thread. The build's lock guards its fields, unless noted.
+// thread is the life of one virtual thread on this node: its attempts, its waits and its end. The build's lock guards its fields, unless noted.
 type thread struct {
 	build *build
 	host  *shardHost
@@ -27,38 +27,33 @@ type thread struct {
 	interpreter *interpreter.Thread
 
 	task *scheduler.Task
-	// cancelOperation ends the operation of a thread in statusOperation.
+	// cancelOperation ends the operation of a thread whose task is scheduler.InOperation.
 	cancelOperation context.CancelFunc
 	activity        pb.Activity
 	// condition is what a parked thread waits for, beside the gate.
 	condition condition
-	// blocked is set while only another thread can wake this one, and needsBuild while it cannot
+	// isBlocked is set while only another thread can wake this one, and needsBuild while it cannot
 	// proceed unless the whole build runs.
-	blocked, needsBuild bool
+	isBlocked, needsBuild bool
 	// waker is that of the last wakeup, until the thread has had its time slice.
 	waker waker
 	// hasWholeSlice is set from a yield to the next wait. The interpreter counts a wait towards its
 	// time slice, so it may yield immediately after one.
 	hasWholeSlice bool
-	// timeReadingNs is the result of get_time_ms until the thread's next call or yield, and otherwise 0. A sleep counts
-	// from it, so sleep_ms(deadline - get_time_ms()) ends on time although the process was descheduled between the calls.
-	timeReadingNs int64
 
-	// closed is set once the thread no longer belongs to its shard.
-	closed           bool
-	restartRequested bool
-	// move is the order that the thread is carrying out. pinned is set once it cannot move.
-	move   *pb.MoveOrder
-	pinned bool
+	// isClosed is set once the thread no longer belongs to its shard.
+	isClosed           bool
+	isRestartRequested bool
+	// move is the order that the thread is carrying out. isPinned is set once it cannot move.
+	move     *pb.MoveOrder
+	isPinned bool
 	// memoryError is the failure that the thread is yet to take. hasExceededMemory stays set until its next run.
 	memoryError                          error
 	hasExceededMemory, isReplaySuspended bool
 	// loadedSize is the content that read_artifact has loaded, and has yet to return.
 	loadedSize int
-	// recovering is set until a recovered thread has replayed its history.
-	recovering bool
-	// waitSet is nil until the present run of the interpreter calls wait_any_thread.
-	waitSet *waitSet
+	// isRecovering is set until a recovered thread has replayed its history.
+	isRecovering bool
 	// replay and outputs belong to the thread's goroutine.
 	replay  replay
 	outputs outputState
@@ -82,7 +77,7 @@ type thread struct {
 func (b *build) newThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) hostedThread {
 	t := &thread{
 		build: b, host: host, id: shard.GetThreadID(image), image: image,
-		recovering: isRecovered, isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
+		isRecovering: isRecovered, isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
 	}
 	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)
 	t.span = b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_THREAD, image.Info.Id, image.Info.Name)
@@ -102,7 +97,7 @@ func (t *thread) getEntry() *pb.Entry {
 
 // close removes the thread from its shard host. Its goroutine ends without any further effect.
 func (t *thread) close() {
-	t.closed = true
+	t.isClosed = true
 	t.endArrival()
 	t.setBlocked(false)
 	delete(t.host.threads, t.id)
@@ -123,7 +118,7 @@ func (t *thread) runGoroutine() {
 	defer t.enterSafePoint(scheduler.Ended)
 	defer t.task.ReleaseMemory()
 	t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
-	for !t.closed {
+	for !t.isClosed {
 		if result := t.runAttempt(); result != nil {
 			t.endWithResult(result)
 		}
@@ -142,15 +137,15 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case image.CrashCount >= maxCrashCount:
 		return t.failWithoutRunning(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
 	default:
-		exit = t.runInterpreter()
+		exit = (&threadRun{thread: t}).runInterpreter()
 		t.releaseFailedJob(exit.Error != "" && image.RetriesLeft == 0 && !t.isInterrupted())
 	}
 	switch {
-	case t.closed:
+	case t.isClosed:
 		return nil
 	case image.Cancelled:
 		return &pb.ThreadResult{Thread: t.image.Info.Id, Cancelled: true, Error: t.describeThread() + " was cancelled"}
-	case t.restartRequested:
+	case t.isRestartRequested:
 		t.restartAttempt(false)
 		return nil
 	case t.move != nil:
@@ -171,7 +166,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 // if the thread is interrupted during that stop.
 func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 	if t.build.breakpoints.GetStopOnFailure() {
-		t.recovering = false
+		t.isRecovering = false
 		t.hit = &pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason}
 		t.addHit(t.hit)
 		if !t.passGate(pb.Activity_ACTIVITY_FAILED) {
@@ -181,44 +176,8 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 	return t.newFailure(reason)
 }
 
-func (t *thread) runInterpreter() interpreter.Exit {
-	b := t.build
-	isFirstRun := t.interpreter == nil && shard.GetHistorySize(t.image) == 0 && !t.image.Trapped
-	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
-	t.interpreter.DelegateHeapLimit(func() { b.node.heap.RequestMemory(t.interpreter.GetRequestedSize()) })
-	t.outputs.lost, t.timeReadingNs, t.hasExceededMemory = nil, 0, false
-	t.beginReplay()
-	t.beginEntryStep(isFirstRun)
-	b.Unlock()
-	exit := t.interpreter.RunEntry()
-	b.Lock()
-	t.waitSet.close()
-	t.frames, t.replay, t.memoryError, t.waitSet = t.frames[:0], replay{}, nil, nil
-	if t.closed || exit.Aborted || exit.Continued || exit.Error != "" {
-		return exit
-	}
-	if redo, isRead := t.findRedoStep(pb.Operation_OPERATION_UNSPECIFIED); !isRead {
-		return interpreter.Exit{Aborted: true}
-	} else if redo != nil {
-		return interpreter.Exit{Error: t.describeDivergence(redo.Step, "ended")}
-	}
-	artifacts := exit.Value.GetArtifacts()
-	if !t.verifyOutputs(artifacts) {
-		return interpreter.Exit{Aborted: true}
-	}
-	if t.id == ids.MainThread && len(artifacts) > 0 {
-		if outcome := t.syncArtifacts(artifacts); outcome.GetError() != "" {
-			if t.rewindToLostOutput() {
-				return interpreter.Exit{Aborted: true}
-			}
-			return interpreter.Exit{Error: "sync the build's result: " + outcome.Error}
-		}
-	}
-	return exit
-}
-
 func (t *thread) restartAttempt(usesRetry bool) {
-	t.restartRequested, t.move = false, nil
+	t.isRestartRequested, t.move = false, nil
 	rewind := t.planRewind(t.image.CheckpointOffset)
 	if rewind == nil {
 		return

@@ -23,7 +23,7 @@ type condition struct {
 }
 
 func (t *thread) isInterrupted() bool {
-	return t.closed || t.image.Cancelled || t.restartRequested || t.move != nil || t.memoryError != nil
+	return t.isClosed || t.image.Cancelled || t.isRestartRequested || t.move != nil || t.memoryError != nil
 }
 
 func (t *thread) hasReasonToRun() bool {
@@ -37,7 +37,7 @@ func (t *thread) mayRun() bool {
 	}
 	// A thread that fails for its memory is to free that before the next census.
 	isSuspended := t.build.suspension.resumed != nil && !t.hasExceededMemory || t.build.suspension.isPermanent
-	return t.closed || !isSuspended && t.isAdmittedByGate()
+	return t.isClosed || !isSuspended && t.isAdmittedByGate()
 }
 
 func (t *thread) isAdmittedByGate() bool {
@@ -72,8 +72,8 @@ func (t *thread) enterSafePoint(next scheduler.Status) {
 }
 
 func (t *thread) setBlocked(blocked bool) {
-	t.host.addBlockedCount(toCount(blocked) - toCount(t.blocked))
-	t.blocked = blocked
+	t.host.addBlockedCount(toCount(blocked) - toCount(t.isBlocked))
+	t.isBlocked = blocked
 }
 
 func toCount(flag bool) int {
@@ -186,28 +186,6 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 func (t *thread) releasePermit() {
 	if t.task.ReleasePermit() && t.activity != pb.Activity_ACTIVITY_QUEUED {
 		t.endArrival()
-	}
-}
-
-// YieldProcessor implements interpreter.Host.
-func (t *thread) YieldProcessor() {
-	t.build.Lock()
-	defer t.build.Unlock()
-	t.timeReadingNs = 0
-	if t.hasWholeSlice {
-		t.waker = waker{}
-		t.task.EndTimeSlice()
-		t.build.gate.AdvanceStop()
-	}
-	defer func() { t.hasWholeSlice = true }()
-	t.releasePermit()
-	t.task.AgeReservation()
-	if t.isReplayingPast() {
-		t.awaitResumption()
-		return
-	}
-	if t.reserveMemory(pb.Activity_ACTIVITY_CODE, t.interpreter.GetAnnouncedSize()) {
-		t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
 }
 

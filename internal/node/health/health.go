@@ -35,6 +35,7 @@ type Monitor struct {
 	reasons map[pb.ImpairmentKind]string
 }
 
+// NewMonitor returns a monitor for the node whose data is in directory.
 func NewMonitor(directory string, artifacts *artifact.Service) *Monitor {
 	m := &Monitor{directory: directory, artifacts: artifacts, reasons: map[pb.ImpairmentKind]string{}}
 	m.CheckDisk() // The first heartbeat already has the result.

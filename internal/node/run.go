@@ -1,0 +1,57 @@
+package node
+
+import (
+	"allstop/internal/ids"
+	"allstop/internal/interpreter"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+// threadRun is one run of the interpreter, from the thread's entry. A retry, a restart and continue_as each begin another.
+// It implements interpreter.Host, and so the builtins. It waits through its thread, which knows nothing of builtins.
+type threadRun struct {
+	*thread
+	// timeReadingNs is the result of get_time_ms until the thread's next call or yield, and otherwise 0. A sleep counts
+	// from it, so sleep_ms(deadline - get_time_ms()) ends on time although the process was descheduled between the calls.
+	timeReadingNs int64
+	// waitSet is nil until the run calls wait_any_thread.
+	waitSet *waitSet
+	// lostArtifact is the one that the present call could neither find nor regenerate.
+	lostArtifact *pb.ArtifactRef
+}
+
+func (t *threadRun) runInterpreter() interpreter.Exit {
+	b := t.build
+	isFirstRun := t.interpreter == nil && shard.GetHistorySize(t.image) == 0 && !t.image.Trapped
+	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
+	t.interpreter.DelegateHeapLimit(func() { b.node.heap.RequestMemory(t.interpreter.GetRequestedSize()) })
+	t.hasExceededMemory = false
+	t.beginReplay()
+	t.beginEntryStep(isFirstRun)
+	b.Unlock()
+	exit := t.interpreter.RunEntry()
+	b.Lock()
+	t.waitSet.close()
+	t.frames, t.replay, t.memoryError = t.frames[:0], replay{}, nil
+	if t.isClosed || exit.Aborted || exit.Continued || exit.Error != "" {
+		return exit
+	}
+	if redo, isRead := t.findRedoStep(pb.Operation_OPERATION_UNSPECIFIED); !isRead {
+		return interpreter.Exit{Aborted: true}
+	} else if redo != nil {
+		return interpreter.Exit{Error: t.describeDivergence(redo.Step, "ended")}
+	}
+	artifacts := exit.Value.GetArtifacts()
+	if !t.verifyOutputs(artifacts) {
+		return interpreter.Exit{Aborted: true}
+	}
+	if t.id == ids.MainThread && len(artifacts) > 0 {
+		if outcome := t.syncArtifacts(artifacts); outcome.GetError() != "" {
+			if t.rewindToLostOutput() {
+				return interpreter.Exit{Aborted: true}
+			}
+			return interpreter.Exit{Error: "sync the build's result: " + outcome.Error}
+		}
+	}
+	return exit
+}
