@@ -185,3 +185,15 @@ func TestRootsAtUnusualPaths(t *testing.T) {
 		require.ErrorContains(t, err, "reserves this path")
 	}
 }
+
+func TestChangeOfRootFailsOnlyACommandWithATree(t *testing.T) {
+	f := newFixture(t, command.Config{})
+	const script = "chroot /usr true || true"
+	r := f.startScript(f.newTree(nil), script)
+	<-r.command.Done()
+	require.ErrorContains(t, r.EndTransfers(), "change its root directory")
+	r = f.startScript(nil, script)
+	r.waitForSuccess()
+	_, obstacle := r.ListDependencies()
+	require.Contains(t, obstacle, "change its root directory")
+}
