@@ -70,6 +70,9 @@ stopped build keeps its reservations. A reservation expires after 100 time slice
 **The estimate for values that no census finds**, such as the list of a `for` loop, was all that a thread had allocated since the last census. That
 blamed the oldest busy thread: the neighbor failed. It is now the most that a thread has allocated between two calls of builtins.
 
+**A reused slice leaked.** The test of many joiners failed in about half of its runs on a busy host, with 8 MB charged and 150 MB live. The guess was the event log's buffer.
+A heap profile showed histories instead: a shard reused its list of started threads without clearing it, and so kept every thread of its largest batch of spawns.
+
 **The 40 flooding builds are not solved.** Their heap profile has 80 MB in the queues of links, 75 MB in the buffers of event logs and 45 MB in
 backups, none of which is charged to a build. Two guesses were wrong. Waiting for those buffers to drain before the census left 8 to 10
 failures in three runs. Shrinking a log's buffer at 3 times its content, not 8, left 16 and 20, on a busier host. Neither was kept. The

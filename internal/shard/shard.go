@@ -189,7 +189,8 @@ func (s *Shard) takeEffects() Effects {
 		s.reportPassive()
 	}
 	taken := s.effects
-	s.effects = Effects{Started: taken.Started[:0], Woken: taken.Woken[:0], Resolved: taken.Resolved[:0]}
+	// Reusing Started would keep the images of ended threads, with their histories, reachable.
+	s.effects = Effects{Woken: taken.Woken[:0], Resolved: taken.Resolved[:0]}
 	return taken
 }
 
