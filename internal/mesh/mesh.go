@@ -2,10 +2,10 @@
 //
 // Every controller runs a Router. A node has a link to each router, and uses the first one of its
 // ranking that answers, for both directions. Routers pass frames to each other over trunks. A node also
-// has direct links to the backups of its event logs, and uses the routers while one of those is down.
+// has direct links to the backups of its event logs, and a few shortcuts, and uses the routers while one of those is down.
 // So a node's links and packets do not depend on the size of the pool or on its rate of frames.
 //
-// Delivery is best effort. Frames to one node arrive in order unless a link fails, and callers
+// Delivery is best effort. Frames to one node arrive in order unless their path changes, and callers
 // retransmit what is lost. journal/message-path.md has the measurements and the alternatives.
 package mesh
 
@@ -24,14 +24,17 @@ import (
 // Mesh is a node's end of its links. It is safe for concurrent use.
 type Mesh struct {
 	dialer   *transport.Dialer
-	nameHash uint64
+	name     string
 	handlers [protocolCount]func(from Sender, payload []byte)
+	// requestShortcut is nil unless shortcuts are enabled.
+	requestShortcut func(to string)
 
 	mutex sync.RWMutex
 	// routers is in the order of this node's ranking.
 	routers []*dialledChannel
-	// directLinks is keyed by node name.
+	// directLinks and shortcuts are keyed by node name.
 	directLinks map[string]*directLink
+	shortcuts   map[string]*shortcut
 }
 
 type directLink struct {
@@ -42,7 +45,8 @@ type directLink struct {
 
 // New returns the mesh of the node name, and registers it with server, which must not be serving yet.
 func New(server *transport.Server, dialer *transport.Dialer, name string) *Mesh {
-	m := &Mesh{dialer: dialer, nameHash: membership.HashName(name), directLinks: map[string]*directLink{}}
+	m := &Mesh{dialer: dialer, name: name, directLinks: map[string]*directLink{}, shortcuts: map[string]*shortcut{}}
+	server.HandleLinks(transport.LaneShortcut, []identity.Role{identity.RoleNode}, m.serveShortcut)
 	server.HandleLinks(transport.LanePeer, []identity.Role{identity.RoleNode}, func(link *transport.Link) {
 		c := &channel{link: link}
 		c.serveFrames(m.newHandler(c))
@@ -84,6 +88,9 @@ func (s Sender) SendReply(protocol Protocol, message transport.Message) {
 // It never blocks and never calls a handler.
 func (m *Mesh) SendMessage(to string, protocol Protocol, message transport.Message) {
 	m.sendFrame(to, frameHeader{protocol: protocol}, message)
+	if protocol == ProtocolEnvelopes && m.requestShortcut != nil {
+		m.requestShortcut(to)
+	}
 }
 
 // SendLazily is SendMessage for a frame that may wait for other frames, for up to 200 ms on each of its links.
@@ -100,7 +107,7 @@ func (m *Mesh) sendFrame(to string, header frameHeader, message transport.Messag
 	}
 }
 
-// chooseChannel returns the direct link to the node if that works, and otherwise the best router's, or nil.
+// chooseChannel returns a direct link to the node if one works, and otherwise the best router's, or nil.
 func (m *Mesh) chooseChannel(to string) *channel {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
@@ -109,6 +116,10 @@ func (m *Mesh) chooseChannel(to string) *channel {
 			return c
 		}
 		bypassedFrameCount.Inc()
+	}
+	if s := m.shortcuts[to]; s != nil && len(m.shortcuts) < maxShortcutCount && s.channel.Load().isWorking() {
+		s.isUsed.Store(true)
+		return s.channel.Load()
 	}
 	var fallback *channel
 	for _, router := range m.routers {
@@ -132,7 +143,7 @@ func (m *Mesh) ConnectRouter(ctx context.Context, target transport.Target) error
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.routers = append(m.routers, router)
-	rankRouters(m.routers, m.nameHash)
+	rankRouters(m.routers, membership.HashName(m.name))
 	go func() {
 		router.keepChannel(ctx, m.newHandler)
 		m.mutex.Lock()

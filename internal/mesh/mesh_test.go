@@ -49,7 +49,7 @@ type testPool struct {
 	paths   map[[2]string]*proxytest.Proxy
 }
 
-func startPool(t *testing.T, nodeCount, packetBudget int) *testPool {
+func startPool(t *testing.T, nodeCount, packetBudget int, setups ...func(*testNode)) *testPool {
 	p, members := &testPool{t: t, paths: map[[2]string]*proxytest.Proxy{}}, transporttest.NewPool(t)
 	for index := range routerCount {
 		p.routers = append(p.routers, meshtest.StartRouter(members, fmt.Sprint("router-", index), packetBudget))
@@ -68,13 +68,18 @@ func startPool(t *testing.T, nodeCount, packetBudget int) *testPool {
 		node.mesh.HandleFrames(mesh.ProtocolEventLog, func(from mesh.Sender, payload []byte) {
 			from.SendReply(mesh.ProtocolEnvelopes, transport.RawMessage(payload))
 		})
+		for _, setUp := range setups {
+			setUp(node)
+		}
 		for _, target := range p.addPaths(node.Peer.Name) {
 			require.NoError(t, node.mesh.ConnectRouter(t.Context(), target))
 		}
 		node.StartServer()
 		p.nodes = append(p.nodes, node)
 	}
-	p.requireAllPairsConnected("started")
+	if len(setups) == 0 {
+		p.requireAllPairsConnected("started")
+	}
 	return p
 }
 

@@ -127,6 +127,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
 	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: executor.ComputeMemoryMiB(health.GetMemorySize())}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
+	n.mesh.EnableShortcuts(ctx, peer.Address)
 	n.agent = membership.NewAgent(membership.AgentConfig{
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
 		ConnectRouter: n.mesh.ConnectRouter, GetLoad: n.getLoad, HandleFrame: n.handleFrame, HandleViewChange: n.handleViewChange,

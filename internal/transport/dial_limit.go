@@ -17,7 +17,7 @@ const (
 
 // isUrgent reports whether dials of protocol bypass the limit, because liveness depends on them.
 func isUrgent(protocol string) bool {
-	for _, service := range []string{grpcService, streamService, LanePeer.String()} {
+	for _, service := range []string{grpcService, streamService, LanePeer.String(), LaneShortcut.String()} {
 		if protocol == formatProtocol(ProtocolVersion, service) {
 			return false
 		}

@@ -54,11 +54,13 @@ const (
 	LaneRaft
 	// LaneRouter carries mesh frames to and from a router.
 	LaneRouter
+	// LaneShortcut carries envelopes between two nodes that have agreed to a direct link.
+	LaneShortcut
 )
 
 // String returns the lane's service name in ALPN.
 func (l Lane) String() string {
-	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft", LaneRouter: "router"}[l]
+	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft", LaneRouter: "router", LaneShortcut: "shortcut"}[l]
 }
 
 func formatProtocol(version int, service string) string {
