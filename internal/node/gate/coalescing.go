@@ -17,7 +17,7 @@ const (
 	// coalescingWindow is on the build clock. It covers one millisecond, and a program's rounding of times to milliseconds.
 	coalescingWindow = 2 * time.Millisecond
 	// coalescingTimeout bounds each of the two phases. Only overload or a failure makes a phase last that long.
-	coalescingTimeout = 75 * time.Millisecond
+	coalescingTimeout = 50 * time.Millisecond
 )
 
 // coalescing is the state of a gate in Coalescing and Draining.
