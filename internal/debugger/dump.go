@@ -1,6 +1,7 @@
 package debugger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -38,6 +39,9 @@ func openFailureCut(ctx context.Context, caller Caller, buildStatus *pb.BuildSta
 		return nil, err
 	}
 	opened, err := dump.OpenFailureCut(ctx, buildStatus, ref, newArtifactReader(caller, build))
+	if err == nil {
+		err = addTargetFiles(ctx, caller, build, opened.Content.Program)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the cut of the failure of build %s: %w", client.FormatBuildID(build), err)
 	}
@@ -98,20 +102,51 @@ func (p dumpPool) KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus,
 	return nil, p.CallBuild(ctx, build, nil)
 }
 
-// WriteDumpFile saves the stop, whose build has the status buildStatus, to the file at path.
+// WriteDumpFile saves the stop, whose build has the status buildStatus, to the file at path. No other method may run meanwhile.
 func (s *Stop) WriteDumpFile(ctx context.Context, buildStatus *pb.BuildStatus, path string) error {
-	if s.dump != nil {
-		return s.dump.WriteFile(ctx, path)
-	}
-	content, err := s.fetchRecordings(ctx, 0)
+	content, err := s.collectContent(ctx)
 	if err != nil {
 		return err
 	}
-	if content.Messages, err = s.fetchMessages(ctx, 0); err != nil {
+	content.Status, content.Program, content.Snapshot = buildStatus, s.program, s.snapshot
+	if content.Commands, err = s.ListCommands(ctx, s.ListThreads(Filter{}), pb.NativeDetail_NATIVE_DETAIL_SOURCES); err != nil {
 		return err
 	}
-	content.Status, content.Program, content.Snapshot = buildStatus, s.program, s.snapshot
-	return dump.New(content, newArtifactReader(s.caller, s.snapshot.Build)).WriteFile(ctx, path)
+	for _, command := range content.Commands {
+		// This reads the submitted files that the native frames name.
+		s.joinStacks(ctx, command)
+	}
+	return dump.New(content, s.newArtifactReader()).WriteFile(ctx, path, s.native.sources.refs...)
+}
+
+// collectContent returns the recordings and messages of the stop.
+func (s *Stop) collectContent(ctx context.Context) (*pb.Dump, error) {
+	if s.dump != nil {
+		return &pb.Dump{Threads: s.dump.Content.Threads, Archives: s.dump.Content.Archives, Messages: s.dump.Content.Messages}, nil
+	}
+	content, err := s.fetchRecordings(ctx, 0)
+	if err == nil {
+		content.Messages, err = s.fetchMessages(ctx, 0)
+	}
+	return content, err
+}
+
+func (s *Stop) newArtifactReader() replay.ArtifactReader {
+	if s.dump != nil {
+		return s.dump.ReadArtifact
+	}
+	return newArtifactReader(s.caller, s.snapshot.Build)
+}
+
+// selectDumpCommands is InspectCommands for a dump.
+func (s *Stop) selectDumpCommands(targets []*pb.CommandTarget) []*pb.NativeCommand {
+	isTarget := map[uint32]bool{}
+	for _, target := range targets {
+		isTarget[target.Thread] = true
+	}
+	commands := slices.DeleteFunc(slices.Clone(s.dump.Content.Commands), func(command *pb.NativeCommand) bool { return !isTarget[command.Thread] })
+	slices.SortFunc(commands, func(a, b *pb.NativeCommand) int { return cmp.Compare(a.Thread, b.Thread) })
+	return commands
 }
 
 // fetchRecordings asks the stopped nodes for the recording of thread, or for all recordings if that is 0.

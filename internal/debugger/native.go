@@ -26,8 +26,11 @@ func (s *Stop) ListCommands(ctx context.Context, threads []*Thread, detail pb.Na
 			request.Targets = append(request.Targets, &pb.CommandTarget{Thread: thread.ID, Node: thread.Node})
 		}
 	}
-	if len(request.Targets) == 0 || s.dump != nil {
+	if len(request.Targets) == 0 {
 		return nil, nil
+	}
+	if s.dump != nil {
+		return s.selectDumpCommands(request.Targets), nil
 	}
 	if commands, err = InspectCommands(ctx, s.caller, request); err != nil {
 		return nil, err

@@ -18,6 +18,8 @@ type sourceFinder struct {
 	index *workspace.Index
 	// contents holds nil for a file that was not found.
 	contents map[string][]byte
+	// refs lists the submitted files among them.
+	refs []*pb.ArtifactRef
 }
 
 // findNativeSource returns the content of a file that the debug information of command names, or nil. A test usually
@@ -50,7 +52,7 @@ func (s *Stop) findNativeSource(ctx context.Context, command *pb.NativeCommand, 
 
 // readSubmittedFile returns nil after any error, because a stack is useful without its source.
 func (s *Stop) readSubmittedFile(ctx context.Context, name string) []byte {
-	finder, readArtifact := &s.native.sources, newArtifactReader(s.caller, s.snapshot.Build)
+	finder, readArtifact := &s.native.sources, s.newArtifactReader()
 	if s.program.Workspace == nil {
 		return nil
 	}
@@ -65,6 +67,9 @@ func (s *Stop) readSubmittedFile(ctx context.Context, name string) []byte {
 	if err != nil || ref.Size > limits.NativeSourceSize {
 		return nil
 	}
-	content, _ := readArtifact(ctx, ref)
+	content, err := readArtifact(ctx, ref)
+	if err == nil {
+		finder.refs = append(finder.refs, ref)
+	}
 	return content
 }

@@ -90,9 +90,7 @@ func (s *Stop) findTimeline(ctx context.Context, thread uint32) (*replay.Timelin
 		return nil, fmt.Errorf("thread %d cannot be replayed; it is %s", thread, listed.DescribeState())
 	}
 	if t.replayer == nil {
-		if t.readArtifact = newArtifactReader(s.caller, s.snapshot.Build); s.dump != nil {
-			t.readArtifact = s.dump.ReadArtifact
-		}
+		t.readArtifact = s.newArtifactReader()
 		var err error
 		if t.replayer, err = replay.New(ctx, s.program, t.readArtifact); err != nil {
 			return nil, err

@@ -97,10 +97,11 @@ func DecodeNodeDump(ctx context.Context, part *pb.StoredPart, readArtifact repla
 	return decoded, decoded.UnmarshalVT(encoded)
 }
 
-// AddNodeDumps appends the recordings of parts, whose elements may be nil, to content.
+// AddNodeDumps appends the recordings and commands of parts, whose elements may be nil, to content.
 func AddNodeDumps(content *pb.Dump, parts []*pb.NodeDump) {
 	for _, part := range parts {
 		content.Threads = append(content.Threads, part.GetThreads()...)
 		content.Archives = append(content.Archives, part.GetArchives()...)
+		content.Commands = append(content.Commands, part.GetCommands()...)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"allstop/internal/durablefile"
-	"allstop/internal/interpreter/source"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/replay"
@@ -28,8 +27,9 @@ const (
 
 func formatEntryName(ref *pb.ArtifactRef) string { return fmt.Sprintf("artifacts/%x", ref.GetDigest()) }
 
-// WriteFile replaces the file at path with the dump and every artifact that replay can need. Only its owner may read the file.
-func (d *Dump) WriteFile(ctx context.Context, path string) error {
+// WriteFile replaces the file at path with the dump, every artifact that replay can need, and otherArtifacts.
+// Only its owner may read the file.
+func (d *Dump) WriteFile(ctx context.Context, path string, otherArtifacts ...*pb.ArtifactRef) error {
 	return durablefile.ReplaceFileWith(path, 0o600, func(file io.Writer) error {
 		w := &fileWriter{dump: d, archive: zip.NewWriter(file), isWritten: map[string]bool{}}
 		// Concatenation merges messages, which spares a copy of the content.
@@ -42,7 +42,7 @@ func (d *Dump) WriteFile(ctx context.Context, path string) error {
 			err = w.writeEntry(contentEntryName, zip.Deflate, encoded)
 		}
 		if err == nil {
-			err = w.copyArtifacts(ctx)
+			err = w.copyArtifacts(ctx, otherArtifacts)
 		}
 		return errors.Join(err, w.archive.Close())
 	})
@@ -82,12 +82,13 @@ func (w *fileWriter) copyArtifact(ctx context.Context, ref *pb.ArtifactRef) ([]b
 	return content, w.writeEntry(formatEntryName(ref), zip.Store, content)
 }
 
-func (w *fileWriter) copyArtifacts(ctx context.Context) error {
+func (w *fileWriter) copyArtifacts(ctx context.Context, refs []*pb.ArtifactRef) error {
 	content := w.dump.Content
 	if manifest := content.Program.GetWorkspace(); manifest != nil {
-		if _, err := w.copyArtifact(ctx, manifest); err != nil {
-			return err
-		}
+		refs = append(refs, manifest)
+	}
+	if _, err := FetchAll(ctx, refs, w.copyArtifact); err != nil {
+		return err
 	}
 	replayer, err := replay.New(ctx, content.Program, w.copyArtifact)
 	if err != nil {
@@ -156,12 +157,6 @@ func readContent(archive *zip.Reader) (*pb.Dump, error) {
 	}
 	if content.Status == nil || content.Program == nil || content.Snapshot == nil {
 		return nil, errors.New("it has no status, program or snapshot")
-	}
-	for _, module := range content.Program.Modules {
-		// An editor gets copies of the modules under these paths.
-		if cleaned, err := source.CleanPath(module.Path); err != nil || cleaned != module.Path {
-			return nil, fmt.Errorf("the path %q of a source file is not clean and relative", module.Path)
-		}
 	}
 	return content, nil
 }

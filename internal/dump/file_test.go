@@ -60,7 +60,6 @@ func TestForeignContentIsRefused(t *testing.T) {
 	for expected, change := range map[string]func(*pb.Dump){
 		"has dump format version 2, and this allstop reads version 1": func(content *pb.Dump) { content.FormatVersion, content.Snapshot = 2, nil },
 		"no status, program or snapshot":                              func(content *pb.Dump) { content.Snapshot = nil },
-		"not clean and relative":                                      func(content *pb.Dump) { content.Program.Modules[0].Path = "../build.star" },
 	} {
 		content, path := newContent(t), filepath.Join(t.TempDir(), "dump")
 		change(content)

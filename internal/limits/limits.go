@@ -95,7 +95,7 @@ const (
 	RecordedOutputSize = 128 << 10
 	// RecordedErrorSize bounds the failure in a recording, since every thread that joins a failed one repeats it.
 	RecordedErrorSize = 8 << 10
-	// NodeDumpSize bounds one node's compressed part of a dump, or of the cut of a failed build.
+	// NodeDumpSize bounds one node's part of a dump, or of the cut of a failed build, without what the node has spilled.
 	NodeDumpSize = ReadSize
 	// CutFailureCount bounds the failed threads that the cut of a failed build lists.
 	CutFailureCount = 1000

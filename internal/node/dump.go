@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"math"
@@ -13,6 +15,7 @@ import (
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
+	"allstop/internal/transport"
 )
 
 // This file hands out the recordings of threads: to a debugger during a stop, and as this node's part of the cut of a failed build.
@@ -23,11 +26,13 @@ const (
 	// A larger part goes to the artifact store. The coordinator holds the parts of all nodes of a cut at once.
 	maxInlineDumpSize = 1 << 20
 	maxInlineCutSize  = 32 << 10
+	// cutInspectionTimeout bounds the delay that native stacks add to the end of a failed build.
+	cutInspectionTimeout = 3 * time.Second
 )
 
 // newRecording returns the fields of the thread's recording that its shard does not hold.
 func (t *thread) newRecording() *pb.ThreadRecording {
-	recording := &pb.ThreadRecording{Node: t.build.node.record.Peer.Name, Command: t.build.executor.RecordJob(t.job)}
+	recording := &pb.ThreadRecording{Node: t.build.node.record.Peer.Name, Command: t.build.executor.RecordJob(cmp.Or(t.job, t.failedJob, t.fatalJob))}
 	if command := recording.Command; command != nil {
 		command.Stdout = []byte(interpreter.ShortenText(string(command.Stdout), limits.RecordedOutputSize))
 		command.Stderr = []byte(interpreter.ShortenText(string(command.Stderr), limits.RecordedOutputSize))
@@ -64,20 +69,35 @@ func (b *build) newNodeDump(selected ids.Thread) *pb.NodeDump {
 
 // storeNodeDump encodes dump, and stores it without the lock. It then calls send with the lock held.
 func (b *build) storeNodeDump(dump *pb.NodeDump, maxInlineSize int, send func(*pb.StoredPart, error)) {
+	// The build may have failed for its memory, so the check precedes any copy.
+	if size := dump.SizeVT(); size > limits.NodeDumpSize {
+		send(&pb.StoredPart{}, fmt.Errorf("the node's part of the dump has %d bytes, which exceeds the limit of %d", size, limits.NodeDumpSize))
+		return
+	}
 	encoded, err := dump.MarshalVT()
 	go func() {
+		if dump.Report != nil && err == nil {
+			encoded, err = b.appendCommands(encoded)
+		}
 		part := &pb.StoredPart{}
 		switch compressed := s2.Encode(nil, encoded); {
 		case err != nil:
 		case len(compressed) <= maxInlineSize:
 			part.Content = compressed
-		case len(compressed) > limits.NodeDumpSize:
-			err = fmt.Errorf("the recordings have %d bytes when compressed, which exceeds the limit of %d", len(compressed), limits.NodeDumpSize)
 		default:
 			part.Artifact, err = b.node.artifacts.WriteSegment(b.ctx, b.id, compressed)
 		}
 		b.runLocked(func() { send(part, err) })
 	}()
+}
+
+// appendCommands adds the processes and native stacks to an encoded pb.NodeDump, since they end with the build.
+func (b *build) appendCommands(encoded []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(b.ctx, cutInspectionTimeout)
+	defer cancel()
+	debugger := b.node.shared.Debugger
+	commands := debugger.InspectThreads(ctx, b.id, debugger.ListThreads(b.id), pb.NativeDetail_NATIVE_DETAIL_SOURCES)
+	return transport.AppendMessage(encoded, &pb.NodeDump{Commands: commands})
 }
 
 func (b *build) answerDumpRequest(request *pb.DumpRequest, response *pb.NodeResponse) {

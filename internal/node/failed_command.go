@@ -25,7 +25,9 @@ func (t *thread) releaseFailedJob(hasThreadFailed bool) bool {
 	if job == nil {
 		return true
 	}
-	t.failedJob = nil
+	if t.failedJob = nil; hasThreadFailed {
+		t.fatalJob = job
+	}
 	release := func(ctx context.Context) *pb.Outcome {
 		executor.ReleaseJob(ctx, job, hasThreadFailed)
 		return &pb.Outcome{}

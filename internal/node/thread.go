@@ -68,7 +68,8 @@ type thread struct {
 	queryCount int
 	queryMutex sync.Mutex
 	// job is the thread's native command, if it has one. failedJob is the last one, until releaseFailedJob.
-	job, failedJob *executor.Job
+	// fatalJob is the one whose failure ends the thread.
+	job, failedJob, fatalJob *executor.Job
 	// isArriving is set until the end of the thread's first time slice.
 	isArriving, hasRunCommand bool
 	span                      *pb.Span

@@ -100,6 +100,7 @@ type NodeDump struct {
 	// Only in a FailureCut, whose reader merges the reports and the messages as a coordinator does.
 	Report        *Report           `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	Messages      []*PendingMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	Commands      []*NativeCommand  `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +159,13 @@ func (x *NodeDump) GetReport() *Report {
 func (x *NodeDump) GetMessages() []*PendingMessage {
 	if x != nil {
 		return x.Messages
+	}
+	return nil
+}
+
+func (x *NodeDump) GetCommands() []*NativeCommand {
+	if x != nil {
+		return x.Commands
 	}
 	return nil
 }
@@ -364,9 +372,11 @@ type Dump struct {
 	Program       *Program               `protobuf:"bytes,3,opt,name=program,proto3" json:"program,omitempty"`
 	Snapshot      *Snapshot              `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Sorted by receiver, sender and sequence.
-	Messages      []*PendingMessage   `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
-	Threads       []*ThreadRecording  `protobuf:"bytes,6,rep,name=threads,proto3" json:"threads,omitempty"`
-	Archives      []*RecordingArchive `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
+	Messages []*PendingMessage   `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
+	Threads  []*ThreadRecording  `protobuf:"bytes,6,rep,name=threads,proto3" json:"threads,omitempty"`
+	Archives []*RecordingArchive `protobuf:"bytes,7,rep,name=archives,proto3" json:"archives,omitempty"`
+	// The frozen and failed commands.
+	Commands      []*NativeCommand `protobuf:"bytes,8,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,22 +460,30 @@ func (x *Dump) GetArchives() []*RecordingArchive {
 	return nil
 }
 
+func (x *Dump) GetCommands() []*NativeCommand {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 var File_allstop_v1_dump_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\n" +
 	"\x15allstop/v1/dump.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1aallstop/v1/recording.proto\x1a\x19allstop/v1/snapshot.proto\"l\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x17allstop/v1/native.proto\x1a\x1aallstop/v1/recording.proto\x1a\x19allstop/v1/snapshot.proto\"l\n" +
 	"\x12GetNodeDumpRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
-	"\x06thread\x18\x04 \x01(\rR\x06thread\"\xdf\x01\n" +
+	"\x06thread\x18\x04 \x01(\rR\x06thread\"\x96\x02\n" +
 	"\bNodeDump\x125\n" +
 	"\athreads\x18\x01 \x03(\v2\x1b.allstop.v1.ThreadRecordingR\athreads\x128\n" +
 	"\barchives\x18\x02 \x03(\v2\x1c.allstop.v1.RecordingArchiveR\barchives\x12*\n" +
 	"\x06report\x18\x03 \x01(\v2\x12.allstop.v1.ReportR\x06report\x126\n" +
-	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\"\xe2\x01\n" +
+	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x125\n" +
+	"\bcommands\x18\x05 \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands\"\xe2\x01\n" +
 	"\n" +
 	"FailureCut\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
@@ -481,7 +499,7 @@ const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x120\n" +
-	"\athreads\x18\x03 \x03(\v2\x16.allstop.v1.ThreadInfoR\athreads\"\xe8\x02\n" +
+	"\athreads\x18\x03 \x03(\v2\x16.allstop.v1.ThreadInfoR\athreads\"\x9f\x03\n" +
 	"\x04Dump\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.allstop.v1.BuildStatusR\x06status\x12-\n" +
@@ -489,7 +507,8 @@ const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\v2\x14.allstop.v1.SnapshotR\bsnapshot\x126\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x125\n" +
 	"\athreads\x18\x06 \x03(\v2\x1b.allstop.v1.ThreadRecordingR\athreads\x128\n" +
-	"\barchives\x18\a \x03(\v2\x1c.allstop.v1.RecordingArchiveR\barchives2\x98\x01\n" +
+	"\barchives\x18\a \x03(\v2\x1c.allstop.v1.RecordingArchiveR\barchives\x125\n" +
+	"\bcommands\x18\b \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands2\x98\x01\n" +
 	"\vDumpService\x12E\n" +
 	"\vGetNodeDump\x12\x1e.allstop.v1.GetNodeDumpRequest\x1a\x16.allstop.v1.StoredPart\x12B\n" +
 	"\rGetFailureCut\x12\x18.allstop.v1.BuildRequest\x1a\x17.allstop.v1.ArtifactRefB\x15Z\x13allstop/internal/pbb\x06proto3"
@@ -518,41 +537,44 @@ var file_allstop_v1_dump_proto_goTypes = []any{
 	(*RecordingArchive)(nil),   // 7: allstop.v1.RecordingArchive
 	(*Report)(nil),             // 8: allstop.v1.Report
 	(*PendingMessage)(nil),     // 9: allstop.v1.PendingMessage
-	(*Program)(nil),            // 10: allstop.v1.Program
-	(*SnapshotNode)(nil),       // 11: allstop.v1.SnapshotNode
-	(*StoredPart)(nil),         // 12: allstop.v1.StoredPart
-	(*ThreadInfo)(nil),         // 13: allstop.v1.ThreadInfo
-	(*BuildStatus)(nil),        // 14: allstop.v1.BuildStatus
-	(*Snapshot)(nil),           // 15: allstop.v1.Snapshot
-	(*BuildRequest)(nil),       // 16: allstop.v1.BuildRequest
-	(*ArtifactRef)(nil),        // 17: allstop.v1.ArtifactRef
+	(*NativeCommand)(nil),      // 10: allstop.v1.NativeCommand
+	(*Program)(nil),            // 11: allstop.v1.Program
+	(*SnapshotNode)(nil),       // 12: allstop.v1.SnapshotNode
+	(*StoredPart)(nil),         // 13: allstop.v1.StoredPart
+	(*ThreadInfo)(nil),         // 14: allstop.v1.ThreadInfo
+	(*BuildStatus)(nil),        // 15: allstop.v1.BuildStatus
+	(*Snapshot)(nil),           // 16: allstop.v1.Snapshot
+	(*BuildRequest)(nil),       // 17: allstop.v1.BuildRequest
+	(*ArtifactRef)(nil),        // 18: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_dump_proto_depIdxs = []int32{
 	6,  // 0: allstop.v1.NodeDump.threads:type_name -> allstop.v1.ThreadRecording
 	7,  // 1: allstop.v1.NodeDump.archives:type_name -> allstop.v1.RecordingArchive
 	8,  // 2: allstop.v1.NodeDump.report:type_name -> allstop.v1.Report
 	9,  // 3: allstop.v1.NodeDump.messages:type_name -> allstop.v1.PendingMessage
-	10, // 4: allstop.v1.FailureCut.program:type_name -> allstop.v1.Program
-	3,  // 5: allstop.v1.FailureCut.nodes:type_name -> allstop.v1.CutNode
-	4,  // 6: allstop.v1.FailureCut.shards:type_name -> allstop.v1.CutShard
-	11, // 7: allstop.v1.CutNode.node:type_name -> allstop.v1.SnapshotNode
-	12, // 8: allstop.v1.CutNode.dump:type_name -> allstop.v1.StoredPart
-	13, // 9: allstop.v1.CutShard.threads:type_name -> allstop.v1.ThreadInfo
-	14, // 10: allstop.v1.Dump.status:type_name -> allstop.v1.BuildStatus
-	10, // 11: allstop.v1.Dump.program:type_name -> allstop.v1.Program
-	15, // 12: allstop.v1.Dump.snapshot:type_name -> allstop.v1.Snapshot
-	9,  // 13: allstop.v1.Dump.messages:type_name -> allstop.v1.PendingMessage
-	6,  // 14: allstop.v1.Dump.threads:type_name -> allstop.v1.ThreadRecording
-	7,  // 15: allstop.v1.Dump.archives:type_name -> allstop.v1.RecordingArchive
-	0,  // 16: allstop.v1.DumpService.GetNodeDump:input_type -> allstop.v1.GetNodeDumpRequest
-	16, // 17: allstop.v1.DumpService.GetFailureCut:input_type -> allstop.v1.BuildRequest
-	12, // 18: allstop.v1.DumpService.GetNodeDump:output_type -> allstop.v1.StoredPart
-	17, // 19: allstop.v1.DumpService.GetFailureCut:output_type -> allstop.v1.ArtifactRef
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 4: allstop.v1.NodeDump.commands:type_name -> allstop.v1.NativeCommand
+	11, // 5: allstop.v1.FailureCut.program:type_name -> allstop.v1.Program
+	3,  // 6: allstop.v1.FailureCut.nodes:type_name -> allstop.v1.CutNode
+	4,  // 7: allstop.v1.FailureCut.shards:type_name -> allstop.v1.CutShard
+	12, // 8: allstop.v1.CutNode.node:type_name -> allstop.v1.SnapshotNode
+	13, // 9: allstop.v1.CutNode.dump:type_name -> allstop.v1.StoredPart
+	14, // 10: allstop.v1.CutShard.threads:type_name -> allstop.v1.ThreadInfo
+	15, // 11: allstop.v1.Dump.status:type_name -> allstop.v1.BuildStatus
+	11, // 12: allstop.v1.Dump.program:type_name -> allstop.v1.Program
+	16, // 13: allstop.v1.Dump.snapshot:type_name -> allstop.v1.Snapshot
+	9,  // 14: allstop.v1.Dump.messages:type_name -> allstop.v1.PendingMessage
+	6,  // 15: allstop.v1.Dump.threads:type_name -> allstop.v1.ThreadRecording
+	7,  // 16: allstop.v1.Dump.archives:type_name -> allstop.v1.RecordingArchive
+	10, // 17: allstop.v1.Dump.commands:type_name -> allstop.v1.NativeCommand
+	0,  // 18: allstop.v1.DumpService.GetNodeDump:input_type -> allstop.v1.GetNodeDumpRequest
+	17, // 19: allstop.v1.DumpService.GetFailureCut:input_type -> allstop.v1.BuildRequest
+	13, // 20: allstop.v1.DumpService.GetNodeDump:output_type -> allstop.v1.StoredPart
+	18, // 21: allstop.v1.DumpService.GetFailureCut:output_type -> allstop.v1.ArtifactRef
+	20, // [20:22] is the sub-list for method output_type
+	18, // [18:20] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_dump_proto_init() }
@@ -563,6 +585,7 @@ func file_allstop_v1_dump_proto_init() {
 	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_epoch_proto_init()
 	file_allstop_v1_interpreter_proto_init()
+	file_allstop_v1_native_proto_init()
 	file_allstop_v1_recording_proto_init()
 	file_allstop_v1_snapshot_proto_init()
 	type x struct{}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,7 +83,10 @@ func TestFailedBuilds(t *testing.T) {
 	runSubtest("a wrong value is followed back through two messages", func(t *testing.T, cluster *harness.Cluster) {
 		requireSessions(t, cluster, failed.Build, `
 			> Paused on failure
-			> (checker) on node-3`+followScript+`
+			> (checker) on node-3
+			info command
+			> stderr
+			> size 2001`+followScript+`
 			continue
 			> cannot run or change
 			thread 4000000
@@ -231,6 +235,32 @@ func TestCutOfABusyBuildIsConsistent(t *testing.T) {
 			require.Equal(t, 1, strings.Count(output, fmt.Sprintf("token = %d\n", token)), "token %d in:\n%s", token, output)
 		}
 	}
+}
+
+func TestCutWithoutASilentNode(t *testing.T) {
+	cluster, marker := harness.StartCluster(t, 8), filepath.Join(t.TempDir(), "marker")
+	build := cluster.SubmitProgram(`def wait(main):
+    send_message(main, get_node().name)
+    receive_message()
+
+def main():
+    threads = [spawn_thread(wait, get_current_thread()) for _ in range(8)]
+    nodes = set([receive_message() for _ in threads])
+    print("another node is", max(nodes - set([get_node().name])))
+    run_command(["sh", "-c", "until [ -e $0 ]; do sleep 0.01; done; exit 1", get_param("marker")])
+`, "marker="+marker)
+	fields := strings.Fields(cluster.WaitForLog(build, "another node is"))
+	silentNode := fields[len(fields)-1]
+	cluster.SendSignal(silentNode, syscall.SIGSTOP)
+	defer cluster.SendSignal(silentNode, syscall.SIGCONT)
+	e2e.CreateFile(t, marker)
+	e2e.RequireFailure(t, cluster.WaitForBuild(build), "exit code 1")
+	snapshot := cluster.InspectBuild(build)
+	require.Len(t, snapshot.Threads, 9)
+	for _, thread := range snapshot.Threads {
+		require.False(t, thread.Node == silentNode && (thread.State == "stopped" || snapshot.Complete), "%+v", thread)
+	}
+	requireSessions(t, cluster, build, "print len(threads)\n> = 8")
 }
 
 func TestRecordingsSurviveARecovery(t *testing.T) {

@@ -23,7 +23,7 @@ func requireSession(t *testing.T, command *exec.Cmd, script string) {
 	for line := range strings.Lines(strings.TrimSpace(script)) {
 		if text, isOutput := strings.CutPrefix(strings.TrimSpace(line), "> "); isOutput {
 			expectedTexts = append(expectedTexts, text)
-		} else {
+		} else if text != "" {
 			input, expectedTexts = append(input, text), append(expectedTexts, "(allstop) "+text+"\n")
 		}
 	}

@@ -92,6 +92,16 @@ func (s *Service) findSubject(build uint64, thread uint32) *Subject {
 	return subject
 }
 
+// ListThreads returns the threads of build that have a command, also those that have ended by its failure.
+func (s *Service) ListThreads(build uint64) (threads []uint32) {
+	for key := range s.subjects.Range {
+		if key := key.(threadKey); key.build == build {
+			threads = append(threads, key.thread)
+		}
+	}
+	return threads
+}
+
 // InspectCommands implements pb.NativeServiceServer.
 func (s *Service) InspectCommands(request *pb.InspectCommandsRequest, stream grpc.ServerStreamingServer[pb.NativeCommand]) error {
 	if _, err := transport.RequireRole(stream.Context(), identity.RoleController); err != nil {
