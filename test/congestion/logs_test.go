@@ -72,6 +72,7 @@ func (h *logHistory) checkNext(t *testing.T, lines []logLine, isStopped bool) {
 // TestLogsAcrossFailovers calls logs right after the coordinator's death, alone and while a node with unsaved
 // lines is silent too. Only then may it exit with code 3 and lack lines.
 func TestLogsAcrossFailovers(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	t.Parallel()
 	pool, random := harness.StartCongestedPool(t, 5), newRandom()
 	cluster := pool.Client

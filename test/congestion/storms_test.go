@@ -32,6 +32,7 @@ def main():
 
 // TestStormsWhileBackupsFail fails the nodes that run no thread of the storms, but back up their event logs.
 func TestStormsWhileBackupsFail(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	const threadCount, stormsPerFault = 200, 8
 	flags := make([][]string, 18)
 	for index := 0; index < len(flags); index += 2 {

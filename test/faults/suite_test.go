@@ -37,6 +37,7 @@ func requireCleanRun(t *testing.T, arguments ...string) *checker.Report {
 }
 
 func TestShortRunKeepsPromises(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	report := requireCleanRun(t, "--seed", "1", "--faults", "10", "--parallel", "1", "--nodes", "5")
 	require.Equal(t, 10, report.Counts["faults"])
 	for _, rule := range []checker.Rule{checker.RuleLateLinesHeld, checker.RuleRevisedInTime, checker.RuleSyncReplicates} {
@@ -45,6 +46,7 @@ func TestShortRunKeepsPromises(t *testing.T) {
 }
 
 func TestShortRunWithNetworkFaultsKeepsPromises(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	report := requireCleanRun(t, "--network", "isolate", "--seed", "1", "--faults", "3", "--parallel", "1", "--nodes", "5")
 	require.Equal(t, 3, report.Counts["faults"])
 	require.Positive(t, report.Counts["packets dropped by "+kindIsolate])
@@ -60,6 +62,7 @@ func TestRestartsAtFailureBreakpointsKeepPromises(t *testing.T) {
 }
 
 func TestExternalModeChecksGivenCluster(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	cluster := harness.StartCluster(t, 4, "--slots", "8")
 	requireCleanRun(t, "--config", cluster.ConfigPath, "--duration", "1s", "--max-clock-skew", "0")
 }

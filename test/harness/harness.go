@@ -41,6 +41,9 @@ const Timeout = 3 * time.Minute
 // binaryVariable names an existing binary to test, such as one built with -race.
 const binaryVariable = "ALLSTOP_TEST_BINARY"
 
+// longTestsVariable enables the tests that call SkipUnlessLong.
+const longTestsVariable = "ALLSTOP_LONG_TESTS"
+
 var binary string
 
 // cacheDirectory replaces that of the user, whose saved outputs and debugger history tests must not touch.
@@ -55,7 +58,7 @@ func RunTests(m *testing.M) {
 	cacheDirectory = filepath.Join(directory, "cache")
 	if binary = os.Getenv(binaryVariable); binary == "" && err == nil {
 		binary = filepath.Join(directory, "allstop")
-		build := exec.Command("go", "build", "-o", binary, "allstop/cmd/allstop")
+		build := exec.Command("go", "build", "-ldflags=-w", "-o", binary, "allstop/cmd/allstop")
 		build.Stderr = os.Stderr
 		err = build.Run()
 	}
@@ -67,6 +70,14 @@ func RunTests(m *testing.M) {
 	}
 	_ = os.RemoveAll(directory)
 	os.Exit(exitCode)
+}
+
+// SkipUnlessLong leaves a slow test to .ci/run. test/README.md says which tests may call it.
+func SkipUnlessLong(t testing.TB) {
+	t.Helper()
+	if os.Getenv(longTestsVariable) != "1" {
+		t.Skipf("set %s=1 to run this long test", longTestsVariable)
+	}
 }
 
 // GetBinary returns the path of the binary under test.

@@ -40,12 +40,14 @@ func requireWorkingInstallation(t *testing.T, directory string) {
 }
 
 func TestInstalledBinaryRunsAnExample(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	directory := t.TempDir()
 	runScript(t, harness.GetRepositoryPath(), `CGO_ENABLED=0 GOBIN=$0 go install -trimpath -buildvcs=false ./cmd/allstop; cp -R examples "$0"`, directory)
 	requireWorkingInstallation(t, directory)
 }
 
 func TestReleaseArchiveRunsAnExample(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	directory, script := t.TempDir(), harness.GetRepositoryPath("packaging", "release")
 	refusal := harness.RunCommand(t, exec.Command(script, "latest"))
 	require.Equal(t, 2, refusal.ExitCode, refusal.Stderr)

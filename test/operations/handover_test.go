@@ -57,6 +57,7 @@ func (p *pool) finishCounter(build string) {
 }
 
 func TestDrainSurvivesTheDeathOfABackup(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	for name, restarts := range map[string]bool{"it stays down": false, "it restarts": true} {
 		t.Run(name, func(t *testing.T) {
 			p, build, owner, backups := startCounter(t)
@@ -73,6 +74,7 @@ func TestDrainSurvivesTheDeathOfABackup(t *testing.T) {
 }
 
 func TestOwnerThatWasDeclaredDeadOutlivesItsBackup(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	p, build, owner, backups := startCounter(t)
 	require.NoError(t, owner.command.Process.Signal(syscall.SIGSTOP))
 	// The backup falls silent later, so the shard has been given away when it is declared dead.
@@ -84,6 +86,7 @@ func TestOwnerThatWasDeclaredDeadOutlivesItsBackup(t *testing.T) {
 }
 
 func TestDrainsDoNotCountAsCrashes(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{nodeCount: 4})
 	build := p.submitProgram(`
 def main():

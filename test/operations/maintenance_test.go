@@ -14,6 +14,7 @@ import (
 )
 
 func TestEveryNodeIsDrainedAndReplacedUnderLoad(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{nodeCount: 3})
 	load := p.startLoad()
 	requireRefusal(t, p.runAs("operator", "drain", "absent"), 2, `"absent"`)
@@ -45,6 +46,7 @@ func TestDrainWaitsForAStoppedBuild(t *testing.T) {
 }
 
 func TestRollingRestartUnderLoad(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 4})
 	load := p.startLoad()
 	for _, controller := range p.controllers {

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
 )
 
 // startLinkLoad starts a build in which threads on n0 and n1 exchange numbered messages and artifacts.
@@ -27,6 +29,7 @@ def main(): return join_thread(spawn_thread(coordinate, labels = {"name": "n0"})
 }
 
 func TestMessagesArriveOnceAcrossConnectionResets(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{nodeCount: 3, hasProxies: true})
 	load := p.startLinkLoad()
 	resetCount := 0
@@ -48,6 +51,7 @@ func TestMessagesArriveOnceAcrossConnectionResets(t *testing.T) {
 }
 
 func TestLinkFailureBetweenTwoNodesIsBypassed(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	for name, isTwoWay := range map[string]bool{"one way": false, "both ways": true} {
 		t.Run(name, func(t *testing.T) {
 			p := startPool(t, poolOptions{nodeCount: 3, hasProxies: true})

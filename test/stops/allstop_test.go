@@ -90,6 +90,7 @@ def publish_peers():
 `
 
 func TestEveryStopIsAConsistentCut(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	const stopCount, threadCount = 200, 8
 	cluster := harness.StartCluster(t, 5)
 	s := e2e.LaunchProgram(t, cluster, trafficProgram, map[string]string{"stops": strconv.Itoa(stopCount)})
@@ -129,39 +130,6 @@ func TestEveryStopIsAConsistentCut(t *testing.T) {
 	require.NotZero(t, locations["in_flight"], "the test saw no message in flight")
 }
 
-func TestInspectionsAreIdentical(t *testing.T) {
-	cluster := harness.StartCluster(t, 4)
-	build := cluster.SubmitProgram(`
-def produce(parent):
-    count = 0
-    while True:
-        count += 1
-        send_message(parent, count)
-        print("sent", count)
-        sleep_ms(1)
-def spin():
-    return len([None for _ in range(1 << 40) if False])
-def main():
-    spawn_thread(spin)
-    for _ in range(8):
-        spawn_thread(produce, get_current_thread())
-    while True:
-        receive_message()
-        sleep_ms(1)
-`)
-	cluster.WaitForLog(build, "sent 50\n")
-	for range 3 {
-		cluster.RunAllstop("pause", build).RequireSuccess(t)
-		first, firstLog := cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t), cluster.RunAllstop("logs", build).RequireSuccess(t)
-		require.NotEmpty(t, harness.DecodeJSON[dapclient.Snapshot](t, first).Messages)
-		time.Sleep(300 * time.Millisecond)
-		cluster.RunAllstop("pause", build).RequireSuccess(t)
-		require.Equal(t, first, cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t))
-		require.Equal(t, firstLog, cluster.RunAllstop("logs", build).RequireSuccess(t))
-		cluster.RunAllstop("resume", build).RequireSuccess(t)
-	}
-}
-
 func TestLongCommandFreezesWithItsDescendants(t *testing.T) {
 	for _, freezer := range []string{"signal", "cgroup"} {
 		t.Run(freezer, func(t *testing.T) {
@@ -197,30 +165,6 @@ def main():
 			require.Equal(t, [2]int{400, 400}, countLines())
 		})
 	}
-}
-
-func TestTimersStandStillDuringAStop(t *testing.T) {
-	cluster := harness.StartCluster(t, 4, "--slots", "2")
-	s := e2e.LaunchProgram(t, cluster, `
-def wait_for_message(parent):
-    send_message(parent, None)
-    return receive_message(timeout_ms = 3000, default = "timed out")
-def run(parent):
-    send_message(parent, None)
-    return run_command(["sh", "-c", "for i in 1 2 3 4 5 6; do sleep 0.1; done"], timeout_ms = 3000).exit_code
-def main():
-    waiter, runner = spawn_thread(wait_for_message, get_current_thread()), spawn_thread(run, get_current_thread())
-    receive_message()
-    receive_message()
-    sleep_ms(100)
-    before = get_time_ms()
-    send_message(waiter, "in time")  # break
-    return [get_time_ms() - before < 3000, join_thread(waiter), join_thread(runner)]
-`, nil)
-	stopped := s.RequireStop()
-	time.Sleep(5 * time.Second)
-	s.ResumeBuild(stopped.ThreadId)
-	e2e.RequireResult(t, `[true, "in time", 0]`, s.RequireEnd())
 }
 
 func TestStoppedBuildLendsItsSlots(t *testing.T) {

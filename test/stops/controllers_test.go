@@ -106,6 +106,7 @@ func TestEveryHitIsShownOnce(t *testing.T) {
 }
 
 func TestHitsSurviveAnotherControllerThatFailsBeforeAResume(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			b := startRotatingBuild(t, 3, 9)
@@ -125,6 +126,7 @@ func TestHitsSurviveAnotherControllerThatFailsBeforeAResume(t *testing.T) {
 
 // Two of five controllers fail while the hitting worker sleeps, with messages in their routers.
 func TestHitsSurviveTwoOtherControllersThatFailBeforeAStop(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		for pair := range 2 {
 			t.Run(signal.String()+"/pair "+strconv.Itoa(pair), func(t *testing.T) {

@@ -91,6 +91,10 @@ def run_job(name):
         continue_as(run_thread, finish_job, name, ())
     return finish_job(name)
 
+def run_timeouts(name):
+    observe("wake", str(ROUND_MS), receive_message(ROUND_MS))
+    observe("wake", str(2 * ROUND_MS), run_command(["compile", str(BUILD), name, name, "1h"], timeout_ms = ROUND_MS, check = False))
+
 # Tasks sync artifacts, fail once after each checkpoint, and are restarted by the debugger.
 
 def run_reader(name, artifact, parent):
@@ -123,6 +127,8 @@ def run_main(_):
         start_thread(run_chain, "chain-%d.0" % index, index, 0, self)
     producers = [start_thread(run_task, "task-%d" % index, self, retries = STEP_COUNT) for index in range(TASK_COUNT)]
     producers += [start_thread(run_job, "job-%d" % index) for index in range(JOB_COUNT)]
+    if JOB_COUNT:
+        start_thread(run_timeouts, "timeouts")
     reports = []
     for _ in range(CHAIN_COUNT + 2 * STEP_COUNT * TASK_COUNT):
         reports.append(observe("collect", "", receive_message()))
