@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"allstop/internal/client"
 	"allstop/internal/debugger"
 	"allstop/internal/pb"
@@ -212,7 +215,10 @@ func sendRequest(name string, send func(context.Context) error) error {
 	}
 	if counts["request: "+name]++; err != nil {
 		logEvent("REQUEST %s failed: %v", name, err)
-		counts["request failed: "+name]++
+		counts[fmt.Sprintf("request failed: %s, %v", name, status.Code(err))]++
+	}
+	if status.Code(err) == codes.Internal {
+		reportViolation("P0 internal error", "the request %q failed: %v", name, err)
 	}
 	return err
 }

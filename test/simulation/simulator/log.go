@@ -28,6 +28,9 @@ func (h logHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
 }
 
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
+	if record.Level >= slog.LevelError && !kernel.GetProcess().IsKilled {
+		counts["daemon error: "+record.Message]++
+	}
 	logEvent("%s %s %v", record.Level, record.Message, slices.AppendSeq(slices.Clone(h.attributes), record.Attrs))
 	return nil
 }
