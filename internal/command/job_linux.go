@@ -51,8 +51,14 @@ func (j *job) superviseCommand() {
 		defer output.Close()
 	}
 	launcher := j.launcher
-	defer j.startLauncher()
-	defer launcher.close()
+	var reply supervisorReply
+	defer func() {
+		// The launcher's exit would move survivors to another thread, while the agent lists each thread's children.
+		if !reply.HasSurvivors {
+			launcher.close()
+			j.startLauncher()
+		}
+	}()
 	err := <-j.launcherReady
 	if err == nil && j.IsIsolated {
 		err = <-launcher.submitOperation(j.mountView)
@@ -91,7 +97,7 @@ func (j *job) superviseCommand() {
 		j.sendReply(supervisorReply{PID: pid})
 		j.firstExit <- supervisorReply{Exit: Exit{Code: reapUntilExit(pid)}}
 	}()
-	reply := j.awaitEnd()
+	reply = j.awaitEnd()
 	reply.HasEnded = true
 	reply.IsUnusable = reply.HasSurvivors || j.limits.applyLimits() != nil
 	j.sendReply(reply)
