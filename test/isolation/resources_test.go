@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -123,16 +124,20 @@ def main():
 }
 
 // holdInStateD puts process pid into uninterruptible sleep until the test ends, as a hung file server would.
-func holdInStateD(t *testing.T, pid int) {
+// It returns false if the process has exited first.
+func holdInStateD(t *testing.T, pid int) bool {
 	cgroup := fmt.Sprint("/sys/fs/cgroup/freezer/allstop-test-", pid)
 	require.NoError(t, os.Mkdir(cgroup, 0o755))
 	t.Cleanup(func() {
 		require.NoError(t, os.WriteFile(cgroup+"/freezer.state", []byte("THAWED"), 0))
 		harness.WaitUntil(t, "the process has exited", func() bool { return os.Remove(cgroup) == nil })
 	})
-	require.NoError(t, os.WriteFile(cgroup+"/cgroup.procs", []byte(strconv.Itoa(pid)), 0))
+	if err := os.WriteFile(cgroup+"/cgroup.procs", []byte(strconv.Itoa(pid)), 0); err != nil {
+		require.ErrorIs(t, err, syscall.ESRCH)
+	}
 	require.NoError(t, os.WriteFile(cgroup+"/freezer.state", []byte("FROZEN"), 0))
 	harness.WaitUntil(t, "the process is frozen", func() bool { return e2e.ReadFile(cgroup+"/freezer.state") == "FROZEN\n" })
+	return strings.Contains(e2e.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)), ") D ")
 }
 
 func TestCommandInUninterruptibleSleep(t *testing.T) {
@@ -146,11 +151,17 @@ func TestCommandInUninterruptibleSleep(t *testing.T) {
 		e2e.CreateFile(t, path)
 		build = cluster.SubmitProgram(`
 def main():
-    result = run_command(["tail", "-f", get_param("path")], timeout_ms = get_param("timeout", 0), check = False)
-    return [str(result.timed_out), result.stderr, run_command(["echo", "next"]).stdout]
+    # On a busy host, a command can time out before the test has frozen its process.
+    while True:
+        result = run_command(["tail", "-f", get_param("path")], timeout_ms = get_param("timeout", 0), check = False)
+        if result.stderr:
+            return [str(result.timed_out), result.stderr, run_command(["echo", "next"]).stdout]
 `, "path="+path, "timeout="+timeout)
-		pid := e2e.WaitForProcess(t, "tail", "-f", path)
-		holdInStateD(t, pid)
+		var pid int
+		harness.WaitUntil(t, "a command is in state D", func() bool {
+			pid = e2e.WaitForProcess(t, "tail", "-f", path)
+			return holdInStateD(t, pid)
+		})
 		return build, fmt.Sprintf(`the processes [%d] of "tail" were killed, but are in uninterruptible sleep`, pid)
 	}
 
