@@ -142,6 +142,10 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 func (t *supervisedTree) describeSurvivors() string {
 	pids := []int{t.supervisor.process.Process.Pid}
 	threads, _ := listDescendantThreads(pids[0])
+	if len(threads) == 0 {
+		// The launcher thread exits just now, and one listing can miss the children that pass to another thread.
+		threads, _ = listDescendantThreads(pids[0])
+	}
 	if threads = slices.DeleteFunc(threads, func(thread threadStatus) bool { return thread.state == stateExited }); len(threads) > 0 {
 		pids = nil
 	}
