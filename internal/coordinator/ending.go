@@ -27,6 +27,9 @@ const (
 // remaining ones are permanently blocked after an uncollected failure. A build that is
 // blocked without a failure stays, so that a debugger can show why.
 func (c *Coordinator) checkTermination(isStopped bool) {
+	if c.debug.HasHeldLines() {
+		return // The end would add these lines to the log, which must not change during a stop.
+	}
 	main := c.termination.mainResult
 	if main.GetError() != "" {
 		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: main.Error})

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +107,27 @@ func TestMainIsListedBeforeItsShardOpensInEveryTerm(t *testing.T) {
 		c.threads.ApplyEvents(&pb.ShardEvents{Full: true, Ended: []uint32{uint32(ids.MainThread)}})
 		require.Empty(t, c.threads.ListShardThreads(0))
 	}
+}
+
+// The node misses the stop, prints a line and ends main.
+func TestBuildWithHeldLinesEndsOnlyAfterTheResume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := growBuild(t, newEncodingPool(2))
+		c := p.c
+		go func() { _ = c.debug.RunStateSaver(c.done, c.updateBuild) }() // The pool accepts every update.
+		_, err := c.debug.Pause(t.Context(), "ada", &pb.SessionRequest{})
+		require.NoError(t, err)
+		for _, record := range c.shards {
+			events := &pb.ShardEvents{Shard: record.Id, Generation: 1, Passive: &pb.PassiveState{}, Lines: []*pb.LogLine{{Shard: record.Id, Sequence: 1}}}
+			c.HandleFrame(record.Current.Owner.Name, &pb.NodeFrame{Term: 1, Kind: &pb.NodeFrame_Events{Events: &pb.BuildEvents{Sequence: 1, Shards: []*pb.ShardEvents{events}}}})
+		}
+		require.NoError(t, p.runRound(t.Context()))
+		require.False(t, c.isEnding())
+		require.Empty(t, c.copyLog().tail)
+
+		require.NoError(t, c.debug.Resume(t.Context(), "ada", &pb.ResumeRequest{}))
+		require.NoError(t, p.runRound(t.Context()))
+		require.True(t, c.isEnding())
+		require.Len(t, c.copyLog().tail, 2)
+	})
 }

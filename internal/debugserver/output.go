@@ -39,6 +39,9 @@ func (s *Server) AdmitLines(lines []*pb.LogLine) (admitted []*pb.LogLine) {
 	return admitted
 }
 
+// HasHeldLines reports whether any line waits for the end of a stop.
+func (s *Server) HasHeldLines() bool { return len(s.output.heldLines) > 0 }
+
 func (o *heldOutput) isPublished(line *pb.LogLine) bool {
 	return line.Sequence <= o.publishedLineCounts[line.Shard]
 }
