@@ -15,6 +15,9 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [freeze-confirmation](freeze-confirmation.md) | Confirming that commands are frozen |
 | [stop-latency](stop-latency.md) | The roofline of a stop, and the `baseline` figures |
 | [stop-tail](stop-tail.md) | The slowest node of a stop, and split storms |
+| [coalescing](coalescing.md) | One rule for concurrent hits, and a marker in place of a wait |
+| [stops-under-loss](stops-under-loss.md) | Pings and TCP's timeout under packet loss |
+| [coordinator-loop](coordinator-loop.md) | One event loop for a coordinator |
 | [snapshot-path](snapshot-path.md) | From the last report to `stopped` |
 | [controller-memory](controller-memory.md) | Collecting between stops, against a heap floor |
 | [placement-cost](placement-cost.md) | Quadratic work in the coordinator |

@@ -1,0 +1,49 @@
+# One rule for concurrent hits
+
+## Problem
+
+Each kind of split storm had added a rule to the node:
+
+- Run on for 2 ms after the first hit, and for at least 1 ms if a thread is running.
+- If a message or a join had woken the thread that hit, but not a sleep, stay open for 50 ms while any thread of the same function still waits.
+- Give woken threads ten ticks of 5 ms, count again from each hit, and end after 24 ticks.
+
+The second rule guesses that more messages are coming. Usually none is, so a breakpoint after `receive_message` cost 50 ms on an idle pool.
+
+## Options
+
+A node cannot know whether a message is on its way to it. Only the sender's node can.
+
+| Option | Verdict |
+|---|---|
+| Keep only the 2 ms | Storms that messages release split: 0 of 20 were whole in [black-box-audit](black-box-audit.md). |
+| Stay open until no hit has come for some time | The first message to a node waits for a commit, so that time would again be a guess. |
+| Reopen the gates if the reports show messages in flight | A second round for almost every stop of a build that sends many messages, and a change to a model-checked protocol. |
+| Flag the envelopes of a broadcast | The first can leave before the second exists, and a flagged stop still waits for a timeout. |
+| The sender's node sends a marker after its last envelope | **Chosen**, and the only one built. |
+
+The rule is now: every thread whose wakeup was under way at the first hit gets one time slice. The stop request names the shard whose envelope woke the thread, if one did.
+That shard's node sends one marker to every other node once its woken threads have run and its envelopes have left. A send renews the sender's time slice, so a long loop of sends finishes.
+The marker affects only which hits share an epoch. If it is lost, the stop takes 75 ms longer and is as consistent as any other.
+
+Two constants remain: the window of 2 ms, and a timeout of 75 ms for each of the two waits. Twice 75 is below the 170 ms after which a node reports what it has.
+One deadline for both waits would leave no time for the time slices on a node that stalls during the window.
+
+## Measurements
+
+One shared 32-core host, at load averages of 110 to 130. The columns were not run alternately.
+
+| | Before | After |
+|---|---|---|
+| `TestStopByAWokenThreadWaitsForNoTimeout`, 5 nodes, median ms from opening to publication, three runs | 51.7, 51.7, 52.1 | 3.5, 3.7, 3.4 |
+| `TestStorms`, epochs for 30 storms: by message, deadline, relative sleep | 30, 30, 30 | 30, 30, 30 |
+| `TestCongestedStorms`, the same | 37, 30, 30 | 31, 30, 30 |
+
+`bench storms` with 200 threads on 150 nodes, all confined to 8 saturated cores, split 0 of 840 storms. Its latencies are in [coordinator-loop](coordinator-loop.md).
+
+## Costs
+
+- A stop by a woken thread costs one frame for each node, and waits for the slowest of them. Before, a thread without waiting siblings, such as `main` after a join, waited for nothing.
+  That was not measured on hundreds of machines.
+- The marker covers one sender. In a broadcast through a tree, the later levels can fall into the next epoch. The old rule covered them if they took under 50 ms.
+- A sender that never pauses uses the whole 75 ms, where it used 50.
