@@ -129,7 +129,7 @@ func (l *Loop) PostEvent(priority Priority, handle func()) bool {
 func (l *Loop) RunEvent(handle func()) {
 	w := &waiter{func() bool { return true }, func() error { handle(); return nil }, make(chan error, 1)}
 	if l.addWaiter(w) {
-		_ = <-w.result // It is nil.
+		<-w.result //nolint:errcheck // The result is always nil.
 		return
 	}
 	l.stoppedMutex.Lock()
