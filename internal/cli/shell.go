@@ -16,6 +16,7 @@ import (
 	"allstop/internal/archive"
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
@@ -90,15 +91,29 @@ func (app *application) setSessionRun(command *cobra.Command, start *pb.SessionS
 		}
 		start.Build, start.Target, start.Argv = build, &pb.CommandTarget{Thread: id}, arguments[1:]
 		// Without a stop that lists the thread, the controller searches all nodes.
-		if stop, err := debugger.GetStop(ctx, pool, build); err == nil {
+		if stop, err := debugger.OpenStop(ctx, pool, build); err == nil {
 			if thread, err := stop.GetThread(id); err == nil {
-				start.Target.Node = thread.Node
+				if start.Target.Node = thread.Node; start.Kind == pb.SessionKind_SESSION_KIND_GDB {
+					start.Sources = listSources(ctx, stop, thread)
+				}
 			}
-		} else if status.Code(err) != codes.FailedPrecondition {
+		} else if status.Code(err) == codes.Unavailable {
 			return err
 		}
 		return run(ctx, pool, start)
 	})
+}
+
+// listSources returns the source files of the native frames of thread, which its command may not have among its inputs.
+func listSources(ctx context.Context, stop *debugger.Stop, thread *debugger.Thread) map[string][]byte {
+	sources, size := map[string][]byte{}, 0
+	frames, _ := stop.ListNativeFrames(ctx, thread) // GDB works without sources.
+	for _, frame := range frames {
+		if frame.Source != nil && sources[frame.File] == nil && fs.ValidPath(frame.File) && size+len(frame.Source) <= limits.NativeSourceSize {
+			sources[frame.File], size = frame.Source, size+len(frame.Source)
+		}
+	}
+	return sources
 }
 
 // downloadExport fills directory only once the whole export has arrived.

@@ -93,6 +93,7 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 	paths := listCorePaths(ctx, root, ".")
 	for _, path := range paths[max(len(paths)-maxCoreCount, 0):] {
 		if image := p.readCore(root, path); image != nil {
+			c.process.Overlay.restorePaths(image)
 			result.processes = append(result.processes, &capturedProcess{savedProcess: savedProcess{summarizeImage(image), image, path}})
 		}
 	}
@@ -105,6 +106,18 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 			unix.SignalName(signal), pattern, cause)
 	}
 	return result, ctx.Err()
+}
+
+// restorePaths corrects the mappings of a core file, in which the kernel names a file of the overlay by its path in a layer.
+// o may be nil.
+func (o *Overlay) restorePaths(image *native.Image) {
+	for index, mapping := range image.Mappings {
+		for rootIndex, root := range cmp.Or(o, &Overlay{}).Roots {
+			if rest, found := strings.CutPrefix(mapping.Path, fmt.Sprintf("/%d/", rootIndex)); found {
+				image.Mappings[index].Path = root + "/" + rest
+			}
+		}
+	}
 }
 
 // readCore returns nil unless path is a core file of the command.

@@ -14,6 +14,8 @@ type Session struct {
 	// IsDebugger runs GDB on a core file of the process PID, or of the innermost process if PID is 0.
 	IsDebugger bool
 	PID        int
+	// Sources are files that GDB also finds in the working directory.
+	Sources map[string][]byte
 	// Env holds additional NAME=value entries.
 	Env []string
 	// Stdin, Stdout and Stderr are pipes, or one terminal if IsTerminal. The caller closes them after the start.

@@ -32,6 +32,9 @@ func (p *linuxPlatform) prepareSession(ctx context.Context, c *Command, state *s
 	if !session.IsDebugger {
 		return session.Argv, nil
 	}
+	if err := writeSources(directory, session.Sources); err != nil {
+		return nil, err
+	}
 	capture, err := p.captureProcesses(ctx, c, state, "smaps")
 	if err != nil {
 		return nil, err
@@ -44,6 +47,19 @@ func (p *linuxPlatform) prepareSession(ctx context.Context, c *Command, state *s
 		return nil, err
 	}
 	return slices.Concat([]string{"gdb", "--quiet", process.image.GetExecutable(), filepath.Join(viewPath, process.corePath)}, session.Argv), nil
+}
+
+func writeSources(directory commandDirectory, sources map[string][]byte) error {
+	root, err := os.OpenRoot(string(directory))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for name, content := range sources {
+		path := filepath.Join(commandDirectory("").getWorkPath(), name)
+		err = errors.Join(err, root.MkdirAll(filepath.Dir(path), 0o755), root.WriteFile(path, content, 0o644))
+	}
+	return err
 }
 
 // selectProcess returns the process with pid, or the innermost one if pid is 0.

@@ -3,6 +3,7 @@ package dap
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -39,6 +40,10 @@ func (a *adapter) handleEvaluate(request *request, arguments godap.EvaluateArgum
 	line, isCommand := strings.CutPrefix(expression, commandPrefix)
 	if isCommand && !strings.HasPrefix(expression, referencePrefix) {
 		return a.runConsoleCommand(request, arguments, line)
+	}
+	if frame, _ := a.frames.getKey(arguments.FrameId); frame.nativeHeight > 0 && arguments.Context == "hover" {
+		// The pointer is over native source, and a Starlark variable may have the same name.
+		return nil, errors.New("native variables need `allstop gdb`")
 	}
 	key, err := a.findEvaluatedValue(expression, arguments.FrameId)
 	if err != nil {

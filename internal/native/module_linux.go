@@ -95,8 +95,14 @@ func newModule(file, debugFile *mappedFile) *module {
 		getDebugFrames: sync.OnceValue(func() frame.FrameDescriptionEntries {
 			return parseFrameEntries(debugFile.readSection(".debug_frame"), 0)
 		}),
-		getSymbols:   sync.OnceValue(func() []elf.Symbol { return listFunctions(file, debugFile) }),
-		getDebugInfo: sync.OnceValue(func() *debugInfo { return newDebugInfo(debugFile.readDWARF()) }),
+		getSymbols: sync.OnceValue(func() []elf.Symbol { return listFunctions(file, debugFile) }),
+		getDebugInfo: sync.OnceValue(func() *debugInfo {
+			// The C library is in every stack, and its compressed lines would take five times as long as all the rest.
+			if names, _ := file.DynString(elf.DT_SONAME); slices.Contains(names, "libc.so.6") && debugFile != file {
+				return nil
+			}
+			return newDebugInfo(debugFile.readDWARF())
+		}),
 	}
 }
 

@@ -615,7 +615,9 @@ type SessionStart struct {
 	// If set, the program gets a terminal of this size, whose output is stdout.
 	TerminalSize *TerminalSize `protobuf:"bytes,6,opt,name=terminal_size,json=terminalSize,proto3" json:"terminal_size,omitempty"`
 	// The value of TERM.
-	TerminalType  string `protobuf:"bytes,7,opt,name=terminal_type,json=terminalType,proto3" json:"terminal_type,omitempty"`
+	TerminalType string `protobuf:"bytes,7,opt,name=terminal_type,json=terminalType,proto3" json:"terminal_type,omitempty"`
+	// Source files for GDB, by their paths in the working directory.
+	Sources       map[string][]byte `protobuf:"bytes,8,rep,name=sources,proto3" json:"sources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +699,13 @@ func (x *SessionStart) GetTerminalType() string {
 		return x.TerminalType
 	}
 	return ""
+}
+
+func (x *SessionStart) GetSources() map[string][]byte {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
 }
 
 type TerminalSize struct {
@@ -920,7 +929,7 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x12\x12\n" +
 	"\x04line\x18\x03 \x01(\rR\x04line\x12\x16\n" +
 	"\x06module\x18\x04 \x01(\tR\x06module\x12\x18\n" +
-	"\aaddress\x18\x05 \x01(\x04R\aaddress\"\x8e\x02\n" +
+	"\aaddress\x18\x05 \x01(\x04R\aaddress\"\x8b\x03\n" +
 	"\fSessionStart\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x121\n" +
 	"\x06target\x18\x02 \x01(\v2\x19.allstop.v1.CommandTargetR\x06target\x12+\n" +
@@ -928,7 +937,11 @@ const file_allstop_v1_native_proto_rawDesc = "" +
 	"\x04argv\x18\x04 \x03(\tR\x04argv\x12\x10\n" +
 	"\x03pid\x18\x05 \x01(\rR\x03pid\x12=\n" +
 	"\rterminal_size\x18\x06 \x01(\v2\x18.allstop.v1.TerminalSizeR\fterminalSize\x12#\n" +
-	"\rterminal_type\x18\a \x01(\tR\fterminalType\"N\n" +
+	"\rterminal_type\x18\a \x01(\tR\fterminalType\x12?\n" +
+	"\asources\x18\b \x03(\v2%.allstop.v1.SessionStart.SourcesEntryR\asources\x1a:\n" +
+	"\fSourcesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"N\n" +
 	"\fTerminalSize\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12!\n" +
 	"\fcolumn_count\x18\x02 \x01(\rR\vcolumnCount\"\x93\x01\n" +
@@ -970,7 +983,7 @@ func file_allstop_v1_native_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_native_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_native_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_allstop_v1_native_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_allstop_v1_native_proto_goTypes = []any{
 	(NativeDetail)(0),              // 0: allstop.v1.NativeDetail
 	(SessionKind)(0),               // 1: allstop.v1.SessionKind
@@ -985,6 +998,7 @@ var file_allstop_v1_native_proto_goTypes = []any{
 	(*SessionInput)(nil),           // 10: allstop.v1.SessionInput
 	(*SessionOutput)(nil),          // 11: allstop.v1.SessionOutput
 	nil,                            // 12: allstop.v1.NativeCommand.SourcesEntry
+	nil,                            // 13: allstop.v1.SessionStart.SourcesEntry
 }
 var file_allstop_v1_native_proto_depIdxs = []int32{
 	2,  // 0: allstop.v1.InspectCommandsRequest.targets:type_name -> allstop.v1.CommandTarget
@@ -996,17 +1010,18 @@ var file_allstop_v1_native_proto_depIdxs = []int32{
 	2,  // 6: allstop.v1.SessionStart.target:type_name -> allstop.v1.CommandTarget
 	1,  // 7: allstop.v1.SessionStart.kind:type_name -> allstop.v1.SessionKind
 	9,  // 8: allstop.v1.SessionStart.terminal_size:type_name -> allstop.v1.TerminalSize
-	8,  // 9: allstop.v1.SessionInput.start:type_name -> allstop.v1.SessionStart
-	9,  // 10: allstop.v1.SessionInput.terminal_size:type_name -> allstop.v1.TerminalSize
-	3,  // 11: allstop.v1.NativeService.InspectCommands:input_type -> allstop.v1.InspectCommandsRequest
-	10, // 12: allstop.v1.NativeService.RunSession:input_type -> allstop.v1.SessionInput
-	4,  // 13: allstop.v1.NativeService.InspectCommands:output_type -> allstop.v1.NativeCommand
-	11, // 14: allstop.v1.NativeService.RunSession:output_type -> allstop.v1.SessionOutput
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 9: allstop.v1.SessionStart.sources:type_name -> allstop.v1.SessionStart.SourcesEntry
+	8,  // 10: allstop.v1.SessionInput.start:type_name -> allstop.v1.SessionStart
+	9,  // 11: allstop.v1.SessionInput.terminal_size:type_name -> allstop.v1.TerminalSize
+	3,  // 12: allstop.v1.NativeService.InspectCommands:input_type -> allstop.v1.InspectCommandsRequest
+	10, // 13: allstop.v1.NativeService.RunSession:input_type -> allstop.v1.SessionInput
+	4,  // 14: allstop.v1.NativeService.InspectCommands:output_type -> allstop.v1.NativeCommand
+	11, // 15: allstop.v1.NativeService.RunSession:output_type -> allstop.v1.SessionOutput
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_native_proto_init() }
@@ -1021,7 +1036,7 @@ func file_allstop_v1_native_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_native_proto_rawDesc), len(file_allstop_v1_native_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

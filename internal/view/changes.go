@@ -1,14 +1,10 @@
 package view
 
 import (
-	"debug/elf"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -31,7 +27,7 @@ type changeScanner struct {
 func (s *Session) GetTree() *filetree.Tree { return s.tree }
 
 // ListChanges returns what the command has written and removed in its tree so far, parents first. It passes
-// each written file to storeFile, which must close it. Sockets, FIFOs and core dumps are left out.
+// each written file to storeFile, which must close it. Sockets and FIFOs are left out.
 func (s *Session) ListChanges(storeFile func(*os.File) (*pb.ArtifactRef, error)) ([]*pb.TreeEntry, error) {
 	upper, err := os.OpenRoot(s.getUpperLayer())
 	if err != nil {
@@ -100,9 +96,6 @@ func (c *changeScanner) addChange(layerPath, path string, mode fs.FileMode, prev
 		if err != nil {
 			return err
 		}
-		if isCoreDump(file) {
-			return file.Close()
-		}
 		ref, err := c.storeFile(file)
 		if err != nil {
 			return err
@@ -125,12 +118,4 @@ func (c *changeScanner) addChange(layerPath, path string, mode fs.FileMode, prev
 	}
 	c.changes = append(c.changes, change)
 	return nil
-}
-
-// isCoreDump reports whether the kernel has written file for a crash, which it does so that a debugger can show the stack.
-func isCoreDump(file *os.File) bool {
-	var header elf.Header64
-	return strings.HasPrefix(filepath.Base(file.Name()), "core") &&
-		binary.Read(io.NewSectionReader(file, 0, int64(binary.Size(header))), binary.NativeEndian, &header) == nil &&
-		strings.HasPrefix(string(header.Ident[:]), elf.ELFMAG) && header.Type == uint16(elf.ET_CORE)
 }

@@ -47,6 +47,7 @@ type Store struct {
 	lastNumber atomic.Uint64
 	// sessionCount counts the open sessions with a tree, minus one after Close.
 	sessionCount atomic.Int64
+	isClosed     atomic.Bool
 }
 
 type treeKey struct {
@@ -59,8 +60,11 @@ func NewStore(config Config) *Store {
 	return &Store{Config: config, loadLock: semaphore.NewWeighted(1)}
 }
 
-// Close removes all files, once all sessions are closed too. LoadTree fails afterwards.
+// Close removes all files, once all sessions are closed too. LoadTree fails afterwards. Close may be repeated.
 func (s *Store) Close() error {
+	if s.isClosed.Swap(true) {
+		return nil
+	}
 	// The session of a failed command may last for hours, and must not keep the memory of its build.
 	_ = s.loadLock.Acquire(context.Background(), 1) // It fails only with its context.
 	s.ReadManifest, s.ListUploads = func(context.Context, *pb.ArtifactRef) ([]byte, error) { return nil, fs.ErrClosed }, nil

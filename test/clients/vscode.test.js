@@ -139,3 +139,34 @@ test("a failure is followed back through two messages, after the build's end and
   await workbench.getQuickPickItems("failure.dump").click();
   await followWrongValue();
 });
+
+test("a deadlocked C test among 300 commands is traced to its source line", async (testContext) => {
+  const fixture = new Fixture(testContext);
+  const program = fixture.copyProgram("examples/deadlock/build.star");
+  const line = findLine(fixture.copyProgram("examples/deadlock/ledger_test.c", "ledger_test.c"), "pthread_mutex_lock(&target->lock)");
+  const cluster = await fixture.startCluster(4, 100);
+  const { build } = await cluster.runCommand("run", program, "--param", "seconds=3600", "--detach");
+  await waitUntil(async () => {
+    await cluster.runCommand("pause", build);
+    const { commands } = await cluster.runCommand("inspect", build, "native");
+    if (commands.filter((command) => /nanosleep|lock_wait/.test(JSON.stringify(command))).length < 300) {
+      await runProgram("allstop", ["resume", build, "--config", cluster.configPath]);
+      assert.fail("some commands have not reached their wait");
+    }
+  });
+  const workbench = await Workbench.open(fixture, program, { "allstop.config": cluster.configPath });
+  await workbench.runCommand("Allstop: Attach to a Running Build");
+  await workbench.getQuickPickItems(build).click();
+  await workbench.waitForFrame("main", findLine(program, "join_thread("));
+
+  await workbench.enterInConsole(":native");
+  await workbench.waitForConsoleText(/1 native thread of ledger_test: \d+ \(case-217\)/);
+  await workbench.enterInConsole(":filter case-217");
+  await workbench.expandRow("call-stack", "case-217");
+  await waitUntil(async () => {
+    await workbench.getRows("call-stack", new RegExp(`^transfer\\s*ledger_test\\.c\\s*${line}:1`)).click();
+    await workbench.page.locator(".tab.active", { hasText: "ledger_test.c" }).waitFor({ timeout: RETRY_INTERVAL_MS });
+  });
+  await workbench.page.locator(".statusbar-item", { hasText: `Ln ${line},` }).waitFor();
+  await workbench.getRows("variables", /pid 100.*ledger_test 217/).waitFor();
+});

@@ -112,6 +112,7 @@ func TestDeadlockAmong300Commands(t *testing.T) {
 			processes, err := client.GetScope(ctx, frame.Id, "Processes")
 			require.NoError(t, err)
 			require.Equal(t, "pid 100", processes[0].Name)
+			require.ErrorContains(t, client.CallAdapter(ctx, "evaluate", dapclient.Object{"frameId": frame.Id, "expression": "number", "context": "hover"}, nil), "allstop gdb")
 			for _, name := range []string{"transfer", "run_command", "run_case"} {
 				value, err := client.EvaluateExpression(ctx, findFrame(t, client, thread, name).Id, "number")
 				require.NoError(t, err)
@@ -123,6 +124,6 @@ func TestDeadlockAmong300Commands(t *testing.T) {
 	t.Run("gdb", func(t *testing.T) {
 		requirePrograms(t, "gdb")
 		require.Contains(t, cluster.RunAllstop("gdb", build, threadText, "--", "-batch", "-ex", "thread 2", "-ex", "frame function transfer",
-			"-ex", "print {source->id, target->id}").RequireSuccess(t), "$1 = {217, 217}")
+			"-ex", "print {source->id, target->id}").RequireSuccess(t), "pthread_mutex_lock(&target->lock);\n$1 = {217, 217}")
 	})
 }

@@ -26,9 +26,14 @@ const (
 	documentedClusterDirectory = "/tmp/allstop-tutorial"
 	// pollingCommand is repeated until it matches, as a reader waits for the build to block.
 	pollingCommand = "allstop ps"
+	// documentedThreadID stands for the id that deadlockedThread finds in an earlier output.
+	documentedThreadID = "219"
 )
 
-var consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
+var (
+	consoleBlock     = regexp.MustCompile("(?s)```console\n(.*?)```")
+	deadlockedThread = regexp.MustCompile(`(\d+) \(case-217\)`)
+)
 
 // normalizations remove what differs between two runs.
 var normalizations = []struct {
@@ -37,8 +42,12 @@ var normalizations = []struct {
 }{
 	{regexp.MustCompile(`[ \t]+`), " "},
 	{regexp.MustCompile(`node-\d+`), "NODE"},
-	{regexp.MustCompile(`\b(\d+m)?\d+(\.\d)?s\b`), "DURATION"},
-	{regexp.MustCompile(`\d+ \((windows/|module_)`), "ID ($1"},
+	{regexp.MustCompile(`\b(\d+m)?\d+(\.\d+)?s\b`), "DURATION"},
+	{regexp.MustCompile(`\d+ \((windows/|module_|case-)`), "ID ($1"},
+	{regexp.MustCompile(`\d+ \d+ DURATION DURATION [\d.]+ MiB`), "PROCESS"},
+	{regexp.MustCompile(`thread \d+ of process \d+`), "thread TID of process PID"},
+	// The number of frames in the C library differs between hosts.
+	{regexp.MustCompile(`#\d+ (\w+ at ledger_test|<thread|run_command|run_case)`), "#N $1"},
 	{regexp.MustCompile(`Paused by \S+`), "Paused by USER"},
 	{regexp.MustCompile(`build.star \S+ running`), "build.star USER running"},
 }
@@ -99,7 +108,10 @@ func TestTutorial(t *testing.T) {
 
 	steps := parseSteps(strings.ReplaceAll(string(document), documentedClusterDirectory, clusterDirectory))
 	require.NotEmpty(t, steps)
+	threadID := documentedThreadID
 	for _, step := range steps {
+		replace := strings.NewReplacer(" "+documentedThreadID, " "+threadID).Replace
+		step.command, step.input, step.expectedOutput = replace(step.command), replace(step.input), replace(step.expectedOutput)
 		if assignment, found := strings.CutPrefix(step.command, "export "); found {
 			name, value, _ := strings.Cut(assignment, "=")
 			t.Setenv(name, value)
@@ -109,6 +121,9 @@ func TestTutorial(t *testing.T) {
 			harness.WaitUntil(t, "the output is\n"+step.expectedOutput, func() bool { return step.matchesOutput(step.runCommand(t, checkout)) })
 		}
 		output := step.runCommand(t, checkout)
+		if match := deadlockedThread.FindStringSubmatch(output); match != nil {
+			threadID = match[1]
+		}
 		require.True(t, step.matchesOutput(output), "$ %s\nexpected:\n%s\nactual:\n%s", step.command, step.expectedOutput, output)
 	}
 }

@@ -111,7 +111,7 @@ func getDefaultShell() []string {
 // runProgram runs a shell or GDB, and returns its exit code once all its output has been sent.
 func (s *session) runProgram(ctx context.Context) (int, error) {
 	start := s.start
-	program := command.Session{Argv: start.Argv, IsDebugger: start.Kind == pb.SessionKind_SESSION_KIND_GDB, PID: int(start.Pid)}
+	program := command.Session{Argv: start.Argv, IsDebugger: start.Kind == pb.SessionKind_SESSION_KIND_GDB, PID: int(start.Pid), Sources: start.Sources}
 	if len(program.Argv) == 0 && !program.IsDebugger {
 		program.Argv = getDefaultShell()
 	}

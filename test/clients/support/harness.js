@@ -71,15 +71,15 @@ class Fixture {
     return filePath;
   }
 
-  /** Copies a build program, named relative to the repository, to workspace/build.star and returns that path. */
-  copyProgram(sourcePath) {
-    return this.writeFile("workspace/build.star", fs.readFileSync(path.join(REPOSITORY_DIRECTORY, sourcePath)));
+  /** Copies a file, named relative to the repository, to workspace/name and returns that path. */
+  copyProgram(sourcePath, name = "build.star") {
+    return this.writeFile(`workspace/${name}`, fs.readFileSync(path.join(REPOSITORY_DIRECTORY, sourcePath)));
   }
 
-  async startCluster(nodeCount) {
+  async startCluster(nodeCount, slotCount = 1) {
     const directory = path.join(this.directory, "cluster");
     const configPath = path.join(directory, "client.json");
-    await runProgram("allstop", ["cluster", "up", "--directory", directory, "--nodes", String(nodeCount), "--slots", "1"]);
+    await runProgram("allstop", ["cluster", "up", "--directory", directory, "--nodes", String(nodeCount), "--slots", String(slotCount)]);
     this.addCleanup(() => runProgram("allstop", ["cluster", "down", "--directory", directory]));
     const runCommand = async (...commandArguments) => JSON.parse(await runProgram("allstop", [...commandArguments, "--json", "--config", configPath]));
     const listMembers = async () => (await runCommand("cluster", "status", "--directory", directory)).members;

@@ -138,6 +138,13 @@ class Workbench {
       threads.map((thread) => ({ name: thread.querySelector(".name").textContent, state: thread.querySelector(".state").textContent })));
   }
 
+  async enterInConsole(text) {
+    await this.page.locator(".repl .repl-input-wrapper").click();
+    await this.page.keyboard.insertText(`${text} `);
+    await this.page.keyboard.press("Escape");
+    await this.page.keyboard.press("Enter");
+  }
+
   async waitForConsoleText(text) {
     await this.page.locator(".repl .monaco-list-row", { hasText: text }).first().waitFor();
   }

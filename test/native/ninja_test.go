@@ -1,0 +1,76 @@
+//go:build linux
+
+package native_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/dapclient"
+	"allstop/test/harness"
+	"allstop/test/harness/e2e"
+)
+
+// keepsCrashes is false if the host's core files may go elsewhere than the directory of the process.
+func keepsCrashes() bool {
+	return !strings.ContainsAny(e2e.ReadFile("/proc/sys/kernel/core_pattern"), "/|@")
+}
+
+func TestFailedNinjaEdge(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "cc", "gdb", "unshare")
+	source := t.TempDir()
+	for name, content := range map[string]string{
+		"test.c":     "int main(void) {\n    return *(volatile int *)0;\n}\n",
+		"unused.txt": "unused\n",
+		"removed":    "",
+		"build.ninja": `
+rule compile
+  command = cc -g $in -o $out
+rule check
+  command = echo partial >$out; rm removed; ln -s unused.txt link; ./test
+build test: compile test.c
+build result: check test
+`} {
+		require.NoError(t, os.WriteFile(filepath.Join(source, name), []byte(content), 0o644))
+	}
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	build := harness.DecodeJSON[dapclient.Build](t, cluster.RunAllstop("ninja", "-C", source, "--json").Stdout)
+	e2e.RequireFailure(t, build, "exited with code 139")
+	thread := regexp.MustCompile(`thread (\d+) \(result\)`).FindStringSubmatch(build.Error)[1]
+
+	for range 2 {
+		require.Equal(t, source+"\nunused\npartial\nlink\nresult\ntest\ntest.c\nunused.txt\n", cluster.RunAllstop("shell", build.Build, thread, "--",
+			"sh", "-ec", "pwd; cat link result; ls | grep -v ninja; rm test test.c; echo changed >result").RequireSuccess(t))
+	}
+	if keepsCrashes() {
+		require.Contains(t, cluster.RunAllstop("gdb", build.Build, thread, "--", "-batch").RequireSuccess(t), "2\t    return *(volatile int *)0;")
+		command := cluster.NewCommand("debug", filepath.Join(source, "build.ninja"))
+		command.Stdin = strings.NewReader("run\nframe 0\n")
+		require.Contains(t, harness.RunCommand(t, command).Stdout, "#0  main at "+source+"/test.c:2\n2\t    return *(volatile int *)0;")
+	}
+
+	directory := filepath.Join(source, "export")
+	cluster.RunAllstop("export", build.Build, thread, "--output-directory", directory).RequireSuccess(t)
+	require.Equal(t, "partial\n", e2e.ReadFile(filepath.Join(directory, "outputs", source, "result")))
+	require.NoFileExists(t, filepath.Join(directory, "outputs", source, "core"))
+	result := harness.RunCommand(t, exec.Command(filepath.Join(directory, "rerun.sh")))
+	require.Equal(t, "partial\n", e2e.ReadFile(filepath.Join(directory, "run", "work", source, "result")), result.Stderr)
+	require.Contains(t, []int{139, -1}, result.ExitCode, "a shell may execute its last command directly")
+	require.FileExists(t, filepath.Join(source, "removed"))
+}
+
+func TestCoreFileIsNoOutput(t *testing.T) {
+	t.Parallel()
+	e2e.RequireResult(t, `"file\n"`, harness.StartCluster(t, 3, "--controllers", "1").RunProgram(`
+def main():
+    outputs = run_command(["sh", "-c", "mkdir out; cd out; touch file; sh -c 'kill -SEGV $$'; true"], outputs = ["out"]).outputs
+    return run_command(["ls", "out"], inputs = outputs).stdout
+`))
+}
