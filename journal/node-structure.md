@@ -54,7 +54,8 @@ The aim was a smaller node. The package is smaller, but the code as a whole grew
 | After (e66c63d) | 3,527 | 1,981 | 5,508 | 2,108 | 26 |
 
 The 1,464 lines that left `node` were moved, not deleted. The subpackages are `executor` (653), `gate` (382), `scheduler` (296), `health` (267), `heaplimit` (236) and `buildclock` (147).
-Of the 599 lines of growth, 253 are code, and the rest are comments, imports and blank lines.
+Of the 599 lines of growth, 253 are code, and the rest are comments, imports and blank lines. Removing the runner interfaces later took about 60 lines off again.
+A further step split `thread` into 44 methods for its life and 43 of `threadRun`.
 
 These were really deleted, but constructors, interfaces and accessors cost more:
 

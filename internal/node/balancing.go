@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/command"
 	"allstop/internal/ids"
 	"allstop/internal/node/executor"
 	"allstop/internal/pb"
@@ -21,7 +22,7 @@ const (
 // a thread is placed at its spawn, when the duration of its commands is unknown. The build's lock guards it.
 type balancer struct {
 	link     *coordinatorLink
-	runner   executor.Runner
+	runner   *command.Runner
 	executor *executor.Executor
 
 	// waiting lists the threads that could move when they began their command, in the order of their jobs.
@@ -37,7 +38,7 @@ type waitingThread struct {
 	job    *executor.Job
 }
 
-func newBalancer(link *coordinatorLink, runner executor.Runner, jobExecutor *executor.Executor, lock *buildLock) *balancer {
+func newBalancer(link *coordinatorLink, runner *command.Runner, jobExecutor *executor.Executor, lock *buildLock) *balancer {
 	b := &balancer{link: link, runner: runner, executor: jobExecutor}
 	b.timer = lock.newTimer(b.sendStatus)
 	return b

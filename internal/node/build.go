@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"allstop/internal/command"
 	"allstop/internal/epoch"
 	"allstop/internal/ids"
 	"allstop/internal/interpreter"
@@ -51,7 +52,7 @@ type build struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	commands executor.Group
+	commands *command.Group
 	executor *executor.Executor
 	segments segmentStore
 	// writePermits is a semaphore for write_artifact.

@@ -72,7 +72,7 @@ type node struct {
 	agent     *membership.Agent
 	logs      *eventlog.Service
 	artifacts *artifact.Service
-	runner    executor.Runner
+	runner    *command.Runner
 	shared    *executor.Shared
 	health    *health.Monitor
 	// interpreterPool leaves one of Go's processors
@@ -143,7 +143,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.runner, err = executor.NewNativeRunner(command.Config{
+	n.runner, err = command.NewRunner(command.Config{
 		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name,
 		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser, Isolation: config.Isolation,
 		HiddenPaths: append(config.HiddenPaths, config.DataDirectory), CredentialsFile: config.CredentialsFile,

@@ -56,10 +56,15 @@ func (t *thread) getState() pb.ThreadState {
 	switch {
 	case t.isRecovering:
 		return pb.ThreadState_THREAD_STATE_LOST
-	case t.task.GetStatus() == scheduler.Active, !t.build.gate.IsFrozen() && t.build.commands.ListUnconfirmed()[t.job.GetCommand()]:
+	case t.task.GetStatus() == scheduler.Active, !t.build.gate.IsFrozen() && t.hasUnconfirmedCommand():
 		return pb.ThreadState_THREAD_STATE_UNCONFIRMED
 	}
 	return pb.ThreadState_THREAD_STATE_STOPPED
+}
+
+func (t *thread) hasUnconfirmedCommand() bool {
+	_, found := t.build.commands.ListUnconfirmed()[t.job.GetCommand()]
+	return found
 }
 
 // getFrames returns the stack of a thread at a safe point. It is captured again only after the thread has run.

@@ -15,20 +15,19 @@ import (
 // The command of a job that has failed outlives RunJob, so that a stop at the failure finds its files, and after a timeout
 // its frozen processes. The job's thread ends that with ReleaseJob.
 
-// exposeCommand lets debuggers find the command of job, unless it has no thread or no real processes.
-func (e *Executor) exposeCommand(job *Job, process Command, session *view.Session) {
-	native, isNative := process.(*command.Command)
-	if !isNative || job.regeneratedArtifact != nil {
+// exposeCommand lets debuggers find the command of job, unless it has no thread.
+func (e *Executor) exposeCommand(job *Job, process *command.Command, session *view.Session) {
+	if job.regeneratedArtifact != nil {
 		return
 	}
 	// A subject may outlive the build, so it refers to neither the host nor the job.
 	exporter := exporter{&Executor{Config: Config{Build: e.Build, Artifacts: e.Artifacts}}, job.Request, process, session}
-	job.subject = &commanddebug.Subject{Build: e.Build, Thread: job.Producer.GetId(), Command: native, HasTree: job.tree != nil, WriteExport: exporter.writeExport}
+	job.subject = &commanddebug.Subject{Build: e.Build, Thread: job.Producer.GetId(), Command: process, HasTree: job.tree != nil, WriteExport: exporter.writeExport}
 	e.Shared.Debugger.AddSubject(job.subject)
 }
 
 // getTimeoutAction returns what ends the run of process at its timeout, and a channel that may close instead of Done.
-func (j *Job) getTimeoutAction(process Command) (expire func(), held <-chan struct{}) {
+func (j *Job) getTimeoutAction(process *command.Command) (expire func(), held <-chan struct{}) {
 	if j.subject == nil {
 		return process.KillProcesses, nil
 	}
@@ -51,7 +50,7 @@ func describeFailure(request *pb.CommandRequest, result *pb.CommandResult) strin
 }
 
 // finishCommand closes process, unless it has failed with result and the node can keep it.
-func (e *Executor) finishCommand(job *Job, process Command, result *pb.CommandResult) {
+func (e *Executor) finishCommand(job *Job, process *command.Command, result *pb.CommandResult) {
 	if job.subject != nil {
 		if failure := describeFailure(job.Request, result); failure != "" && !e.Shared.Debugger.IsDiskFull() {
 			job.subject.SetFailure(failure)

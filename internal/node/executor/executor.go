@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"allstop/internal/artifact"
+	"allstop/internal/command"
 	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/view"
@@ -35,7 +36,7 @@ type Config struct {
 	Build     uint64
 	Node      *pb.NodeRecord
 	Artifacts *artifact.Service
-	Commands  Group
+	Commands  *command.Group
 	Host      Host
 	Shared    *Shared
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"allstop/internal/command"
 	"allstop/internal/pb"
 	"allstop/internal/view"
 )
@@ -15,7 +16,7 @@ import (
 type exporter struct {
 	*Executor
 	request *pb.CommandRequest
-	process Command
+	process *command.Command
 	// session is needed if request has a view.
 	session *view.Session
 }

@@ -11,11 +11,12 @@ import (
 	"strings"
 
 	"allstop/internal/archive"
+	"allstop/internal/command"
 	"allstop/internal/pb"
 )
 
 // populateDirectory creates the working directory of job, with its inputs and the parents of its outputs.
-func (e *Executor) populateDirectory(ctx context.Context, job *Job, process Command) error {
+func (e *Executor) populateDirectory(ctx context.Context, job *Job, process *command.Command) error {
 	request := job.Request
 	err := process.CreateDirectory(func() []byte {
 		// A regeneration has the same key. The handles of the inputs also name nodes, which may differ.
@@ -61,7 +62,7 @@ func (e *Executor) copyInputs(ctx context.Context, request *pb.CommandRequest, d
 }
 
 // storeOutputs treats an invalid output of a failed command as missing, because the failure is the cause to report.
-func (e *Executor) storeOutputs(job *Job, process Command, result *pb.CommandResult) error {
+func (e *Executor) storeOutputs(job *Job, process *command.Command, result *pb.CommandResult) error {
 	for _, path := range job.Request.Outputs {
 		ref, err := e.storeOutput(process, path)
 		if errors.Is(err, fs.ErrNotExist) || err != nil && result.ExitCode != 0 {
@@ -80,7 +81,7 @@ func (j *Job) addOutput(result *pb.CommandResult, path string, ref *pb.ArtifactR
 	result.Outputs = append(result.Outputs, &pb.CommandFile{Path: path, Artifact: ref})
 }
 
-func (e *Executor) storeOutput(process Command, path string) (*pb.ArtifactRef, error) {
+func (e *Executor) storeOutput(process *command.Command, path string) (*pb.ArtifactRef, error) {
 	// The command may have replaced its working directory with a link, but not the parent of that.
 	parent, name := filepath.Split(process.GetDirectory())
 	root, err := os.OpenRoot(parent)

@@ -49,12 +49,12 @@ type Job struct {
 	subject *commanddebug.Subject
 
 	mu      sync.Mutex
-	command Command
+	command *command.Command
 	result  *pb.CommandResult
 }
 
 // GetCommand returns nil until the job has its CPU slots. No process of the job exists before that. j may be nil.
-func (j *Job) GetCommand() Command {
+func (j *Job) GetCommand() *command.Command {
 	if j == nil {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (j *Job) readOutput() (stdout, stderr []byte) {
 	return j.result.GetStdout(), j.result.GetStderr()
 }
 
-func (j *Job) setProgress(process Command, result *pb.CommandResult) {
+func (j *Job) setProgress(process *command.Command, result *pb.CommandResult) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.command, j.result = process, result
@@ -152,8 +152,8 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	if err = e.runProcess(ctx, job, process, description, result); session != nil {
 		err = cmp.Or(session.EndTransfers(), err)
 	}
-	if native, isNative := process.(*command.Command); isNative && err == nil {
-		err = native.MoveCoreFiles(job.Request.Outputs)
+	if err == nil {
+		err = process.MoveCoreFiles(job.Request.Outputs)
 	}
 	switch {
 	case err != nil:
@@ -170,7 +170,7 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 }
 
 // closeCommand does not wait for the removal of the directory of a command that has ended.
-func closeCommand(process Command) {
+func closeCommand(process *command.Command) {
 	select {
 	case <-process.Done():
 		go process.Close()
@@ -179,7 +179,7 @@ func closeCommand(process Command) {
 	}
 }
 
-func (e *Executor) acquireSlots(ctx context.Context, job *Job, process Command, slotCount int) error {
+func (e *Executor) acquireSlots(ctx context.Context, job *Job, process *command.Command, slotCount int) error {
 	queuedCommandCount.Inc()
 	defer queuedCommandCount.Dec()
 	if err := process.AcquireSlots(ctx, slotCount, job.rank); err != nil {
@@ -194,7 +194,7 @@ func (e *Executor) acquireSlots(ctx context.Context, job *Job, process Command, 
 
 // runProcess starts process and fills in result once it has ended. It kills it when ctx ends, and ends it when the build clock
 // reaches its timeout, also during a start that blocks.
-func (e *Executor) runProcess(ctx context.Context, job *Job, process Command, description command.Process, result *pb.CommandResult) error {
+func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Command, description command.Process, result *pb.CommandResult) error {
 	request := job.Request
 	stopTimeout := func() bool { return false }
 	expire, held := job.getTimeoutAction(process)

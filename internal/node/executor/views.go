@@ -29,11 +29,8 @@ type Shared struct {
 }
 
 // OpenShared removes the views that an earlier agent left in dataDirectory, and opens the cache there.
-func OpenShared(dataDirectory string, runner Runner, cache actioncache.Config) (_ *Shared, err error) {
-	shared := &Shared{viewDirectory: filepath.Join(dataDirectory, "views")}
-	if native, isNative := runner.(nativeRunner); isNative {
-		shared.sandbox = native.DescribeSandbox()
-	}
+func OpenShared(dataDirectory string, runner *command.Runner, cache actioncache.Config) (_ *Shared, err error) {
+	shared := &Shared{viewDirectory: filepath.Join(dataDirectory, "views"), sandbox: runner.DescribeSandbox()}
 	if shared.viewDirectory, err = filepath.Abs(shared.viewDirectory); err != nil {
 		return nil, err
 	}
@@ -113,7 +110,7 @@ func (j *Job) noteLostInput(err error) bool {
 }
 
 // startSession returns nil for a job that has no tree and is not cached.
-func (e *Executor) startSession(ctx context.Context, job *Job, process Command, description *command.Process) (*view.Session, error) {
+func (e *Executor) startSession(ctx context.Context, job *Job, process *command.Command, description *command.Process) (*view.Session, error) {
 	if job.tree == nil && job.cacheKey == nil {
 		return nil, nil
 	}
