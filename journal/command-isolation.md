@@ -37,6 +37,10 @@ host. The thread, its namespaces and its capabilities are now prepared when the 
 hidden directories share one tmpfs. What each of those gains by itself was not measured, because the load changed between
 the runs. Nor was the start of a new supervisor.
 
+A later check timed 750 calls of `run_command(["true"])` on running clusters, alternating with the release. The mean rose from 3.3 to 4.8 ms for root, and from
+3.6 to 5.2 ms for another user. That hides work in the background: processor time rose by 3.3 and 4.1 ms for each command. At a load average of 200, with no idle core
+to do that work, the mean rose by 8 and 10 ms, so the budget holds only on a node that is not overloaded.
+
 **`/tmp`.** A shared one leaks the files of every tool that ignores `TMPDIR`. An empty one breaks each program that passes
 a path under `/tmp`, as nearly all of this project's tests do. Binding all of the host's entries costs a mount each. So a command
 sees the existing entries that its arguments name.
