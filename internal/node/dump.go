@@ -30,9 +30,10 @@ const (
 	cutInspectionTimeout = 3 * time.Second
 )
 
-// newRecording returns the fields of the thread's recording that its shard does not hold.
-func (t *thread) newRecording() *pb.ThreadRecording {
+// newRecording returns the fields of the thread's recording that its shard does not hold. errorText is that of its result, if any.
+func (t *thread) newRecording(errorText string) *pb.ThreadRecording {
 	recording := &pb.ThreadRecording{Node: t.build.node.record.Peer.Name, Command: t.build.executor.RecordJob(cmp.Or(t.job, t.failedJob, t.fatalJob))}
+	recording.Error = interpreter.ShortenText(errorText, limits.RecordedErrorSize)
 	if command := recording.Command; command != nil {
 		command.Stdout = []byte(interpreter.ShortenText(string(command.Stdout), limits.RecordedOutputSize))
 		command.Stderr = []byte(interpreter.ShortenText(string(command.Stderr), limits.RecordedOutputSize))
@@ -41,13 +42,6 @@ func (t *thread) newRecording() *pb.ThreadRecording {
 		recording.Point = t.interpreter.GetExecutionPoint()
 	}
 	return recording
-}
-
-// archiveRecording keeps the past of a thread that is about to end with result.
-func (t *thread) archiveRecording(result *pb.ThreadResult) {
-	recording := t.newRecording()
-	recording.Error = interpreter.ShortenText(result.Error, limits.RecordedErrorSize)
-	t.host.applyEffects(t.host.shard.ArchiveThread(result, recording))
 }
 
 // newNodeDump returns the recordings of the shards in the last report. selected is as in pb.DumpRequest.
@@ -61,7 +55,7 @@ func (b *build) newNodeDump(selected ids.Thread) *pb.NodeDump {
 	}
 	for id, t := range b.threads {
 		if (selected == 0 || selected == id) && t.host.isReported && t.getState() == pb.ThreadState_THREAD_STATE_STOPPED {
-			dump.Threads = append(dump.Threads, shard.CompleteRecording(t.newRecording(), t.image))
+			dump.Threads = append(dump.Threads, shard.CompleteRecording(t.newRecording(""), t.image))
 		}
 	}
 	return dump

@@ -193,9 +193,8 @@ func (t *thread) restartAttempt(usesRetry bool) {
 func (t *thread) endWithResult(result *pb.ThreadResult) {
 	b := t.build
 	t.build.link.trace.EndSpan(t.span, describeResult(result))
-	t.archiveRecording(result)
 	t.close()
-	t.host.applyEffects(t.host.shard.EndThread(result))
+	t.host.applyEffects(t.host.shard.EndThread(result, t.newRecording(result.Error)))
 	if step := b.participant.GetStep(); step != nil && (b.stepper == t || ids.Thread(step.Thread) == t.id && t.stepID != step.Id) {
 		b.stepper = nil
 		t.addHit(&pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_STEP_ENDED, StepId: step.Id, Text: result.Error})

@@ -178,7 +178,7 @@ func (x SpillRecord_Log) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpillRecord_Log.Descriptor instead.
 func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14, 0}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type RegenerateRequest struct {
@@ -1145,10 +1145,11 @@ type Record struct {
 	//	*Record_Trap
 	//	*Record_Move
 	//	*Record_Spill
-	//	*Record_Archive
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// Set in the first record of a log, which may have no image.
 	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// With end: the fields of the thread's recording that its image does not have.
+	Recording     *ThreadRecording `protobuf:"bytes,25,opt,name=recording,proto3" json:"recording,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,20 +1324,18 @@ func (x *Record) GetSpill() *SpillRecord {
 	return nil
 }
 
-func (x *Record) GetArchive() *ArchiveRecord {
-	if x != nil {
-		if x, ok := x.Kind.(*Record_Archive); ok {
-			return x.Archive
-		}
-	}
-	return nil
-}
-
 func (x *Record) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *Record) GetRecording() *ThreadRecording {
+	if x != nil {
+		return x.Recording
+	}
+	return nil
 }
 
 type isRecord_Kind interface {
@@ -1406,10 +1405,6 @@ type Record_Spill struct {
 	Spill *SpillRecord `protobuf:"bytes,16,opt,name=spill,proto3,oneof"`
 }
 
-type Record_Archive struct {
-	Archive *ArchiveRecord `protobuf:"bytes,25,opt,name=archive,proto3,oneof"`
-}
-
 func (*Record_Call) isRecord_Kind() {}
 
 func (*Record_Redo) isRecord_Kind() {}
@@ -1437,8 +1432,6 @@ func (*Record_Trap) isRecord_Kind() {}
 func (*Record_Move) isRecord_Kind() {}
 
 func (*Record_Spill) isRecord_Kind() {}
-
-func (*Record_Archive) isRecord_Kind() {}
 
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1601,60 +1594,6 @@ func (x *RedoRecord) GetNextOffset() uint64 {
 	return 0
 }
 
-// ArchiveRecord adds a thread that is about to end to the shard's archive.
-type ArchiveRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without the fields that the thread's image has.
-	Recording     *ThreadRecording `protobuf:"bytes,1,opt,name=recording,proto3" json:"recording,omitempty"`
-	KeepsMailbox  bool             `protobuf:"varint,2,opt,name=keeps_mailbox,json=keepsMailbox,proto3" json:"keeps_mailbox,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ArchiveRecord) Reset() {
-	*x = ArchiveRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ArchiveRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ArchiveRecord) ProtoMessage() {}
-
-func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
-func (*ArchiveRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *ArchiveRecord) GetRecording() *ThreadRecording {
-	if x != nil {
-		return x.Recording
-	}
-	return nil
-}
-
-func (x *ArchiveRecord) GetKeepsMailbox() bool {
-	if x != nil {
-		return x.KeepsMailbox
-	}
-	return false
-}
-
 // SpillRecord declares that the start of the tail of a tiered log is in a synced segment.
 type SpillRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1667,7 +1606,7 @@ type SpillRecord struct {
 
 func (x *SpillRecord) Reset() {
 	*x = SpillRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1618,7 @@ func (x *SpillRecord) String() string {
 func (*SpillRecord) ProtoMessage() {}
 
 func (x *SpillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[14]
+	mi := &file_allstop_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1631,7 @@ func (x *SpillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillRecord.ProtoReflect.Descriptor instead.
 func (*SpillRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SpillRecord) GetLog() SpillRecord_Log {
@@ -1720,7 +1659,7 @@ type AcceptRecord struct {
 
 func (x *AcceptRecord) Reset() {
 	*x = AcceptRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1671,7 @@ func (x *AcceptRecord) String() string {
 func (*AcceptRecord) ProtoMessage() {}
 
 func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[15]
+	mi := &file_allstop_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1684,7 @@ func (x *AcceptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecord.ProtoReflect.Descriptor instead.
 func (*AcceptRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptRecord) GetFromShard() uint32 {
@@ -1772,7 +1711,7 @@ type AcknowledgeRecord struct {
 
 func (x *AcknowledgeRecord) Reset() {
 	*x = AcknowledgeRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1723,7 @@ func (x *AcknowledgeRecord) String() string {
 func (*AcknowledgeRecord) ProtoMessage() {}
 
 func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[16]
+	mi := &file_allstop_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1736,7 @@ func (x *AcknowledgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcknowledgeRecord) GetToShard() uint32 {
@@ -1833,7 +1772,7 @@ type RewindRecord struct {
 
 func (x *RewindRecord) Reset() {
 	*x = RewindRecord{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1784,7 @@ func (x *RewindRecord) String() string {
 func (*RewindRecord) ProtoMessage() {}
 
 func (x *RewindRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[17]
+	mi := &file_allstop_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1797,7 @@ func (x *RewindRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRecord.ProtoReflect.Descriptor instead.
 func (*RewindRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RewindRecord) GetOffset() uint64 {
@@ -1937,7 +1876,7 @@ type ShardImage struct {
 
 func (x *ShardImage) Reset() {
 	*x = ShardImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +1888,7 @@ func (x *ShardImage) String() string {
 func (*ShardImage) ProtoMessage() {}
 
 func (x *ShardImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[18]
+	mi := &file_allstop_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +1901,7 @@ func (x *ShardImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardImage.ProtoReflect.Descriptor instead.
 func (*ShardImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardImage) GetFormatVersion() uint32 {
@@ -2096,7 +2035,7 @@ type LinkImage struct {
 
 func (x *LinkImage) Reset() {
 	*x = LinkImage{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2047,7 @@ func (x *LinkImage) String() string {
 func (*LinkImage) ProtoMessage() {}
 
 func (x *LinkImage) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[19]
+	mi := &file_allstop_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2060,7 @@ func (x *LinkImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkImage.ProtoReflect.Descriptor instead.
 func (*LinkImage) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LinkImage) GetAcknowledged() uint64 {
@@ -2156,7 +2095,7 @@ type RecipeOffset struct {
 
 func (x *RecipeOffset) Reset() {
 	*x = RecipeOffset{}
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2107,7 @@ func (x *RecipeOffset) String() string {
 func (*RecipeOffset) ProtoMessage() {}
 
 func (x *RecipeOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_shard_proto_msgTypes[20]
+	mi := &file_allstop_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2120,7 @@ func (x *RecipeOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipeOffset.ProtoReflect.Descriptor instead.
 func (*RecipeOffset) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecipeOffset) GetDigest() []byte {
@@ -2289,7 +2228,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xda\x05\n" +
+	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xde\x05\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
@@ -2306,9 +2245,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x06settle\x18\f \x01(\bH\x00R\x06settle\x12\x14\n" +
 	"\x04trap\x18\r \x01(\bH\x00R\x04trap\x12\x14\n" +
 	"\x04move\x18\x0e \x01(\rH\x00R\x04move\x12/\n" +
-	"\x05spill\x18\x10 \x01(\v2\x17.allstop.v1.SpillRecordH\x00R\x05spill\x125\n" +
-	"\aarchive\x18\x19 \x01(\v2\x19.allstop.v1.ArchiveRecordH\x00R\aarchive\x12%\n" +
-	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersionB\x06\n" +
+	"\x05spill\x18\x10 \x01(\v2\x17.allstop.v1.SpillRecordH\x00R\x05spill\x12%\n" +
+	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +
+	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecordingB\x06\n" +
 	"\x04kind\"\xee\x02\n" +
 	"\n" +
 	"CallRecord\x123\n" +
@@ -2324,10 +2263,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
-	"nextOffset\"o\n" +
-	"\rArchiveRecord\x129\n" +
-	"\trecording\x18\x01 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12#\n" +
-	"\rkeeps_mailbox\x18\x02 \x01(\bR\fkeepsMailbox\"\xd9\x01\n" +
+	"nextOffset\"\xd9\x01\n" +
 	"\vSpillRecord\x12-\n" +
 	"\x03log\x18\x01 \x01(\x0e2\x1b.allstop.v1.SpillRecord.LogR\x03log\x12-\n" +
 	"\x06stored\x18\x02 \x01(\v2\x15.allstop.v1.TieredLogR\x06stored\"l\n" +
@@ -2423,7 +2359,7 @@ func file_allstop_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_allstop_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_allstop_v1_shard_proto_goTypes = []any{
 	(Operation)(0),            // 0: allstop.v1.Operation
 	(SpillRecord_Log)(0),      // 1: allstop.v1.SpillRecord.Log
@@ -2440,94 +2376,92 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*Record)(nil),            // 12: allstop.v1.Record
 	(*CallRecord)(nil),        // 13: allstop.v1.CallRecord
 	(*RedoRecord)(nil),        // 14: allstop.v1.RedoRecord
-	(*ArchiveRecord)(nil),     // 15: allstop.v1.ArchiveRecord
-	(*SpillRecord)(nil),       // 16: allstop.v1.SpillRecord
-	(*AcceptRecord)(nil),      // 17: allstop.v1.AcceptRecord
-	(*AcknowledgeRecord)(nil), // 18: allstop.v1.AcknowledgeRecord
-	(*RewindRecord)(nil),      // 19: allstop.v1.RewindRecord
-	(*ShardImage)(nil),        // 20: allstop.v1.ShardImage
-	(*LinkImage)(nil),         // 21: allstop.v1.LinkImage
-	(*RecipeOffset)(nil),      // 22: allstop.v1.RecipeOffset
-	nil,                       // 23: allstop.v1.ThreadImage.ChannelsEntry
-	nil,                       // 24: allstop.v1.ThreadImage.UncreditedEntry
-	nil,                       // 25: allstop.v1.ShardImage.ForwardsEntry
-	(*ArtifactRef)(nil),       // 26: allstop.v1.ArtifactRef
-	(*ThreadRef)(nil),         // 27: allstop.v1.ThreadRef
-	(*Value)(nil),             // 28: allstop.v1.Value
-	(*ThreadResult)(nil),      // 29: allstop.v1.ThreadResult
-	(*LogEntryRef)(nil),       // 30: allstop.v1.LogEntryRef
-	(*ThreadInfo)(nil),        // 31: allstop.v1.ThreadInfo
-	(*Entry)(nil),             // 32: allstop.v1.Entry
-	(*TieredLog)(nil),         // 33: allstop.v1.TieredLog
-	(*Request)(nil),           // 34: allstop.v1.Request
-	(*Outcome)(nil),           // 35: allstop.v1.Outcome
+	(*SpillRecord)(nil),       // 15: allstop.v1.SpillRecord
+	(*AcceptRecord)(nil),      // 16: allstop.v1.AcceptRecord
+	(*AcknowledgeRecord)(nil), // 17: allstop.v1.AcknowledgeRecord
+	(*RewindRecord)(nil),      // 18: allstop.v1.RewindRecord
+	(*ShardImage)(nil),        // 19: allstop.v1.ShardImage
+	(*LinkImage)(nil),         // 20: allstop.v1.LinkImage
+	(*RecipeOffset)(nil),      // 21: allstop.v1.RecipeOffset
+	nil,                       // 22: allstop.v1.ThreadImage.ChannelsEntry
+	nil,                       // 23: allstop.v1.ThreadImage.UncreditedEntry
+	nil,                       // 24: allstop.v1.ShardImage.ForwardsEntry
+	(*ArtifactRef)(nil),       // 25: allstop.v1.ArtifactRef
+	(*ThreadRef)(nil),         // 26: allstop.v1.ThreadRef
+	(*Value)(nil),             // 27: allstop.v1.Value
+	(*ThreadResult)(nil),      // 28: allstop.v1.ThreadResult
+	(*LogEntryRef)(nil),       // 29: allstop.v1.LogEntryRef
+	(*ThreadInfo)(nil),        // 30: allstop.v1.ThreadInfo
+	(*Entry)(nil),             // 31: allstop.v1.Entry
+	(*TieredLog)(nil),         // 32: allstop.v1.TieredLog
+	(*Request)(nil),           // 33: allstop.v1.Request
+	(*Outcome)(nil),           // 34: allstop.v1.Outcome
+	(*ThreadRecording)(nil),   // 35: allstop.v1.ThreadRecording
 	(*LogLine)(nil),           // 36: allstop.v1.LogLine
-	(*ThreadRecording)(nil),   // 37: allstop.v1.ThreadRecording
-	(*RecordingArchive)(nil),  // 38: allstop.v1.RecordingArchive
+	(*RecordingArchive)(nil),  // 37: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
-	26, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	25, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	4,  // 1: allstop.v1.EnvelopeBatch.envelopes:type_name -> allstop.v1.Envelope
 	5,  // 2: allstop.v1.Envelope.message:type_name -> allstop.v1.ThreadMessage
 	8,  // 3: allstop.v1.Envelope.spawn:type_name -> allstop.v1.ThreadImage
 	6,  // 4: allstop.v1.Envelope.result:type_name -> allstop.v1.ResultEntry
 	7,  // 5: allstop.v1.Envelope.credit:type_name -> allstop.v1.Credit
-	27, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
-	28, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
-	29, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
-	30, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
-	31, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
-	32, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
-	33, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
+	26, // 6: allstop.v1.ThreadMessage.from:type_name -> allstop.v1.ThreadRef
+	27, // 7: allstop.v1.ThreadMessage.value:type_name -> allstop.v1.Value
+	28, // 8: allstop.v1.ResultEntry.result:type_name -> allstop.v1.ThreadResult
+	29, // 9: allstop.v1.ResultEntry.ref:type_name -> allstop.v1.LogEntryRef
+	30, // 10: allstop.v1.ThreadImage.info:type_name -> allstop.v1.ThreadInfo
+	31, // 11: allstop.v1.ThreadImage.entry:type_name -> allstop.v1.Entry
+	32, // 12: allstop.v1.ThreadImage.history:type_name -> allstop.v1.TieredLog
 	9,  // 13: allstop.v1.ThreadImage.redo:type_name -> allstop.v1.Redo
 	5,  // 14: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
-	23, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
-	24, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
-	33, // 17: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	22, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
+	23, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
+	32, // 17: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
 	0,  // 18: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	34, // 19: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	35, // 20: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	33, // 19: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	34, // 20: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
 	5,  // 21: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
 	13, // 22: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
 	14, // 23: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	17, // 24: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	18, // 25: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	29, // 26: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	19, // 27: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
-	27, // 28: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	16, // 24: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	17, // 25: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	28, // 26: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	18, // 27: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
+	26, // 28: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
 	8,  // 29: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	16, // 30: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	15, // 31: allstop.v1.Record.archive:type_name -> allstop.v1.ArchiveRecord
+	15, // 30: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	35, // 31: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
 	0,  // 32: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	34, // 33: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	35, // 34: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	33, // 33: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	34, // 34: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
 	8,  // 35: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
 	36, // 36: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
 	11, // 37: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	37, // 38: allstop.v1.ArchiveRecord.recording:type_name -> allstop.v1.ThreadRecording
-	1,  // 39: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	33, // 40: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 41: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	9,  // 42: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 43: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
-	8,  // 44: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	33, // 45: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	29, // 46: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	21, // 47: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	36, // 48: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	33, // 49: allstop.v1.ShardImage.recipes:type_name -> allstop.v1.TieredLog
-	22, // 50: allstop.v1.ShardImage.recipe_offsets:type_name -> allstop.v1.RecipeOffset
-	38, // 51: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	25, // 52: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	4,  // 53: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	10, // 54: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 55: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	26, // 56: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	56, // [56:57] is the sub-list for method output_type
-	55, // [55:56] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	1,  // 38: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	32, // 39: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 40: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	9,  // 41: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 42: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
+	8,  // 43: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	32, // 44: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	28, // 45: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	20, // 46: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	36, // 47: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	32, // 48: allstop.v1.ShardImage.recipes:type_name -> allstop.v1.TieredLog
+	21, // 49: allstop.v1.ShardImage.recipe_offsets:type_name -> allstop.v1.RecipeOffset
+	37, // 50: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	24, // 51: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	4,  // 52: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	10, // 53: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 54: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	25, // 55: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	55, // [55:56] is the sub-list for method output_type
+	54, // [54:55] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -2564,7 +2498,6 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Trap)(nil),
 		(*Record_Move)(nil),
 		(*Record_Spill)(nil),
-		(*Record_Archive)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2572,7 +2505,7 @@ func file_allstop_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_shard_proto_rawDesc), len(file_allstop_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -331,6 +331,7 @@ func (m *Record) CloneVT() *Record {
 	r := new(Record)
 	r.Thread = m.Thread
 	r.FormatVersion = m.FormatVersion
+	r.Recording = m.Recording.CloneVT()
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isRecord_Kind }).CloneVT()
 	}
@@ -471,15 +472,6 @@ func (m *Record_Spill) CloneVT() isRecord_Kind {
 	return r
 }
 
-func (m *Record_Archive) CloneVT() isRecord_Kind {
-	if m == nil {
-		return (*Record_Archive)(nil)
-	}
-	r := new(Record_Archive)
-	r.Archive = m.Archive.CloneVT()
-	return r
-}
-
 func (m *CallRecord) CloneVT() *CallRecord {
 	if m == nil {
 		return (*CallRecord)(nil)
@@ -527,24 +519,6 @@ func (m *RedoRecord) CloneVT() *RedoRecord {
 }
 
 func (m *RedoRecord) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ArchiveRecord) CloneVT() *ArchiveRecord {
-	if m == nil {
-		return (*ArchiveRecord)(nil)
-	}
-	r := new(ArchiveRecord)
-	r.Recording = m.Recording.CloneVT()
-	r.KeepsMailbox = m.KeepsMailbox
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ArchiveRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1327,6 +1301,9 @@ func (this *Record) EqualVT(that *Record) bool {
 	if this.FormatVersion != that.FormatVersion {
 		return false
 	}
+	if !this.Recording.EqualVT(that.Recording) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1647,31 +1624,6 @@ func (this *Record_Spill) EqualVT(thatIface isRecord_Kind) bool {
 	return true
 }
 
-func (this *Record_Archive) EqualVT(thatIface isRecord_Kind) bool {
-	that, ok := thatIface.(*Record_Archive)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Archive, that.Archive; p != q {
-		if p == nil {
-			p = &ArchiveRecord{}
-		}
-		if q == nil {
-			q = &ArchiveRecord{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *CallRecord) EqualVT(that *CallRecord) bool {
 	if this == that {
 		return true
@@ -1735,28 +1687,6 @@ func (this *RedoRecord) EqualVT(that *RedoRecord) bool {
 
 func (this *RedoRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RedoRecord)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *ArchiveRecord) EqualVT(that *ArchiveRecord) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Recording.EqualVT(that.Recording) {
-		return false
-	}
-	if this.KeepsMailbox != that.KeepsMailbox {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ArchiveRecord) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ArchiveRecord)
 	if !ok {
 		return false
 	}
@@ -3047,6 +2977,18 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Recording != nil {
+		size, err := m.Recording.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
@@ -3308,27 +3250,6 @@ func (m *Record_Spill) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Record_Archive) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Record_Archive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Archive != nil {
-		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xca
-	}
-	return len(dAtA) - i, nil
-}
 func (m *CallRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3473,59 +3394,6 @@ func (m *RedoRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Step != nil {
 		size, err := m.Step.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *ArchiveRecord) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ArchiveRecord) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ArchiveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.KeepsMailbox {
-		i--
-		if m.KeepsMailbox {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Recording != nil {
-		size, err := m.Recording.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4511,6 +4379,10 @@ func (m *Record) SizeVT() (n int) {
 	if m.FormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
 	}
+	if m.Recording != nil {
+		l = m.Recording.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4668,18 +4540,6 @@ func (m *Record_Spill) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Record_Archive) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Archive != nil {
-		l = m.Archive.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *CallRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4733,23 +4593,6 @@ func (m *RedoRecord) SizeVT() (n int) {
 	}
 	if m.NextOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextOffset))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *ArchiveRecord) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Recording != nil {
-		l = m.Recording.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.KeepsMailbox {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7821,7 +7664,7 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 25:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Recording", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7848,16 +7691,11 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Record_Archive); ok {
-				if err := oneof.Archive.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &ArchiveRecord{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &Record_Archive{Archive: v}
+			if m.Recording == nil {
+				m.Recording = &ThreadRecording{}
+			}
+			if err := m.Recording.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -8252,113 +8090,6 @@ func (m *RedoRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ArchiveRecord) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ArchiveRecord: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ArchiveRecord: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Recording", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Recording == nil {
-				m.Recording = &ThreadRecording{}
-			}
-			if err := m.Recording.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsMailbox", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsMailbox = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

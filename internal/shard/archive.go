@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 
 	"allstop/internal/ids"
@@ -20,30 +19,28 @@ func CompleteRecording(recording *pb.ThreadRecording, thread *pb.ThreadImage) *p
 	if redo := thread.Redo; redo != nil {
 		recording.Redo = &pb.LogEntryRef{Log: redo.Steps, Offset: redo.Offset}
 	}
-	recording.Receivers = slices.Sorted(maps.Keys(thread.Channels))
+	for receiver := range thread.Channels {
+		recording.Receivers = append(recording.Receivers, receiver)
+	}
+	slices.Sort(recording.Receivers)
 	for _, receiver := range recording.Receivers {
 		recording.SentCounts = append(recording.SentCounts, thread.Channels[receiver].Sequence)
 	}
 	return recording
 }
 
-// ArchiveThread precedes EndThread with the same result. recording has the fields that only the node knows.
-// It does nothing once the archive has reached limits.ArchiveSize.
-func (s *Shard) ArchiveThread(result *pb.ThreadResult, recording *pb.ThreadRecording) Effects {
+// archiveThread keeps the past of a thread that ends with result, unless the archive has reached limits.ArchiveSize.
+func (s *state) archiveThread(thread *pb.ThreadImage, result *pb.ThreadResult, recording *pb.ThreadRecording) {
 	sizeLimit := uint64(limits.ArchiveSize)
 	if isFailure(result) {
 		sizeLimit *= 2
 	}
 	// Cancelled threads end without waiting for a spill, and the tail must fit into one segment.
-	if log := s.state.archive.Log; tieredlog.GetSize(log) < sizeLimit && len(log.Tail) < 2*MaxBufferSize {
-		s.appendRecord(&pb.Record{Thread: result.Thread, Kind: &pb.Record_Archive{Archive: &pb.ArchiveRecord{Recording: recording, KeepsMailbox: isFailure(result)}}})
+	if log := s.archive.Log; tieredlog.GetSize(log) >= sizeLimit || len(log.Tail) >= 2*MaxBufferSize {
+		return
 	}
-	return s.takeEffects()
-}
-
-func (s *state) applyArchive(thread *pb.ThreadImage, record *pb.ArchiveRecord) {
-	recording := CompleteRecording(record.Recording.CloneVT(), thread)
-	for index, size := 0, 0; record.KeepsMailbox && index < len(thread.Mailbox) && size < limits.ArchivedMailboxSize; index++ {
+	CompleteRecording(recording, thread)
+	for index, size := 0, 0; isFailure(result) && index < len(thread.Mailbox) && size < limits.ArchivedMailboxSize; index++ {
 		message := thread.Mailbox[index]
 		recording.Mailbox = append(recording.Mailbox, &pb.PendingMessage{From: message.From.Id, To: thread.Info.Id, Sequence: message.Sequence, Value: message.Value})
 		size += message.SizeVT()
@@ -58,12 +55,10 @@ func (s *Shard) SelectArchive(thread ids.Thread) *pb.RecordingArchive {
 	if thread == 0 {
 		return archive
 	}
-	// A thread is archived twice if its node fails between ArchiveThread and EndThread.
-	for index, archived := range slices.Backward(archive.Threads) {
-		if ids.Thread(archived) == thread {
-			ref := tieredlog.NewEntryRef(archive.Log, archive.Offsets[index])
-			return &pb.RecordingArchive{Log: ref.Log, Threads: []uint32{archived}, Offsets: []uint64{ref.Offset}}
-		}
+	index := slices.Index(archive.Threads, uint32(thread))
+	if index < 0 {
+		return &pb.RecordingArchive{}
 	}
-	return &pb.RecordingArchive{}
+	ref := tieredlog.NewEntryRef(archive.Log, archive.Offsets[index])
+	return &pb.RecordingArchive{Log: ref.Log, Threads: []uint32{uint32(thread)}, Offsets: []uint64{ref.Offset}}
 }

@@ -141,9 +141,9 @@ func (s *Shard) RewindThread(thread ids.Thread, rewind *pb.RewindRecord) Effects
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Rewind{Rewind: rewind}})
 }
 
-// EndThread ends result.Thread.
-func (s *Shard) EndThread(result *pb.ThreadResult) Effects {
-	return s.executeRecord(&pb.Record{Thread: result.Thread, Kind: &pb.Record_End{End: result}})
+// EndThread ends result.Thread. recording has the fields that only the node knows, and belongs to the shard afterwards.
+func (s *Shard) EndThread(result *pb.ThreadResult, recording *pb.ThreadRecording) Effects {
+	return s.executeRecord(&pb.Record{Thread: result.Thread, Kind: &pb.Record_End{End: result}, Recording: recording})
 }
 
 // CanMove reports whether thread may leave this shard. A thread moves at most once, and not after it

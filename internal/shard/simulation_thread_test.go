@@ -195,7 +195,7 @@ func (i *instance) endThread(thread *pb.ThreadImage) {
 	data = binary.BigEndian.AppendUint64(data, thread.LogSize)
 	data = binary.BigEndian.AppendUint32(data, thread.Info.Id)
 	i.removeThread(thread.Info.Id)
-	i.applyEffects(i.shard.EndThread(&pb.ThreadResult{Thread: thread.Info.Id, Value: &pb.Value{Data: data}, Cancelled: thread.Cancelled}))
+	i.applyEffects(i.shard.EndThread(&pb.ThreadResult{Thread: thread.Info.Id, Value: &pb.Value{Data: data}, Cancelled: thread.Cancelled}, &pb.ThreadRecording{}))
 }
 
 func (w *simulation) decodeResult(result *pb.Outcome) (v variables, logSize int64) {

@@ -99,9 +99,8 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_Acknowledge:
 		s.discardEnvelopes(ids.Shard(kind.Acknowledge.ToShard), kind.Acknowledge.Sequence)
 	case *pb.Record_End:
+		s.archiveThread(thread, kind.End, record.Recording)
 		s.endThread(thread, kind.End)
-	case *pb.Record_Archive:
-		s.applyArchive(thread, kind.Archive)
 	case *pb.Record_Rewind:
 		s.rewindThread(thread, kind.Rewind)
 	case *pb.Record_Watch:
