@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
 
@@ -30,6 +31,33 @@ func BenchmarkMergedStacks(b *testing.B) {
 				slowest = max(slowest, time.Since(startTime))
 			}
 			b.ReportMetric(slowest.Seconds()*1000, "max-ms")
+		})
+	}
+}
+
+// BenchmarkListing measures 4,000 pipelined stackTrace requests, each time after a new stop, with few and with many commands.
+func BenchmarkListing(b *testing.B) {
+	for _, commandCount := range []int{1, 600} {
+		b.Run(fmt.Sprint("commands=", commandCount), func(b *testing.B) {
+			cluster := harness.StartCluster(b, 8, "--slots", "100")
+			build := cluster.SubmitProgram(listingProgram, fmt.Sprint("commands=", commandCount), fmt.Sprint("idle=", 3999-commandCount))
+			for b.Loop() {
+				b.StopTimer()
+				pauseAtReport(b, cluster, build, "summary", "4,000 threads", fmt.Sprint(" ", commandCount, " command"))
+				threads, client := cluster.InspectBuild(build).Threads, attachEditor(b, cluster, build, b.TempDir())
+				b.StartTimer()
+				var requests []dapclient.Pending
+				for _, thread := range threads {
+					requests = append(requests, client.SendRequest("stackTrace", dapclient.Object{"threadId": thread.ID}))
+				}
+				for _, request := range requests {
+					require.NoError(b, request.WaitForResponse(b.Context(), nil))
+				}
+				b.StopTimer()
+				client.Close()
+				cluster.RunAllstop("resume", build).RequireSuccess(b)
+				b.StartTimer()
+			}
 		})
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // attachEditor returns once the editor has the stop of build.
-func attachEditor(t *testing.T, cluster *harness.Cluster, build, workspace string) *dapclient.Client {
+func attachEditor(t testing.TB, cluster *harness.Cluster, build, workspace string) *dapclient.Client {
 	client, ctx := harness.StartAdapter(t), harness.NewContext(t)
 	require.NoError(t, client.BeginSession(ctx, "attach", dapclient.Object{"build": build, "config": cluster.ConfigPath, "workspace": workspace}, nil))
 	_, err := client.WaitForStop(ctx)
@@ -32,21 +32,22 @@ func findFrame(t *testing.T, client *dapclient.Client, thread int, name string) 
 	return frames[index]
 }
 
-func TestOnlySmallListingHasNativeFrames(t *testing.T) {
-	t.Parallel()
-	const program = `
+const listingProgram = `
 def run_sleep():
     run_command(["sleep", "3600"])
 def wait():
     receive_message()
 def main():
-    for _ in range(get_param("idle", 0)):
-        spawn_thread(wait)
-    join_thread(spawn_thread(run_sleep))
+    for function in [wait] * get_param("idle", 0) + [run_sleep] * get_param("commands", 1):
+        spawn_thread(function)
+    receive_message()
 `
+
+func TestOnlySmallListingHasNativeFrames(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, 3, "--controllers", "1")
 	for param, isLarge := range map[string]bool{"idle=10": false, "idle=1000": true} {
-		build := cluster.SubmitProgram(program, param)
+		build := cluster.SubmitProgram(listingProgram, param)
 		pauseAtReport(t, cluster, build, "processes", "sleep 3600")
 		snapshot, client := cluster.InspectBuild(build), attachEditor(t, cluster, build, t.TempDir())
 		thread := e2e.FindThread(t, snapshot, "run_sleep").ID

@@ -16,7 +16,8 @@ var rerunScript = template.Must(template.New("").Funcs(template.FuncMap{"quote":
 # Runs the command again in ./run, which becomes a fresh copy of ./inputs.
 # Arguments go in front of the command, as in: ./rerun.sh gdb --args
 set -eu
-cd "$(dirname "$0")"
+cd "$(dirname "$0")/inputs"
+cd ..
 run=$PWD/run
 rm -rf "$run"
 mkdir "$run" "$run/home" "$run/tmp"
