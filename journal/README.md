@@ -44,6 +44,8 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [real-clients](real-clients.md) | What real editors revealed |
 | [debugging-trial](debugging-trial.md) | A newcomer debugs a broken build |
 | [command-isolation](command-isolation.md) | Namespaces, the memory limit, and freezing without signals |
+| [native-stacks](native-stacks.md) | Reading frozen processes, the choice of an unwinder, and listings |
+| [failed-commands](failed-commands.md) | Timeouts that freeze, core files, and the copy-on-write shell |
 | [command-views](command-views.md) | Trees at their real paths, and recording what a command uses: seccomp against FUSE |
 | [action-cache](action-cache.md) | Keys, dependencies and storage of cached results |
 | [security-model](security-model.md) | Identity, authorization and limits |

@@ -1,0 +1,59 @@
+# Keeping and entering a failed command
+
+## Problem
+
+When the debugger stopped at a failure, the command's directory was gone, and a command that had timed out was dead. A crash left an exit code.
+Whatever fixed that had to be invisible to the build, and to work for an agent without privileges.
+
+## Timeouts
+
+The node does not know whether `check` is set, or whether a debugger will come. So a timeout always freezes the command instead of killing it, and reports the same result as before.
+The question is when to kill it.
+
+| Option | Verdict |
+|---|---|
+| At once, unless `check` is set | Loses `result = run_command(check = False)` followed by `fail`, which is what Ninja edges do. |
+| At the thread's next command, or its end | A frozen server keeps its port while the thread tells another one to go on. 4,000 waiting threads keep 4,000 directories. |
+| **Before the thread's next builtin that waits or that others can observe** | Chosen |
+
+A thread that ends by a failure writes core files of its frozen processes first. Stacks alone would be smaller, but unwinding a large program delays the failure by an unknown time,
+and GDB would have nothing. Above 256 MiB only the stacks are kept.
+
+Kept commands are an index in the agent's memory, so they add no stored format and do not survive a restart. Each must drop its references to its build: the first draft kept the whole build
+reachable through three closures. A Ninja edge still holds the index of its tree, which is why only two such builds are kept.
+
+## Crashes
+
+Only the last option was built. The others were rejected for the reasons given, without measurement.
+
+| Option | Verdict |
+|---|---|
+| Trace every command | LeakSanitizer refuses to run under a tracer, tests cannot use `strace` or GDB, and test frameworks change their behaviour when `TracerPid` is set. |
+| Trace only while a debugger is attached | The same, but only when someone is looking. Nothing for a failure in CI. |
+| A preloaded signal handler | Needs a C library of ours, and misses static programs. |
+| Run a crashed command again under a tracer | Repeats its effects, and misses crashes that are not deterministic. |
+| Sample the signal tracepoint with perf | Needs privilege, and has no heap. |
+| **The kernel's core file** | Costs nothing until a crash. |
+
+The price is `kernel.core_pattern`, which no namespace can override. With a pipe, as on Ubuntu and Fedora, there is no stack, and the report names the setting.
+
+With a plain name, the file appears in the working directory. The kernel would replace an input called `core`, so such a command gets no core files. Core files are moved out of
+directory outputs and trees before those are stored. Name and ELF type alone would also remove a core file that a build copies on purpose, so the mode must be the kernel's 0600 too.
+
+A core file names a file of an overlay by its path within the layer, such as `/0/test`. GDB showed `?? ()` for every crashed Ninja edge until those paths were translated.
+
+## Shell
+
+| Option | Verdict |
+|---|---|
+| Enter the command's namespaces | The shell could signal the processes and change their files. Its reads would count as dependencies in the action cache. |
+| Copy the directory | Takes time in proportion to the inputs. Used only where there are no namespaces. |
+| **A second command whose directory is an overlay of the first** | Chosen. It gets the account, the hidden paths, the memory limit and the cleanup of any command. |
+
+`allstop shell BUILD THREAD -- true` took 0.1 s, with its audit record in Raft.
+
+## GDB
+
+A read-only remote stub would start at once for a process of any size, and would use the engineer's own GDB. It would also need a register description for each architecture, and would send
+every library to the client. A core file is read-only by construction, and serves crashed, timed-out and frozen processes alike. It needs `gdb` on the node, and time:
+5.9 s for a process of 1 GiB with 201 threads, at a load average of 146. The writer skips untouched pages and mappings marked `MADV_DONTDUMP`.
