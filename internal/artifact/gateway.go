@@ -81,7 +81,7 @@ func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.Reu
 		return nil, convertToStatus(err)
 	}
 	isReadable := func(pinning uint64) bool { return pinning == build || g.access.CanReadBuild(user, pinning) }
-	s := &search{remote: g.remote, digests: digests, buildLimit: reuseBuildLimit,
+	s := &search{remote: g.remote, digests: digests, refs: refs, buildLimit: reuseBuildLimit,
 		accept: func(index int, location *pb.ArtifactLocation) bool {
 			return location.GetSize() == refs[index].GetSize() && slices.ContainsFunc(location.GetBuilds(), isReadable)
 		}}
@@ -89,15 +89,20 @@ func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.Reu
 
 	response := &pb.ReuseResponse{}
 	var replicas []*pb.ArtifactReplica
-	for index, name := range digests {
+	for index := range digests {
 		if found, ok := s.holders[index]; ok {
-			ref := contentID{name, found.size}.newRef(found.node.GetName())
+			ref := newUploadedRef(refs[index], found.node.GetName())
 			replicas = append(replicas, newReplica(ref, build))
 		} else {
 			response.MissingIndexes = append(response.MissingIndexes, uint32(index))
 		}
 	}
 	return response, g.syncUpload(ctx, replicas...)
+}
+
+// newUploadedRef keeps the replica group that the user names, so that the output of an earlier build stays where it is.
+func newUploadedRef(requested *pb.ArtifactRef, holder string) *pb.ArtifactRef {
+	return &pb.ArtifactRef{Digest: requested.Digest, Size: requested.Size, ReplicaGroup: requested.ReplicaGroup, Node: holder}
 }
 
 // syncUpload reports a copy that has vanished during the upload as UNAVAILABLE: the client has the
@@ -125,7 +130,7 @@ func (g *gateway) UploadBatch(ctx context.Context, request *pb.UploadRequest) (*
 		if err != nil {
 			return nil, convertToStatus(err)
 		}
-		replicas[index] = newInlineReplica(id.newRef(""), build, uploaded.GetContent())
+		replicas[index] = newInlineReplica(newUploadedRef(uploaded.GetArtifact(), ""), build, uploaded.GetContent())
 	}
 	return &pb.Empty{}, g.syncUpload(ctx, replicas...)
 }
@@ -145,7 +150,7 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 		return err
 	}
 	view := g.remote.getView()
-	group := view.resolveGroup(id.digest, groupByDigest)
+	group := view.resolveGroup(id.digest, getHint(header.GetArtifact()).group)
 	isUsable := func(m *member) bool { return m.acceptsReplicas() && g.remote.isResponsive(m) }
 	target := cmp.Or(view.selectMember(group, func(m *member) bool { return isUsable(m) && !m.isImpaired() }), view.selectMember(group, isUsable))
 	if target == nil {
@@ -159,7 +164,7 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 		g.remote.suspects.addKey(target.GetName(), suspicionDuration)
 		return status.Errorf(codes.Unavailable, "store artifact %s on %s: %s", id.digest, target.GetName(), status.Convert(err).Message())
 	}
-	if err := g.syncUpload(ctx, newReplica(id.newRef(target.GetName()), build)); err != nil {
+	if err := g.syncUpload(ctx, newReplica(newUploadedRef(header.GetArtifact(), target.GetName()), build)); err != nil {
 		return err
 	}
 	return stream.SendAndClose(&pb.Empty{})

@@ -39,6 +39,8 @@ type search struct {
 	digests []digest
 	// hint applies to all digests.
 	hint locationHint
+	// refs, if set, parallels digests, and overrides the group of hint.
+	refs []*pb.ArtifactRef
 	// buildLimit and build are as in pb.LocateRequest.
 	buildLimit uint32
 	build      uint64
@@ -57,7 +59,11 @@ func (s *search) queryPredictedNodes(ctx context.Context) {
 	view := s.remote.getView()
 	queries := map[*member][]int{}
 	for index, name := range s.digests {
-		for _, m := range view.selectReplicas(name, s.hint.group, (*member).acceptsReplicas) {
+		group := s.hint.group
+		if s.refs != nil {
+			group = getHint(s.refs[index]).group
+		}
+		for _, m := range view.selectReplicas(name, group, (*member).acceptsReplicas) {
 			if s.remote.isResponsive(m) {
 				queries[m] = append(queries[m], index)
 			}

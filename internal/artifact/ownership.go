@@ -37,7 +37,7 @@ func (r *Remote) checkPinned(ctx context.Context, build uint64, refs ...*pb.Arti
 	if err != nil {
 		return err
 	}
-	s := &search{remote: r, digests: digests, build: build,
+	s := &search{remote: r, digests: digests, refs: refs, build: build,
 		accept: func(index int, location *pb.ArtifactLocation) bool {
 			return location.GetSize() == refs[index].GetSize()
 		}}

@@ -44,6 +44,10 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 			continue
 		}
 		volatileIndexes = append(volatileIndexes, index)
+		// Each build pins its whole workspace, and must not hash it all again.
+		if replica.Content == nil && s.store.isIntactReplica(pins[index].id) {
+			continue
+		}
 		group.Go(func() error {
 			results[index] = s.obtainCopy(ctx, pins[index].id, pins[index].builds.getNewestBuild(), replica)
 			return ctx.Err()

@@ -47,7 +47,7 @@ func (s *scrubber) scrubCopies(ctx context.Context) {
 			return
 		case s.budget > 0:
 			s.budget -= max(c.id.size, scrubFileCost)
-		case rand.IntN(len(candidates)) >= scrubStatCount || s.isUnchanged(c.id, c.modifiedTime):
+		case rand.IntN(len(candidates)) >= scrubStatCount || s.store.isUnchanged(c.id, c.modifiedTime):
 			continue
 		}
 		s.store.verifyCopy(c.id)
@@ -75,7 +75,18 @@ func (s *store) verifyCopy(id contentID) {
 	}
 }
 
-func (s *scrubber) isUnchanged(id contentID, modifiedTime time.Time) bool {
-	info, err := os.Stat(s.store.disk.getObjectPath(id.digest))
+func (s *store) isUnchanged(id contentID, modifiedTime time.Time) bool {
+	info, err := os.Stat(s.disk.getObjectPath(id.digest))
 	return err == nil && info.Size() == id.size && info.ModTime().Equal(modifiedTime)
+}
+
+// isIntactReplica reports whether the copy of id is durable, and passes the scrubber's check of its metadata.
+func (s *store) isIntactReplica(id contentID) bool {
+	var stored storedCopy
+	s.visitObject(id.digest, func(o *object) {
+		if o.copy != nil && o.size == id.size {
+			stored = *o.copy
+		}
+	})
+	return stored.isDurable && s.isUnchanged(id, stored.modifiedTime)
 }

@@ -7,6 +7,8 @@ package cli
 const (
 	adapterHeapFloor = 32 << 20
 	nodeHeapFloor    = 4 << 20
+	// ninjaHeapFloor spares the collections while a graph is loaded, which would free nothing.
+	ninjaHeapFloor = 128 << 20
 )
 
 // heapBallast is never touched, so it takes no physical memory. The collector counts it as live,

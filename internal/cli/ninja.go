@@ -87,6 +87,7 @@ func (app *application) runNinja(ctx context.Context, flags *ninjaFlags) (err er
 		options.Stdout = app.Stderr
 	}
 	app.formatLogLine = formatNinjaLine
+	setHeapFloor(ninjaHeapFloor)
 	driver, err := ninjabuild.NewDriver(options)
 	if err != nil {
 		return err

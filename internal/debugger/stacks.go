@@ -30,23 +30,44 @@ func formatStatus(thread *Thread) string {
 	return FormatState(thread.State)
 }
 
+// mergedStack is a stack as its group shows it.
+type mergedStack struct {
+	key    stackKey
+	frames []Frame
+}
+
+// stackKey has either the index of a stack, or the rule and parent of a pb.Target.
+type stackKey struct{ index, rule, parent uint32 }
+
+// newMergedStack replaces the innermost target of a Ninja build, which differs in every thread, with its rule.
+func (s *Stop) newMergedStack(index int, frames []Frame) mergedStack {
+	targets := s.program.GetTargetMap().GetTargets()
+	target := getElement(targets, getElement(s.snapshot.Stacks[index].Frames, 0)-uint32(len(s.program.GetFunctions())-len(targets)))
+	if target.GetRule() == 0 {
+		return mergedStack{stackKey{index: uint32(index)}, frames}
+	}
+	rule := getElement(s.program.TargetMap.Rules, target.Rule-1)
+	ruleFrame := Frame{Function: "rule " + rule.GetName(), File: rule.GetFile(), Line: rule.GetLine()}
+	return mergedStack{stackKey{rule: target.Rule, parent: target.Parent}, append([]Frame{ruleFrame}, frames[1:]...)}
+}
+
 // MergeStacks groups threads of one Stop, the largest group first.
 func MergeStacks(threads []*Thread) []*StackGroup {
 	type groupKey struct {
-		state      pb.ThreadState
-		activity   pb.Activity
-		stackIndex uint32
+		state    pb.ThreadState
+		activity pb.Activity
+		stack    stackKey
 	}
 	var groups []*StackGroup
 	groupsByKey := map[groupKey]*StackGroup{}
 	for _, thread := range threads {
 		key := groupKey{state: thread.State}
 		if thread.IsStopped() {
-			key.activity, key.stackIndex = thread.Activity, thread.stackIndex
+			key.activity, key.stack = thread.Activity, thread.merged.key
 		}
 		group := groupsByKey[key]
 		if group == nil {
-			group = &StackGroup{State: key.state, Activity: key.activity, Frames: thread.Frames}
+			group = &StackGroup{State: key.state, Activity: key.activity, Frames: thread.merged.frames}
 			groupsByKey[key] = group
 			groups = append(groups, group)
 		}

@@ -47,7 +47,7 @@ type Thread struct {
 	// Blocked is set if only another thread can wake this one.
 	Blocked bool
 
-	stackIndex uint32
+	merged mergedStack
 }
 
 // IsStopped reports whether the thread's node confirmed that the thread is stopped.
@@ -181,10 +181,12 @@ func (s *Stop) FormatThread(id uint32) string {
 
 func (s *Stop) decodeThreads() {
 	stacks := make([][]Frame, len(s.snapshot.Stacks))
+	mergedStacks := make([]mergedStack, len(stacks))
 	for index, stack := range s.snapshot.Stacks {
 		for pair := stack.Frames; len(pair) >= 2; pair = pair[2:] {
 			stacks[index] = append(stacks[index], s.decodeFrame(pair[0], pair[1]))
 		}
+		mergedStacks[index] = s.newMergedStack(index, stacks[index])
 	}
 	storage := make([]Thread, len(s.snapshot.Threads))
 	s.threads = make([]*Thread, len(storage))
@@ -195,7 +197,7 @@ func (s *Stop) decodeThreads() {
 			ID: encoded.Info.GetId(), Name: encoded.Info.GetName(), Parent: encoded.Info.GetParent(),
 			Node: node.GetName(), Labels: node.GetLabels(), State: encoded.State,
 			Activity: encoded.Activity, Hit: encoded.Hit, Attempt: encoded.Attempt, PendingCount: encoded.PendingCount,
-			Frames: getElement(stacks, encoded.Stack), stackIndex: encoded.Stack,
+			Frames: getElement(stacks, encoded.Stack), merged: getElement(mergedStacks, encoded.Stack),
 			WaitsFor: encoded.WaitsFor, Blocked: encoded.Blocked,
 		}
 		if thread.Parent != 0 {

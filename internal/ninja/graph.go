@@ -169,9 +169,3 @@ func ResolvePath(directory, nodePath string) string {
 	}
 	return path.Join(directory, nodePath)
 }
-
-// ContainsPath reports whether the clean path inner is directory or lies below it.
-func ContainsPath(directory, inner string) bool {
-	rest, hasPrefix := strings.CutPrefix(inner, directory)
-	return hasPrefix && (rest == "" || rest[0] == '/' || directory == "/")
-}

@@ -19,7 +19,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -102,6 +101,10 @@ func NewDriver(options Options) (*Driver, error) {
 	if err != nil {
 		return nil, &client.ProgramError{Err: err}
 	}
+	if !slices.Equal(options.Roots, d.state.AddedRoots) {
+		d.state.AddedRoots = options.Roots
+		clear(d.state.LocalEdges)
+	}
 	return d, nil
 }
 
@@ -143,12 +146,20 @@ func (d *Driver) PrepareRound(ctx context.Context) (*Round, error) {
 func (d *Driver) advanceToRound(ctx context.Context) (*Round, error) {
 	canStartEdges := func() bool { return len(d.ListFailures()) < d.options.FailureLimit }
 	for canStartEdges() {
+		request := append([]string{d.options.File}, d.options.Targets...)
+		if d.beginGeneration(); !d.state.isModified && slices.Equal(request, d.state.UpToDateRequest) {
+			break
+		}
+		d.state.UpToDateRequest = nil
 		p, err := d.planNextTargets()
 		if err == nil {
 			err = p.exportRecords()
 		}
 		if err != nil {
 			return nil, err
+		}
+		if len(p.pending) == 0 && !slices.ContainsFunc(p.steps, p.wouldRunAgain) {
+			d.state.UpToDateRequest, d.state.isModified = request, true
 		}
 		previousCount := len(d.outcomes)
 		for _, s := range p.pending {
@@ -167,15 +178,18 @@ func (d *Driver) advanceToRound(ctx context.Context) (*Round, error) {
 
 // planNextTargets plans the manifest until that is up to date, and then the user's targets.
 func (d *Driver) planNextTargets() (*planner, error) {
-	if err := d.beginGeneration(); err != nil {
-		return nil, err
+	if d.graph == nil {
+		if err := d.loadGraph(); err != nil {
+			return nil, err
+		}
 	}
+	p := d.newPlanner()
 	if manifest := d.graph.FindNode(d.options.File); manifest != nil && manifest.Producer != nil {
 		if result, hasRun := d.outcomes[manifest.Producer.GetName()]; hasRun && result == outcomeChanged {
 			d.graph = nil
 			return d.planNextTargets()
 		}
-		if p, err := d.planTargets([]*ninja.Node{manifest}); err != nil || len(p.pending) > 0 {
+		if err := p.planTargets([]*ninja.Node{manifest}); err != nil || len(p.pending) > 0 {
 			return p, err
 		}
 	}
@@ -183,22 +197,14 @@ func (d *Driver) planNextTargets() (*planner, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.planTargets(targets)
+	return p, p.planTargets(targets)
 }
 
-// beginGeneration examines every file that an edge depends on, and meanwhile loads the graph if there is none.
-func (d *Driver) beginGeneration() (err error) {
+// beginGeneration examines every file that an edge depends on.
+func (d *Driver) beginGeneration() {
 	d.state.Generation++
 	d.scanTime = time.Now()
-	var loader sync.WaitGroup
-	if d.graph == nil {
-		loader.Go(func() { err = d.loadGraph() })
-	}
 	d.state.examineFiles(slices.DeleteFunc(slices.Clone(d.state.Files), func(file *pb.NinjaFile) bool { return !file.IsDependency }), false)
-	if loader.Wait(); err == nil {
-		d.state.examineFiles(d.indexNewNodes(), false)
-	}
-	return err
 }
 
 func (d *Driver) loadGraph() (err error) {
@@ -206,7 +212,9 @@ func (d *Driver) loadGraph() (err error) {
 		return fmt.Errorf("%s is still out of date after %d regenerations; an input may have a modification time in the future", d.options.File, maxRegenerationCount)
 	}
 	d.graph, err = ninja.ParseManifest(d.options.File, func(file string) (string, error) {
-		text, err := os.ReadFile(ninja.ResolvePath(d.state.directory, file))
+		file = ninja.ResolvePath(d.state.directory, file)
+		d.state.appendDependency(nil, file, time.Time{})
+		text, err := os.ReadFile(file)
 		return string(text), err
 	})
 	if err != nil {
@@ -220,6 +228,7 @@ func (d *Driver) loadGraph() (err error) {
 	}
 	d.commandHashes = make([][]byte, len(d.graph.Edges))
 	forEachIndex(len(d.graph.Edges), func(index int) { d.commandHashes[index] = hashCommand(d.graph.Edges[index]) })
+	d.state.examineFiles(d.indexNewNodes(), false)
 	return nil
 }
 
@@ -236,9 +245,13 @@ func hashCommand(edge *ninja.Edge) []byte {
 // indexNewNodes extends fileIndexes to all nodes, and returns the files that have thereby become dependencies.
 func (d *Driver) indexNewNodes() (files []*pb.NinjaFile) {
 	for _, node := range d.graph.Nodes[len(d.fileIndexes):] {
-		d.fileIndexes = append(d.fileIndexes, d.state.addFile(ninja.ResolvePath(d.state.directory, node.Path)))
+		filePath, isOutput := ninja.ResolvePath(d.state.directory, node.Path), node.Producer != nil && !node.Producer.IsPhony()
+		if isOutput {
+			filePath = d.state.resolveOutput(filePath)
+		}
+		d.fileIndexes = append(d.fileIndexes, d.state.addFile(filePath))
 		file := d.getFile(node)
-		file.IsGenerated = file.IsGenerated || node.Producer != nil && !node.Producer.IsPhony()
+		file.IsGenerated = file.IsGenerated || isOutput
 		if !file.IsDependency {
 			file.IsDependency, files = true, append(files, file)
 		}

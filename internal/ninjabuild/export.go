@@ -14,7 +14,7 @@ import (
 func (p *planner) exportRecords() error {
 	var steps []*step
 	for _, s := range p.steps {
-		if s != nil && p.state.Records[s.GetName()].GetNeedsExport() && !s.isPending() && p.findReason(s) == "" {
+		if s != nil && p.state.Records[s.GetName()].GetNeedsExport() && !s.isPending() && !p.wouldRunAgain(s) {
 			steps = append(steps, s)
 		}
 	}
@@ -37,16 +37,18 @@ func (p *planner) exportRecords() error {
 	for _, s := range steps {
 		record := p.state.Records[s.GetName()]
 		buildLog = ninja.AppendBuildLog(buildLog, s.Edge, record.DurationMs, p.scanTime.UnixNano())
-		var prerequisites []string
-		for index := range decodeIndexes(record.Prerequisites) {
-			prerequisites = append(prerequisites, cmp.Or(spellings[index], p.state.Files[index].Path))
-		}
-		if s.GetVariable("deps") == "gcc" {
+		if s.HasVariable("deps") {
+			var prerequisites []string
+			for index := range decodeIndexes(record.Dependencies) {
+				if file := p.state.Files[index]; isRegular(file) {
+					prerequisites = append(prerequisites, cmp.Or(spellings[index], file.Path))
+				}
+			}
 			for _, output := range s.Outputs {
 				depsLog.AddRecord(output.Path, p.getModificationTime(output.Path), prerequisites)
 			}
 		}
-		record.NeedsExport, record.Prerequisites, p.state.isModified = false, nil, true
+		record.NeedsExport, p.state.isModified = false, true
 	}
 	return errors.Join(replaceTail(buildLogPath, bytes.LastIndexByte(oldBuildLog, '\n')+1, buildLog), replaceTail(depsLogPath, depsLog.Offset, depsLog.Addition))
 }

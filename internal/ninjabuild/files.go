@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"allstop/internal/ninja"
 	"allstop/internal/pb"
 	"allstop/internal/workspace"
 )
@@ -117,7 +118,7 @@ func (s *state) examineFiles(files []*pb.NinjaFile, needsContent bool) []fs.File
 func (s *state) updateFile(file *pb.NinjaFile, info fs.FileInfo, kind pb.NinjaFileKind, content []byte) {
 	signature := computeSignature(info)
 	if signature != file.Signature && (kind != file.Kind || !bytes.Equal(content, file.Content) || isRegular(file) && len(content) == 0) {
-		file.Generation = max(file.Generation, s.Generation)
+		file.Generation, file.ReplicaGroup = max(file.Generation, s.Generation), 0
 	}
 	file.Kind, file.Signature, file.Content = kind, signature, content
 }
@@ -176,6 +177,7 @@ func hashFile(file *pb.NinjaFile) ([]byte, error) {
 }
 
 // appendDependency appends the index of a path that a command has used since startTime and, for a link, that of its target.
+// startTime is zero if the path has yet to be used.
 func (s *state) appendDependency(indexes []int, filePath string, startTime time.Time) []int {
 	index := s.addFile(filePath)
 	file := s.Files[index]
@@ -184,7 +186,7 @@ func (s *state) appendDependency(indexes []int, filePath string, startTime time.
 		previous := file.CloneVT()
 		info := s.examineFiles([]*pb.NinjaFile{file}, true)[0]
 		isChanged := previous.Kind != file.Kind || !bytes.Equal(previous.Content, file.Content)
-		if isChanged && file.Kind != kindDirectory && (previous.Kind != kindMissing || hasChangedSince(info, startTime.Add(timeResolution))) {
+		if isChanged && !startTime.IsZero() && file.Kind != kindDirectory && (previous.Kind != kindMissing || hasChangedSince(info, startTime.Add(timeResolution))) {
 			file.Generation = s.Generation + 1
 		}
 	}
@@ -195,4 +197,22 @@ func (s *state) appendDependency(indexes []int, filePath string, startTime time.
 		}
 	}
 	return append(indexes, index)
+}
+
+// resolveOutput returns the path under which a node reports a write to nodePath: absolute, and with no link among its directories.
+func (s *state) resolveOutput(nodePath string) string {
+	filePath := ninja.ResolvePath(s.directory, nodePath)
+	directory := getParent(filePath)
+	resolved, isKnown := s.resolvedDirectories[directory]
+	if !isKnown {
+		resolved = s.resolveOutput(directory)
+		if target, err := filepath.EvalSymlinks(resolved); err == nil {
+			resolved = target
+		}
+		s.resolvedDirectories[directory] = resolved
+	}
+	if resolved == directory {
+		return filePath
+	}
+	return resolved + filePath[len(directory):]
 }

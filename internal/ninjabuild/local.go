@@ -25,7 +25,7 @@ var gitCommandPattern = regexp.MustCompile("(^|bin/|[\\s(`'\";&|])git\\s")
 
 // isLocalEdge reports whether edge needs the user's terminal or files that are not uploaded.
 func (d *Driver) isLocalEdge(edge *ninja.Edge) bool {
-	if edge.UsesConsole() || edge.HasVariable("generator") || d.state.LocalEdges[edge.GetName()] {
+	if edge.UsesConsole() || edge.HasVariable("generator") || d.state.LocalEdges[edge.GetName()] != "" {
 		return true
 	}
 	command := edge.GetVariable("command")
@@ -42,7 +42,7 @@ func (d *Driver) describeEdge(edge *ninja.Edge) string {
 // resolveVariable returns the absolute path in a variable such as rspfile, or "".
 func (d *Driver) resolveVariable(edge *ninja.Edge, name string) string {
 	if value := edge.GetPathVariable(name); value != "" {
-		return ninja.ResolvePath(d.state.directory, value)
+		return d.state.resolveOutput(value)
 	}
 	return ""
 }
@@ -106,6 +106,7 @@ func (d *Driver) findGeneratorReason(edge *ninja.Edge, record *pb.NinjaRecord) s
 	}
 	outputTime := max(slices.Min(d.listOutputTimes(edge)), record.GetInputTimeNs())
 	for index, input := range append(prerequisites, listInputFiles(edge)...) {
+		d.state.appendDependency(nil, ninja.ResolvePath(d.state.directory, input), time.Time{})
 		if inputTime := d.getModificationTime(input); inputTime > outputTime || inputTime == 0 && index < len(prerequisites) {
 			return input + " changed"
 		}
@@ -192,12 +193,10 @@ func (s *state) addRecord(edge *pb.NinjaEdge, record *pb.NinjaRecord, dependenci
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var indexes []int
 	for _, prerequisite := range prerequisites {
-		indexes = s.appendDependency(indexes, prerequisite, startTime)
+		dependencies = s.appendDependency(dependencies, prerequisite, startTime)
 	}
-	dependencies = append(dependencies, indexes...)
-	record.NeedsExport, record.Prerequisites = true, encodeIndexes(indexes)
+	record.NeedsExport = true
 	record.CommandHash, record.Generation, record.Dependencies = edge.CommandHash, s.Generation, encodeIndexes(dependencies)
 	s.Records[edge.Outputs[0]] = record
 	return nil

@@ -29,7 +29,7 @@ def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, o
         print("explain: %s: %s; %s" % (outputs[0], reason, outcome))  # buildifier: disable=print
     for start in range(0, len(output), SETTINGS["line_size"]):
         print(output[start:start + SETTINGS["line_size"]])  # buildifier: disable=print
-    changes = {path: change for path, change in result.changes.items() if path != details.response_file}
+    changes = {path: change for path, change in result.changes.items() if path not in (details.response_file, details.temporary_depfile)}
     for change in changes.values():
         if type(change) == "Artifact":
             sync_artifact(change)

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/durablefile"
-	"allstop/internal/ninja"
 	"allstop/internal/pb"
 )
 
@@ -23,14 +22,17 @@ const (
 	concurrentDownloadCount = 32
 	// maxQueuedReportCount lets downloads run ahead of a large one.
 	maxQueuedReportCount = 1024
+	// loaderCachePath changes whenever any library is installed. The libraries that a command loads are recorded themselves.
+	loaderCachePath = "/etc/ld.so.cache"
 )
 
 // collector applies the reports of one build to the user's files and to the state, in the order of the build's log.
 type collector struct {
 	*Round
-	state     *state
-	startTime time.Time
-	isOmitted map[string]bool
+	state       *state
+	startTime   time.Time
+	isOmitted   map[string]bool
+	rootParents []string
 	// isValid is cleared once an edge has succeeded without an omitted file that it looked for. Later results may derive from that one.
 	isValid, isComplete bool
 	successCount        int
@@ -49,6 +51,11 @@ func (r *Round) WriteOutputs(ctx context.Context, pool Pool) (isComplete bool, e
 	}
 	for _, omission := range r.summary.Omissions {
 		c.isOmitted[omission] = true
+	}
+	for _, root := range r.summary.Roots {
+		if parent := getParent(root); !isSharedDirectory(parent) {
+			c.rootParents = append(c.rootParents, parent)
+		}
 	}
 	c.state.isModified = true
 	reports := make(chan *report, maxQueuedReportCount)
@@ -105,7 +112,7 @@ func (c *collector) applyReport(r *report) error {
 	delete(c.state.Records, name)
 	if omission := c.findOmission(r.accesses.Missing); omission != "" {
 		c.driver.options.Announce(fmt.Sprintf("%s needs %s, which is not uploaded. It runs on this machine from now on.", name, omission))
-		c.state.LocalEdges[name], c.isComplete, c.isValid = true, false, c.isValid && !r.isSuccess
+		c.state.LocalEdges[name], c.isComplete, c.isValid = omission, false, c.isValid && !r.isSuccess
 		return nil
 	}
 	if !c.isValid {
@@ -128,9 +135,15 @@ func (c *collector) applyReport(r *report) error {
 	return c.recordAccesses(r, record, isOwn)
 }
 
-// findOmission returns an omitted path that is among missingPaths or above one of them, or "".
+// findOmission returns a path that a command did not find because it was not uploaded, or "". That is one
+// which the snapshot omitted, or one beside a root that exists on this machine.
 func (c *collector) findOmission(missingPaths []string) string {
 	for _, missing := range missingPaths {
+		if !containsPath(c.summary.Roots, missing) && containsPath(c.rootParents, missing) {
+			if _, err := os.Lstat(missing); err == nil {
+				return missing
+			}
+		}
 		for ; containsPath(c.summary.Roots, missing); missing = getParent(missing) {
 			if c.isOmitted[missing] {
 				return missing
@@ -145,7 +158,7 @@ func (c *collector) applyChanges(r *report, record *pb.NinjaRecord) (isOwn map[s
 	isOutput, isOwn := map[string]bool{}, map[string]bool{r.edge.Depfile: true, r.edge.ResponseFile: true}
 	var outputs []*pb.NinjaFile
 	for _, output := range r.edge.Outputs {
-		index := c.state.addFile(ninja.ResolvePath(c.state.directory, output))
+		index := c.state.addFile(c.state.resolveOutput(output))
 		if file := c.state.Files[index]; !isOutput[file.Path] {
 			isOutput[file.Path], isOwn[file.Path], outputs = true, true, append(outputs, file)
 		}
@@ -162,7 +175,7 @@ func (c *collector) applyChanges(r *report, record *pb.NinjaRecord) (isOwn map[s
 		}
 		isOwn[change.Path], isChanged = true, isChanged || isOutput[change.Path]
 	}
-	// An output whose path leads through a link has changed under another name.
+	// An output may have come into being as the parent of a change, or below a new link.
 	c.state.examineFiles(outputs, false)
 	record.SideOutputs = encodeIndexes(sideOutputs)
 	if c.driver.outcomes[r.edge.Outputs[0]] = outcomeUnchanged; isChanged {
@@ -186,7 +199,7 @@ func (c *collector) applyChange(change *pb.TreeEntry, stagingPath string) (index
 	wasListed := !file.IsGenerated && file.Kind != kindMissing
 	info, _ := os.Lstat(change.Path) // A removed path has none.
 	c.state.updateFile(file, info, classifyFile(info), content)
-	file.IsGenerated = !wasListed
+	file.IsGenerated, file.ReplicaGroup = !wasListed, change.GetFile().GetReplicaGroup()
 	if listing := c.state.findFile(getParent(change.Path) + "/"); listing != nil && wasListed && info == nil {
 		c.state.examineFiles([]*pb.NinjaFile{listing}, false)
 	}
@@ -229,7 +242,7 @@ func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[
 	var dependencies []int
 	addPaths := func(paths []string, suffix string) {
 		for _, accessed := range paths {
-			if !isOwn[accessed] {
+			if !isOwn[accessed] && accessed != loaderCachePath {
 				dependencies = c.state.appendDependency(dependencies, accessed+suffix, c.startTime)
 			}
 		}

@@ -49,7 +49,9 @@ type plannedEdge struct {
 	// The remaining paths are absolute. A cached result that does not create ExpectedPath is not used.
 	ResponseFile string   `json:"response_file"`
 	HiddenPaths  []string `json:"hidden_paths"`
-	ExpectedPath string   `json:"expected_path"`
+	// TemporaryDepfile is one that Ninja would delete. The accesses of the command make it redundant.
+	TemporaryDepfile string `json:"temporary_depfile"`
+	ExpectedPath     string `json:"expected_path"`
 }
 
 // estimateDuration returns milliseconds. Before its first run, an edge is judged by the size of its first input.
@@ -151,6 +153,9 @@ func (p *planner) newPlannedEdge(s *step) (*plannedEdge, error) {
 	}
 	if !utf8.ValidString(edge.Command + p.getFile(s.Outputs[0]).Path) {
 		return nil, s.NewError("a command or path that is not valid UTF-8 is not supported")
+	}
+	if s.HasVariable("deps") {
+		edge.TemporaryDepfile = p.resolveVariable(s.Edge, "depfile")
 	}
 	if s.GetVariable("deps") == "msvc" {
 		edge.IncludePrefix = cmp.Or(s.GetVariable("msvc_deps_prefix"), "Note: including file: ")

@@ -91,7 +91,7 @@ type producer struct {
 
 type cycleError struct{ error }
 
-func (d *Driver) planTargets(targets []*ninja.Node) (*planner, error) {
+func (d *Driver) newPlanner() *planner {
 	p := &planner{Driver: d, steps: make([]*step, len(d.graph.Edges)), producers: make([]producer, len(d.state.Files))}
 	for _, edge := range d.graph.Edges {
 		for index := range decodeIndexes(d.state.Records[edge.GetName()].GetSideOutputs()) {
@@ -103,14 +103,18 @@ func (d *Driver) planTargets(targets []*ninja.Node) (*planner, error) {
 			}
 		}
 	}
+	return p
+}
+
+func (p *planner) planTargets(targets []*ninja.Node) error {
 	for ; len(targets) > 0; targets, p.validations = p.validations, nil {
 		for _, target := range targets {
 			if _, err := p.visitNode(target, nil); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return p, nil
+	return nil
 }
 
 // visitNode returns the step of the producer of node, or nil for a source.
@@ -158,7 +162,7 @@ func (p *planner) evaluateStep(s *step) error {
 		return err
 	}
 	if outcome, hasRun := p.outcomes[s.GetName()]; hasRun {
-		*s = step{Edge: s.Edge, parent: s.parent, newestInput: s.newestInput, isBlocked: outcome == outcomeFailed}
+		*s = step{Edge: s.Edge, parent: s.parent, newestInput: s.newestInput, isVolatile: s.isVolatile, isBlocked: outcome == outcomeFailed}
 		if outcome == outcomeChanged {
 			s.trigger = s.GetName() + " was rebuilt"
 		}
@@ -268,4 +272,13 @@ func (p *planner) findReason(s *step) string {
 		return s.newestInput.Path + " changed"
 	}
 	return ""
+}
+
+// wouldRunAgain reports whether another invocation would find s out of date. s may be nil.
+func (p *planner) wouldRunAgain(s *step) bool {
+	if s == nil {
+		return false
+	}
+	_, hasRun := p.outcomes[s.GetName()]
+	return hasRun && (s.isVolatile || p.findReason(s) != "")
 }

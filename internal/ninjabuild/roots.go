@@ -1,6 +1,7 @@
 package ninjabuild
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"allstop/internal/filetree"
 	"allstop/internal/ninja"
 )
 
@@ -22,8 +24,8 @@ var searchFlags = []string{"-I", "-L", "-isystem", "-iquote", "-idirafter", "--s
 // isSharedDirectory reports whether directory holds much more than one project.
 func isSharedDirectory(directory string) bool {
 	home, _ := os.UserHomeDir() // Without one, only the others count.
-	return slices.ContainsFunc([]string{home, os.TempDir(), "/tmp", "/var/tmp", "/home", "/opt", "/usr/local"},
-		func(shared string) bool { return ninja.ContainsPath(directory, shared) })
+	return slices.ContainsFunc([]string{"/", home, os.TempDir(), "/tmp", "/var/tmp", "/home", "/opt", "/usr/local"},
+		func(shared string) bool { return filetree.IsWithin(shared, directory) })
 }
 
 // findRoots returns the sorted, disjoint directories to upload.
@@ -50,7 +52,9 @@ func (p *planner) findRoots(steps []*step) ([]string, error) {
 		info, err := os.Stat(directory)
 		return err != nil || !info.IsDir() || systemPattern.MatchString(directory) || isSharedDirectory(directory)
 	})...)
-	slices.Sort(roots)
+	if slices.Sort(roots); roots[0] == "/" {
+		return nil, errors.New("the directory / cannot be uploaded")
+	}
 	var outermost []string
 	for _, root := range roots {
 		if !containsPath(outermost, root) {
@@ -61,7 +65,7 @@ func (p *planner) findRoots(steps []*step) ([]string, error) {
 }
 
 func containsPath(directories []string, inner string) bool {
-	return slices.ContainsFunc(directories, func(directory string) bool { return ninja.ContainsPath(directory, inner) })
+	return slices.ContainsFunc(directories, func(directory string) bool { return filetree.IsWithin(inner, directory) })
 }
 
 // listNodeDirectories returns the directories of the graph's inputs and outputs. It leaves out programs that are implicit
@@ -90,7 +94,16 @@ func (p *planner) listNodeDirectories() map[string]bool {
 			}
 		}
 	}
+	if len(generatorDirectories) == 0 && slices.ContainsFunc(p.graph.Edges, p.refersToParent) {
+		directories[getParent(p.state.directory)] = true
+	}
 	return directories
+}
+
+// refersToParent reports whether edge names a path beside the build directory.
+func (p *planner) refersToParent(edge *ninja.Edge) bool {
+	text := strings.Join(append(ninja.ListPaths(slices.Concat(edge.Inputs, edge.ImplicitInputs)), edge.GetVariable("command")), " ")
+	return strings.Contains(text, "../") || strings.Count(text, getParent(p.state.directory)) > strings.Count(text, p.state.directory)
 }
 
 func isToolDirectory(directory string) bool {

@@ -1,6 +1,7 @@
 package ninjabuild
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -88,6 +89,7 @@ func (p *planner) takeSnapshot(roots []string, steps []*step) (tree *pb.TreeMani
 	}
 	tree, omissions = &pb.TreeManifest{FormatVersion: filetree.FormatVersion, Roots: roots}, w.omissions
 	var totalSize int64
+	firstFiles := make(map[string]*pb.NinjaFile, len(files))
 	for index, info := range p.state.examineFiles(files, true) {
 		file := files[index]
 		entry := &pb.TreeEntry{Path: file.Path}
@@ -102,7 +104,12 @@ func (p *planner) takeSnapshot(roots []string, steps []*step) (tree *pb.TreeMani
 			omissions = append(omissions, file.Path)
 			continue
 		default:
-			entry.Kind = &pb.TreeEntry_File{File: &pb.ArtifactRef{Digest: file.Content, Size: info.Size(), Executable: file.Kind == kindExecutable}}
+			// Equal content is uploaded once, to the group of its first file.
+			first := cmp.Or(firstFiles[string(file.Content)], file)
+			firstFiles[string(file.Content)] = first
+			entry.Kind = &pb.TreeEntry_File{File: &pb.ArtifactRef{
+				Digest: file.Content, Size: info.Size(), Executable: file.Kind == kindExecutable, ReplicaGroup: first.ReplicaGroup,
+			}}
 			totalSize += info.Size()
 		}
 		entry.ModifiedNs = info.ModTime().UnixNano()

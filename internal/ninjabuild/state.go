@@ -30,11 +30,13 @@ type state struct {
 	directory   string
 	lock        *flock.Flock
 	fileIndexes map[string]int
-	isModified  bool
+	// resolvedDirectories caches resolveOutput.
+	resolvedDirectories map[string]string
+	isModified          bool
 }
 
 func openState(directory string, acquireLock func(*flock.Flock) (bool, error)) (*state, error) {
-	s := &state{NinjaState: &pb.NinjaState{FormatVersion: stateVersion}, directory: directory}
+	s := &state{NinjaState: &pb.NinjaState{FormatVersion: stateVersion}, directory: directory, resolvedDirectories: map[string]string{"/": "/"}}
 	if err := os.MkdirAll(s.getPath(""), 0o777); err != nil {
 		return nil, err
 	}
@@ -51,7 +53,7 @@ func openState(directory string, acquireLock func(*flock.Flock) (bool, error)) (
 		s.Records = map[string]*pb.NinjaRecord{}
 	}
 	if s.LocalEdges == nil {
-		s.LocalEdges = map[string]bool{}
+		s.LocalEdges = map[string]string{}
 	}
 	s.indexFiles()
 	return s, nil
@@ -124,7 +126,7 @@ func (s *state) compactFiles() {
 	var lists []*[]byte
 	isListed := make([]bool, len(s.Files))
 	for _, record := range s.Records {
-		lists = append(lists, &record.Dependencies, &record.SideOutputs, &record.Prerequisites)
+		lists = append(lists, &record.Dependencies, &record.SideOutputs)
 	}
 	for _, list := range lists {
 		for index := range decodeIndexes(*list) {

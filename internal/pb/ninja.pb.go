@@ -93,12 +93,16 @@ type NinjaState struct {
 	Files      []*NinjaFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// By the first output of the edge.
 	Records map[string]*NinjaRecord `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The first outputs of the edges that need files which are not uploaded.
-	LocalEdges map[string]bool `protobuf:"bytes,5,rep,name=local_edges,json=localEdges,proto3" json:"local_edges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By the first output of an edge: a path that it needs, and that was not uploaded.
+	LocalEdges map[string]string `protobuf:"bytes,5,rep,name=local_edges,json=localEdges,proto3" json:"local_edges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The number of files after unused ones were last removed.
 	CompactedFileCount uint32 `protobuf:"varint,6,opt,name=compacted_file_count,json=compactedFileCount,proto3" json:"compacted_file_count,omitempty"`
 	// The detached build whose outputs have yet to be written.
 	DetachedRound *NinjaRound `protobuf:"bytes,7,opt,name=detached_round,json=detachedRound,proto3" json:"detached_round,omitempty"`
+	// A manifest followed by targets that are up to date while no dependency has another signature.
+	UpToDateRequest []string `protobuf:"bytes,8,rep,name=up_to_date_request,json=upToDateRequest,proto3" json:"up_to_date_request,omitempty"`
+	// The values of --workspace for which local_edges holds.
+	AddedRoots    []string `protobuf:"bytes,9,rep,name=added_roots,json=addedRoots,proto3" json:"added_roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,7 +165,7 @@ func (x *NinjaState) GetRecords() map[string]*NinjaRecord {
 	return nil
 }
 
-func (x *NinjaState) GetLocalEdges() map[string]bool {
+func (x *NinjaState) GetLocalEdges() map[string]string {
 	if x != nil {
 		return x.LocalEdges
 	}
@@ -178,6 +182,20 @@ func (x *NinjaState) GetCompactedFileCount() uint32 {
 func (x *NinjaState) GetDetachedRound() *NinjaRound {
 	if x != nil {
 		return x.DetachedRound
+	}
+	return nil
+}
+
+func (x *NinjaState) GetUpToDateRequest() []string {
+	if x != nil {
+		return x.UpToDateRequest
+	}
+	return nil
+}
+
+func (x *NinjaState) GetAddedRoots() []string {
+	if x != nil {
+		return x.AddedRoots
 	}
 	return nil
 }
@@ -199,6 +217,8 @@ type NinjaFile struct {
 	// Set if an edge declares or has written the path.
 	IsGenerated   bool `protobuf:"varint,7,opt,name=is_generated,json=isGenerated,proto3" json:"is_generated,omitempty"`
 	HasPrivateKey bool `protobuf:"varint,8,opt,name=has_private_key,json=hasPrivateKey,proto3" json:"has_private_key,omitempty"`
+	// As in ArtifactRef, if a build has produced the content.
+	ReplicaGroup  uint64 `protobuf:"fixed64,9,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +309,13 @@ func (x *NinjaFile) GetHasPrivateKey() bool {
 	return false
 }
 
+func (x *NinjaFile) GetReplicaGroup() uint64 {
+	if x != nil {
+		return x.ReplicaGroup
+	}
+	return 0
+}
+
 // NinjaRecord describes the last successful run of an edge.
 type NinjaRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -304,9 +331,8 @@ type NinjaRecord struct {
 	DurationMs uint32 `protobuf:"varint,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// For a generator: the newest modification time of its inputs, in Unix nanoseconds.
 	InputTimeNs int64 `protobuf:"varint,6,opt,name=input_time_ns,json=inputTimeNs,proto3" json:"input_time_ns,omitempty"`
-	// Set until the run is in Ninja's own logs. prerequisites then lists the files of the depfile.
-	NeedsExport   bool   `protobuf:"varint,7,opt,name=needs_export,json=needsExport,proto3" json:"needs_export,omitempty"`
-	Prerequisites []byte `protobuf:"bytes,8,opt,name=prerequisites,proto3" json:"prerequisites,omitempty"`
+	// Set until the run is in Ninja's own logs.
+	NeedsExport   bool `protobuf:"varint,7,opt,name=needs_export,json=needsExport,proto3" json:"needs_export,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,13 +414,6 @@ func (x *NinjaRecord) GetNeedsExport() bool {
 		return x.NeedsExport
 	}
 	return false
-}
-
-func (x *NinjaRecord) GetPrerequisites() []byte {
-	if x != nil {
-		return x.Prerequisites
-	}
-	return nil
 }
 
 // NinjaRound is what the client needs to write the outputs of one build.
@@ -583,7 +602,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\x8d\x04\n" +
+	"allstop.v1\"\xdb\x04\n" +
 	"\n" +
 	"NinjaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
@@ -595,13 +614,16 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\vlocal_edges\x18\x05 \x03(\v2&.allstop.v1.NinjaState.LocalEdgesEntryR\n" +
 	"localEdges\x120\n" +
 	"\x14compacted_file_count\x18\x06 \x01(\rR\x12compactedFileCount\x12=\n" +
-	"\x0edetached_round\x18\a \x01(\v2\x16.allstop.v1.NinjaRoundR\rdetachedRound\x1aS\n" +
+	"\x0edetached_round\x18\a \x01(\v2\x16.allstop.v1.NinjaRoundR\rdetachedRound\x12+\n" +
+	"\x12up_to_date_request\x18\b \x03(\tR\x0fupToDateRequest\x12\x1f\n" +
+	"\vadded_roots\x18\t \x03(\tR\n" +
+	"addedRoots\x1aS\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.allstop.v1.NinjaRecordR\x05value:\x028\x01\x1a=\n" +
 	"\x0fLocalEdgesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\x96\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbb\x02\n" +
 	"\tNinjaFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.allstop.v1.NinjaFileKindR\x04kind\x12\x1c\n" +
@@ -612,7 +634,8 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\ris_dependency\x18\x06 \x01(\bR\fisDependency\x12!\n" +
 	"\fis_generated\x18\a \x01(\bR\visGenerated\x12&\n" +
-	"\x0fhas_private_key\x18\b \x01(\bR\rhasPrivateKey\"\xa5\x02\n" +
+	"\x0fhas_private_key\x18\b \x01(\bR\rhasPrivateKey\x12#\n" +
+	"\rreplica_group\x18\t \x01(\x06R\freplicaGroup\"\xff\x01\n" +
 	"\vNinjaRecord\x12!\n" +
 	"\fcommand_hash\x18\x01 \x01(\fR\vcommandHash\x12\x1e\n" +
 	"\n" +
@@ -623,8 +646,7 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\vduration_ms\x18\x05 \x01(\rR\n" +
 	"durationMs\x12\"\n" +
 	"\rinput_time_ns\x18\x06 \x01(\x03R\vinputTimeNs\x12!\n" +
-	"\fneeds_export\x18\a \x01(\bR\vneedsExport\x12$\n" +
-	"\rprerequisites\x18\b \x01(\fR\rprerequisites\"\xf4\x01\n" +
+	"\fneeds_export\x18\a \x01(\bR\vneedsExport\"\xf4\x01\n" +
 	"\n" +
 	"NinjaRound\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12-\n" +

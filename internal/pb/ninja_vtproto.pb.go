@@ -44,11 +44,21 @@ func (m *NinjaState) CloneVT() *NinjaState {
 		r.Records = tmpContainer
 	}
 	if rhs := m.LocalEdges; rhs != nil {
-		tmpContainer := make(map[string]bool, len(rhs))
+		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v
 		}
 		r.LocalEdges = tmpContainer
+	}
+	if rhs := m.UpToDateRequest; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UpToDateRequest = tmpContainer
+	}
+	if rhs := m.AddedRoots; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AddedRoots = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -73,6 +83,7 @@ func (m *NinjaFile) CloneVT() *NinjaFile {
 	r.IsDependency = m.IsDependency
 	r.IsGenerated = m.IsGenerated
 	r.HasPrivateKey = m.HasPrivateKey
+	r.ReplicaGroup = m.ReplicaGroup
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -112,11 +123,6 @@ func (m *NinjaRecord) CloneVT() *NinjaRecord {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.SideOutputs = tmpBytes
-	}
-	if rhs := m.Prerequisites; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Prerequisites = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -263,6 +269,24 @@ func (this *NinjaState) EqualVT(that *NinjaState) bool {
 	if !this.DetachedRound.EqualVT(that.DetachedRound) {
 		return false
 	}
+	if len(this.UpToDateRequest) != len(that.UpToDateRequest) {
+		return false
+	}
+	for i, vx := range this.UpToDateRequest {
+		vy := that.UpToDateRequest[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.AddedRoots) != len(that.AddedRoots) {
+		return false
+	}
+	for i, vx := range this.AddedRoots {
+		vy := that.AddedRoots[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -303,6 +327,9 @@ func (this *NinjaFile) EqualVT(that *NinjaFile) bool {
 	if this.HasPrivateKey != that.HasPrivateKey {
 		return false
 	}
+	if this.ReplicaGroup != that.ReplicaGroup {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -338,9 +365,6 @@ func (this *NinjaRecord) EqualVT(that *NinjaRecord) bool {
 		return false
 	}
 	if this.NeedsExport != that.NeedsExport {
-		return false
-	}
-	if string(this.Prerequisites) != string(that.Prerequisites) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -486,6 +510,24 @@ func (m *NinjaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AddedRoots) > 0 {
+		for iNdEx := len(m.AddedRoots) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AddedRoots[iNdEx])
+			copy(dAtA[i:], m.AddedRoots[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddedRoots[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
+	if len(m.UpToDateRequest) > 0 {
+		for iNdEx := len(m.UpToDateRequest) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UpToDateRequest[iNdEx])
+			copy(dAtA[i:], m.UpToDateRequest[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UpToDateRequest[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if m.DetachedRound != nil {
 		size, err := m.DetachedRound.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -505,14 +547,11 @@ func (m *NinjaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		for k := range m.LocalEdges {
 			v := m.LocalEdges[k]
 			baseI := i
+			i -= len(v)
+			copy(dAtA[i:], v)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(v)))
 			i--
-			if v {
-				dAtA[i] = 1
-			} else {
-				dAtA[i] = 0
-			}
-			i--
-			dAtA[i] = 0x10
+			dAtA[i] = 0x12
 			i -= len(k)
 			copy(dAtA[i:], k)
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(k)))
@@ -599,6 +638,12 @@ func (m *NinjaFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplicaGroup != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplicaGroup))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.HasPrivateKey {
 		i--
@@ -692,13 +737,6 @@ func (m *NinjaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Prerequisites) > 0 {
-		i -= len(m.Prerequisites)
-		copy(dAtA[i:], m.Prerequisites)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Prerequisites)))
-		i--
-		dAtA[i] = 0x42
 	}
 	if m.NeedsExport {
 		i--
@@ -950,7 +988,7 @@ func (m *NinjaState) SizeVT() (n int) {
 		for k, v := range m.LocalEdges {
 			_ = k
 			_ = v
-			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + 1
+			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
@@ -960,6 +998,18 @@ func (m *NinjaState) SizeVT() (n int) {
 	if m.DetachedRound != nil {
 		l = m.DetachedRound.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UpToDateRequest) > 0 {
+		for _, s := range m.UpToDateRequest {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AddedRoots) > 0 {
+		for _, s := range m.AddedRoots {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -997,6 +1047,9 @@ func (m *NinjaFile) SizeVT() (n int) {
 	if m.HasPrivateKey {
 		n += 2
 	}
+	if m.ReplicaGroup != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1030,10 +1083,6 @@ func (m *NinjaRecord) SizeVT() (n int) {
 	}
 	if m.NeedsExport {
 		n += 2
-	}
-	l = len(m.Prerequisites)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1373,10 +1422,10 @@ func (m *NinjaState) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.LocalEdges == nil {
-				m.LocalEdges = make(map[string]bool)
+				m.LocalEdges = make(map[string]string)
 			}
 			var mapkey string
-			var mapvalue bool
+			var mapvalue string
 			for iNdEx < postIndex {
 				entryPreIndex := iNdEx
 				var wire uint64
@@ -1425,7 +1474,7 @@ func (m *NinjaState) UnmarshalVT(dAtA []byte) error {
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
 					iNdEx = postStringIndexmapkey
 				} else if fieldNum == 2 {
-					var mapvaluetemp int
+					var stringLenmapvalue uint64
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1435,12 +1484,24 @@ func (m *NinjaState) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						mapvaluetemp |= int(b&0x7F) << shift
+						stringLenmapvalue |= uint64(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
 					}
-					mapvalue = bool(mapvaluetemp != 0)
+					intStringLenmapvalue := int(stringLenmapvalue)
+					if intStringLenmapvalue < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					postStringIndexmapvalue := iNdEx + intStringLenmapvalue
+					if postStringIndexmapvalue < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if postStringIndexmapvalue > l {
+						return io.ErrUnexpectedEOF
+					}
+					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
+					iNdEx = postStringIndexmapvalue
 				} else {
 					iNdEx = entryPreIndex
 					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1512,6 +1573,70 @@ func (m *NinjaState) UnmarshalVT(dAtA []byte) error {
 			if err := m.DetachedRound.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpToDateRequest", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpToDateRequest = append(m.UpToDateRequest, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedRoots", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddedRoots = append(m.AddedRoots, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1738,6 +1863,16 @@ func (m *NinjaFile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPrivateKey = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaGroup", wireType)
+			}
+			m.ReplicaGroup = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplicaGroup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1968,40 +2103,6 @@ func (m *NinjaRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsExport = bool(v != 0)
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Prerequisites", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Prerequisites = append(m.Prerequisites[:0], dAtA[iNdEx:postIndex]...)
-			if m.Prerequisites == nil {
-				m.Prerequisites = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,7 @@ break result
 break build.ninja:9
 run
 backtrace
+stacks
 print command
 up
 info locals
@@ -40,7 +41,7 @@ print inputs
 continue
 continue
 `, "all").RequireSuccess(t)
-	require.Regexp(t, `(?s)obj/other.o at build.ninja:15.*app at build.ninja:16.*all at build.ninja:19.*-c ../other.c -o obj/other.o`+
+	require.Regexp(t, `(?s)obj/other.o at build.ninja:15.*app at build.ninja:16.*all at build.ninja:19.*rule cc at build.ninja:3.*-c ../other.c -o obj/other.o`+
 		`.*outputs = \["app"\].*\["obj/main.o", "obj/other.o"\].*17\tbuild result: run app`, output)
 	p.requireFile("out/result", "11")
 	p.requireEdges(nil)
@@ -51,6 +52,10 @@ func testFailureStop(t *testing.T, cluster *harness.Cluster) {
 	result := p.runDebugger("run\nprint outputs\ncontinue\ncontinue\n")
 	require.Equal(t, 1, result.ExitCode, result.Stdout+result.Stderr)
 	require.Regexp(t, `(?s)exited with code 7.*3\tbuild a: run.*\["a"\]`, result.Stdout)
+
+	build := harness.DecodeJSON[dapclient.Build](t, p.runNinja("--json").Stdout).Build
+	require.Contains(t, p.cluster.RunAllstop("inspect", build).RequireSuccess(t), "rule run at build.ninja:1")
+	require.Equal(t, "partial\n", p.cluster.RunAllstop("shell", build, "2", "--", "cat", "a").RequireSuccess(t))
 }
 
 func testEditor(t *testing.T, cluster *harness.Cluster) {

@@ -20,7 +20,7 @@ func TestFeatures(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"compilation": testCompilation, "restat": testRestat, "dyndep": testDyndep, "pools": testPools, "regeneration": testRegeneration,
 		"failures": testFailures, "undeclared files": testUndeclaredFiles, "omitted files": testOmittedFiles, "detach": testDetach,
-		"volatile edges": testVolatileEdges, "critical path": testCriticalPath,
+		"volatile edges": testVolatileEdges, "critical path": testCriticalPath, "linked directory": testLinkedDirectory,
 	})
 }
 
@@ -65,7 +65,15 @@ func testCompilation(t *testing.T, cluster *harness.Cluster) {
 	require.JSONEq(t, `{"build": null, "state": "succeeded", "result": {"edges": 0, "cached": 0}, "error": null}`, unchanged.RequireSuccess(t))
 	require.Equal(t, "ninja: no work to do.\n", unchanged.Stderr)
 
+	requireNinjaPlan := func(expected string) {
+		if _, err := exec.LookPath("ninja"); err == nil && strings.HasPrefix(harness.RunCommand(t, exec.Command("ninja", "--version")).Stdout, "1.11") {
+			require.Contains(t, harness.RunCommand(t, exec.Command("ninja", "-n", "-C", p.getPath("out"))).RequireSuccess(t), expected)
+		}
+	}
+	requireNinjaPlan("no work to do")
+
 	p.writeFile("generated.txt", "#define B 20\n")
+	requireNinjaPlan("[2/4] CC obj/other.o")
 	p.requireEdges([]string{"generated.h", "obj/other.o", "app", "result"})
 	p.writeFile("first/a.h", "#define A 2\n")
 	require.Contains(t, p.requireEdges([]string{"obj/main.o", "app", "result"}, "-v"), "-c ../main.c")
@@ -207,6 +215,19 @@ build copy: run version
 	require.Contains(t, result.Stderr, ".git, which is not uploaded")
 	p.requireFile("out/copy", "abc")
 	p.requireEdges(nil)
+}
+
+func testLinkedDirectory(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "", map[string]string{"data": "1"})
+	link := harness.CreateSearchableDirectory(t) + "/link"
+	require.NoError(t, os.Symlink(p.directory, link))
+	p.writeFile("out/build.ninja", fmt.Sprintf("rule cp\n  command = cp $in $out\nbuild %s/out/a: cp %[1]s/data\n  restat = 1\nbuild b: cp %[1]s/out/a\n", link))
+	for _, content := range []string{"1", "2"} {
+		p.writeFile("data", content)
+		p.requireEdges([]string{link + "/out/a", "b"})
+		p.requireFile("out/b", content)
+		p.requireEdges(nil)
+	}
 }
 
 func testDetach(t *testing.T, cluster *harness.Cluster) {
