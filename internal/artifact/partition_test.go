@@ -3,6 +3,7 @@ package artifact
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,4 +128,16 @@ func TestSlowDisksCauseNoTunnelAndNoFurtherCopy(t *testing.T) {
 	require.NoError(t, <-result)
 	require.Equal(t, replicaCount, copyCount)
 	require.Zero(t, c.tunnelCount.Load())
+}
+
+func TestReadTriesEveryTunnelAlthoughFailedOnesAreNotListed(t *testing.T) {
+	holder := &member{Peer: &pb.Peer{Name: "holder"}}
+	tunnels := []route{{holder, "a"}, {holder, "b"}, {holder, "c"}}
+	var read contentRead
+	var tried []route
+	for listed := tunnels; len(tried) < len(tunnels); {
+		failed := read.selectAlternative(listed)
+		tried, listed = append(tried, failed), slices.DeleteFunc(slices.Clone(tunnels), func(path route) bool { return path == failed })
+	}
+	require.ElementsMatch(t, tunnels, tried)
 }

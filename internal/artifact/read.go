@@ -45,6 +45,8 @@ type contentRead struct {
 	// isAbsent holds the fingerprints of the nodes that have answered that they have no copy.
 	isAbsent map[uint64]bool
 	wait     waitState
+	// attemptCounts belongs to selectAlternative.
+	attemptCounts map[transport.Target]int
 }
 
 // readContent writes id.size bytes to destination. The caller verifies them. source is the node that
@@ -108,7 +110,18 @@ func (c *contentRead) tryHolder(ctx context.Context, holder *member, round int) 
 	if c.tryRoute(ctx, routes[0]) {
 		return true
 	}
-	return round > 0 && len(routes) > 1 && !c.isAbsent[fingerprint] && c.tryRoute(ctx, routes[1+(round-1)%(len(routes)-1)])
+	return round > 0 && len(routes) > 1 && !c.isAbsent[fingerprint] && c.tryRoute(ctx, c.selectAlternative(routes[1:]))
+}
+
+// selectAlternative returns the one of routes that it has returned least often. An index that rotates could skip
+// the only working route for ever, because routes lacks the tunnel that failed last.
+func (c *contentRead) selectAlternative(routes []route) route {
+	if c.attemptCounts == nil {
+		c.attemptCounts = map[transport.Target]int{}
+	}
+	selected := slices.MinFunc(routes, func(a, b route) int { return c.attemptCounts[a.getTarget()] - c.attemptCounts[b.getTarget()] })
+	c.attemptCounts[selected.getTarget()]++
+	return selected
 }
 
 func (c *contentRead) tryRoute(ctx context.Context, path route) bool {

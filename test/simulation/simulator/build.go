@@ -40,7 +40,7 @@ type build struct {
 	stoppedDuration time.Duration
 	// stopCount counts the epochs that the session has seen.
 	stopCount int
-	// resumeTime is when the session last asked for a resume, and hasStepped is set if it has asked for a step since.
+	// resumeTime is when the session sent its last successful resume, and hasStepped is set if it has asked for a step since.
 	resumeTime time.Time
 	hasStepped bool
 	// streamedLines are the log lines that the session or a follower has received, and savedLines those of the last request for the log.

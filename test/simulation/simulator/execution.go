@@ -96,9 +96,11 @@ func (b *build) resumeBuild() {
 			return nil
 		}
 		b.releaseStop()
-		b.resumeTime = time.Now()
+		requestTime := time.Now()
 		err := b.session.ResumeBuild(ctx, stop)
-		b.hasStepped = b.hasStepped && err != nil
+		if err == nil {
+			b.resumeTime, b.hasStepped = requestTime, false
+		}
 		return err
 	})
 }
@@ -133,8 +135,10 @@ func (b *build) refreshStop(ctx context.Context) error {
 // refreshPartialStop may admit some late nodes before others.
 func (b *build) refreshPartialStop() {
 	for b.isStopped() && !b.stop.revision.GetSnapshot().Complete && rand.N(4) > 0 {
+		// sendRequest has logged and counted any error.
+		_ = sendRequest("log", b.inspectLog)
 		time.Sleep(rand.N(300 * time.Millisecond))
-		_ = sendRequest("refresh", b.refreshStop) // It has logged and counted the error.
+		_ = sendRequest("refresh", b.refreshStop)
 	}
 }
 
