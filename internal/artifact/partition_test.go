@@ -141,3 +141,15 @@ func TestReadTriesEveryTunnelAlthoughFailedOnesAreNotListed(t *testing.T) {
 	}
 	require.ElementsMatch(t, tunnels, tried)
 }
+
+func TestCallReachesNodeThatOnlyOneControllerDeclaredDead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	caller, callee := c.nodes[0], c.nodes[1]
+	c.limitLink(caller.name, callee, 0)
+	ref := callee.putContent([]byte("content"))
+	callee.declareDead()
+	_, err := CallNode(c.ctx, caller.Service, callee.name, sendPing)
+	require.NoError(t, err)
+	caller.requireContent(ref, []byte("content"))
+}

@@ -18,6 +18,8 @@ type member struct {
 	isDraining bool
 	impairment pb.ImpairmentKind
 	nameHash   uint64
+	// isVerdictDisputed is set by CallNode, whose caller may have heard from another controller that the node is alive.
+	isVerdictDisputed bool
 }
 
 func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_ALIVE }

@@ -66,7 +66,9 @@ func (r *Remote) isResponsive(m *member) bool {
 func (r *Remote) listRoutes(target *member) []route {
 	routes := []route{{target: target}}
 	// A controller's verdict may stem from its own isolation, so it asks the others for a dead node too.
-	if target.isDead() && r.local != nil {
+	// A node does so only with a reason to doubt the verdict, because all nodes would otherwise load the controllers after a failure.
+	workingAddress, hasTunnel := r.workingTunnels.Load(target.GetName())
+	if target.isDead() && r.local != nil && !target.isVerdictDisputed && !hasTunnel {
 		return routes
 	}
 	addresses := r.pool.ListControllerAddresses()
@@ -80,8 +82,8 @@ func (r *Remote) listRoutes(target *member) []route {
 	if self := r.findSelf(); target.isDead() || target.impairment == networkImpairment || self != nil && self.impairment == networkImpairment {
 		routes = append(routes[1:], routes[0])
 	}
-	if address, found := r.workingTunnels.Load(target.GetName()); found {
-		if index := slices.Index(routes, route{target, address.(string)}); index > 0 {
+	if hasTunnel {
+		if index := slices.Index(routes, route{target, workingAddress.(string)}); index > 0 {
 			routes[0], routes[index] = routes[index], routes[0]
 		}
 	}
@@ -155,6 +157,7 @@ func callRoute[Response any](ctx context.Context, r *Remote, path route, call no
 }
 
 // CallNode runs an idempotent call on the node with the given name, through a controller if the direct route has failed.
+// It does so for a dead node too: the pool view may come from the only controller that cannot reach it.
 func CallNode[Response any](ctx context.Context, s *Service, name string, call nodeCall[Response]) (response Response, err error) {
 	return CallRemoteNode(ctx, s.remote, name, call)
 }
@@ -165,7 +168,9 @@ func CallRemoteNode[Response any](ctx context.Context, r *Remote, name string, c
 	if target == nil {
 		return response, status.Errorf(codes.Unavailable, "the pool view has no node %q", name)
 	}
-	response, _, err = callNode(ctx, r, target, call)
+	disputed := *target
+	disputed.isVerdictDisputed = true
+	response, _, err = callNode(ctx, r, &disputed, call)
 	return response, err
 }
 
