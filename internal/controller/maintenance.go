@@ -87,29 +87,6 @@ func (c *controller) planFailovers(status *consensus.Status) []*pb.PoolCommand {
 	return commands
 }
 
-// planHandovers gives this controller's builds to those that reach more than twice as many nodes. A
-// controller that is cut off from the nodes, but not from its peers, would otherwise hold them forever.
-func (c *controller) planHandovers(ctx context.Context) []*pb.PoolCommand {
-	nodes := c.ListNodes()
-	aliveCount := countNodes(nodes, isAlive)
-	if 2*aliveCount >= len(nodes) {
-		return nil
-	}
-	var successors []string
-	for name, sessions := range c.fetchPeerSessions(ctx) {
-		if len(sessions.Nodes) > 2*aliveCount {
-			successors = append(successors, name)
-		}
-	}
-	var commands []*pb.PoolCommand
-	for _, record := range c.state.ListUnendedBuilds() {
-		if record.Coordinator == c.name && len(successors) > 0 {
-			commands = append(commands, buildAssignment(record, successors))
-		}
-	}
-	return commands
-}
-
 // buildAssignment returns the command that gives the term after the record's to one of controllers.
 func buildAssignment(record *pb.BuildRecord, controllers []string) *pb.PoolCommand {
 	assignment := &pb.CoordinatorAssignment{Build: record.Id, PreviousTerm: record.Term, Controllers: controllers}
