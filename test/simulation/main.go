@@ -21,6 +21,7 @@ var (
 	seedCount       = flag.Int("seeds", 1, "number of consecutive seeds; each boots one pool")
 	scheduleCount   = flag.Int("schedules", 100, "number of schedules for each seed")
 	failureInterval = flag.Int("failure-interval", 4, "one in this many schedules has a failure; the others have only disturbances")
+	lastingKind     = flag.String("lasting", "", "make every failure one of this `kind`, such as \"cut from random members\", and let it last 45 s")
 	parallelCount   = flag.Int("parallel", min(runtime.NumCPU(), 8), "most seeds at a time; each uses one core")
 	isVerbose       = flag.Bool("verbose", false, "print the faults, the requests, the threads' effects and the daemons' logs")
 	mutantName      = flag.String("mutant", "", "`name` of a defect to build in; \"all\" requires that each one is found")
@@ -47,7 +48,7 @@ func runCommand(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	options := runOptions{scheduleCount: *scheduleCount, isVerbose: *isVerbose, extraArguments: []string{fmt.Sprint("--failure-interval=", *failureInterval)}}
+	options := runOptions{scheduleCount: *scheduleCount, isVerbose: *isVerbose, extraArguments: []string{fmt.Sprint("--failure-interval=", *failureInterval), "--lasting=" + *lastingKind}}
 	if *mutantName == "all" {
 		return checkMutants(ctx, directory, options)
 	}

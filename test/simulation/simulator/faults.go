@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -77,6 +78,16 @@ var diskFailures = []faultKind{
 }
 
 var drain = faultKind{"drain", (*fault).drainNode}
+
+func findFailure(name string) faultKind {
+	var names []string
+	for _, kind := range slices.Concat(failures, diskFailures) {
+		if names = append(names, kind.name); kind.name == name {
+			return kind
+		}
+	}
+	panic(fmt.Sprintf("--lasting is %q, expected one of %q", name, names))
+}
 
 // injectFault returns once the fault has ended.
 func (p *pool) injectFault(kind faultKind, target *member, duration time.Duration) (repairDuration time.Duration) {

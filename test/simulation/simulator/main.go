@@ -18,6 +18,7 @@ var (
 	seed            = flag.Uint64("seed", 1, "seed of all randomness")
 	scheduleCount   = flag.Int("schedules", 100, "number of schedules")
 	failureInterval = flag.Int("failure-interval", 4, "one in this many schedules has a failure")
+	lastingKind     = flag.String("lasting", "", "kind of every failure, which then lasts 45 s")
 	heapGrowthSize  = flag.Uint64("heap-growth", 96<<20, "bytes of allocation between garbage collections")
 	isVerbose       = flag.Bool("verbose", false, "also log every effect of every thread")
 

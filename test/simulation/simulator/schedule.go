@@ -122,6 +122,9 @@ func (d *driver) drawPlan(coordinator *member) {
 		} else if rand.N(3) == 0 {
 			kind, duration = failures[0], kernel.DrawDuration(time.Second)
 		}
+		if *lastingKind != "" {
+			kind, duration = findFailure(*lastingKind), lastingFailureDuration
+		}
 		addFault(kind, target, duration)
 		d.repairDuration = logRepairDuration
 	}
