@@ -10,7 +10,7 @@ import (
 )
 
 func TestHandoverNeedsAPeerThatReachesManyMoreNodes(t *testing.T) {
-	// The pool has the nodes a to h, and the build uses a, b and c.
+	// The pool has the nodes a to h, and the build uses a, b and c. Only f has a label.
 	record := &pb.BuildRecord{Shards: []*pb.Shard{{Active: &pb.LogConfiguration{Owner: &pb.Peer{Name: "a"}, Backups: []*pb.Peer{{Name: "b"}, {Name: "c"}}}}, {}}}
 	for _, test := range []struct {
 		deadNodes, peerNodes string
@@ -18,12 +18,15 @@ func TestHandoverNeedsAPeerThatReachesManyMoreNodes(t *testing.T) {
 	}{
 		{"a", "abcdefgh", false},
 		{"agh", "abcdefgh", false},
+		{"f", "abcdefgh", true},
+		{"f", "abcdegh", false},
+		{"f", "abcdefg", false},
 		{"ab", "abcdefgh", true},
 		{"ab", "bcdefgh", true},
 		{"ab", "cdefgh", false},
 		{"ab", "adefgh", false},
-		{"defgh", "abcdefgh", true},
-		{"defgh", "abcdef", false},
+		{"adegh", "abcdefgh", true},
+		{"adegh", "abcdef", false},
 	} {
 		var nodes []*pb.NodeStatus
 		for name := range strings.SplitSeq("abcdefgh", "") {
@@ -32,6 +35,7 @@ func TestHandoverNeedsAPeerThatReachesManyMoreNodes(t *testing.T) {
 				node.Health = pb.NodeHealth_NODE_HEALTH_DEAD
 			}
 		}
+		nodes[5].Record.Labels = map[string]string{"os": "macos"}
 		successors := listSuccessors(record, nodes, func() map[string]*pb.NodeSessionList {
 			return map[string]*pb.NodeSessionList{"peer": {Nodes: strings.Split(test.peerNodes, "")}}
 		})
