@@ -192,13 +192,15 @@ func (e *eventStream) handleReconnection(ctx context.Context, state *pb.DebugEve
 	e.endedEpoch = 0
 	if snapshot := state.GetStopped(); snapshot != nil {
 		resume, stop := session.getLastResume(), session.GetStop()
-		if resume != nil && e.repeatResume(ctx, resume, snapshot) {
+		// A successor can restore an epoch that a step left without running anything. The user has then moved on to a later stop.
+		isAnswered := resume == nil || stop != nil && resume.stop.classifySnapshot(stop.snapshot) != relationSame
+		if !isAnswered && e.repeatResume(ctx, resume, snapshot) {
 			e.endedEpoch = snapshot.Epoch
 			e.handleRunning(nil)
 			return
 		}
 		// A coordinator acknowledges a step before it is safe from a failover, but not a resume.
-		hasResumed := resume != nil && resume.thread == 0 && stop != nil && resume.stop.classifySnapshot(stop.snapshot) == relationSame
+		hasResumed := !isAnswered && resume.thread == 0
 		if stop != nil && !hasResumed && stop.classifySnapshot(snapshot) == relationUnknown {
 			err := stop.newReplacedError(snapshot)
 			e.handle(Event{Kind: EventNotice, Text: "After the reconnection, " + err.Error() + "."})

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/pb"
 )
 
 func TestReconnectionSkipsRevisionsOfResumedEpoch(t *testing.T) {
@@ -15,4 +17,17 @@ func TestReconnectionSkipsRevisionsOfResumedEpoch(t *testing.T) {
 
 	pool.sendEvents(nil, newStoppedEvent(1, 1), newStoppedEvent(1, 2), newRunningEvent(), newStoppedEvent(2, 1))
 	expectSequence(t, events, "running", "stopped 2")
+}
+
+func TestFailoverRepeatsNoStepThatAStopHasFollowed(t *testing.T) {
+	pool := newFakePool(t)
+	pool.sendEvents(newStoppedEvent(1, 1))
+	session, events := attachRecorder(t, pool)
+	expectSequence(t, events, "stopped 1")
+	require.NoError(t, session.StepThread(t.Context(), session.GetStop(), 1, pb.StepKind_STEP_KIND_OVER))
+	<-pool.calls
+
+	pool.sendEvents(newRunningEvent(), newStoppedEvent(2, 1), nil, newStoppedEvent(1, 1))
+	expectSequence(t, events, "running", "stopped 2", "running", "stopped 1")
+	require.Empty(t, pool.calls)
 }

@@ -13,6 +13,9 @@ import (
 // verdictTimeout is the promised time within which a silent node's threads are unreachable or lost.
 const verdictTimeout = 5 * time.Second
 
+// maxClockSkew is how far a node advances its build clock to that of a peer, which may be a fenced node that has not stopped.
+const maxClockSkew = 250 * time.Millisecond
+
 // reportedStop is a stop that the debugger has reported, joined with the ground truth.
 type reportedStop struct {
 	// revision is the newest one.
@@ -38,7 +41,7 @@ type stoppedThread struct {
 // checkRevision compares a revision of b.stop with the ground truth at the instant at which the session receives it.
 func (b *build) checkRevision(revision *debugger.Stop) {
 	s, snapshot := b.stop, revision.GetSnapshot()
-	isFirst := s.revision == nil
+	isFirst := s.revision == nil && snapshot.Revision == 1
 	s.revision, s.inspection, s.stoppedThreads = revision, nil, map[string]stoppedThread{}
 	listedNames := map[string]bool{}
 	for _, thread := range revision.ListThreads(debugger.Filter{}) {
@@ -145,7 +148,7 @@ func (b *build) checkCommandMayRun(name string) {
 
 // checkBuildClock is called when a thread's timer for clockTime has fired.
 func (b *build) checkBuildClock(name string, clockTime time.Duration) {
-	if runningDuration := time.Since(b.launchTime) - b.stoppedDuration; clockTime > runningDuration && b.pool.clockStepEndTime.Before(b.launchTime) {
+	if runningDuration := time.Since(b.launchTime) - b.stoppedDuration; clockTime > runningDuration+maxClockSkew && b.pool.clockStepEndTime.Before(b.launchTime) {
 		reportViolation("P1 build clock", "%s woke at %v, but the build has been outside complete stops for only %v", name, clockTime, runningDuration)
 	}
 }
