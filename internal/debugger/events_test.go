@@ -28,6 +28,6 @@ func TestFailoverRepeatsNoStepThatAStopHasFollowed(t *testing.T) {
 	<-pool.calls
 
 	pool.sendEvents(newRunningEvent(), newStoppedEvent(2, 1), nil, newStoppedEvent(1, 1))
-	expectSequence(t, events, "running", "stopped 2", "running", "stopped 1")
+	expectSequence(t, events, "running", "stopped 2", "replaced", "stopped 1")
 	require.Empty(t, pool.calls)
 }
