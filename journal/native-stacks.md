@@ -30,7 +30,7 @@ CPU time for a process with two threads, on a host that has the C library's debu
 | **Delve's interpreter of call frame information with `debug/dwarf`, in one helper for each request** | 2 to 3 ms in all daemons, and one start for each node | 2.6 to 3.5 s on 8 nodes | Chosen |
 
 Delve's own stack walker expects a Go program, so the loop around its rules is ours. `TestLinesMatchGDB` compares the lines with GDB's for four sets of compiler flags. Python with
-201 threads, Node.js, Java, Go and `cc1plus` were tried by hand, and took 0.2 to 0.8 s through the command line. Go's system threads end in a needless remark about missing call frame information.
+201 threads, Node.js, Java, Go and `cc1plus` were each tried once, and took 0.2 to 0.8 s through the command line. Go's system threads end in a needless remark about missing call frame information.
 
 The helper is a separate process because it parses files that a command wrote, and opens any path that their debug information names. It has the command's account and root directory, and its memory goes when it exits.
 

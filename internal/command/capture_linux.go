@@ -172,9 +172,8 @@ func (s *stableState) computeElapsedTime(startUptime time.Duration) time.Duratio
 // writeCore writes the core file of a live process, whose mappings come from smaps, below directory.
 func (p *capturedProcess) writeCore(ctx context.Context, directory commandDirectory) error {
 	memory, memoryErr := os.Open(p.threads[0].getPath() + "mem")
-	defer memory.Close()
 	pageMap, pageMapErr := os.Open(p.threads[0].getPath() + "pagemap")
-	defer pageMap.Close()
+	defer closeFiles([]*os.File{memory, pageMap})
 	// A command of the agent's own account can create links in its directory.
 	root, rootErr := os.OpenRoot(string(directory))
 	if err := errors.Join(memoryErr, pageMapErr, rootErr); err != nil {

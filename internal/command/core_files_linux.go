@@ -81,7 +81,7 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 	for _, saved := range state.saved {
 		result.processes = append(result.processes, &capturedProcess{savedProcess: saved})
 	}
-	if len(result.processes) > 0 {
+	if result.notice, _ = state.saveFailure.Load().(string); len(result.processes) > 0 || result.notice != "" {
 		return result, nil
 	}
 	root, err := os.OpenRoot(string(c.directory))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"allstop/internal/native"
@@ -34,6 +35,8 @@ type stableState struct {
 	earlierFreezes [][2]time.Time
 	// saved replaces the search for core files after the end, if SaveProcesses has succeeded.
 	saved []savedProcess
+	// saveFailure explains why SaveProcesses has written no core files.
+	saveFailure atomic.Value
 	// reports maps a pb.NativeDetail to a *pb.NativeCommand, so that two inspections are equal.
 	reports sync.Map
 }
@@ -166,6 +169,7 @@ func (c *Command) SaveProcesses(ctx context.Context) error {
 	unwinder := c.group.runner.NewUnwinder(ctx)
 	defer unwinder.Close()
 	notice := "no core file was saved: " + err.Error()
+	c.ended.saveFailure.Store(err.Error())
 	for detail := pb.NativeDetail_NATIVE_DETAIL_PROCESSES; detail <= pb.NativeDetail_NATIVE_DETAIL_SOURCES; detail++ {
 		report, err := c.DescribeProcesses(ctx, detail, unwinder)
 		if err != nil {

@@ -10,11 +10,16 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/creack/pty"
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/client"
+	"allstop/internal/debugger"
+	"allstop/internal/pb"
+	"allstop/test/dapclient"
 	"allstop/test/harness"
 	"allstop/test/harness/e2e"
 )
@@ -148,4 +153,46 @@ def main():
 	harness.WaitUntil(t, "a shell is refused", func() bool {
 		return strings.Contains(cluster.RunAllstop("shell", build, "1", "--", "true").Stderr, "the command is running; pause the build first")
 	})
+}
+
+func TestLargeTimedOutProcessKeepsOnlyItsStack(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	// dd fills its buffer, and then blocks on the pipe. A loaded host may not let it get there in time.
+	const program = `
+def main():
+    script = "dd if=/dev/zero bs=300M count=1 iflag=fullblock | (head -c 1 >/dev/null; echo is filled; sleep 3600)"
+    run_command(["sh", "-c", script], timeout_ms = get_param("timeout_ms", 0), memory_mib = 400)
+`
+	var build dapclient.Build
+	for timeoutMs := 1000; !strings.Contains(build.Error, "stdout:"); timeoutMs *= 3 {
+		build = cluster.RunProgram(program, fmt.Sprint("timeout_ms=", timeoutMs))
+		e2e.RequireFailure(t, build, "timed out")
+	}
+	config, err := client.LoadConfig(cluster.ConfigPath)
+	require.NoError(t, err)
+	pool, err := client.New(config)
+	require.NoError(t, err)
+	defer pool.Close()
+	id, err := client.ParseBuildID(build.Build)
+	require.NoError(t, err)
+	commands, err := debugger.InspectCommands(t.Context(), pool,
+		&pb.InspectCommandsRequest{Build: id, Targets: []*pb.CommandTarget{{Thread: 1}}, Detail: pb.NativeDetail_NATIVE_DETAIL_STACKS})
+	require.NoError(t, err)
+	require.Contains(t, commands[0].Notice, "exceeds the limit")
+	require.NotEmpty(t, commands[0].Processes[1].Threads[0].Frames)
+	require.Contains(t, cluster.RunAllstop("gdb", build.Build, "1").Stderr, "exceeds the limit")
+}
+
+func TestSilentNodeHidesOnlyItsOwnCommands(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 4, "--controllers", "1", "--slots", "8")
+	build := cluster.SubmitProgram(listingProgram, "commands=8")
+	pauseAtReport(t, cluster, build, "native", "8 native threads of sleep")
+	silent := e2e.FindThread(t, cluster.InspectBuild(build), "run_sleep").Node
+	cluster.SendSignal(silent, syscall.SIGSTOP)
+	defer cluster.SendSignal(silent, syscall.SIGCONT)
+	report := cluster.RunAllstop("inspect", build, "native").RequireSuccess(t)
+	require.Regexp(t, `[2-7] native threads of sleep`, report)
+	require.Contains(t, report, silent)
 }

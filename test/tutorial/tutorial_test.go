@@ -117,6 +117,10 @@ func TestTutorial(t *testing.T) {
 			t.Setenv(name, value)
 			continue
 		}
+		if _, err := exec.LookPath("gdb"); err != nil && strings.HasPrefix(step.command, "allstop gdb") {
+			t.Log("skipping a step:", err)
+			continue
+		}
 		if step.command == pollingCommand {
 			harness.WaitUntil(t, "the output is\n"+step.expectedOutput, func() bool { return step.matchesOutput(step.runCommand(t, checkout)) })
 		}
