@@ -81,6 +81,10 @@ for the tracer to reap the other threads while `PTRACE_SEIZE` waits for the `exe
 
 Deep trees gain, because children no longer wait for their parents. The rest is within the noise.
 
+The fault suite later found what `SIGSTOP` had given for free. A killed agent's tracer exits too, so a frozen command ran again until its supervisor
+killed it: 22 ms after the kill, on an overloaded host. A confirmed freeze now sets `PTRACE_O_EXITKILL`, and the thaw clears it. Setting it with `PTRACE_SEIZE` was rejected, since
+only a stopped thread's options can be cleared, and a thaw would then kill a thread that had not stopped yet. A parent that waits in `vfork` is therefore not covered.
+
 ## Room for later work
 
 - **A directory at a chosen path.** `prepareRequest.WorkPath` is separate from the directory, and `mirrorDirectory` creates a

@@ -95,6 +95,7 @@ func (f *signalFreezer) advanceFreeze() (bool, []int, error) {
 			return false, tids, err
 		}
 		if listingCount > 0 && slices.Equal(threads, previous) {
+			f.tracer.bindThreads(threads)
 			return true, nil, nil
 		}
 		previous = threads

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -105,21 +106,55 @@ func runAgent(directory, freezer string, shouldFreeze bool) {
 	os.Exit(1)
 }
 
+// startAgent starts runAgent in a process group of its own, and returns the pids of its tree.
+func startAgent(t *testing.T, runner *Runner, state string) (*exec.Cmd, []int) {
+	log, err := os.Create(filepath.Join(t.TempDir(), "stdout"))
+	require.NoError(t, err)
+	agent := exec.CommandContext(t.Context(), getExecutable(t), runner.directory, runner.GetFreezer(), state)
+	agent.Env, agent.Stdout, agent.Stderr = []string{roleVariable + "=agent"}, log, os.Stderr
+	agent.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(t, agent.Start())
+	require.NoError(t, log.Close())
+	pids := waitForTree(t, agent.Process.Pid, func() string {
+		content, _ := os.ReadFile(log.Name())
+		return string(content)
+	})
+	return agent, pids
+}
+
+// The death of a tracer continues its threads. A supervisor that is slow to kill them is stopped here.
+func TestFrozenCommandDoesNotContinueWhenAgentDies(t *testing.T) {
+	agent, pids := startAgent(t, newTestRunner(t, Config{Freezer: FreezerSignal, Slots: 1}), "frozen")
+	threads, err := listDescendantThreads(agent.Process.Pid)
+	require.NoError(t, err)
+	var supervisorTIDs []int
+	for _, thread := range threads {
+		if thread.parentPID == agent.Process.Pid {
+			supervisorTIDs = append(supervisorTIDs, thread.tid)
+		}
+		if thread.state == stateInVfork {
+			pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == thread.pid })
+		}
+	}
+	// The kernel would undo a SIGSTOP once the supervisor's process group is orphaned.
+	holder := startTracer()
+	defer holder.thread.close()
+	waitUntil(t, "the stop of the supervisor", func() bool {
+		threads, _ := listDescendantThreads(agent.Process.Pid)
+		holder.interruptThreads(supervisorTIDs)
+		return !slices.ContainsFunc(threads, func(thread threadStatus) bool { return slices.Contains(supervisorTIDs, thread.tid) && thread.mayRun() })
+	})
+	require.NoError(t, agent.Process.Kill())
+	require.Error(t, agent.Wait())
+	for _, pid := range pids {
+		waitUntil(t, "the exit of a descendant", func() bool { return hasExited(pid) })
+	}
+}
+
 func TestCommandsDieWithAgent(t *testing.T) {
 	runForFreezers(t, func(t *testing.T, runner *Runner) {
 		for _, state := range []string{"running", "frozen"} {
-			log, err := os.Create(filepath.Join(t.TempDir(), "stdout"))
-			require.NoError(t, err)
-			agent := exec.CommandContext(t.Context(), getExecutable(t), runner.directory, runner.GetFreezer(), state)
-			agent.Env, agent.Stdout, agent.Stderr = []string{roleVariable + "=agent"}, log, os.Stderr
-			agent.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-			require.NoError(t, agent.Start())
-			require.NoError(t, log.Close())
-			pids := waitForTree(t, agent.Process.Pid, func() string {
-				content, _ := os.ReadFile(log.Name())
-				return string(content)
-			})
-
+			agent, pids := startAgent(t, runner, state)
 			require.NoError(t, syscall.Kill(-agent.Process.Pid, syscall.SIGKILL))
 			require.Error(t, agent.Wait())
 			for _, pid := range pids {

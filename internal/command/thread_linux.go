@@ -38,7 +38,7 @@ func (t *disposableThread) runOperations(ready chan struct{}) {
 	}
 }
 
-// submitOperation returns a channel that delivers the result. The previous operation must have finished.
+// submitOperation returns a channel that delivers the result. It blocks while two earlier operations are unfinished.
 func (t *disposableThread) submitOperation(operation func() error) <-chan error {
 	result := make(chan error, 1)
 	t.operations <- func() { result <- operation() }

@@ -20,6 +20,8 @@ type tracer struct {
 	batchDone <-chan error
 	// released closes once every thread is detached.
 	released chan struct{}
+	// boundThreads die if the tracer's thread exits.
+	boundThreads []threadStatus
 
 	mutex sync.Mutex
 	// outcomes maps a tid to true if it will stop before it runs user code, and to false if it cannot be traced.
@@ -63,6 +65,23 @@ func (t *tracer) interruptThread(tid int) {
 	}
 }
 
+// bindThreads makes the kernel kill the frozen threads if the agent dies. They would otherwise be detached, and run
+// until their supervisor kills them. None of threads may be inside execve.
+func (t *tracer) bindThreads(threads []threadStatus) {
+	t.boundThreads = threads
+	<-t.setOptions(unix.PTRACE_O_EXITKILL) //nolint:errcheck // The operation cannot fail.
+}
+
+func (t *tracer) setOptions(options int) <-chan error {
+	return t.thread.submitOperation(func() error {
+		for _, thread := range t.boundThreads {
+			// This fails for a thread that waits in vfork, has another tracer or has exited.
+			_ = unix.PtraceSetOptions(thread.tid, options)
+		}
+		return nil
+	})
+}
+
 // reapThreads collects the traced threads that have exited, for which an execve of their process waits.
 func reapThreads(threads []threadStatus) {
 	for _, thread := range threads {
@@ -76,6 +95,7 @@ func reapThreads(threads []threadStatus) {
 // releaseThreads ends the tracer's thread, whose exit detaches the descendants of supervisorPID in any state.
 func (t *tracer) releaseThreads(supervisorPID int) {
 	defer close(t.released)
+	t.setOptions(0)
 	t.thread.close()
 	for startTime := time.Now(); !t.thread.hasExited(); {
 		sleepBetweenPolls(time.Since(startTime))
