@@ -41,6 +41,8 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [workspace-selection](workspace-selection.md) | Asking Git for the files, matching its patterns, and writing every output |
 | [build-time](build-time.md) | The order of commands, and which threads move |
 | [debug-adapter](debug-adapter.md) | The DAP adapter |
+| [post-mortem](post-mortem.md) | The cut of a failed build, dumps, and the cost of keeping ended threads |
+| [reverse-execution](reverse-execution.md) | Steps back by one rerun and an undo log |
 | [real-clients](real-clients.md) | What real editors revealed |
 | [debugging-trial](debugging-trial.md) | A newcomer debugs a broken build |
 | [command-isolation](command-isolation.md) | Namespaces, the memory limit, and freezing without signals |

@@ -1,0 +1,47 @@
+# Running a thread backwards
+
+## Problem
+
+A step back should take 50 ms after a million events. Running the thread again to the previous statement is always right, but a rerun of a million
+calls and 2.5 million statements takes 3.3 s (`BenchmarkMillionEvents`). Reading the history is 28% of that, and the rest is the interpreter, so no tuning gains a factor of 66.
+
+## Options
+
+Only the last one was built. The figures of the others are estimates from that rerun.
+
+| Option | Why not |
+|---|---|
+| Checkpoints, as rr has | The state of `go.starlark.net` is a Go stack, and Go can fork neither a goroutine nor a process. It would need an interpreter of our own. |
+| Several reruns parked at earlier statements | Each serves once, and its replacement costs a whole rerun, so a held key outruns any number of them. Each has its own copy of the values. |
+| Deep copies of the frames at the last statements | The benchmark's thread holds a dict and a list of 500,000 elements, which would be copied for each statement. Closures cannot be copied. |
+| An undo log on the node, during the build | It would make the first step fast too, but every build would pay for it at every statement. |
+| **One rerun, which keeps an undo log for its last 30,000 statements** | Chosen. |
+
+`interpreter/guard` already has a hook at every mutation, to keep a debugger's expressions pure. In a rerun each hook also saves what it is about to change, as a swap that both undoes and redoes.
+Each statement saves its frames' locals. The rerun then ends, and its values are moved back and forth in place, so aliases, closures and bound methods need no code, and
+queries and conditions run unchanged. No goroutine stays behind.
+
+A step inside the window takes 43 µs with its locals, and 1–2 ms through the adapter. The first one in a live stop pays for the rerun, 3.2–3.5 s, and misses the goal. In a cut the
+first variables pay instead. Starting the rerun in the background at every stop would hide that, but would download histories that nobody asked for.
+
+Appends, assignments and insertions of keys save one element. A removal saves the whole dict or set, because inserting a key again does not restore the order. The window has a budget of 2 million elements.
+When that is spent, the same rerun drops its log and starts a shorter one closer to the target. A loop that pops from a dict of 150,000 entries so took 3.7 s for 40 steps.
+
+## What the tests found
+
+`TestEveryPositionEqualsTheOriginal` steps through a program that uses every kind of mutation, and compares each state with replay, in random order and with three window sizes.
+It showed a captured variable one statement too new: its swap came before the statement's mark instead of after it.
+
+Three more cases came from reading the interpreter, and are in that program:
+
+- `table[f()] = x` evaluates its target before the statements of `f`, so the log must save at the store, and wrap targets even before the window begins.
+- A failure for too many values to unpack leaks an iterator, which would make the undo of that dict fail silently.
+- `[table.pop(key) for key in keys]` would save the dict once for each key. A container is now saved whole at most once in a statement.
+
+## In the debugger
+
+A move through the past yields a `Stop` that is derived from the present one, and the session announces it with the two events of an ordinary step. The adapter and the terminal so needed
+only their new commands. Going back in all threads at once would need an order of events across nodes, which nothing records. The messages are that order where it matters, and `sender` follows them.
+
+A message names its sender and sequence, but the sender's history has no sequences, and `continue_as` drops its start. So the send is found by counting back from the sender's last sequence,
+through the steps that a restarted thread has yet to repeat. The stop is at the statement that contains the call, not at the last statement before it, which in `send_message(to, f(x))` is inside `f`.
