@@ -123,11 +123,12 @@ func (a *adapter) describeThreads() []godap.Thread {
 	threads := make([]godap.Thread, len(visible))
 	for index, thread := range visible {
 		name := safetext.EscapeLine(thread.Name)
-		if !thread.IsStopped() {
+		switch {
+		case !thread.IsStopped():
 			name = "[" + debugger.FormatState(thread.State) + "] " + name
-		} else if a.stop.IsInPast(thread.ID) {
+		case a.stop.IsInPast(thread.ID):
 			name += " [past]"
-		} else if thread.Hit && a.shouldMarkHits() {
+		case thread.Hit && a.shouldMarkHits():
 			name += " [hit]"
 		}
 		threads[index] = godap.Thread{Id: int(thread.ID), Name: name}

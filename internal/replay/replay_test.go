@@ -110,7 +110,7 @@ func (o *original) CallBuiltin(request *pb.Request) *pb.Outcome {
 	return shard.GetOutcome(step)
 }
 
-func (o *original) YieldProcessor()                       { o.onYield() }
+func (o *original) YieldProcessor()                  { o.onYield() }
 func (o *original) HandleTrap(trap interpreter.Trap) { o.onTrap(trap) }
 func (*original) IsReplaying() bool                  { return false }
 func (*original) CountHit(uint32) bool               { return true }
