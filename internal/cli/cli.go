@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"allstop/internal/client"
-	"allstop/internal/pb"
+	"allstop/internal/trace"
 )
 
 // Streams are the standard streams of one invocation.
@@ -27,16 +27,19 @@ type Streams struct {
 // application holds the streams and the flags that commands share.
 type application struct {
 	Streams
-	configFlag    string
-	json          bool
-	formatLogLine func(*pb.LogLine) string
+	configFlag string
+	json       bool
+	// isNinjaBuild selects the format in which followBuild shows the log.
+	isNinjaBuild bool
+	// monitor has the trace of the last build that followBuild followed.
+	monitor *trace.Monitor
 	// hasStarted is set once cobra has accepted the arguments; any earlier error is a usage error.
 	hasStarted bool
 }
 
 // ExecuteCommand runs the command in arguments and returns the exit code.
 func ExecuteCommand(ctx context.Context, arguments []string, streams Streams) int {
-	app := &application{Streams: streams, formatLogLine: client.FormatLogLine}
+	app := &application{Streams: streams, monitor: trace.NewMonitor()}
 	root := app.newRootCommand()
 	root.SetArgs(arguments)
 	validateHelpTopics(root)

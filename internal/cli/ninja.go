@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,7 +12,6 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
-	"allstop/internal/safetext"
 )
 
 type ninjaFlags struct {
@@ -86,7 +84,7 @@ func (app *application) runNinja(ctx context.Context, flags *ninjaFlags) (err er
 	if app.json = app.json || flags.detach; app.json {
 		options.Stdout = app.Stderr
 	}
-	app.formatLogLine = formatNinjaLine
+	app.isNinjaBuild = true
 	setHeapFloor(ninjaHeapFloor)
 	driver, err := ninjabuild.NewDriver(options)
 	if err != nil {
@@ -131,7 +129,7 @@ func (app *application) runNinjaRounds(ctx context.Context, driver *ninjabuild.D
 		if !isComplete && status.State != pb.BuildState_BUILD_STATE_CANCELLED {
 			continue
 		}
-		app.printEnd(status)
+		app.printEnd(status, app.monitor.FindLongestChain(round.GetDependencies()))
 		if result == nil || client.GetExitCode(result) == exitSuccess {
 			result = status
 		}
@@ -196,11 +194,3 @@ func validateDebugArguments(command *cobra.Command, arguments []string) error {
 	}
 	return cobra.MaximumNArgs(1)(command, arguments)
 }
-
-// formatNinjaLine shows the output of a command as that wrote it.
-func formatNinjaLine(line *pb.LogLine) string {
-	return safetext.EscapeLines(colorPattern.ReplaceAllString(string(line.Text), ""))
-}
-
-// colorPattern matches the escape sequences of -fdiagnostics-color=always, which Meson passes.
-var colorPattern = regexp.MustCompile(`\x1b\[[0-9;]*[mK]`)

@@ -13,8 +13,10 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
+	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
+	"allstop/internal/trace"
 )
 
 const (
@@ -23,19 +25,26 @@ const (
 	plainInterval = 10 * time.Second
 	// conditionDelay hides a stop or a waiting reason that passes at once, such as a debugger's step.
 	conditionDelay = 300 * time.Millisecond
-	eraseLine      = "\r\x1b[K"
+	// eraseStatus erases the line of the cursor, which is the first of the status, and the lines below.
+	eraseStatus = "\r\x1b[J"
+	// With wrapping off, the terminal cuts each row at its width, whatever the width of the characters.
+	disableWrapping, enableWrapping = "\x1b[?7l", "\x1b[?7h"
+	// shownCommandCount is the number of running commands that the status names.
+	shownCommandCount = 5
 )
 
-// progressPrinter shows the log lines and the status of a build. On a terminal the status is one
-// line that is redrawn below the log; otherwise it is an occasional plain line.
+// progressPrinter shows the log lines, the diagnostics and the status of a build. On a terminal the status is
+// redrawn below the log; otherwise it is printed every plainInterval.
 type progressPrinter struct {
-	writer     io.Writer
-	formatLine func(*pb.LogLine) string
-	// getWidth returns the terminal's column count. It is nil if writer is not a terminal.
-	getWidth func() int
+	writer       io.Writer
+	isNinjaBuild bool
+	// getSize is nil if writer is not a terminal.
+	getSize func() (columnCount, rowCount int)
 
-	mu     sync.Mutex
-	status *pb.BuildStatus
+	mu          sync.Mutex
+	status      *pb.BuildStatus
+	monitor     *trace.Monitor
+	diagnostics diagnosticQueue
 	// conditionTime is when the result of describeCondition last changed.
 	conditionTime    time.Time
 	printedCondition string
@@ -43,11 +52,11 @@ type progressPrinter struct {
 }
 
 func newProgressPrinter(writer io.Writer, now time.Time) *progressPrinter {
-	printer := &progressPrinter{writer: writer, formatLine: client.FormatLogLine, printedTime: now}
+	printer := &progressPrinter{writer: writer, monitor: trace.NewMonitor(), printedTime: now}
 	if file, isFile := writer.(*os.File); isFile && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {
-		printer.getWidth = func() int {
-			width, _, _ := term.GetSize(int(file.Fd()))
-			return cmp.Or(max(width, 0), 80)
+		printer.getSize = func() (int, int) {
+			width, height, _ := term.GetSize(int(file.Fd()))
+			return cmp.Or(max(width, 0), 80), cmp.Or(max(height, 0), 24)
 		}
 	}
 	return printer
@@ -72,40 +81,47 @@ func (p *progressPrinter) startRefreshing() (stop func()) {
 	return func() {
 		close(stopped)
 		refresher.Wait()
-		p.printLines(nil)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.printText(p.diagnostics.takeRemainingFailures(p.status))
 	}
 }
 
 func (p *progressPrinter) handleProgress(progress *pb.BuildProgress, now time.Time) {
-	if len(progress.Lines) > 0 {
-		lines := make([]string, len(progress.Lines))
-		for index, line := range progress.Lines {
-			lines[index] = p.formatLine(line)
-		}
-		p.printLines(lines)
-	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if progress.Status != nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
 		if describeCondition(progress.Status) != describeCondition(p.status) {
 			p.conditionTime = now
 		}
 		p.status = progress.Status
 	}
+	var text strings.Builder
+	for _, line := range progress.Lines {
+		if p.isNinjaBuild {
+			text.WriteString(formatOutput(string(line.Text)))
+		} else {
+			text.WriteString(client.FormatLogLine(line) + "\n")
+		}
+	}
+	for _, diagnostic := range p.monitor.AddBatches(progress.Spans) {
+		if !p.isNinjaBuild || !ninjabuild.IsLoggedFailure(diagnostic.Detail) {
+			text.WriteString(p.diagnostics.addDiagnostic(diagnostic, now))
+		}
+	}
+	if text.Len() > 0 {
+		p.printText(text.String() + p.drawStatus(now))
+	}
 }
 
-// printLines prints lines in place of the status line, which the next refresh draws again.
-func (p *progressPrinter) printLines(lines []string) {
-	var text strings.Builder
-	if p.getWidth != nil {
-		text.WriteString(eraseLine)
+// printText prints text in place of the status on a terminal.
+func (p *progressPrinter) printText(text string) {
+	if p.getSize != nil {
+		text = eraseStatus + text
 	}
-	for _, line := range lines {
-		text.WriteString(line + "\n")
+	if text != "" {
+		fmt.Fprint(p.writer, text)
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	fmt.Fprint(p.writer, text.String())
 }
 
 func (p *progressPrinter) refreshStatus(now time.Time) {
@@ -114,26 +130,53 @@ func (p *progressPrinter) refreshStatus(now time.Time) {
 	if p.status == nil || p.status.End != nil {
 		return
 	}
-	prefix, suffix := "", "\n"
-	if p.getWidth != nil {
-		prefix, suffix = eraseLine, ""
-	}
-	id := client.FormatBuildID(p.status.Build)
+	text := p.diagnostics.takeFailures(now.Add(-failureDelay))
 	if condition := describeCondition(p.status); condition != p.printedCondition && now.Sub(p.conditionTime) >= conditionDelay {
 		p.printedCondition = condition
-		fmt.Fprintf(p.writer, "%s%s: %s\n", prefix, id, safetext.EscapeLine(cmp.Or(condition, "running")))
+		text += fmt.Sprintf("%s: %s\n", client.FormatBuildID(p.status.Build), safetext.EscapeLine(cmp.Or(condition, "running")))
 	}
-	line := fmt.Sprintf("%s: %s, %s: %s", id, client.FormatBuildState(p.status.State),
-		formatDuration(getBuildDuration(p.status, now)), describeThreads(p.status))
-	switch {
-	case p.getWidth != nil:
-		// The line is ASCII, and must not wrap.
-		line = line[:min(len(line), p.getWidth()-1)]
-	case p.status.State != pb.BuildState_BUILD_STATE_RUNNING || now.Sub(p.printedTime) < plainInterval:
-		return
+	if p.getSize == nil && p.status.State == pb.BuildState_BUILD_STATE_RUNNING && now.Sub(p.printedTime) >= plainInterval {
+		p.printedTime = now
+		text += strings.Join(p.listStatusRows(now), "\n") + "\n"
 	}
-	p.printedTime = now
-	fmt.Fprint(p.writer, prefix, line, suffix)
+	p.printText(text + p.drawStatus(now))
+}
+
+// drawStatus returns "" unless the writer is a terminal. It leaves the cursor in the first row, so that erasing the status
+// needs no row count, which a resize or another writer would invalidate.
+func (p *progressPrinter) drawStatus(now time.Time) string {
+	if p.getSize == nil || p.status == nil || p.status.End != nil {
+		return ""
+	}
+	columnCount, rowCount := p.getSize()
+	rows := p.listStatusRows(now)
+	rows = rows[:min(len(rows), max(rowCount/2, 1))]
+	for index, row := range rows {
+		rows[index] = fmt.Sprintf("%.*s", columnCount-1, row)
+	}
+	if len(rows) == 1 {
+		return rows[0]
+	}
+	return fmt.Sprintf("%s\n%s%s\x1b[%dA\r%s", disableWrapping, strings.Join(rows[1:], "\n"), enableWrapping, len(rows)-1, rows[0])
+}
+
+// listStatusRows returns the thread counts, the command counts and the commands that have run longest.
+func (p *progressPrinter) listStatusRows(now time.Time) []string {
+	rows := []string{fmt.Sprintf("%s: %s, %s: %s", client.FormatBuildID(p.status.Build), client.FormatBuildState(p.status.State),
+		formatDuration(getBuildDuration(p.status, now)), describeThreads(p.status))}
+	activity := p.monitor.GetActivity(now, shownCommandCount)
+	if activity.RunningCount+activity.WaitingCount == 0 {
+		return rows
+	}
+	counts := "  " + debugger.FormatCount(activity.RunningCount, "command") + " running"
+	if activity.WaitingCount > 0 {
+		counts += ", " + debugger.FormatNumber(activity.WaitingCount) + " waiting for a slot"
+	}
+	rows = append(rows, counts)
+	for _, command := range activity.Longest {
+		rows = append(rows, formatCommandRow(command, p.isNinjaBuild))
+	}
+	return rows
 }
 
 // describeCondition explains why the build does not proceed, or returns "".

@@ -13,14 +13,15 @@ import (
 	"allstop/internal/interpreter"
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
+	"allstop/internal/trace"
 )
 
 type runFlags struct {
 	submissionFlags
-	outputDirectory string
-	reportPath      string
-	dumpPath        string
-	detach          bool
+	outputDirectory   string
+	reportPath        string
+	dumpPath          string
+	detach, keepGoing bool
 }
 
 func (app *application) newRunCommand() *cobra.Command {
@@ -50,6 +51,7 @@ succeeded, failed or cancelled. An artifact in result is {"digest", "size"}.`,
 	flags.registerFlags(command)
 	addOutputDirectoryFlag(command, &flags.outputDirectory)
 	command.Flags().BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and leave it running")
+	command.Flags().BoolVarP(&flags.keepGoing, "keep-going", "k", false, "if main fails, let the other threads run to their ends, and report all failures")
 	command.Flags().StringVar(&flags.reportPath, "report-on-failure", "", "if the build fails, write the page of \"inspect --html\" at its failure to `FILE`")
 	command.Flags().StringVar(&flags.dumpPath, "dump-on-failure", "", "if the build fails, write its dump to `FILE`, which also outlives a temporary cluster")
 	app.addJSONFlag(command)
@@ -79,6 +81,7 @@ func (app *application) runBuild(ctx context.Context, file string, flags *runFla
 	if err != nil {
 		return err
 	}
+	submission.Options.KeepGoing, build.Options.KeepGoing = flags.keepGoing, flags.keepGoing
 	if err := createOutputDirectory(flags.outputDirectory); err != nil {
 		return err
 	}
@@ -144,8 +147,12 @@ func (app *application) newWaitCommand() *cobra.Command {
 		if err := createOutputDirectory(outputDirectory); err != nil {
 			return err
 		}
-		status, err := app.followBuild(ctx, pool, build)
-		if err == nil {
+		status, err := pool.GetBuild(ctx, build)
+		if err != nil {
+			return err
+		}
+		app.isNinjaBuild = ninjabuild.IsNinjaBuild(status)
+		if status, err = app.followBuild(ctx, pool, build); err == nil {
 			err = ninjabuild.WriteDetachedOutputs(ctx, pool, status, app.printNotice)
 		}
 		if err != nil {
@@ -161,21 +168,28 @@ func (app *application) newWaitCommand() *cobra.Command {
 // followBuild shows the log and the progress of build on stderr until the build has ended.
 func (app *application) followBuild(ctx context.Context, pool *client.Client, build uint64) (*pb.BuildStatus, error) {
 	printer := newProgressPrinter(app.Stderr, time.Now())
-	printer.formatLine = app.formatLogLine
+	app.monitor, printer.isNinjaBuild = printer.monitor, app.isNinjaBuild
 	defer printer.startRefreshing()()
-	return pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Logs: true, Follow: true}, func(progress *pb.BuildProgress) {
+	return pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: build, Logs: true, Follow: true, Spans: true}, func(progress *pb.BuildProgress) {
 		printer.handleProgress(progress, time.Now())
 	})
 }
 
 // printEnd prints the error and the statistics of a build that has ended.
-func (app *application) printEnd(status *pb.BuildStatus) {
+func (app *application) printEnd(status *pb.BuildStatus, criticalPath []trace.Command) {
 	summary := client.NewBuildSummary(status)
 	if status.End.GetError() != "" {
 		_ = writeText(app.Stderr, status.End.Error)
 	}
-	fmt.Fprintf(app.Stderr, "%s: %s after %s, %s\n", summary.Build, summary.State,
-		formatDuration(getBuildDuration(status, time.Now())), debugger.FormatCount(int(status.End.GetThreadCount()), "thread"))
+	fmt.Fprint(app.Stderr, describeFlakyThreads(summary.Build, app.monitor.ListFlakyThreads()))
+	if status.State == pb.BuildState_BUILD_STATE_SUCCEEDED {
+		fmt.Fprint(app.Stderr, describeCriticalPath(summary.Build, criticalPath, app.isNinjaBuild))
+	}
+	fmt.Fprintf(app.Stderr, "%s: %s after %s, %s%s\n", summary.Build, summary.State,
+		formatDuration(getBuildDuration(status, time.Now())), debugger.FormatCount(int(status.End.GetThreadCount()), "thread"), describeCommandCounts(app.monitor, app.isNinjaBuild))
+	if app.monitor.IsTruncated() {
+		fmt.Fprintf(app.Stderr, "%s: the trace is incomplete, so warnings, flaky threads and statistics may be missing\n", summary.Build)
+	}
 	if count := status.End.GetDroppedMessageCount(); count > 0 {
 		fmt.Fprintf(app.Stderr, "%s: dropped %s to threads that had ended\n", summary.Build, debugger.FormatCount(int(count), "message"))
 	}
@@ -187,7 +201,7 @@ func (app *application) printEnd(status *pb.BuildStatus) {
 // reportResult writes the outputs of a build that has ended, prints its result or its error, and
 // returns an error that carries the exit code.
 func (app *application) reportResult(ctx context.Context, pool *client.Client, status *pb.BuildStatus, outputDirectory string) error {
-	app.printEnd(status)
+	app.printEnd(status, app.monitor.FindCriticalPath())
 	summary := client.NewBuildSummary(status)
 	result := status.End.GetResult()
 	var outputErr, printErr error

@@ -23,7 +23,7 @@ func (s *buildService) WatchBuild(request *pb.WatchBuildRequest, stream grpc.Ser
 	}
 	send := authorizeStream(c, access, func(progress *pb.BuildProgress) error {
 		if progress.Status != nil {
-			progress = &pb.BuildProgress{Lines: progress.Lines, Status: c.addCoordinatorAddress(progress.Status)}
+			progress = &pb.BuildProgress{Lines: progress.Lines, Spans: progress.Spans, Status: c.addCoordinatorAddress(progress.Status)}
 		}
 		return stream.Send(progress)
 	})

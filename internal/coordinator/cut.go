@@ -11,6 +11,7 @@ import (
 
 	"allstop/internal/eventloop"
 	"allstop/internal/ids"
+	"allstop/internal/interpreter"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
@@ -113,7 +114,7 @@ func (c *Coordinator) rankFailedThreads() (threads []uint32) {
 		}
 	}
 	firstLine, _, _ := strings.Cut(c.pendingEnd.Error, "\n")
-	for _, text := range slices.Backward(listFailedThreads(firstLine)) {
+	for _, text := range slices.Backward(interpreter.ListFailedThreads(firstLine)) {
 		if thread, err := strconv.ParseUint(text, 10, 32); err == nil {
 			addThread(uint32(thread))
 		}

@@ -31,7 +31,8 @@ func (c *Coordinator) checkTermination(isStopped bool) {
 		return // The end would add these lines to the log, which must not change during a stop.
 	}
 	main := c.termination.mainResult
-	if main.GetError() != "" {
+	// With keep_going, the failure of main waits like an uncollected one.
+	if main.GetError() != "" && (!c.record.Options.GetKeepGoing() || c.termination.isQuiescent() && (!isStopped || c.termination.countBlockedThreads() == 0)) {
 		c.decideEnd(&pb.BuildEnd{State: pb.BuildState_BUILD_STATE_FAILED, Error: main.Error})
 	}
 	if !c.termination.isQuiescent() {

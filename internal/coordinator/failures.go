@@ -2,9 +2,9 @@ package coordinator
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 
+	"allstop/internal/interpreter"
 	"allstop/internal/pb"
 )
 
@@ -16,18 +16,6 @@ const (
 	failureLineWidth    = 300
 )
 
-// failureHeaderPattern matches the start of a thread's failure, which join_thread passes on unchanged, and captures the id.
-var failureHeaderPattern = regexp.MustCompile(`thread (\d+) \(.*?\) on \S+ failed(?: in attempt \d+)?: `)
-
-// listFailedThreads returns the ids of the threads whose failures text quotes, the outermost first.
-func listFailedThreads(text string) []string {
-	var threads []string
-	for _, match := range failureHeaderPattern.FindAllStringSubmatch(text, -1) {
-		threads = append(threads, match[1])
-	}
-	return threads
-}
-
 // selectIndependentFailures returns one text for each cause among failures that shownText does not quote.
 // A failure that quotes another has that one's cause, and stands for it only if that one is not in failures.
 // derivedCount is the number of the remaining failures that no text quotes.
@@ -38,12 +26,12 @@ func selectIndependentFailures(shownText string, failures []*pb.ThreadResult) (t
 			isShown[thread] = true
 		}
 	}
-	markShown(listFailedThreads(shownText))
+	markShown(interpreter.ListFailedThreads(shownText))
 	chains := make([][]string, len(failures))
 	for index, failure := range failures {
 		// The failure's own header does not match if the name of its thread has several lines.
 		own := fmt.Sprint(failure.Thread)
-		if chains[index] = listFailedThreads(failure.Error); len(chains[index]) == 0 || chains[index][0] != own {
+		if chains[index] = interpreter.ListFailedThreads(failure.Error); len(chains[index]) == 0 || chains[index][0] != own {
 			chains[index] = append([]string{own}, chains[index]...)
 			firstLine, _, _ := strings.Cut(failure.Error, "\n")
 			isShown[own] = strings.Contains(shownText, firstLine)

@@ -120,13 +120,7 @@ func (c *Coordinator) SendTrace(ctx context.Context, send func(*pb.TraceSegment)
 // SendSavedTrace serves BuildService.GetTrace for a build that has no coordinator.
 func SendSavedTrace(ctx context.Context, build uint64, segments []*pb.ArtifactRef, artifacts *artifact.Remote, send func(*pb.TraceSegment) error) error {
 	for index, ref := range segments {
-		var segment *pb.TraceSegment
-		readContext, cancel := context.WithTimeout(ctx, storeTimeout)
-		content, err := artifacts.ReadArtifact(readContext, build, ref)
-		cancel()
-		if err == nil {
-			segment, err = trace.DecodeSegment(content)
-		}
+		segment, err := readTraceSegment(ctx, artifacts, build, ref, storeTimeout)
 		if err != nil {
 			return status.Errorf(getReadErrorCode(err), "read part %d of the build's trace: %v", index+1, err)
 		}
@@ -135,4 +129,14 @@ func SendSavedTrace(ctx context.Context, build uint64, segments []*pb.ArtifactRe
 		}
 	}
 	return nil
+}
+
+func readTraceSegment(ctx context.Context, artifacts *artifact.Remote, build uint64, ref *pb.ArtifactRef, timeout time.Duration) (*pb.TraceSegment, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	content, err := artifacts.ReadArtifact(ctx, build, ref)
+	if err != nil {
+		return nil, err
+	}
+	return trace.DecodeSegment(content)
 }

@@ -83,13 +83,20 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 			return err
 		}
 	}
+	spans := &spanReader{build: c.record.Id, artifacts: c.artifacts, send: send}
 	var sent *pb.BuildStatus
 	for {
 		isOver := c.done.Err() != nil
 		// The status is read first, so that the log is complete if the status has a stop or an end.
 		var version uint64
 		var current *pb.BuildStatus
-		c.loop.RunEvent(func() { version, current = c.progressVersion, c.describeStatus() })
+		var content traceContent
+		var sendsSpans bool
+		c.loop.RunEvent(func() {
+			version, current, content = c.progressVersion, c.describeStatus(), c.copyTrace()
+			// The spans of a build that is ending wait for its end, so that the client does not show its failure twice.
+			sendsSpans = request.Spans && (c.pendingEnd == nil || c.end != nil)
+		})
 		if isOver && current.End == nil {
 			return eventloop.ErrStopped
 		}
@@ -100,6 +107,11 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 				saveErr = c.waitForSavedLines(ctx)
 			}
 			if err := reader.sendNewLines(ctx, c.copyLog()); err != nil {
+				return err
+			}
+		}
+		if sendsSpans {
+			if err := spans.sendNewSpans(ctx, content); err != nil {
 				return err
 			}
 		}
@@ -124,6 +136,12 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 func WatchEndedBuild(ctx context.Context, record *pb.BuildRecord, artifacts *artifact.Remote, request *pb.WatchBuildRequest, send func(*pb.BuildProgress) error) error {
 	if request.Logs {
 		if err := newLogReader(record.Id, artifacts, request, send).sendNewLines(ctx, newBuildLog(record)); err != nil {
+			return err
+		}
+	}
+	if request.Spans {
+		spans := &spanReader{build: record.Id, artifacts: artifacts, send: send}
+		if err := spans.sendNewSpans(ctx, traceContent{segments: record.TraceSegments}); err != nil {
 			return err
 		}
 	}

@@ -24,6 +24,7 @@ type threadDocument struct {
 	Node         string  `json:"node"`
 	State        string  `json:"state"`
 	Activity     string  `json:"activity,omitempty"`
+	WaitsForSlot bool    `json:"waits_for_slot,omitempty"`
 	Hit          *bool   `json:"hit,omitempty"`
 	Attempt      *uint32 `json:"attempt,omitempty"`
 	PendingCount *uint32 `json:"pending_count,omitempty"`
@@ -46,7 +47,7 @@ func (s *Stop) MarshalSnapshot(ctx context.Context) ([]byte, error) {
 	for index, thread := range threads {
 		entry := threadDocument{ID: thread.ID, Name: thread.Name, Node: thread.Node, State: FormatState(thread.State), Frames: []Frame{}}
 		if thread.IsStopped() {
-			entry.Activity, entry.Attempt = FormatActivity(thread.Activity), &thread.Attempt
+			entry.Activity, entry.WaitsForSlot, entry.Attempt = FormatActivity(thread.Activity), thread.WaitsForSlot, &thread.Attempt
 		}
 		if thread.IsStopped() || thread.Hit {
 			entry.Hit = &thread.Hit

@@ -25,7 +25,7 @@ func (g *StackGroup) FormatStatus() string {
 
 func formatStatus(thread *Thread) string {
 	if thread.IsStopped() {
-		return FormatActivity(thread.Activity)
+		return thread.DescribeActivity()
 	}
 	return FormatState(thread.State)
 }
@@ -54,16 +54,17 @@ func (s *Stop) newMergedStack(index int, frames []Frame) mergedStack {
 // MergeStacks groups threads of one Stop, the largest group first.
 func MergeStacks(threads []*Thread) []*StackGroup {
 	type groupKey struct {
-		state    pb.ThreadState
-		activity pb.Activity
-		stack    stackKey
+		state        pb.ThreadState
+		activity     pb.Activity
+		stack        stackKey
+		waitsForSlot bool
 	}
 	var groups []*StackGroup
 	groupsByKey := map[groupKey]*StackGroup{}
 	for _, thread := range threads {
 		key := groupKey{state: thread.State}
 		if thread.IsStopped() {
-			key.activity, key.stack = thread.Activity, thread.merged.key
+			key.activity, key.stack, key.waitsForSlot = thread.Activity, thread.merged.key, thread.WaitsForSlot
 		}
 		group := groupsByKey[key]
 		if group == nil {

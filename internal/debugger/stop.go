@@ -46,6 +46,8 @@ type Thread struct {
 	WaitsFor []uint32
 	// Blocked is set if only another thread can wake this one.
 	Blocked bool
+	// WaitsForSlot is set if the thread's command has not started, because it lacks its inputs or CPU slots.
+	WaitsForSlot bool
 
 	merged mergedStack
 }
@@ -72,7 +74,15 @@ func (t *Thread) DescribeState() string {
 	if t.Activity == pb.Activity_ACTIVITY_QUEUED {
 		return "queued: this thread has not started"
 	}
-	return "stopped: " + FormatActivity(t.Activity) + " on " + node
+	return "stopped: " + t.DescribeActivity() + " on " + node
+}
+
+// DescribeActivity is FormatActivity for users. It distinguishes a command that waits from one that runs.
+func (t *Thread) DescribeActivity() string {
+	if t.WaitsForSlot {
+		return FormatActivity(t.Activity) + " waiting for a slot"
+	}
+	return FormatActivity(t.Activity)
 }
 
 // FormatState returns the name of a state in the snapshot, such as "unreachable".
@@ -198,7 +208,7 @@ func (s *Stop) decodeThreads() {
 			Node: node.GetName(), Labels: node.GetLabels(), State: encoded.State,
 			Activity: encoded.Activity, Hit: encoded.Hit, Attempt: encoded.Attempt, PendingCount: encoded.PendingCount,
 			Frames: getElement(stacks, encoded.Stack), merged: getElement(mergedStacks, encoded.Stack),
-			WaitsFor: encoded.WaitsFor, Blocked: encoded.Blocked,
+			WaitsFor: encoded.WaitsFor, Blocked: encoded.Blocked, WaitsForSlot: encoded.WaitsForSlot,
 		}
 		if thread.Parent != 0 {
 			thread.SpawnSite = s.decodeFrame(encoded.Info.SpawnFunction, encoded.Info.SpawnLine)

@@ -77,7 +77,7 @@ func newCommand(c call, arguments commandArguments) (_ *command, err error) {
 	if err := checkRequestSize(measureTexts(c)); err != nil {
 		return nil, err
 	}
-	request := &pb.CommandRequest{Cpus: uint32(arguments.cpuCount), Cache: arguments.cache}
+	request := &pb.CommandRequest{Cpus: uint32(arguments.cpuCount), Cache: arguments.cache, ReportsStderr: arguments.check}
 	if request.MemoryMib, err = convertMemoryLimit(arguments.memory); err != nil {
 		return nil, err
 	}

@@ -105,7 +105,7 @@ func TestFailedOutcomesFailTheThread(t *testing.T) {
 		{`sync_artifact(source)`, `error: "the disk is full"`, "sync_artifact: the disk is full"},
 		{`read_artifact(source)`, `error: "it is lost" lost: true`, "read_artifact: it is lost"},
 		{`read_artifact(source, check = False)`, `error: "other"`, "read_artifact: other"},
-		{`join_thread(spawn_thread(main))`, `thread_error: "a\nb"`, "join_thread: a\n    b\n  at main"},
+		{`join_thread(spawn_thread(main))`, `thread_error: "a\nb\n  at f"`, "join_thread: a\nb\n      at f\n  at main"},
 	} {
 		f := newFixture(t, builtinsPrelude+test.expression)
 		outcome := new(pb.Outcome)

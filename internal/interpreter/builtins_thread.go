@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -141,13 +142,16 @@ func joinThread(t *Thread, c call) (starlark.Value, error) {
 // maxQuotedJoinCount bounds the threads that a failure names between its own and the one that failed first.
 const maxQuotedJoinCount = 8
 
+// framePattern matches the start of a line of a failure's stack.
+var framePattern = regexp.MustCompile(`(?m)^ +(at |\.{3} \d+ more frames)`)
+
 // quoteFailure returns the failure of a joined thread as the message of its joiner. If it has already passed
 // through maxQuotedJoinCount joins, an ellipsis replaces the joined thread, so a long chain keeps its cause.
 func quoteFailure(failure string) string {
 	const joinMarker, ellipsis = ": join_thread: ", "... "
 	if firstLine, _, _ := strings.Cut(failure, "\n"); strings.Count(firstLine, joinMarker) <= maxQuotedJoinCount {
-		// The indentation separates the stack of the joined thread from the one that follows.
-		return strings.ReplaceAll(failure, "\n", "\n    ")
+		// The indentation separates the stack of the joined thread from the one that follows. A command's output stays as it is.
+		return framePattern.ReplaceAllString(failure, "    $0")
 	}
 	_, quoted, _ := strings.Cut(failure, joinMarker)
 	quoted, _, _ = strings.Cut(quoted, "\n  at ")

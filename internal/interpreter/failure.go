@@ -3,6 +3,7 @@ package interpreter
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -80,4 +81,16 @@ func ShortenText(text string, sizeLimit int) string {
 		text = fmt.Sprintf("%s\n[%d bytes omitted]\n%s", text[:half], len(text)-2*half, text[len(text)-half:])
 	}
 	return strings.ToValidUTF8(text, "\uFFFD")
+}
+
+// failureHeaderPattern matches the start of a thread's failure, which join_thread passes on unchanged, and captures the id.
+var failureHeaderPattern = regexp.MustCompile(`thread (\d+) \(.*?\) on \S+ failed(?: in attempt \d+)?: `)
+
+// ListFailedThreads returns the ids of the threads whose failures text quotes, the outermost first.
+func ListFailedThreads(text string) []string {
+	var threads []string
+	for _, match := range failureHeaderPattern.FindAllStringSubmatch(text, -1) {
+		threads = append(threads, match[1])
+	}
+	return threads
 }

@@ -18,6 +18,10 @@ const (
 	BuildLogSize = 256 << 20
 	// TraceSize bounds the trace of a build: about 500,000 spans. Later ones are left out.
 	TraceSize = 64 << 20
+	// DiagnosticSize bounds the text of one warning or failure in a trace.
+	DiagnosticSize = 64 << 10
+	// TraceDiagnosticSize bounds all such texts of a build, so that they leave room for its other spans.
+	TraceDiagnosticSize = 16 << 20
 	// CommandOutputSize bounds each of a command's stdout and stderr, which are copied into event logs.
 	CommandOutputSize = 4 << 20
 	// ThreadDescriptionSize bounds the name and labels of a thread, which every stop reports.

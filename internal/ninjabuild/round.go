@@ -57,6 +57,7 @@ type Round struct {
 
 	driver  *Driver
 	summary *pb.NinjaRound
+	plan    *plan
 }
 
 // newRound returns nil if the pool has nothing to run.
@@ -93,7 +94,8 @@ func (p *planner) newRound() (*Round, error) {
 	}
 	p.addTargets(program, steps, indexes)
 	files := &upload{}
-	if err := cmp.Or(files.addTree(tree), p.addPlan(files, steps, indexes), p.addManifests(files, program.TargetMap, steps)); err != nil {
+	r.plan = p.newPlan(steps, indexes)
+	if err := cmp.Or(files.addTree(tree), p.addPlan(files, steps, r.plan), p.addManifests(files, program.TargetMap, steps)); err != nil {
 		return nil, err
 	}
 	r.Build = client.NewPreparedBuild(program, p.state.directory, files)
@@ -125,8 +127,7 @@ func (p *planner) newProgram() (*pb.Program, error) {
 	return program, err
 }
 
-func (p *planner) addPlan(files *upload, steps []*step, indexes map[*ninja.Edge]int) error {
-	schedule := p.newPlan(steps, indexes)
+func (p *planner) addPlan(files *upload, steps []*step, schedule *plan) error {
 	encoded, err := json.Marshal(schedule)
 	if err != nil {
 		return err
@@ -206,7 +207,7 @@ func (r *Round) DetachBuild() { r.driver.state.DetachedRound = r.summary }
 // WriteDetachedOutputs is Round.WriteOutputs for a build that was detached from a directory on this machine, unless another build
 // has started there since. For any other build it does nothing.
 func WriteDetachedOutputs(ctx context.Context, pool Pool, status *pb.BuildStatus, announce func(text string)) (err error) {
-	directory, isNinjaBuild := strings.CutPrefix(status.Name, "ninja -C ")
+	directory, isNinjaBuild := strings.CutPrefix(status.Name, buildNamePrefix)
 	if _, err := os.Stat(ninja.ResolvePath(directory, stateDirectory)); !isNinjaBuild || err != nil {
 		return nil
 	}

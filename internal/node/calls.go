@@ -71,6 +71,7 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 		return t.waitToReceive(kind.Receive.TimeoutNs, call)
 	case *pb.Request_Spawn:
 		call.Request = request
+		t.recordWakeup()
 		return t.placeChild(kind.Spawn, call)
 	case *pb.Request_Join:
 		call.Request = request

@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"allstop/internal/ids"
 	"allstop/internal/node/executor"
+	"allstop/internal/node/gate"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/trace"
@@ -21,6 +23,8 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	if !executor.FitsNode(b.node.record, request) {
 		return t.moveToLargerNode(request)
 	}
+	t.recordWakeup()
+	t.commandRunCount = math.MaxUint64
 	span := b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
 	job := &executor.Job{Request: request, Producer: t.getProducer()}
 	if t.image.Trapped {
@@ -28,6 +32,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	}
 	job.HandleStart = func() {
 		b.runLocked(func() {
+			t.noteCommandStart()
 			b.link.trace.EndSpan(span, "")
 			span = b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, t.image.Info.Id, trace.DescribeCommand(request.Argv))
 		})
@@ -51,8 +56,19 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	if t.job = nil; job.NeedsRelease() {
 		t.failedJob = job
 	}
-	b.link.trace.EndSpan(span, "")
+	t.recordCommandEnd(span, request, outcome.GetCommand())
 	return outcome
+}
+
+// noteCommandStart hides a start behind a closed gate until the gate has opened, because a report must stay true until then.
+func (t *thread) noteCommandStart() {
+	if t.commandRunCount = t.build.participant.GetRunCount(); t.build.gate.GetPhase() == gate.Closed {
+		t.commandRunCount++
+	}
+}
+
+func (t *thread) waitsForSlot() bool {
+	return t.job != nil && t.build.participant.GetRunCount() < t.commandRunCount
 }
 
 // StartTimeout implements executor.Host.

@@ -124,10 +124,15 @@ func (t *threadRun) waitForAny(set *waitSet) *pb.ThreadRef {
 	}
 	set.watchMembers()
 	hasEnded := func() bool { return set.findFirstEnded() != nil }
+	mustWait := !hasEnded()
 	if !t.waitUntil(pb.Activity_ACTIVITY_JOIN, condition{isMet: hasEnded, needsBuild: true, blocks: true, listAwaited: set.listMembers}) {
 		return nil
 	}
-	return set.findFirstEnded()
+	first := set.findFirstEnded()
+	if mustWait {
+		t.noteWakeup(first.GetId())
+	}
+	return first
 }
 
 // waitToJoin waits for the result of other, and puts it into call.

@@ -91,12 +91,16 @@ func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) bool {
 		timeout = t.build.clock.SetAlarm(timeoutNs, t.wakeIfRunnable)
 		defer t.build.clock.CancelAlarm(timeout)
 	}
+	mustWait := len(t.image.Mailbox) == 0
 	passed := t.waitUntil(pb.Activity_ACTIVITY_RECEIVE, condition{
 		isMet:      func() bool { return len(t.image.Mailbox) > 0 || timeoutNs == 0 || timeout != nil && timeout.HasFired() },
 		needsBuild: true, blocks: timeoutNs < 0,
 	})
 	if call.TakesMessage = len(t.image.Mailbox) > 0; passed && call.TakesMessage {
 		receivedMessageCount.Inc()
+		if mustWait {
+			t.noteWakeup(t.image.Mailbox[0].From.GetId())
+		}
 	}
 	return passed
 }

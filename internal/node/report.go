@@ -43,7 +43,7 @@ func (t *thread) newReport() *pb.ThreadReport {
 	if report.State != pb.ThreadState_THREAD_STATE_STOPPED {
 		return report
 	}
-	report.Frames, report.Blocked = t.getFrames(), t.isBlocked
+	report.Frames, report.Blocked, report.WaitsForSlot = t.getFrames(), t.isBlocked, t.waitsForSlot()
 	if t.isBlocked && t.condition.listAwaited != nil {
 		for _, id := range t.condition.listAwaited() {
 			report.WaitsFor = append(report.WaitsFor, uint32(id))

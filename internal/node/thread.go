@@ -11,6 +11,7 @@ import (
 	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
+	"allstop/internal/trace"
 )
 
 // maxCrashCount is the number of node failures without progress after which a thread is taken to be their cause.
@@ -73,6 +74,10 @@ type thread struct {
 	// isArriving is set until the end of the thread's first time slice.
 	isArriving, hasRunCommand bool
 	span                      *pb.Span
+	// commandRunCount is the first run count of the gate at which reports show the command of job as started.
+	commandRunCount uint64
+	// lastWakeup is zero once the trace has it.
+	lastWakeup tracedWakeup
 }
 
 func (b *build) newThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) hostedThread {
@@ -81,7 +86,7 @@ func (b *build) newThread(host *shardHost, image *pb.ThreadImage, isRecovered bo
 		isRecovering: isRecovered, isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
 	}
 	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)
-	t.span = b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_THREAD, image.Info.Id, image.Info.Name)
+	t.span = b.link.trace.StartThreadSpan(image.Info)
 	b.executor.BeginArrival(t.id)
 	b.threads[t.id] = t
 	b.threadCount.Add(1)
@@ -105,7 +110,8 @@ func (t *thread) close() {
 	delete(t.build.threads, t.id)
 	t.build.threadCount.Add(-1)
 	liveThreadCount.Dec()
-	t.build.link.trace.EndSpan(t.span, "left the node")
+	t.recordWakeup()
+	t.build.link.trace.EndSpan(t.span, trace.DepartureDetail)
 	if t.task.HasStarted() {
 		t.wakeIfRunnable()
 	}
@@ -157,10 +163,11 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case exit.Error == "":
 		return &pb.ThreadResult{Thread: t.image.Info.Id, Value: exit.Value}
 	case image.RetriesLeft > 0:
+		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_RETRY, exit.Error)
 		t.restartAttempt(true)
 		return nil
 	}
-	return t.newFailure(exit.Error)
+	return t.recordFailure(exit.Error)
 }
 
 // failWithoutRunning stops for a debugger, as any failure does. Retries do not apply. It returns nil
@@ -174,7 +181,7 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 			return nil
 		}
 	}
-	return t.newFailure(reason)
+	return t.recordFailure(reason)
 }
 
 func (t *thread) restartAttempt(usesRetry bool) {
@@ -205,7 +212,11 @@ func (t *thread) describeThread() string {
 	return fmt.Sprintf("thread %d (%s) on %s", t.id, t.image.Info.Name, t.build.node.record.Peer.Name)
 }
 
-func (t *thread) newFailure(reason string) *pb.ThreadResult {
+// recordFailure returns the result of the thread, and adds reason to the trace unless it quotes the failure of another thread.
+func (t *thread) recordFailure(reason string) *pb.ThreadResult {
+	if len(interpreter.ListFailedThreads(reason)) == 0 {
+		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_FAILURE, reason)
+	}
 	attempt := ""
 	if t.image.Attempt > 1 {
 		attempt = fmt.Sprintf(" in attempt %d", t.image.Attempt)
@@ -235,5 +246,5 @@ func describeResult(result *pb.ThreadResult) string {
 	case result.Error != "":
 		return "failed"
 	}
-	return "succeeded"
+	return trace.SucceededDetail
 }

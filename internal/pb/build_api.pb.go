@@ -296,8 +296,10 @@ type WatchBuildRequest struct {
 	Follow bool `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
 	// For each shard, the sequence of the last line that the client already has.
 	ReceivedLineCounts map[uint32]uint64 `protobuf:"bytes,4,rep,name=received_line_counts,json=receivedLineCounts,proto3" json:"received_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If set, the stream carries the build's trace from its start.
+	Spans         bool `protobuf:"varint,5,opt,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchBuildRequest) Reset() {
@@ -358,11 +360,20 @@ func (x *WatchBuildRequest) GetReceivedLineCounts() map[uint32]uint64 {
 	return nil
 }
 
+func (x *WatchBuildRequest) GetSpans() bool {
+	if x != nil {
+		return x.Spans
+	}
+	return false
+}
+
 type BuildProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lines []*LogLine             `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
 	// Absent if unchanged. A status with an end follows the last line.
-	Status        *BuildStatus `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Status *BuildStatus `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// Records may be repeated. A span of kind TRUNCATION replaces those that cannot be read.
+	Spans         []*SpanBatch `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +418,13 @@ func (x *BuildProgress) GetLines() []*LogLine {
 func (x *BuildProgress) GetStatus() *BuildStatus {
 	if x != nil {
 		return x.Status
+	}
+	return nil
+}
+
+func (x *BuildProgress) GetSpans() []*SpanBatch {
+	if x != nil {
+		return x.Spans
 	}
 	return nil
 }
@@ -1236,18 +1254,20 @@ const file_allstop_v1_build_api_proto_rawDesc = "" +
 	"stopped_by\x18\x0f \x01(\tR\tstoppedBy\x12)\n" +
 	"\x11stop_time_unix_ms\x18\x10 \x01(\x03R\x0estopTimeUnixMs\x12\x1c\n" +
 	"\tdebuggers\x18\x11 \x03(\tR\tdebuggers\x12\x16\n" +
-	"\x06queued\x18\x12 \x01(\bR\x06queued\"\x85\x02\n" +
+	"\x06queued\x18\x12 \x01(\bR\x06queued\"\x9b\x02\n" +
 	"\x11WatchBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\bR\x04logs\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x12g\n" +
-	"\x14received_line_counts\x18\x04 \x03(\v25.allstop.v1.WatchBuildRequest.ReceivedLineCountsEntryR\x12receivedLineCounts\x1aE\n" +
+	"\x14received_line_counts\x18\x04 \x03(\v25.allstop.v1.WatchBuildRequest.ReceivedLineCountsEntryR\x12receivedLineCounts\x12\x14\n" +
+	"\x05spans\x18\x05 \x01(\bR\x05spans\x1aE\n" +
 	"\x17ReceivedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x01\n" +
 	"\rBuildProgress\x12)\n" +
 	"\x05lines\x18\x01 \x03(\v2\x13.allstop.v1.LogLineR\x05lines\x12/\n" +
-	"\x06status\x18\x02 \x01(\v2\x17.allstop.v1.BuildStatusR\x06status\"@\n" +
+	"\x06status\x18\x02 \x01(\v2\x17.allstop.v1.BuildStatusR\x06status\x12+\n" +
+	"\x05spans\x18\x03 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\"@\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\"S\n" +
@@ -1356,17 +1376,18 @@ var file_allstop_v1_build_api_proto_goTypes = []any{
 	(BuildState)(0),                // 18: allstop.v1.BuildState
 	(*BuildEnd)(nil),               // 19: allstop.v1.BuildEnd
 	(*LogLine)(nil),                // 20: allstop.v1.LogLine
-	(*Snapshot)(nil),               // 21: allstop.v1.Snapshot
-	(*LogSegment)(nil),             // 22: allstop.v1.LogSegment
-	(*LogpointOutput)(nil),         // 23: allstop.v1.LogpointOutput
-	(*Breakpoint)(nil),             // 24: allstop.v1.Breakpoint
-	(StepKind)(0),                  // 25: allstop.v1.StepKind
-	(*PendingMessage)(nil),         // 26: allstop.v1.PendingMessage
-	(*Query)(nil),                  // 27: allstop.v1.Query
-	(*ThreadInfo)(nil),             // 28: allstop.v1.ThreadInfo
-	(*TraceSegment)(nil),           // 29: allstop.v1.TraceSegment
-	(*QueryResult)(nil),            // 30: allstop.v1.QueryResult
-	(*Program)(nil),                // 31: allstop.v1.Program
+	(*SpanBatch)(nil),              // 21: allstop.v1.SpanBatch
+	(*Snapshot)(nil),               // 22: allstop.v1.Snapshot
+	(*LogSegment)(nil),             // 23: allstop.v1.LogSegment
+	(*LogpointOutput)(nil),         // 24: allstop.v1.LogpointOutput
+	(*Breakpoint)(nil),             // 25: allstop.v1.Breakpoint
+	(StepKind)(0),                  // 26: allstop.v1.StepKind
+	(*PendingMessage)(nil),         // 27: allstop.v1.PendingMessage
+	(*Query)(nil),                  // 28: allstop.v1.Query
+	(*ThreadInfo)(nil),             // 29: allstop.v1.ThreadInfo
+	(*TraceSegment)(nil),           // 30: allstop.v1.TraceSegment
+	(*QueryResult)(nil),            // 31: allstop.v1.QueryResult
+	(*Program)(nil),                // 32: allstop.v1.Program
 }
 var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	18, // 0: allstop.v1.BuildStatus.state:type_name -> allstop.v1.BuildState
@@ -1374,52 +1395,53 @@ var file_allstop_v1_build_api_proto_depIdxs = []int32{
 	17, // 2: allstop.v1.WatchBuildRequest.received_line_counts:type_name -> allstop.v1.WatchBuildRequest.ReceivedLineCountsEntry
 	20, // 3: allstop.v1.BuildProgress.lines:type_name -> allstop.v1.LogLine
 	2,  // 4: allstop.v1.BuildProgress.status:type_name -> allstop.v1.BuildStatus
-	21, // 5: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
-	22, // 6: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
-	23, // 7: allstop.v1.DebugEvent.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	2,  // 8: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
-	24, // 9: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
-	25, // 10: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
-	26, // 11: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
-	27, // 12: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
-	28, // 13: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
-	3,  // 14: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
-	1,  // 15: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
-	1,  // 16: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
-	6,  // 17: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
-	7,  // 18: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
-	9,  // 19: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
-	5,  // 20: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
-	5,  // 21: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
-	11, // 22: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
-	1,  // 23: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
-	1,  // 24: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
-	12, // 25: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
-	14, // 26: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
-	15, // 27: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
-	1,  // 28: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
-	1,  // 29: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
-	4,  // 30: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
-	2,  // 31: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
-	29, // 32: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
-	8,  // 33: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
-	0,  // 34: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
-	10, // 35: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
-	0,  // 36: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
-	21, // 37: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
-	0,  // 38: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
-	21, // 39: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
-	21, // 40: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
-	13, // 41: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
-	30, // 42: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
-	0,  // 43: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
-	16, // 44: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
-	31, // 45: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
-	30, // [30:46] is the sub-list for method output_type
-	14, // [14:30] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	21, // 5: allstop.v1.BuildProgress.spans:type_name -> allstop.v1.SpanBatch
+	22, // 6: allstop.v1.DebugEvent.stopped:type_name -> allstop.v1.Snapshot
+	23, // 7: allstop.v1.DebugEvent.logs:type_name -> allstop.v1.LogSegment
+	24, // 8: allstop.v1.DebugEvent.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	2,  // 9: allstop.v1.DebugEvent.ended:type_name -> allstop.v1.BuildStatus
+	25, // 10: allstop.v1.SetBreakpointsRequest.breakpoints:type_name -> allstop.v1.Breakpoint
+	26, // 11: allstop.v1.ResumeRequest.step_kind:type_name -> allstop.v1.StepKind
+	27, // 12: allstop.v1.MessageList.messages:type_name -> allstop.v1.PendingMessage
+	28, // 13: allstop.v1.QueryThreadRequest.query:type_name -> allstop.v1.Query
+	29, // 14: allstop.v1.ThreadList.threads:type_name -> allstop.v1.ThreadInfo
+	3,  // 15: allstop.v1.BuildService.WatchBuild:input_type -> allstop.v1.WatchBuildRequest
+	1,  // 16: allstop.v1.BuildService.KillBuild:input_type -> allstop.v1.BuildRequest
+	1,  // 17: allstop.v1.BuildService.GetTrace:input_type -> allstop.v1.BuildRequest
+	6,  // 18: allstop.v1.DebugService.Attach:input_type -> allstop.v1.AttachRequest
+	7,  // 19: allstop.v1.DebugService.Detach:input_type -> allstop.v1.DetachRequest
+	9,  // 20: allstop.v1.DebugService.SetBreakpoints:input_type -> allstop.v1.SetBreakpointsRequest
+	5,  // 21: allstop.v1.DebugService.Start:input_type -> allstop.v1.SessionRequest
+	5,  // 22: allstop.v1.DebugService.Pause:input_type -> allstop.v1.SessionRequest
+	11, // 23: allstop.v1.DebugService.Resume:input_type -> allstop.v1.ResumeRequest
+	1,  // 24: allstop.v1.DebugService.GetSnapshot:input_type -> allstop.v1.BuildRequest
+	1,  // 25: allstop.v1.DebugService.Refresh:input_type -> allstop.v1.BuildRequest
+	12, // 26: allstop.v1.DebugService.ListMessages:input_type -> allstop.v1.ListMessagesRequest
+	14, // 27: allstop.v1.DebugService.QueryThread:input_type -> allstop.v1.QueryThreadRequest
+	15, // 28: allstop.v1.DebugService.RestartThread:input_type -> allstop.v1.RestartThreadRequest
+	1,  // 29: allstop.v1.DebugService.ListThreads:input_type -> allstop.v1.BuildRequest
+	1,  // 30: allstop.v1.DebugService.GetProgram:input_type -> allstop.v1.BuildRequest
+	4,  // 31: allstop.v1.BuildService.WatchBuild:output_type -> allstop.v1.BuildProgress
+	2,  // 32: allstop.v1.BuildService.KillBuild:output_type -> allstop.v1.BuildStatus
+	30, // 33: allstop.v1.BuildService.GetTrace:output_type -> allstop.v1.TraceSegment
+	8,  // 34: allstop.v1.DebugService.Attach:output_type -> allstop.v1.DebugEvent
+	0,  // 35: allstop.v1.DebugService.Detach:output_type -> allstop.v1.Empty
+	10, // 36: allstop.v1.DebugService.SetBreakpoints:output_type -> allstop.v1.SetBreakpointsResponse
+	0,  // 37: allstop.v1.DebugService.Start:output_type -> allstop.v1.Empty
+	22, // 38: allstop.v1.DebugService.Pause:output_type -> allstop.v1.Snapshot
+	0,  // 39: allstop.v1.DebugService.Resume:output_type -> allstop.v1.Empty
+	22, // 40: allstop.v1.DebugService.GetSnapshot:output_type -> allstop.v1.Snapshot
+	22, // 41: allstop.v1.DebugService.Refresh:output_type -> allstop.v1.Snapshot
+	13, // 42: allstop.v1.DebugService.ListMessages:output_type -> allstop.v1.MessageList
+	31, // 43: allstop.v1.DebugService.QueryThread:output_type -> allstop.v1.QueryResult
+	0,  // 44: allstop.v1.DebugService.RestartThread:output_type -> allstop.v1.Empty
+	16, // 45: allstop.v1.DebugService.ListThreads:output_type -> allstop.v1.ThreadList
+	32, // 46: allstop.v1.DebugService.GetProgram:output_type -> allstop.v1.Program
+	31, // [31:47] is the sub-list for method output_type
+	15, // [15:31] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_build_api_proto_init() }

@@ -860,7 +860,9 @@ type ThreadReport struct {
 	// ACTIVITY_JOIN: any one of these threads wakes it. ACTIVITY_SEND: the receiver. Empty if it can proceed already.
 	WaitsFor []uint32 `protobuf:"varint,7,rep,packed,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	// Set if the thread is blocked and only another thread can wake it.
-	Blocked       bool `protobuf:"varint,8,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Blocked bool `protobuf:"varint,8,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// ACTIVITY_COMMAND: the command has not started, because it lacks its inputs or CPU slots.
+	WaitsForSlot  bool `protobuf:"varint,9,opt,name=waits_for_slot,json=waitsForSlot,proto3" json:"waits_for_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +949,13 @@ func (x *ThreadReport) GetWaitsFor() []uint32 {
 func (x *ThreadReport) GetBlocked() bool {
 	if x != nil {
 		return x.Blocked
+	}
+	return false
+}
+
+func (x *ThreadReport) GetWaitsForSlot() bool {
+	if x != nil {
+		return x.WaitsForSlot
 	}
 	return false
 }
@@ -1962,7 +1971,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06parent\x18\x04 \x01(\rR\x06parent\x12%\n" +
 	"\x0espawn_function\x18\x05 \x01(\rR\rspawnFunction\x12\x1d\n" +
 	"\n" +
-	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xa9\x02\n" +
+	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xcf\x02\n" +
 	"\fThreadReport\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.allstop.v1.ThreadStateR\x05state\x120\n" +
@@ -1971,7 +1980,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06frames\x18\x05 \x03(\rR\x06frames\x12#\n" +
 	"\rmailbox_count\x18\x06 \x01(\rR\fmailboxCount\x12\x1b\n" +
 	"\twaits_for\x18\a \x03(\rR\bwaitsFor\x12\x18\n" +
-	"\ablocked\x18\b \x01(\bR\ablocked\"\xeb\x01\n" +
+	"\ablocked\x18\b \x01(\bR\ablocked\x12$\n" +
+	"\x0ewaits_for_slot\x18\t \x01(\bR\fwaitsForSlot\"\xeb\x01\n" +
 	"\x0eEnvelopeHeader\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12#\n" +
 	"\rlink_sequence\x18\x02 \x01(\x04R\flinkSequence\x12\x1b\n" +

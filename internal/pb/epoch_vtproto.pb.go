@@ -189,6 +189,7 @@ func (m *ThreadReport) CloneVT() *ThreadReport {
 	r.Attempt = m.Attempt
 	r.MailboxCount = m.MailboxCount
 	r.Blocked = m.Blocked
+	r.WaitsForSlot = m.WaitsForSlot
 	if rhs := m.Frames; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -804,6 +805,9 @@ func (this *ThreadReport) EqualVT(that *ThreadReport) bool {
 		}
 	}
 	if this.Blocked != that.Blocked {
+		return false
+	}
+	if this.WaitsForSlot != that.WaitsForSlot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1837,6 +1841,16 @@ func (m *ThreadReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitsForSlot {
+		i--
+		if m.WaitsForSlot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Blocked {
 		i--
@@ -3001,6 +3015,9 @@ func (m *ThreadReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Blocked {
+		n += 2
+	}
+	if m.WaitsForSlot {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4858,6 +4875,26 @@ func (m *ThreadReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Blocked = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForSlot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForSlot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1610,7 +1610,9 @@ type CommandRequest struct {
 	View  *CommandView `protobuf:"bytes,9,opt,name=view,proto3" json:"view,omitempty"`
 	Cache bool         `protobuf:"varint,10,opt,name=cache,proto3" json:"cache,omitempty"`
 	// If not empty, why the command runs whatever the cache holds.
-	ForceReason   string `protobuf:"bytes,11,opt,name=force_reason,json=forceReason,proto3" json:"force_reason,omitempty"`
+	ForceReason string `protobuf:"bytes,11,opt,name=force_reason,json=forceReason,proto3" json:"force_reason,omitempty"`
+	// If set, the stderr of a successful command goes into the trace.
+	ReportsStderr bool `protobuf:"varint,12,opt,name=reports_stderr,json=reportsStderr,proto3" json:"reports_stderr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1720,6 +1722,13 @@ func (x *CommandRequest) GetForceReason() string {
 		return x.ForceReason
 	}
 	return ""
+}
+
+func (x *CommandRequest) GetReportsStderr() bool {
+	if x != nil {
+		return x.ReportsStderr
+	}
+	return false
 }
 
 // CommandView describes the directory trees that a command sees at absolute paths.
@@ -2875,7 +2884,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\"/\n" +
 	"\x0eReceiveRequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x01 \x01(\x03R\ttimeoutNs\"\xcb\x02\n" +
+	"timeout_ns\x18\x01 \x01(\x03R\ttimeoutNs\"\xf2\x02\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04argv\x18\x01 \x03(\tR\x04argv\x12/\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x17.allstop.v1.CommandFileR\x06inputs\x12\x18\n" +
@@ -2890,7 +2899,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x04view\x18\t \x01(\v2\x17.allstop.v1.CommandViewR\x04view\x12\x14\n" +
 	"\x05cache\x18\n" +
 	" \x01(\bR\x05cache\x12!\n" +
-	"\fforce_reason\x18\v \x01(\tR\vforceReason\"\xae\x01\n" +
+	"\fforce_reason\x18\v \x01(\tR\vforceReason\x12%\n" +
+	"\x0ereports_stderr\x18\f \x01(\bR\rreportsStderr\"\xae\x01\n" +
 	"\vCommandView\x12+\n" +
 	"\x04tree\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\x04tree\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.allstop.v1.TreeEntryR\achanges\x12\x1a\n" +

@@ -643,6 +643,7 @@ func (m *CommandRequest) CloneVT() *CommandRequest {
 	r.View = m.View.CloneVT()
 	r.Cache = m.Cache
 	r.ForceReason = m.ForceReason
+	r.ReportsStderr = m.ReportsStderr
 	if rhs := m.Argv; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2139,6 +2140,9 @@ func (this *CommandRequest) EqualVT(that *CommandRequest) bool {
 		return false
 	}
 	if this.ForceReason != that.ForceReason {
+		return false
+	}
+	if this.ReportsStderr != that.ReportsStderr {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4222,6 +4226,16 @@ func (m *CommandRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportsStderr {
+		i--
+		if m.ReportsStderr {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.ForceReason) > 0 {
 		i -= len(m.ForceReason)
 		copy(dAtA[i:], m.ForceReason)
@@ -5989,6 +6003,9 @@ func (m *CommandRequest) SizeVT() (n int) {
 	l = len(m.ForceReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReportsStderr {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10185,6 +10202,26 @@ func (m *CommandRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ForceReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsStderr", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsStderr = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

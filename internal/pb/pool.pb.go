@@ -904,7 +904,9 @@ type BuildOptions struct {
 	// If set, the build is cancelled when debug_session expires.
 	CancelOnSessionExpiry bool `protobuf:"varint,3,opt,name=cancel_on_session_expiry,json=cancelOnSessionExpiry,proto3" json:"cancel_on_session_expiry,omitempty"`
 	// If set, debug_session only observes the build: it does not count as an attached debugger.
-	NoDebug       bool `protobuf:"varint,4,opt,name=no_debug,json=noDebug,proto3" json:"no_debug,omitempty"`
+	NoDebug bool `protobuf:"varint,4,opt,name=no_debug,json=noDebug,proto3" json:"no_debug,omitempty"`
+	// If set, a failure of main ends the build only once no other thread can proceed.
+	KeepGoing     bool `protobuf:"varint,5,opt,name=keep_going,json=keepGoing,proto3" json:"keep_going,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +965,13 @@ func (x *BuildOptions) GetCancelOnSessionExpiry() bool {
 func (x *BuildOptions) GetNoDebug() bool {
 	if x != nil {
 		return x.NoDebug
+	}
+	return false
+}
+
+func (x *BuildOptions) GetKeepGoing() bool {
+	if x != nil {
+		return x.KeepGoing
 	}
 	return false
 }
@@ -1529,12 +1538,14 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x0etrace_segments\x18\x12 \x03(\v2\x17.allstop.v1.ArtifactRefR\rtraceSegments\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc3\x01\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
 	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x127\n" +
 	"\x18cancel_on_session_expiry\x18\x03 \x01(\bR\x15cancelOnSessionExpiry\x12\x19\n" +
-	"\bno_debug\x18\x04 \x01(\bR\anoDebug\"\xa3\x03\n" +
+	"\bno_debug\x18\x04 \x01(\bR\anoDebug\x12\x1d\n" +
+	"\n" +
+	"keep_going\x18\x05 \x01(\bR\tkeepGoing\"\xa3\x03\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +

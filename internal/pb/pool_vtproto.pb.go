@@ -253,6 +253,7 @@ func (m *BuildOptions) CloneVT() *BuildOptions {
 	r.MaxNodes = m.MaxNodes
 	r.CancelOnSessionExpiry = m.CancelOnSessionExpiry
 	r.NoDebug = m.NoDebug
+	r.KeepGoing = m.KeepGoing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -779,6 +780,9 @@ func (this *BuildOptions) EqualVT(that *BuildOptions) bool {
 		return false
 	}
 	if this.NoDebug != that.NoDebug {
+		return false
+	}
+	if this.KeepGoing != that.KeepGoing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1714,6 +1718,16 @@ func (m *BuildOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepGoing {
+		i--
+		if m.KeepGoing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.NoDebug {
 		i--
 		if m.NoDebug {
@@ -2461,6 +2475,9 @@ func (m *BuildOptions) SizeVT() (n int) {
 		n += 2
 	}
 	if m.NoDebug {
+		n += 2
+	}
+	if m.KeepGoing {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4739,6 +4756,26 @@ func (m *BuildOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoDebug = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepGoing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepGoing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

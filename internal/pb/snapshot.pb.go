@@ -221,6 +221,7 @@ type SnapshotThread struct {
 	Stack         uint32   `protobuf:"varint,8,opt,name=stack,proto3" json:"stack,omitempty"`
 	WaitsFor      []uint32 `protobuf:"varint,9,rep,packed,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	Blocked       bool     `protobuf:"varint,10,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	WaitsForSlot  bool     `protobuf:"varint,11,opt,name=waits_for_slot,json=waitsForSlot,proto3" json:"waits_for_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +322,13 @@ func (x *SnapshotThread) GetWaitsFor() []uint32 {
 func (x *SnapshotThread) GetBlocked() bool {
 	if x != nil {
 		return x.Blocked
+	}
+	return false
+}
+
+func (x *SnapshotThread) GetWaitsForSlot() bool {
+	if x != nil {
+		return x.WaitsForSlot
 	}
 	return false
 }
@@ -575,7 +583,7 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"is_summary\x18\x10 \x01(\bR\tisSummary\x12\x1d\n" +
 	"\n" +
-	"run_digest\x18\x11 \x01(\fR\trunDigest\"\xcf\x02\n" +
+	"run_digest\x18\x11 \x01(\fR\trunDigest\"\xf5\x02\n" +
 	"\x0eSnapshotThread\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12-\n" +
@@ -587,7 +595,8 @@ const file_allstop_v1_snapshot_proto_rawDesc = "" +
 	"\x05stack\x18\b \x01(\rR\x05stack\x12\x1b\n" +
 	"\twaits_for\x18\t \x03(\rR\bwaitsFor\x12\x18\n" +
 	"\ablocked\x18\n" +
-	" \x01(\bR\ablocked\"\xca\x01\n" +
+	" \x01(\bR\ablocked\x12$\n" +
+	"\x0ewaits_for_slot\x18\v \x01(\bR\fwaitsForSlot\"\xca\x01\n" +
 	"\fSnapshotNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12<\n" +
 	"\x06labels\x18\x02 \x03(\v2$.allstop.v1.SnapshotNode.LabelsEntryR\x06labels\x12-\n" +

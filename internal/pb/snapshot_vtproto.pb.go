@@ -98,6 +98,7 @@ func (m *SnapshotThread) CloneVT() *SnapshotThread {
 	r.PendingCount = m.PendingCount
 	r.Stack = m.Stack
 	r.Blocked = m.Blocked
+	r.WaitsForSlot = m.WaitsForSlot
 	if rhs := m.WaitsFor; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -355,6 +356,9 @@ func (this *SnapshotThread) EqualVT(that *SnapshotThread) bool {
 		}
 	}
 	if this.Blocked != that.Blocked {
+		return false
+	}
+	if this.WaitsForSlot != that.WaitsForSlot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -679,6 +683,16 @@ func (m *SnapshotThread) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitsForSlot {
+		i--
+		if m.WaitsForSlot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Blocked {
 		i--
@@ -1083,6 +1097,9 @@ func (m *SnapshotThread) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Blocked {
+		n += 2
+	}
+	if m.WaitsForSlot {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1962,6 +1979,26 @@ func (m *SnapshotThread) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Blocked = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForSlot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForSlot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

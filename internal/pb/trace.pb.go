@@ -39,18 +39,31 @@ const (
 	SpanKind_SPAN_KIND_STOPPING SpanKind = 5
 	// Later spans are missing because of a size limit.
 	SpanKind_SPAN_KIND_TRUNCATION SpanKind = 6
+	// The following kinds have no duration.
+	// The stderr of a command that has succeeded.
+	SpanKind_SPAN_KIND_WARNING SpanKind = 7
+	// A thread has failed for a reason other than the failure of another thread.
+	SpanKind_SPAN_KIND_FAILURE SpanKind = 8
+	// An attempt has failed, and the thread restarts.
+	SpanKind_SPAN_KIND_RETRY SpanKind = 9
+	// A result or message has ended a wait. Only the last one before a spawn, a command or the thread's end is recorded.
+	SpanKind_SPAN_KIND_WAKEUP SpanKind = 10
 )
 
 // Enum value maps for SpanKind.
 var (
 	SpanKind_name = map[int32]string{
-		0: "SPAN_KIND_UNSPECIFIED",
-		1: "SPAN_KIND_THREAD",
-		2: "SPAN_KIND_COMMAND_WAIT",
-		3: "SPAN_KIND_COMMAND",
-		4: "SPAN_KIND_EPOCH",
-		5: "SPAN_KIND_STOPPING",
-		6: "SPAN_KIND_TRUNCATION",
+		0:  "SPAN_KIND_UNSPECIFIED",
+		1:  "SPAN_KIND_THREAD",
+		2:  "SPAN_KIND_COMMAND_WAIT",
+		3:  "SPAN_KIND_COMMAND",
+		4:  "SPAN_KIND_EPOCH",
+		5:  "SPAN_KIND_STOPPING",
+		6:  "SPAN_KIND_TRUNCATION",
+		7:  "SPAN_KIND_WARNING",
+		8:  "SPAN_KIND_FAILURE",
+		9:  "SPAN_KIND_RETRY",
+		10: "SPAN_KIND_WAKEUP",
 	}
 	SpanKind_value = map[string]int32{
 		"SPAN_KIND_UNSPECIFIED":  0,
@@ -60,6 +73,10 @@ var (
 		"SPAN_KIND_EPOCH":        4,
 		"SPAN_KIND_STOPPING":     5,
 		"SPAN_KIND_TRUNCATION":   6,
+		"SPAN_KIND_WARNING":      7,
+		"SPAN_KIND_FAILURE":      8,
+		"SPAN_KIND_RETRY":        9,
+		"SPAN_KIND_WAKEUP":       10,
 	}
 )
 
@@ -100,8 +117,12 @@ type Span struct {
 	// The wall clock of the machine that made the record.
 	StartUnixUs int64 `protobuf:"varint,5,opt,name=start_unix_us,json=startUnixUs,proto3" json:"start_unix_us,omitempty"`
 	// 0 while the span is open.
-	EndUnixUs     int64  `protobuf:"varint,6,opt,name=end_unix_us,json=endUnixUs,proto3" json:"end_unix_us,omitempty"`
-	Detail        string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	EndUnixUs int64  `protobuf:"varint,6,opt,name=end_unix_us,json=endUnixUs,proto3" json:"end_unix_us,omitempty"`
+	Detail    string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	// THREAD: the parent. WAKEUP: the thread that ended or sent.
+	SourceThread uint32 `protobuf:"varint,8,opt,name=source_thread,json=sourceThread,proto3" json:"source_thread,omitempty"`
+	// FAILURE and RETRY: the attempt that failed, from 1.
+	Attempt       uint32 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +204,20 @@ func (x *Span) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Span) GetSourceThread() uint32 {
+	if x != nil {
+		return x.SourceThread
+	}
+	return 0
+}
+
+func (x *Span) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 // SpanBatch holds consecutive records of one node.
@@ -305,7 +340,7 @@ var File_allstop_v1_trace_proto protoreflect.FileDescriptor
 const file_allstop_v1_trace_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/trace.proto\x12\n" +
-	"allstop.v1\"\xc8\x01\n" +
+	"allstop.v1\"\x87\x02\n" +
 	"\x04Span\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.allstop.v1.SpanKindR\x04kind\x12\x16\n" +
@@ -313,14 +348,16 @@ const file_allstop_v1_trace_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\"\n" +
 	"\rstart_unix_us\x18\x05 \x01(\x03R\vstartUnixUs\x12\x1e\n" +
 	"\vend_unix_us\x18\x06 \x01(\x03R\tendUnixUs\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\"n\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\x12#\n" +
+	"\rsource_thread\x18\b \x01(\rR\fsourceThread\x12\x18\n" +
+	"\aattempt\x18\t \x01(\rR\aattempt\"n\n" +
 	"\tSpanBatch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12&\n" +
 	"\x05spans\x18\x03 \x03(\v2\x10.allstop.v1.SpanR\x05spans\"f\n" +
 	"\fTraceSegment\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
-	"\abatches\x18\x02 \x03(\v2\x15.allstop.v1.SpanBatchR\abatches*\xb5\x01\n" +
+	"\abatches\x18\x02 \x03(\v2\x15.allstop.v1.SpanBatchR\abatches*\x8e\x02\n" +
 	"\bSpanKind\x12\x19\n" +
 	"\x15SPAN_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10SPAN_KIND_THREAD\x10\x01\x12\x1a\n" +
@@ -328,7 +365,12 @@ const file_allstop_v1_trace_proto_rawDesc = "" +
 	"\x11SPAN_KIND_COMMAND\x10\x03\x12\x13\n" +
 	"\x0fSPAN_KIND_EPOCH\x10\x04\x12\x16\n" +
 	"\x12SPAN_KIND_STOPPING\x10\x05\x12\x18\n" +
-	"\x14SPAN_KIND_TRUNCATION\x10\x06B\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\x14SPAN_KIND_TRUNCATION\x10\x06\x12\x15\n" +
+	"\x11SPAN_KIND_WARNING\x10\a\x12\x15\n" +
+	"\x11SPAN_KIND_FAILURE\x10\b\x12\x13\n" +
+	"\x0fSPAN_KIND_RETRY\x10\t\x12\x14\n" +
+	"\x10SPAN_KIND_WAKEUP\x10\n" +
+	"B\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_trace_proto_rawDescOnce sync.Once

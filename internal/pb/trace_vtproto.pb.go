@@ -31,6 +31,8 @@ func (m *Span) CloneVT() *Span {
 	r.StartUnixUs = m.StartUnixUs
 	r.EndUnixUs = m.EndUnixUs
 	r.Detail = m.Detail
+	r.SourceThread = m.SourceThread
+	r.Attempt = m.Attempt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -116,6 +118,12 @@ func (this *Span) EqualVT(that *Span) bool {
 		return false
 	}
 	if this.Detail != that.Detail {
+		return false
+	}
+	if this.SourceThread != that.SourceThread {
+		return false
+	}
+	if this.Attempt != that.Attempt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -232,6 +240,16 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Attempt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attempt))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.SourceThread != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceThread))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Detail) > 0 {
 		i -= len(m.Detail)
@@ -410,6 +428,12 @@ func (m *Span) SizeVT() (n int) {
 	l = len(m.Detail)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceThread != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceThread))
+	}
+	if m.Attempt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attempt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -645,6 +669,44 @@ func (m *Span) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Detail = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceThread", wireType)
+			}
+			m.SourceThread = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceThread |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attempt", wireType)
+			}
+			m.Attempt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Attempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

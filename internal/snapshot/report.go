@@ -45,10 +45,10 @@ type reportedThread struct {
 	waitsFor              []uint32
 	attempt, mailboxCount uint32
 	// stack is an index into ShardReport.stacks.
-	stack    uint32
-	state    pb.ThreadState
-	activity pb.Activity
-	blocked  bool
+	stack                 uint32
+	state                 pb.ThreadState
+	activity              pb.Activity
+	blocked, waitsForSlot bool
 }
 
 // threadInfo holds the fields of a pb.ThreadInfo by value.
@@ -138,7 +138,7 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 		prepared.threadIDs[index] = thread.Info.GetId()
 		prepared.threads[index] = reportedThread{
 			info: newThreadInfo(thread.Info), waitsFor: thread.WaitsFor, attempt: thread.Attempt, mailboxCount: thread.MailboxCount,
-			stack: stackIndex, state: thread.State, activity: thread.Activity, blocked: thread.Blocked,
+			stack: stackIndex, state: thread.State, activity: thread.Activity, blocked: thread.Blocked, waitsForSlot: thread.WaitsForSlot,
 		}
 	}
 	for index, header := range shard.Unacknowledged {

@@ -53,6 +53,7 @@ func fillReportedThread(thread *pb.SnapshotThread, reported *reportedThread, sta
 	thread.State, thread.Activity, thread.PendingCount = reported.state, reported.activity, reported.mailboxCount
 	if thread.State == stateStopped {
 		thread.Stack, thread.WaitsFor, thread.Blocked = stackIndexes[reported.stack], reported.waitsFor, reported.blocked
+		thread.WaitsForSlot = reported.waitsForSlot
 	}
 }
 

@@ -59,7 +59,7 @@ func (s *shell) printThread() {
 	if s.stop.IsInPast(thread.ID) {
 		activity = " [past]"
 	} else if thread.Activity != pb.Activity_ACTIVITY_CODE {
-		activity = " [" + debugger.FormatActivity(thread.Activity) + "]"
+		activity = " [" + thread.DescribeActivity() + "]"
 	}
 	s.printf("Thread %s on %s, %s%s\n", s.stop.FormatThread(thread.ID), thread.Node, safetext.EscapeLine(frame.String()), activity)
 }

@@ -23,6 +23,10 @@ type Collector struct {
 	segments            []*pb.ArtifactRef
 	tail                []*pb.SpanBatch
 	savedSize, tailSize int
+	// lastSegment has the batches of the last segment, unless a predecessor saved that.
+	lastSegment []*pb.SpanBatch
+	// diagnosticSize counts towards limits.TraceDiagnosticSize.
+	diagnosticSize int
 	// sequenceLimits holds, for each node, the sequence after that of its last record.
 	sequenceLimits map[string]uint64
 	isTruncated    bool
@@ -46,6 +50,9 @@ func (c *Collector) AddBatch(batch *pb.SpanBatch) bool {
 	}
 	if len(batch.Spans) > 0 {
 		c.sequenceLimits[batch.Node] = GetSequenceLimit(batch)
+		for _, span := range batch.Spans {
+			c.diagnosticSize += limitDiagnostic(span, limits.TraceDiagnosticSize-c.diagnosticSize)
+		}
 		c.appendBatch(batch)
 	}
 	return !c.isTruncated
@@ -84,12 +91,20 @@ func (c *Collector) appendBatch(batch *pb.SpanBatch) {
 	}
 	size := batch.SizeVT()
 	if c.savedSize+c.tailSize+size > limits.TraceSize {
-		now := time.Now().UnixMicro()
-		batch = &pb.SpanBatch{Spans: []*pb.Span{{Kind: pb.SpanKind_SPAN_KIND_TRUNCATION, StartUnixUs: now, EndUnixUs: now}}}
+		batch = NewTruncation()
 		size, c.isTruncated = batch.SizeVT(), true
 	}
 	c.tail, c.tailSize = append(c.tail, batch), c.tailSize+size
 }
+
+// NewTruncation returns the marker for missing records.
+func NewTruncation() *pb.SpanBatch {
+	now := time.Now().UnixMicro()
+	return &pb.SpanBatch{Spans: []*pb.Span{{Kind: pb.SpanKind_SPAN_KIND_TRUNCATION, StartUnixUs: now, EndUnixUs: now}}}
+}
+
+// GetLastSegment returns the batches of the last saved segment, or nil if only its artifact has them.
+func (c *Collector) GetLastSegment() []*pb.SpanBatch { return c.lastSegment }
 
 // IsSegmentFull reports whether the tail should be saved without delay.
 func (c *Collector) IsSegmentFull() bool { return c.tailSize >= fullSegmentSize }
@@ -106,6 +121,7 @@ func (c *Collector) NoteSaved(tail *pb.TraceSegment, ref *pb.ArtifactRef) {
 	}
 	c.segments, c.tail = append(c.segments, ref), slices.Clone(c.tail[len(tail.Batches):])
 	c.savedSize += int(ref.Size) + segmentOverhead
+	c.lastSegment = tail.Batches
 }
 
 // GetSequenceLimit returns the argument of Recorder.DiscardSpans that discards batch.

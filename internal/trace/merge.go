@@ -11,33 +11,42 @@ import (
 // unfinishedDetail marks a span whose end is inferred: it still runs, or its end was never reported.
 const unfinishedDetail = "unfinished"
 
-// mergedSpan is a span with both a start and an end.
+// mergedSpan is a span into which its later records are merged.
 type mergedSpan struct {
 	*pb.Span
 	node string
 }
 
+// spanKey identifies the span of a record.
+type spanKey struct {
+	node string
+	id   uint64
+}
+
+// mergeEnd gives span the end in record, unless it has one.
+func mergeEnd(span, record *pb.Span) {
+	span.EndUnixUs, span.Detail = cmp.Or(span.EndUnixUs, record.EndUnixUs), cmp.Or(span.Detail, record.Detail)
+}
+
+func compareStarts(left, right mergedSpan) int {
+	return cmp.Or(cmp.Compare(left.StartUnixUs, right.StartUnixUs), cmp.Compare(left.node, right.node), cmp.Compare(left.Id, right.Id))
+}
+
 // mergeSpans joins the records of each span, and returns the spans by start time, enclosing ones first.
 func mergeSpans(batches []*pb.SpanBatch, endUnixUs int64) []mergedSpan {
-	type spanKey struct {
-		node string
-		id   uint64
-	}
 	byKey := map[spanKey]mergedSpan{}
 	for _, batch := range batches {
 		for _, record := range batch.Spans {
 			key := spanKey{batch.Node, record.Id}
 			if span, found := byKey[key]; found {
-				span.EndUnixUs, span.Detail = cmp.Or(span.EndUnixUs, record.EndUnixUs), cmp.Or(span.Detail, record.Detail)
-			} else if record.Kind != pb.SpanKind_SPAN_KIND_UNSPECIFIED {
+				mergeEnd(span.Span, record)
+			} else if record.Kind != pb.SpanKind_SPAN_KIND_UNSPECIFIED && record.Kind != pb.SpanKind_SPAN_KIND_WAKEUP {
 				byKey[key] = mergedSpan{record.CloneVT(), batch.Node}
 			}
 			endUnixUs = max(endUnixUs, record.StartUnixUs, record.EndUnixUs)
 		}
 	}
-	spans := slices.SortedFunc(maps.Values(byKey), func(left, right mergedSpan) int {
-		return cmp.Or(cmp.Compare(left.StartUnixUs, right.StartUnixUs), cmp.Compare(left.node, right.node), cmp.Compare(left.Id, right.Id))
-	})
+	spans := slices.SortedFunc(maps.Values(byKey), compareStarts)
 	endOpenSpans(spans, endUnixUs)
 	return spans
 }

@@ -3,7 +3,7 @@
 // A node's Recorder keeps each record until the coordinator's Collector has saved it, and sends it
 // again on a new node session, so the spans of nodes survive a coordinator failover. Spans bypass
 // the event logs: those that a node had not sent when it died are lost. WriteTimeline merges the
-// records, which may be repeated or lack their end, and renders them.
+// records, which may be repeated or lack their end, and renders them. A Monitor follows them as they arrive.
 //
 // The package has no I/O, and its types are not safe for concurrent use.
 package trace
@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
@@ -31,7 +32,11 @@ type Recorder struct {
 	firstSequence uint64
 	sentCount     int
 	isTruncated   bool
-	scheduleSend  func()
+	// isSendDue is set from a call of scheduleSend until the records are sent.
+	isSendDue    bool
+	scheduleSend func()
+	// diagnosticSize counts towards limits.TraceDiagnosticSize.
+	diagnosticSize int
 }
 
 // NewRecorder returns a recorder that calls scheduleSend when it starts to have unsent records.
@@ -42,18 +47,44 @@ func NewRecorder(firstSequence uint64, scheduleSend func()) *Recorder {
 
 // StartSpan opens a span. It returns nil, which EndSpan accepts, if too many records are unsaved.
 func (r *Recorder) StartSpan(kind pb.SpanKind, thread uint32, name string) *pb.Span {
-	id, now := r.firstSequence+uint64(len(r.spans)), time.Now().UnixMicro()
-	if len(r.spans) >= maxUnsavedSpanCount {
-		if !r.isTruncated {
-			r.isTruncated = true
-			r.appendSpan(&pb.Span{Id: id, Kind: pb.SpanKind_SPAN_KIND_TRUNCATION, StartUnixUs: now, EndUnixUs: now})
-		}
-		return nil
+	defer r.requestSend()
+	return r.addSpan(&pb.Span{Kind: kind, Thread: thread, Name: shortenName(name), StartUnixUs: time.Now().UnixMicro()})
+}
+
+// StartThreadSpan is StartSpan for a thread's time on this node.
+func (r *Recorder) StartThreadSpan(thread *pb.ThreadInfo) *pb.Span {
+	span := r.StartSpan(pb.SpanKind_SPAN_KIND_THREAD, thread.Id, thread.Name)
+	if span != nil {
+		span.SourceThread = thread.Parent
 	}
-	r.isTruncated = false
-	span := &pb.Span{Id: id, Kind: kind, Thread: thread, Name: shortenName(name), StartUnixUs: now}
-	r.appendSpan(span)
 	return span
+}
+
+// AddDiagnostic records a warning, a failure or a retry. text must be valid UTF-8.
+func (r *Recorder) AddDiagnostic(kind pb.SpanKind, thread *pb.ThreadInfo, attempt uint32, text string) {
+	if span := r.StartSpan(kind, thread.Id, thread.Name); span != nil {
+		span.EndUnixUs, span.Attempt, span.Detail = span.StartUnixUs, attempt, text
+		r.diagnosticSize += limitDiagnostic(span, limits.TraceDiagnosticSize-r.diagnosticSize)
+	}
+}
+
+// AddWakeup records that source ended a wait of thread. The record causes no frame, and leaves with the next one.
+func (r *Recorder) AddWakeup(thread, source uint32, timeUnixUs int64) {
+	r.addSpan(&pb.Span{Kind: pb.SpanKind_SPAN_KIND_WAKEUP, Thread: thread, SourceThread: source, StartUnixUs: timeUnixUs, EndUnixUs: timeUnixUs})
+}
+
+// addSpan gives span its id. It returns nil if too many records are unsaved.
+func (r *Recorder) addSpan(span *pb.Span) *pb.Span {
+	span.Id = r.firstSequence + uint64(len(r.spans))
+	wasTruncated := r.isTruncated
+	if r.isTruncated = len(r.spans) >= maxUnsavedSpanCount; !r.isTruncated {
+		r.spans = append(r.spans, span)
+		return span
+	}
+	if !wasTruncated {
+		r.spans = append(r.spans, &pb.Span{Id: span.Id, Kind: pb.SpanKind_SPAN_KIND_TRUNCATION, StartUnixUs: span.StartUnixUs, EndUnixUs: span.StartUnixUs})
+	}
+	return nil
 }
 
 // EndSpan ends span, unless it has ended.
@@ -63,19 +94,23 @@ func (r *Recorder) EndSpan(span *pb.Span, detail string) {
 	}
 	span.EndUnixUs, span.Detail = time.Now().UnixMicro(), detail
 	if wasSent := span.Id < r.firstSequence+uint64(r.sentCount); wasSent {
-		r.appendSpan(&pb.Span{Id: span.Id, EndUnixUs: span.EndUnixUs, Detail: detail})
+		r.spans = append(r.spans, &pb.Span{Id: span.Id, EndUnixUs: span.EndUnixUs, Detail: detail})
+		r.requestSend()
 	}
 }
 
-func (r *Recorder) appendSpan(span *pb.Span) {
-	if r.spans = append(r.spans, span); len(r.spans) == r.sentCount+1 {
+func (r *Recorder) requestSend() {
+	if !r.isSendDue && len(r.spans) > r.sentCount {
+		r.isSendDue = true
 		r.scheduleSend()
 	}
 }
 
-// SendNewSpans passes the unsent records to send, which must not keep the batch.
+// SendNewSpans passes the unsent records to send, which must not keep the batch. It does nothing if all are wakeups.
 func (r *Recorder) SendNewSpans(send func(*pb.SpanBatch)) {
-	r.sendSpans(r.sentCount, send)
+	if r.isSendDue {
+		r.sendSpans(r.sentCount, send)
+	}
 }
 
 // SendUnsavedSpans is SendNewSpans for a coordinator that may have none of the unsaved records.
@@ -89,7 +124,7 @@ func (r *Recorder) sendSpans(startIndex int, send func(*pb.SpanBatch)) {
 		send(&pb.SpanBatch{FirstSequence: sequence, Spans: spans})
 		sequence += uint64(len(spans))
 	}
-	r.sentCount = len(r.spans)
+	r.sentCount, r.isSendDue = len(r.spans), false
 }
 
 // DiscardSpans drops the sent records with a sequence below limit, which the coordinator has saved.

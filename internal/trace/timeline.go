@@ -73,6 +73,9 @@ func (s mergedSpan) newEvent(processID int, originUnixUs int64) chromeEvent {
 	if s.Kind == pb.SpanKind_SPAN_KIND_TRUNCATION {
 		event.Phase, event.Name = "i", "later spans are missing: the trace has reached a size limit"
 	}
+	if isDiagnostic(s.Span) {
+		event.Phase, event.Name = "i", event.Category
+	}
 	if s.Detail != "" {
 		event.Arguments = map[string]string{"detail": s.Detail}
 	}

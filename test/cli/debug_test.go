@@ -205,7 +205,7 @@ func TestRunRedrawsItsStatusInATerminal(t *testing.T) {
 	command := harness.NewCommand(harness.NewContext(t), "run", harness.WriteProgram(t, idleProgram), "--nodes", "3")
 	keyboard, screen := startInTerminal(t, command)
 	screen.expectText(t, "] ready")
-	screen.expectText(t, "\r\x1b[Kb-1: running")
+	screen.expectText(t, "\r\x1b[Jb-1: running")
 	screen.expectText(t, "4 threads on")
 	_, err := keyboard.WriteString("\x03")
 	require.NoError(t, err)

@@ -61,6 +61,6 @@ def main():
     join_thread(thread)
 `).Error
 	require.Equal(t, 1, strings.Count(text, "cannot compile"), text)
-	require.Regexp(t, `^thread 1 \(main\) on \S+ failed: join_thread: \.{3} thread \d+ .*\n +second line\n +at compile_unit .*(\n +at link .*){8}\n  at main `, text)
+	require.Regexp(t, `^thread 1 \(main\) on \S+ failed: join_thread: \.{3} thread \d+ .*\nsecond line\n +at compile_unit .*(\n +at link .*){8}\n  at main `, text)
 	require.Contains(t, text, "1492 further threads only passed on a failure above")
 }

@@ -1,0 +1,69 @@
+package trace
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+)
+
+func newBatch(node string, spans ...*pb.Span) []*pb.SpanBatch {
+	return []*pb.SpanBatch{{Node: node, Spans: spans}}
+}
+
+func TestActivityLeavesOutStopsAndCommandsOfDeadNodes(t *testing.T) {
+	monitor := NewMonitor()
+	startCommand := func(node string, timeUnixUs int64) {
+		monitor.AddBatches(newBatch(node, &pb.Span{Id: 1, Kind: pb.SpanKind_SPAN_KIND_THREAD, Thread: 2, Name: "a.c", StartUnixUs: timeUnixUs},
+			&pb.Span{Id: 2, Kind: pb.SpanKind_SPAN_KIND_COMMAND, Thread: 2, Name: "cc", StartUnixUs: timeUnixUs}))
+	}
+	startCommand("successor", 100)
+	startCommand("dead", 10)
+	monitor.AddBatches(newBatch("", &pb.Span{Id: 2, Kind: pb.SpanKind_SPAN_KIND_EPOCH, StartUnixUs: 110, EndUnixUs: 150},
+		&pb.Span{Id: 4, Kind: pb.SpanKind_SPAN_KIND_EPOCH, StartUnixUs: 155}))
+	expected := Activity{RunningCount: 1, Longest: []Command{{ThreadName: "a.c", Node: "successor", CommandLine: "cc", RunDuration: 15 * time.Microsecond}}}
+	require.Equal(t, expected, monitor.GetActivity(time.UnixMicro(1000), 5))
+
+	monitor.AddBatches([]*pb.SpanBatch{NewTruncation()})
+	require.Zero(t, monitor.GetActivity(time.UnixMicro(1000), 5))
+}
+
+func TestLongestChainFollowsDependenciesAndNotTheSchedule(t *testing.T) {
+	monitor, names := NewMonitor(), []string{"link", "short", "long", "independent"}
+	for index, durationUs := range []int64{3, 1, 5, 7} {
+		id := uint32(index + 2)
+		monitor.AddBatches(newBatch(names[index], &pb.Span{Id: 1, Kind: pb.SpanKind_SPAN_KIND_THREAD, Thread: id, Name: names[index]},
+			&pb.Span{Id: 2, Kind: pb.SpanKind_SPAN_KIND_COMMAND, Thread: id, Name: "cc", EndUnixUs: durationUs}))
+	}
+	chain := monitor.FindLongestChain(names, [][]int{{1, 2}, nil, nil, nil})
+	require.Len(t, chain, 2)
+	require.Equal(t, []string{"long", "link"}, []string{chain[0].ThreadName, chain[1].ThreadName})
+}
+
+func TestWakeupCausesNoFrame(t *testing.T) {
+	var scheduleCount int
+	var batchSizes []int
+	recorder := NewRecorder(1, func() { scheduleCount++ })
+	send := func(batch *pb.SpanBatch) { batchSizes = append(batchSizes, len(batch.Spans)) }
+	recorder.AddWakeup(1, 2, 1)
+	recorder.SendNewSpans(send)
+	require.Zero(t, scheduleCount)
+	recorder.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, 1, "cc")
+	recorder.SendNewSpans(send)
+	require.Equal(t, 1, scheduleCount)
+	require.Equal(t, []int{2}, batchSizes)
+}
+
+func TestWarningsDoNotTruncateTheTrace(t *testing.T) {
+	collector, text := NewCollector(nil), strings.Repeat("w", limits.DiagnosticSize)
+	var span *pb.Span
+	for id := range uint64(2 * limits.TraceSize / limits.DiagnosticSize) {
+		span = &pb.Span{Id: id, Kind: pb.SpanKind_SPAN_KIND_WARNING, Detail: text}
+		require.True(t, collector.AddBatch(&pb.SpanBatch{Node: "node", FirstSequence: id, Spans: []*pb.Span{span}}))
+	}
+	require.Equal(t, omittedDetail, span.Detail)
+}
