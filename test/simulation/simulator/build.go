@@ -104,7 +104,7 @@ func (c *observedClient) SubmitBuild(ctx context.Context, prepared *client.Prepa
 	if err != nil {
 		return nil, err
 	}
-	if rand.N(4) == 0 {
+	if rand.N(2) == 0 {
 		go func() { _, _ = debugger.PauseBuild(context.WithoutCancel(ctx), c.Client, status.Build) }() // The session checks the stop.
 	}
 	c.once.Do(func() { c.handleSubmission(status) })

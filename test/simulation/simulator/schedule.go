@@ -97,6 +97,9 @@ func (d *driver) runSchedule() {
 func (d *driver) beginFaults(status *pb.BuildStatus) {
 	logEvent("SCHEDULE %d", counts[report.Schedules]+1)
 	d.drawPlan(cmp.Or(d.pool.findMember(status.GetCoordinator()), drawElement(d.pool.controllers)))
+	if isLaunch := d.build == nil || d.build.hasEnded(); isLaunch && rand.N(2) == 0 {
+		d.plan[0].phase = phaseResuming // This fault coincides with the placement of main.
+	}
 	// Disturbances may last into the following schedules.
 	if d.repairDuration > 0 || d.activeFaultCount >= maxCarriedFaultCount {
 		d.activeFaults.Wait()

@@ -60,6 +60,8 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 		if printedKeys := b.checkDescendantsListed("main", listedNames); isFirst {
 			s.printedKeys, s.completionTime = printedKeys, time.Now()
 		}
+	} else {
+		b.checkKnownThreadsListed(listedNames)
 	}
 	if len(snapshot.CutViolations) > 0 {
 		reportViolation("P2 inconsistent cut", "the coordinator reports %q", snapshot.CutViolations)
@@ -84,7 +86,7 @@ func (b *build) findStoppedRun(thread *debugger.Thread) *threadRun {
 func (b *build) checkDescendantsListed(name string, listedNames map[string]bool) (printedKeys []string) {
 	run := b.stop.stoppedThreads[name].run
 	if !listedNames[name] && !b.getThread(name).isCancelled {
-		if run = b.getThread(name).findLastRun(func(run *threadRun) bool { return run.hasEnded }); run == nil {
+		if run = b.getThread(name).findEndedRun(); run == nil {
 			reportViolation("P1 falsely complete", "the stop omits %s, which has been spawned and has not ended", name)
 		}
 	}
@@ -96,6 +98,24 @@ func (b *build) checkDescendantsListed(name string, listedNames map[string]bool)
 		printedKeys = append(printedKeys, b.checkDescendantsListed(child, listedNames)...)
 	}
 	return printedKeys
+}
+
+// checkKnownThreadsListed requires that even a partial stop lists main, and each peer whose line has reached the session.
+// A successor gives up on a shard's threads only if their node stays silent.
+func (b *build) checkKnownThreadsListed(listedNames map[string]bool) {
+	knownNames := []string{"main"}
+	if !slices.ContainsFunc(b.pool.nodes, func(node *member) bool { return node.rejoinTime.After(b.launchTime) }) {
+		for _, line := range b.streamedLines {
+			if peer, _, isPeer := strings.Cut(line, "/"); isPeer {
+				knownNames = append(knownNames, peer)
+			}
+		}
+	}
+	for _, name := range knownNames {
+		if !listedNames[name] && b.getThread(name).findEndedRun() == nil {
+			reportViolation("P3 omitted thread", "a partial stop omits %s, which has not ended", name)
+		}
+	}
 }
 
 // checkConfirmation requires that the node of a stopped thread has been able to answer. A step reuses earlier answers.

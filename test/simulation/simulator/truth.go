@@ -95,3 +95,7 @@ func (t *threadTruth) findLastRun(matches func(*threadRun) bool) *threadRun {
 	}
 	return nil
 }
+
+func (t *threadTruth) findEndedRun() *threadRun {
+	return t.findLastRun(func(run *threadRun) bool { return run.hasEnded })
+}
