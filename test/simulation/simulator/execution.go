@@ -145,15 +145,16 @@ func (b *build) refreshPartialStop() {
 // replaceSession detaches, with or without a resume, and attaches a new session.
 func (b *build) replaceSession() {
 	stayStopped := rand.N(2) == 0
-	if b.isObserved, b.hasBreakpoints = false, false; !stayStopped {
-		b.releaseStop()
-	}
+	b.isObserved, b.hasBreakpoints = false, false
 	retryUntilSuccess("the replacement of the session", func(ctx context.Context) error {
 		if status, _ := b.pool.client.GetBuild(ctx, b.id); status.GetEnd() != nil {
 			b.finalStatus = status
 			return nil
 		}
 		return sendRequest("detach and attach", func(ctx context.Context) error {
+			if !stayStopped {
+				b.releaseStop()
+			}
 			if err := b.session.DetachFromBuild(ctx, stayStopped); err != nil {
 				return err
 			}
