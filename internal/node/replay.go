@@ -25,7 +25,7 @@ type replay struct {
 }
 
 func (t *threadRun) beginReplay() {
-	t.replay = replay{end: shard.GetHistorySize(t.image), pastHit: t.image.Trapped}
+	t.replay = replay{end: shard.GetHistorySize(t.image), pastHit: t.image.Trapped || t.image.PassedBreakpoints}
 	if t.replay.end > 0 {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}

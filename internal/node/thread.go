@@ -234,8 +234,6 @@ func (t *thread) endArrival() {
 // moveToShard hands the thread to another shard, where it replays its history and calls run_command again.
 func (t *thread) moveToShard() {
 	t.close()
-	// The thread has passed the breakpoints before its command once already.
-	t.host.applyEffects(t.host.shard.RecordTrap(t.id))
 	t.host.applyEffects(t.host.shard.MoveThread(t.id, ids.Shard(t.move.ToShard)))
 }
 

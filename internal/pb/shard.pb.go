@@ -728,6 +728,8 @@ type ThreadImage struct {
 	Printed []uint64 `protobuf:"fixed64,12,rep,packed,name=printed,proto3" json:"printed,omitempty"`
 	// Set if the thread has hit a breakpoint since its last step.
 	Trapped bool `protobuf:"varint,13,opt,name=trapped,proto3" json:"trapped,omitempty"`
+	// Set if the thread has moved since its last step, and so has passed the breakpoints before its command once already.
+	PassedBreakpoints bool `protobuf:"varint,40,opt,name=passed_breakpoints,json=passedBreakpoints,proto3" json:"passed_breakpoints,omitempty"`
 	// The number of recoveries since the thread last made progress or waited.
 	CrashCount uint32 `protobuf:"varint,14,opt,name=crash_count,json=crashCount,proto3" json:"crash_count,omitempty"`
 	LogSize    uint64 `protobuf:"varint,15,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
@@ -868,6 +870,13 @@ func (x *ThreadImage) GetPrinted() []uint64 {
 func (x *ThreadImage) GetTrapped() bool {
 	if x != nil {
 		return x.Trapped
+	}
+	return false
+}
+
+func (x *ThreadImage) GetPassedBreakpoints() bool {
+	if x != nil {
+		return x.PassedBreakpoints
 	}
 	return false
 }
@@ -2181,7 +2190,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x03ref\x18\x03 \x01(\v2\x17.allstop.v1.LogEntryRefR\x03ref\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xdc\a\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x8b\b\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2198,7 +2207,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	" \x01(\x04R\feffectOffset\x12$\n" +
 	"\x04redo\x18\v \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12\x18\n" +
 	"\aprinted\x18\f \x03(\x06R\aprinted\x12\x18\n" +
-	"\atrapped\x18\r \x01(\bR\atrapped\x12\x1f\n" +
+	"\atrapped\x18\r \x01(\bR\atrapped\x12-\n" +
+	"\x12passed_breakpoints\x18( \x01(\bR\x11passedBreakpoints\x12\x1f\n" +
 	"\vcrash_count\x18\x0e \x01(\rR\n" +
 	"crashCount\x12\x19\n" +
 	"\blog_size\x18\x0f \x01(\x04R\alogSize\x12,\n" +

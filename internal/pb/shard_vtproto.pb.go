@@ -220,6 +220,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.EffectOffset = m.EffectOffset
 	r.Redo = m.Redo.CloneVT()
 	r.Trapped = m.Trapped
+	r.PassedBreakpoints = m.PassedBreakpoints
 	r.CrashCount = m.CrashCount
 	r.LogSize = m.LogSize
 	r.LastLineSequence = m.LastLineSequence
@@ -1186,6 +1187,9 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 		return false
 	}
 	if this.HasContinued != that.HasContinued {
+		return false
+	}
+	if this.PassedBreakpoints != that.PassedBreakpoints {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2554,6 +2558,18 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PassedBreakpoints {
+		i--
+		if m.PassedBreakpoints {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HasContinued {
 		i--
@@ -4291,6 +4307,9 @@ func (m *ThreadImage) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLineSequence))
 	}
 	if m.HasContinued {
+		n += 3
+	}
+	if m.PassedBreakpoints {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6680,6 +6699,26 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasContinued = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedBreakpoints", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassedBreakpoints = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -160,7 +160,7 @@ func (s *state) moveThread(thread *pb.ThreadImage, toShard ids.Shard) {
 	id := GetThreadID(thread)
 	delete(s.threads, id)
 	s.countThreadLogs(thread, -1)
-	s.forwards[id] = toShard
+	s.forwards[id], thread.PassedBreakpoints = toShard, true
 	if !slices.Contains(thread.Watchers, uint32(s.id)) {
 		thread.Watchers = append(thread.Watchers, uint32(s.id))
 	}

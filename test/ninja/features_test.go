@@ -254,6 +254,16 @@ func testCriticalPath(t *testing.T, cluster *harness.Cluster) {
 	require.Regexp(t, `(?s)touch first.*touch second.*touch short`, p.runNinja("-j1", "-v").Stderr)
 }
 
+// Every third edge is slow. Round robin queues those on one node, from which they move.
+func TestMovedEdgeStillConsultsCache(t *testing.T) {
+	var manifest string
+	for index := range 9 {
+		manifest += fmt.Sprintf("build %d: run\n  script = sleep 0.%d; touch %[1]d\n", index, index%3/2*3)
+	}
+	result := newProject(t, harness.StartCluster(t, 3, "--slots", "1"), manifest, nil).runNinja("--explain")
+	require.Equal(t, 9, strings.Count(result.Stderr, "the cache has no run"), result.Stderr)
+}
+
 func TestInvalidBuildNeedsNoCluster(t *testing.T) {
 	for manifest, expected := range map[string]string{
 		"\nbuild a: nothing\n":                     `build.ninja:2: unknown build rule "nothing"`,
