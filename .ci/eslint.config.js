@@ -10,6 +10,6 @@ module.exports = [
   js.configs.recommended,
   { rules: { eqeqeq: "error", "no-unused-vars": ["error", { argsIgnorePattern: "^_" }], "prefer-const": "error" } },
   { ignores: REPORT_SCRIPTS, languageOptions: { sourceType: "commonjs", globals: globals.node } },
-  // page.html defines table.
-  { files: REPORT_SCRIPTS, languageOptions: { sourceType: "script", globals: { ...globals.browser, table: "readonly" } } },
+  // page.html defines report.
+  { files: REPORT_SCRIPTS, languageOptions: { sourceType: "script", globals: { ...globals.browser, report: "readonly" } } },
 ];

@@ -17,7 +17,7 @@ import (
 )
 
 func (app *application) newInspectCommand() *cobra.Command {
-	var htmlPath string
+	var htmlPath, corePath string
 	var reportNames []string
 	var reportHelp strings.Builder
 	for _, report := range debugger.Reports {
@@ -25,22 +25,28 @@ func (app *application) newInspectCommand() *cobra.Command {
 		fmt.Fprintf(&reportHelp, "  %-20s%s\n", report.Name+" "+report.Arguments, report.Summary)
 	}
 	command := &cobra.Command{
-		Use:   "inspect BUILD [REPORT [ARGUMENT]...]",
+		Use:   "inspect (BUILD | --core FILE) [REPORT [ARGUMENT]...]",
 		Short: "Show the threads, stacks and messages of a stopped or failed build",
-		Long: "Show the summary and the merged stacks of a stopped or failed build, or one REPORT:\n\n" + reportHelp.String() + "\n" + debugger.FilterHelp + `
+		Long: "Show the summary and the merged stacks of a stopped or failed build or of a dump, or one REPORT:\n\n" + reportHelp.String() + "\n" + debugger.FilterHelp + `
 
 processes and native also take a FILTER, and --json. Without a REPORT, --json prints the whole snapshot.
 Two inspections of one revision are identical.`,
 		Example: `  allstop inspect b-12 waits
   allstop inspect b-12 stacks label=os=linux activity=command
-  allstop inspect b-12 --html stop.html`,
-		Args: cobra.MinimumNArgs(1),
+  allstop inspect b-12 --html stop.html
+  allstop inspect --core nightly.dump --html failure.html`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if corePath != "" {
+				return nil
+			}
+			return cobra.MinimumNArgs(1)(command, arguments)
+		},
 	}
-	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
+	inspectStop := func(ctx context.Context, arguments []string, getStop func() (*debugger.Stop, error)) error {
 		if len(arguments) > 0 && (app.json && !debugger.IsNativeReport(arguments[0]) || htmlPath != "") {
 			return newUsageError("--json and --html show the whole snapshot, so they exclude the report %q", arguments[0])
 		}
-		stop, err := openStop(ctx, pool, build)
+		stop, err := getStop()
 		if err != nil {
 			return err
 		}
@@ -67,14 +73,33 @@ Two inspections of one revision are identical.`,
 			}
 			return app.printStop(ctx, stop, "summary")
 		})
+	}
+	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
+		return inspectStop(ctx, arguments, func() (*debugger.Stop, error) { return openStop(ctx, pool, build) })
 	})
+	inspectBuild := command.RunE
+	inspectDump := app.wrapRun(func(ctx context.Context, arguments []string) error {
+		stop, closeFile, err := debugger.OpenDumpStop(corePath)
+		if err != nil {
+			return withExitCode(exitUsage, err)
+		}
+		defer closeFile()
+		return inspectStop(ctx, arguments, func() (*debugger.Stop, error) { return stop, nil })
+	})
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if corePath != "" {
+			return inspectDump(command, arguments)
+		}
+		return inspectBuild(command, arguments)
+	}
 	command.ValidArgsFunction = func(command *cobra.Command, arguments []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
-		if len(arguments) == 1 {
+		if corePath == "" && len(arguments) == 1 || corePath != "" && len(arguments) == 0 {
 			return reportNames, cobra.ShellCompDirectiveNoFileComp
 		}
 		return app.completeBuildID(command, arguments, prefix)
 	}
 	command.Flags().StringVar(&htmlPath, "html", "", "write a self-contained page with charts of the stop to `FILE`")
+	command.Flags().StringVar(&corePath, "core", "", "inspect the dump `FILE`, without a pool")
 	app.addJSONFlag(command)
 	return command
 }

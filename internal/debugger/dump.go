@@ -73,6 +73,18 @@ func OpenDumpFile(path string, handle func(Event)) (*Session, error) {
 	return newDumpSession(newDumpStop(opened), handle), nil
 }
 
+// OpenDumpStop returns the stop in a dump file, without a session. The stop is usable until closeFile is called.
+func OpenDumpStop(path string) (stop *Stop, closeFile func(), err error) {
+	opened, err := dump.OpenFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	return newDumpStop(opened), opened.Close, nil
+}
+
+// IsPostMortem reports whether the stop is a dump or the cut of a failed build, whose variables come from replay.
+func (s *Stop) IsPostMortem() bool { return s.dump != nil }
+
 func newDumpSession(stop *Stop, handle func(Event)) *Session {
 	content := stop.dump.Content
 	session := &Session{pool: dumpPool{build: content.Status.Build}, program: content.Program, status: content.Status, watchStatus: func() {}}

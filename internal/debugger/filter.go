@@ -86,9 +86,9 @@ func parseTerm(word string) (func(*Thread) bool, error) {
 			return found && matches(value)
 		}, nil
 	case "state":
-		return func(thread *Thread) bool { return matches(FormatState(thread.State)) }, checkAlternatives(word, pattern, pb.ThreadState_name, FormatState)
+		return func(thread *Thread) bool { return matches(FormatState(thread.State)) }, checkAlternatives(word, pattern, ListStateNames())
 	case "activity":
-		err := checkAlternatives(word, pattern, pb.Activity_name, FormatActivity)
+		err := checkAlternatives(word, pattern, ListActivityNames())
 		return func(thread *Thread) bool { return thread.IsStopped() && matches(FormatActivity(thread.Activity)) }, err
 	case "function":
 		return func(thread *Thread) bool {
@@ -102,14 +102,23 @@ func parseTerm(word string) (func(*Thread) bool, error) {
 	return nil, fmt.Errorf("filter term %q has unknown key %q; expected name, node, label, activity, state, function, file or id", word, key)
 }
 
-// checkAlternatives refuses an alternative of pattern that has no wildcard and is not a value of the enumeration.
-func checkAlternatives[Enum ~int32](word, pattern string, enumNames map[int32]string, format func(Enum) string) error {
-	var names []string
+// ListStateNames returns the values of the filter key state.
+func ListStateNames() []string { return listEnumNames(pb.ThreadState_name, FormatState) }
+
+// ListActivityNames returns the values of the filter key activity.
+func ListActivityNames() []string { return listEnumNames(pb.Activity_name, FormatActivity) }
+
+func listEnumNames[Enum ~int32](enumNames map[int32]string, format func(Enum) string) (names []string) {
 	for _, number := range slices.Sorted(maps.Keys(enumNames)) {
 		if name := format(Enum(number)); name != "unspecified" {
 			names = append(names, name)
 		}
 	}
+	return names
+}
+
+// checkAlternatives refuses an alternative of pattern that has no wildcard and is not in names.
+func checkAlternatives(word, pattern string, names []string) error {
 	for alternative := range strings.SplitSeq(pattern, ",") {
 		if !strings.Contains(alternative, "*") && !slices.Contains(names, alternative) {
 			return fmt.Errorf("filter term %q has unknown value %q; expected one of %s", word, alternative, strings.Join(names, ", "))

@@ -43,6 +43,19 @@ func (s *Stop) ListMessages(ctx context.Context, thread uint32) ([]Message, erro
 	return messages, nil
 }
 
+// GroupMessages returns the pending messages of each receiver, in one list for each sender, the longest first.
+// It decodes no value. The messages are shared and must not be mutated.
+func (s *Stop) GroupMessages(ctx context.Context) (map[uint32][][]*pb.PendingMessage, error) {
+	messages, err := s.fetchMessages(ctx, 0)
+	lists := groupBy(messages, func(message *pb.PendingMessage) [2]uint32 { return [2]uint32{message.To, message.From} })
+	slices.SortStableFunc(lists, func(a, b []*pb.PendingMessage) int { return cmp.Compare(len(b), len(a)) })
+	listsByReceiver := map[uint32][][]*pb.PendingMessage{}
+	for _, list := range lists {
+		listsByReceiver[list[0].To] = append(listsByReceiver[list[0].To], list)
+	}
+	return listsByReceiver, err
+}
+
 // ListMailboxes returns the threads that have pending messages, the fullest mailbox first.
 func (s *Stop) ListMailboxes() []*Thread {
 	var receivers []*Thread

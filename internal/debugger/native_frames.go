@@ -147,8 +147,8 @@ func getStackKey(thread *pb.NativeThread) string {
 }
 
 // groupBy returns the groups of elements with equal keys, in the order of their first elements.
-func groupBy[Element any](elements []Element, getKey func(Element) string) (groups [][]Element) {
-	indexes := map[string]int{}
+func groupBy[Element any, Key comparable](elements []Element, getKey func(Element) Key) (groups [][]Element) {
+	indexes := map[Key]int{}
 	for _, element := range elements {
 		key := getKey(element)
 		if _, found := indexes[key]; !found {

@@ -1,13 +1,13 @@
 // Package htmlreport renders one stop of a build as a self-contained HTML page.
 //
 // The page loads nothing and is a pure function of the stop. Its charts are laid out here and have a
-// bounded number of elements however many threads there are; its script only filters the thread
-// table. Text from the build passes through package safetext and html/template, so it stays text.
+// bounded number of elements however many threads there are. Its scripts create the rows of the thread table and
+// of the mailboxes on demand. Text from the build passes through package safetext, and then through html/template
+// or into a text node, so it stays text.
 package htmlreport
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"embed"
 	"fmt"
@@ -19,20 +19,24 @@ import (
 	"allstop/internal/safetext"
 )
 
-//go:embed page.html page.css page.js
+//go:embed *.html page.css *.js
 var assets embed.FS
 
 var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
-	"line":  safetext.EscapeLine,
-	"lines": safetext.EscapeLines,
-	"count": debugger.FormatCount,
-	"json":  formatSelection,
-}).ParseFS(assets, "page.html"))
+	"line":       safetext.EscapeLine,
+	"lines":      safetext.EscapeLines,
+	"count":      debugger.FormatCount,
+	"number":     debugger.FormatNumber,
+	"json":       formatJSON,
+	"filterHelp": func() string { return debugger.FilterHelp },
+}).ParseFS(assets, "*.html"))
 
 // page is the data of page.html.
 type page struct {
 	Style  template.CSS
 	Script template.JS
+	// ScriptData is the JSON of a scriptData.
+	ScriptData template.JS
 
 	Build, MainFile, Cause string
 	Epoch                  uint64
@@ -42,13 +46,18 @@ type page struct {
 	NodeCount              int
 	MessageCount           int
 	Statuses               []statusCount
-	Focus                  *focus
+	Details                threadDetails
 	EarlierFailures        failureList
 	Icicle                 *icicleCell
 	Nodes                  nodeMap
-	Mailboxes              mailboxList
+	MessagesError          string
 	WaitGraph              waitDiagram
-	Table                  threadTable
+}
+
+// scriptData is the constant `report` of the scripts.
+type scriptData struct {
+	threadTable
+	Mailboxes []mailbox `json:"mailboxes"`
 }
 
 // RenderPage returns the page for stop. It fetches variables and messages from the build, which must
@@ -60,29 +69,42 @@ func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Fail
 	if err != nil {
 		return nil, err
 	}
-	script, err := assets.ReadFile("page.js")
-	if err != nil {
-		return nil, err
+	var script []byte
+	for _, name := range []string{"filter.js", "mailboxes.js", "page.js"} {
+		content, err := assets.ReadFile(name)
+		if err != nil {
+			return nil, err
+		}
+		script = append(script, content...)
 	}
 	snapshot, threads := stop.GetSnapshot(), stop.ListThreads(debugger.Filter{})
 	groups := debugger.MergeStacks(threads)
-	focus, focusErr := newFocus(ctx, stop)
-	mailboxes, mailboxErr := newMailboxList(ctx, stop)
-	if err := cmp.Or(focusErr, mailboxErr); err != nil {
+	waitGraph := stop.BuildWaitGraph()
+	details, err := fetchThreadDetails(ctx, stop, waitGraph, groups)
+	if err != nil {
+		return nil, err
+	}
+	mailboxes, messagesErr := fetchMailboxes(ctx, stop)
+	if debugger.IsRevisionReplaced(messagesErr) {
+		return nil, messagesErr
+	}
+	encodedData, err := formatJSON(scriptData{newThreadTable(groups), mailboxes})
+	if err != nil {
 		return nil, err
 	}
 	data := page{
-		Style: template.CSS(style), Script: template.JS(script),
-		Build: client.FormatBuildID(snapshot.Build), MainFile: stop.GetProgram().MainFile, Cause: stop.DescribeStop(),
+		Style: template.CSS(style), Script: template.JS(script), ScriptData: template.JS(encodedData),
+		Build: client.FormatBuildID(snapshot.Build), MainFile: debugger.GetMainFile(stop.GetProgram()), Cause: stop.DescribeStop(),
 		Epoch: snapshot.Epoch, Revision: snapshot.Revision,
 		Hazards:     append(strings.FieldsFunc(stop.DescribeHazards(), func(r rune) bool { return r == '\n' }), warnings...),
 		ThreadCount: len(threads), Statuses: countStatuses(threads),
-		Focus: focus, EarlierFailures: newFailureList(earlierFailures),
+		Details: details, EarlierFailures: newFailureList(earlierFailures),
 		Icicle:    newIcicle(groups),
 		Nodes:     newNodeMap(snapshot, threads),
-		Mailboxes: mailboxes,
-		WaitGraph: newWaitDiagram(stop, groups),
-		Table:     newThreadTable(groups),
+		WaitGraph: newWaitDiagram(stop, waitGraph, groups),
+	}
+	if messagesErr != nil {
+		data.MessagesError = messagesErr.Error()
 	}
 	nodes := map[string]bool{}
 	for _, thread := range threads {
@@ -95,4 +117,12 @@ func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Fail
 		return nil, fmt.Errorf("render the report of build %s: %w", data.Build, err)
 	}
 	return document.Bytes(), ctx.Err()
+}
+
+// truncateText returns at most width characters of text, the last of them an ellipsis if any is missing.
+func truncateText(text string, width int) string {
+	if characters := []rune(text); len(characters) > width {
+		return string(characters[:width-1]) + "…"
+	}
+	return text
 }

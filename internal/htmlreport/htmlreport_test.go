@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,14 +75,15 @@ func TestChartsAreBoundedAndKeepWhatMatters(t *testing.T) {
 	require.Contains(t, page, "<span>unit:4000</span>")
 	require.Equal(t, vertexLimit, strings.Count(page, `class="vertex`))
 	require.Equal(t, 2, strings.Count(page, `class="edge cycle"`))
-	require.Equal(t, mailboxLimit, strings.Count(page, `class="mailbox"`))
+	require.Equal(t, 2+sampleLimit, strings.Count(page, `class="thread"`), "the cycle, which includes the hit, and the samples")
+	require.Contains(t, page, "The messages are not available: the build has resumed")
 	require.Equal(t, 300, strings.Count(page, `class="tile stopped`))
-	require.Contains(t, page, "The local variables are not available: the build has resumed")
+	require.Contains(t, page, "The variables are not available: the build has resumed")
 }
 
 func TestWaitingThreadsAreLeftOfTheThreadsTheyWaitFor(t *testing.T) {
 	stop := newTestStop(4, "unit")
-	for _, vertex := range newWaitDiagram(stop, debugger.MergeStacks(stop.ListThreads(debugger.Filter{}))).Vertices {
+	for _, vertex := range newWaitDiagram(stop, stop.BuildWaitGraph(), debugger.MergeStacks(stop.ListThreads(debugger.Filter{}))).Vertices {
 		require.Equal(t, int(vertex.threads[0].ID)-1, vertex.column)
 	}
 }
@@ -105,12 +107,49 @@ func (revisedBuild) CallBuild(context.Context, uint64, func(context.Context, grp
 
 func TestReplacedRevisionGivesNoPage(t *testing.T) {
 	for name, removeRequests := range map[string]func(*pb.Snapshot){
-		"messages": func(snapshot *pb.Snapshot) { snapshot.Hits = nil },
-		"locals":   func(snapshot *pb.Snapshot) { snapshot.Threads[0].PendingCount = 0 },
+		"messages": func(snapshot *pb.Snapshot) {
+			snapshot.Hits, snapshot.Threads[0].Hit, snapshot.Threads[0].Stack = nil, false, 0
+		},
+		"locals": func(snapshot *pb.Snapshot) { snapshot.Threads[0].PendingCount = 0 },
 	} {
 		stop := newTestStop(1, "unit")
 		removeRequests(stop.GetSnapshot())
 		_, err := RenderPage(t.Context(), debugger.NewStop(revisedBuild{}, stop.GetProgram(), stop.GetSnapshot()), nil)
 		require.True(t, debugger.IsRevisionReplaced(err), name)
 	}
+}
+
+func TestDeadlockWithoutCycleShowsEachStack(t *testing.T) {
+	stop := newTestStop(3, "unit")
+	stop.GetSnapshot().Hits = nil
+	for _, thread := range stop.GetSnapshot().Threads {
+		thread.Activity, thread.WaitsFor, thread.PendingCount, thread.Hit = pb.Activity_ACTIVITY_RECEIVE, nil, 0, false
+	}
+	page := renderPage(t, stop)
+	require.Contains(t, page, `<section id="deadlock">`)
+	for id := 1; id <= 3; id++ {
+		require.Contains(t, page, fmt.Sprintf(`id="thread-%d" open>`, id))
+		require.Contains(t, page, fmt.Sprintf(`<i class="current">%d</i>`, id))
+	}
+}
+
+func TestDeepStackKeepsBothEnds(t *testing.T) {
+	stop := newTestStop(1, "unit")
+	stack := stop.GetSnapshot().Stacks[1]
+	for line := uint32(2); line <= 2000; line++ {
+		stack.Frames = append(stack.Frames, 0, line)
+	}
+	page := renderPage(t, stop)
+	require.Equal(t, frameLimit, strings.Count(page, "Locals of unit"))
+	require.Regexp(t, `(?s)>unit at unit:1<.*Not shown: 1,900 frames.*>unit at unit:2000<`, page)
+}
+
+func TestSendersShareTheSizeLimitOfTheirMailbox(t *testing.T) {
+	const sizeLimit = 10_000
+	lists := [][]*pb.PendingMessage{slices.Repeat([]*pb.PendingMessage{{From: 1}}, 5000), {{From: 2}, {From: 2}}}
+	var box mailbox
+	require.InDelta(t, sizeLimit, box.addSenders(newTestStop(2, "unit"), lists, sizeLimit), 200)
+	require.Equal(t, 5000, box.Senders[0].MessageCount)
+	require.Less(t, len(box.Senders[0].Messages), sizeLimit/entryOverhead)
+	require.Len(t, box.Senders[1].Messages, 2)
 }

@@ -1,63 +1,109 @@
-// Fills the thread table from the constant `table`. Text enters the page only as text nodes.
+// The thread table. Its state is the URL fragment alone, so Back, Forward, a reload and a shared link restore it:
+// "filter" is the text of the input, "select" the index of a clicked chart element, and "thread" the id of an expanded thread.
+/* global createElement, parseFilter, renderMailboxes */
 const PAGE_SIZE = 25;
+const ROW_FRAME_LIMIT = 30;
 const search = document.getElementById("search");
+const filterError = document.getElementById("filter-error");
 const selectionButton = document.getElementById("selection");
 const moreButton = document.getElementById("more");
-const threads = table.rows.map(([id, name, node, group, pendingCount, hit]) => ({
-  id, name, node, group, pendingCount, hit, ...table.groups[group],
-}));
-threads.sort((a, b) => b.hit - a.hit || a.id - b.id);
-let selection = {};
+const chartElements = [...document.querySelectorAll("[data-select]")];
+const threads = decodeThreads();
 let rowLimit = PAGE_SIZE;
+/** Set while keystrokes update one history entry. */
+let isEditing = false;
 
-function listMatches() {
-  const words = search.value.toLowerCase().split(/\s+/).filter(Boolean);
+function decodeThreads() {
+  const frames = report.frames?.map(([name, file, line]) => ({ function: name[0], file: file[0], title: `${name.at(-1)} at ${file.at(-1)}:${line}` }));
+  const nodes = report.nodes?.map(([name, labels]) => ({ node: name[0], escapedNode: name.at(-1), labels: new Map(Object.entries(labels ?? {})) }));
+  return report.rows.map(([id, name, node, group, pendingCount, hit, stack]) => {
+    const status = report.statuses[group];
+    const state = report.filterValues.state.includes(status) ? status : "stopped";
+    return { id, name: name[0], escapedName: name.at(-1), ...nodes[node], group, status, state, pendingCount, hit, frames: stack.map((index) => frames[index]) };
+  }).sort((a, b) => b.hit - a.hit || a.id - b.id);
+}
+
+function readState() {
+  return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+}
+
+function formatFragment(state) {
+  return "#" + new URLSearchParams(Object.entries(state).filter(([, value]) => value !== undefined));
+}
+
+function listMatches(filter, selection) {
   const groups = selection.groups && new Set(selection.groups);
   const ids = selection.threads && new Set(selection.threads);
-  return threads.filter((thread) => {
-    thread.text ??= [thread.id, thread.name, thread.node, thread.status, ...thread.frames].join(" ").toLowerCase();
-    return (!groups || groups.has(thread.group)) && (!ids || ids.has(thread.id)) &&
-      (!selection.node || selection.node === thread.node) && (!selection.status || selection.status === thread.status) &&
-      words.every((word) => thread.text.includes(word));
-  });
+  return threads.filter(parseFilter(filter)).filter((thread) => (!groups || groups.has(thread.group)) && (!ids || ids.has(thread.id)) &&
+    (!selection.node || selection.node === thread.node) && (!selection.status || selection.status === thread.status));
 }
 
 function createRow(thread) {
-  const row = document.createElement("tr");
-  const status = thread.hit ? thread.status + ", hit" : thread.status;
-  for (const text of [thread.id, thread.name, thread.node, status, thread.pendingCount || "", thread.frames.join(" ← ")]) {
-    row.insertCell().textContent = text;
-  }
-  const swatch = document.createElement("i");
-  swatch.className = thread.status;
-  row.cells[3].prepend(swatch);
-  return row;
+  const hasDetails = document.getElementById(`thread-${thread.id}`);
+  const name = hasDetails ? createElement("a", { href: formatFragment({ ...readState(), thread: thread.id }) }, thread.escapedName) : thread.escapedName;
+  const status = [createElement("i", { className: thread.status }), thread.hit ? thread.status + ", hit" : thread.status];
+  const stack = thread.frames.slice(0, ROW_FRAME_LIMIT + 1).map((frame, index) => index < ROW_FRAME_LIMIT ? frame.title : "…").join(" ← ");
+  const cells = [[thread.id], [name], [thread.escapedNode], status, thread.pendingCount ? [thread.pendingCount] : [], [stack]];
+  return createElement("tr", {}, ...cells.map((children) => createElement("td", {}, ...children)));
 }
 
 function renderTable(newRowLimit) {
   rowLimit = newRowLimit;
-  const matches = listMatches();
+  const { filter = "", select } = readState();
+  const selected = chartElements[Number(select)];
+  let matches = [];
+  filterError.hidden = true;
+  try {
+    matches = listMatches(filter, JSON.parse(selected?.dataset.select ?? "{}"));
+  } catch (error) {
+    Object.assign(filterError, { hidden: false, textContent: error.message });
+  }
+  selectionButton.hidden = !selected;
+  selectionButton.textContent = selected ? `${selected.getAttribute("title") ?? selected.getAttribute("aria-label")} ×` : "";
   document.querySelector("#threads tbody").replaceChildren(...matches.slice(0, rowLimit).map(createRow));
-  document.getElementById("match-count").textContent = `${matches.length} of ${threads.length}`;
+  document.getElementById("match-count").textContent = [matches, threads].map(({ length }) => length.toLocaleString("en-US")).join(" of ");
   moreButton.hidden = matches.length <= rowLimit;
 }
 
-function selectThreads(newSelection, label) {
-  selection = newSelection;
-  selectionButton.hidden = !label;
-  selectionButton.textContent = label + " ×";
+/** Makes the page show the state in the URL, and returns the element that the state refers to. */
+function renderState() {
+  const { filter = "", thread } = readState();
+  isEditing = false;
+  search.value = filter;
   renderTable(PAGE_SIZE);
+  const details = document.getElementById(`thread-${thread}`);
+  details?.setAttribute("open", "");
+  return details ?? document.getElementById("threads");
+}
+
+function navigateTo(fragment) {
+  history.pushState(null, "", fragment);
+  renderState().scrollIntoView();
 }
 
 document.addEventListener("click", (event) => {
-  const element = event.target.closest("[data-select]");
-  if (element) {
-    search.value = "";
-    selectThreads(JSON.parse(element.dataset.select), element.getAttribute("title") ?? element.getAttribute("aria-label"));
-    document.getElementById("threads").scrollIntoView({ behavior: "smooth" });
+  const link = event.target.closest("a");
+  const select = chartElements.indexOf(event.target.closest("[data-select]"));
+  if (link && !event.ctrlKey && !event.metaKey && !event.shiftKey) {
+    event.preventDefault();
+    navigateTo(link.hash);
+  } else if (select >= 0) {
+    navigateTo(formatFragment({ select }));
   }
 });
-selectionButton.addEventListener("click", () => selectThreads({}, ""));
+document.addEventListener("focusin", (event) => event.target.closest("dd")?.classList.add("expanded"));
+selectionButton.addEventListener("click", () => navigateTo(formatFragment({ filter: search.value })));
 moreButton.addEventListener("click", () => renderTable(rowLimit * 4));
-search.addEventListener("input", () => renderTable(PAGE_SIZE));
-renderTable(PAGE_SIZE);
+search.addEventListener("input", () => {
+  history[isEditing ? "replaceState" : "pushState"](null, "", formatFragment({ filter: search.value, select: readState().select }));
+  isEditing = true;
+  renderTable(PAGE_SIZE);
+});
+search.addEventListener("change", () => { isEditing = false; });
+addEventListener("popstate", renderState);
+
+renderMailboxes(threads);
+const initialTarget = renderState();
+if (location.hash) {
+  initialTarget.scrollIntoView();
+}

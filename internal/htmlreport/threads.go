@@ -15,44 +15,17 @@ import (
 
 // selection is the set of threads that a click on an element shows in the thread table.
 type selection struct {
-	// Groups holds indexes into threadTable.Groups.
+	// Groups holds indexes into the result of debugger.MergeStacks.
 	Groups  []int    `json:"groups,omitempty"`
 	Threads []uint32 `json:"threads,omitempty"`
 	Node    string   `json:"node,omitempty"`
 	Status  string   `json:"status,omitempty"`
 }
 
-func formatSelection(selected selection) (string, error) {
-	selected.Node = safetext.EscapeLine(selected.Node)
-	encoded, err := json.Marshal(selected)
-	return string(encoded), err
-}
-
-// threadTable is the data of page.js.
-type threadTable struct {
-	Groups []tableGroup `json:"groups"`
-	// Rows are arrays of id, name, node, group index, pending count and hit.
-	Rows [][]any `json:"rows"`
-}
-
-type tableGroup struct {
-	Status string   `json:"status"`
-	Frames []string `json:"frames"`
-}
-
-func newThreadTable(groups []*debugger.StackGroup) threadTable {
-	table := threadTable{Groups: []tableGroup{}, Rows: [][]any{}}
-	for index, group := range groups {
-		frames := []string{}
-		for _, frame := range group.Frames[:min(len(group.Frames), frameLimit)] {
-			frames = append(frames, safetext.EscapeLine(frame.String()))
-		}
-		table.Groups = append(table.Groups, tableGroup{group.FormatStatus(), frames})
-		for _, thread := range group.Threads {
-			table.Rows = append(table.Rows, []any{thread.ID, safetext.EscapeLine(thread.Name), safetext.EscapeLine(thread.Node), index, thread.PendingCount, thread.Hit})
-		}
-	}
-	return table
+// formatJSON returns JSON without HTML metacharacters, control characters and bidirectional overrides.
+func formatJSON(value any) (string, error) {
+	encoded, err := json.Marshal(value)
+	return string(safetext.EscapeJSON(encoded)), err
 }
 
 // statusCount is the number of threads with one activity or, if they are not stopped, one state.

@@ -52,8 +52,7 @@ type waitEdge struct {
 	InCycle bool
 }
 
-func newWaitDiagram(stop *debugger.Stop, groups []*debugger.StackGroup) waitDiagram {
-	graph := stop.BuildWaitGraph()
+func newWaitDiagram(stop *debugger.Stop, graph *debugger.WaitGraph, groups []*debugger.StackGroup) waitDiagram {
 	vertices := mergeVertices(graph, groups)
 	diagram := waitDiagram{
 		VertexWidth: vertexWidth, VertexHeight: vertexHeight, BlockedCount: len(graph.Blocked),

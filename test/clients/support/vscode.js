@@ -5,11 +5,10 @@ const assert = require("node:assert/strict");
 const { spawn } = require("node:child_process");
 const { once } = require("node:events");
 const path = require("node:path");
-const { chromium } = require("playwright-core");
+const { createPage } = require("./browser");
 const { REPOSITORY_DIRECTORY, TIMEOUT_MS, runProgram, waitUntil } = require("./harness");
 
 const EXTENSION_PATH = path.join(REPOSITORY_DIRECTORY, "editors/vscode/allstop.vsix");
-const BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"];
 /** Tall enough for all rows that the tests expect: VS Code renders only the visible rows of a list. */
 const VIEWPORT = { width: 1200, height: 1500 };
 /** How long a mouse action that is safe to repeat may take to show its effect. */
@@ -61,11 +60,7 @@ class Workbench {
     const url = new URL(await startServer(fixture, settings));
     url.searchParams.set("folder", path.dirname(program));
     url.searchParams.set("payload", JSON.stringify([["openFile", `vscode-remote://${url.host}${program}`]]));
-    const executablePath = (await runProgram("sh", ["-c", "command -v chromium"])).trim();
-    const browser = await chromium.launch({ executablePath, args: BROWSER_ARGUMENTS, handleSIGINT: false });
-    fixture.addCleanup(() => browser.close());
-    const page = await browser.newPage({ viewport: VIEWPORT });
-    page.setDefaultTimeout(TIMEOUT_MS);
+    const page = await createPage(fixture, VIEWPORT);
     await page.goto(url.href);
     // The status bar names the language once the extension's contributions are registered.
     await page.locator(".statusbar-item", { hasText: "Starlark" }).waitFor();
