@@ -73,3 +73,16 @@ func TestRefreshRejectsNodeThatSpawnedOnShardAddedDuringStop(t *testing.T) {
 		require.Equal(t, !hasSpawned, f.requireStop(1, expectedRevision, expectedStates).Complete)
 	}
 }
+
+func TestResumeKeepsHitInShardAddedDuringStop(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pauseBuild()
+	f.advanceTime(epoch.StopTimeout)
+	report := f.newReport(0, newHit(5, 2))
+	thread := &pb.ThreadReport{Info: &pb.ThreadInfo{Id: 2, Shard: 1}, State: pb.ThreadState_THREAD_STATE_STOPPED}
+	report.Shards = append(report.Shards, &pb.ShardReport{Shard: 1, Generation: 1, Threads: []*pb.ThreadReport{thread}})
+	f.sendReport(0, report)
+	f.RefreshStop()
+	f.resumeBuild()
+	require.Zero(t, f.getDirective(0).ConsumedHitId, "no revision has shown the hit")
+}

@@ -90,14 +90,15 @@ func rejectViolators(v, previous *view, nodes []viewNode) (rejected bool) {
 // isImprovedBy reports whether a refresh should show the member's report for node.
 func (v *view) isImprovedBy(node *viewNode, m *member) bool {
 	return m.nodeRun == node.nodeRun && m.report != nil &&
-		(node.state != stateStopped || m.report.UnconfirmedCount < node.report.UnconfirmedCount) && !v.hasSentToAddedShard(m.report)
+		(node.state != stateStopped || m.report.UnconfirmedCount < node.report.UnconfirmedCount) && !v.usesAddedShard(m.report)
 }
 
-// hasSentToAddedShard reports whether a late node may have spawned on a shard that was added after the first
-// revision. No revision can add a shard, so one with that report would omit the thread.
-func (v *view) hasSentToAddedShard(report *snapshot.Report) bool {
+// usesAddedShard reports whether a late node runs a thread, or may have spawned one, in a shard that was added after the
+// first revision. No revision can add a shard, so one with that report would omit the thread, and consume its hit unseen.
+func (v *view) usesAddedShard(report *snapshot.Report) bool {
 	return slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {
-		return slices.ContainsFunc(shard.Sent[min(len(v.Shards), len(shard.Sent)):], func(count uint64) bool { return count > 0 })
+		return int(shard.Shard) >= len(v.Shards) && len(shard.Threads) > 0 ||
+			slices.ContainsFunc(shard.Sent[min(len(v.Shards), len(shard.Sent)):], func(count uint64) bool { return count > 0 })
 	})
 }
 
