@@ -44,6 +44,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [post-mortem](post-mortem.md) | The cut of a failed build, dumps, and the cost of keeping ended threads |
 | [reverse-execution](reverse-execution.md) | Steps back by one rerun and an undo log |
 | [real-clients](real-clients.md) | What real editors revealed |
+| [html-report](html-report.md) | What the HTML report contains, and its filter |
 | [debugging-trial](debugging-trial.md) | A newcomer debugs a broken build |
 | [command-isolation](command-isolation.md) | Namespaces, the memory limit, and freezing without signals |
 | [native-stacks](native-stacks.md) | Reading frozen processes, the choice of an unwinder, and listings |

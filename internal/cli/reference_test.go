@@ -77,7 +77,7 @@ func writeSection(text *strings.Builder, command *cobra.Command, headingMarker s
 		text.WriteString("```\n")
 	}
 	if command.Name() == "inspect" {
-		text.WriteString("\n![The page of inspect --html for 4,000 threads, with a failure, a join cycle and an unreachable node](images/html-report.png)\n")
+		text.WriteString("\n[The HTML report](html-report.md) describes the page of `--html`.\n")
 	}
 	for _, subcommand := range command.Commands() {
 		writeSection(text, subcommand, headingMarker+"#")

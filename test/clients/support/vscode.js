@@ -6,7 +6,7 @@ const { spawn } = require("node:child_process");
 const { once } = require("node:events");
 const path = require("node:path");
 const { createPage } = require("./browser");
-const { REPOSITORY_DIRECTORY, TIMEOUT_MS, runProgram, waitUntil } = require("./harness");
+const { REPOSITORY_DIRECTORY, runProgram, waitUntil } = require("./harness");
 
 const EXTENSION_PATH = path.join(REPOSITORY_DIRECTORY, "editors/vscode/allstop.vsix");
 /** Tall enough for all rows that the tests expect: VS Code renders only the visible rows of a list. */
