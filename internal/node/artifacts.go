@@ -158,10 +158,10 @@ func (n *node) Regenerate(ctx context.Context, request *pb.RegenerateRequest) (*
 	if host == nil {
 		return nil, status.Errorf(codes.Unavailable, "shard %d of build %d is not open on this node", shardID, request.Build)
 	}
-	// The regeneration belongs to the build, so it outlives a caller that cancels.
-	regenerated, err := b.executor.RegenerateArtifact(b.ctx, ref, recipe, b.segments)
-	if b.ctx.Err() != nil {
-		return nil, status.Error(codes.Unavailable, b.ctx.Err().Error())
+	// The regeneration outlives a caller that cancels. It ends with the shard, because a stop does not reach a node without shards.
+	regenerated, err := b.executor.RegenerateArtifact(host.ctx, ref, recipe, b.segments)
+	if errors.Is(err, context.Canceled) {
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	if err != nil {
 		return nil, status.Errorf(codes.DataLoss, "its regeneration failed: %v", err)

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,11 +102,14 @@ func (e *Executor) callRegenerate(ctx context.Context, callee *pb.Peer, request 
 }
 
 // RegenerateArtifact produces ref again from the request that recipe refers to in store. recipe is nil if ref has none.
-// Concurrent calls share one run, whose command stops and resumes with the build.
+// Concurrent calls share one run, whose command stops and resumes with the build. If the first call's ctx ends, all return its error.
 func (e *Executor) RegenerateArtifact(ctx context.Context, ref *pb.ArtifactRef, recipe *pb.LogEntryRef, store tieredlog.Store) (*pb.ArtifactRef, error) {
 	// The key has the shard, because one shard's recipe may need the same digest from another.
 	key := fmt.Sprintf("%d/%x", ref.GetProducer().GetShard(), ref.GetDigest())
-	regenerated, err, _ := e.regenerations.Do(key, func() (any, error) { return e.followRecipe(ctx, ref, recipe, store) })
+	regenerated, err, _ := e.regenerations.Do(key, func() (any, error) {
+		regenerated, err := e.followRecipe(ctx, ref, recipe, store)
+		return regenerated, cmp.Or(ctx.Err(), err)
+	})
 	return regenerated.(*pb.ArtifactRef), err
 }
 
