@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
+	"allstop/test/harness/testnet"
 )
 
 // logLine is a line of logs --json.
@@ -70,11 +71,13 @@ func (h *logHistory) checkNext(t *testing.T, lines []logLine, isStopped bool) {
 }
 
 // TestLogsAcrossFailovers calls logs right after the coordinator's death, alone and while a node with unsaved
-// lines is silent too. Only then may it exit with code 3 and lack lines.
+// lines is silent too.
 func TestLogsAcrossFailovers(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	pool, random := harness.StartCongestedPool(t, 5), newRandom()
+	pool, random := harness.StartNetworkPool(t, nil, make([][]string, 5)), newRandom()
+	// A line waits for its event log, which uses direct links. A packet budget of the routers would not delay it.
+	pool.Network.SetConditions("node-*", "node-*", testnet.Conditions{RoundTrip: 32 * time.Millisecond, Jitter: 32 * time.Millisecond})
 	cluster := pool.Client
 	build := cluster.SubmitProgram(`
 def count():
@@ -100,12 +103,8 @@ def main():
 		}
 		coordinator.KillProcess()
 		start := time.Now()
-		result := cluster.RunAllstop("logs", build, "--json")
-		t.Logf("%s: logs exited with %d after %v", fault, result.ExitCode, time.Since(start))
-		if fault != "silent node" || result.ExitCode != 3 {
-			require.Zero(t, result.ExitCode, result.Stderr)
-			history.checkNext(t, parseLog(t, result.Stdout), isStopped)
-		}
+		history.checkNext(t, readLog(t, cluster, build), isStopped)
+		t.Logf("%s: logs took %v", fault, time.Since(start))
 		coordinator.StartProcess()
 		if isStopped {
 			cluster.RunAllstop("resume", build).RequireSuccess(t)

@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -14,7 +15,9 @@ import (
 	"allstop/test/harness"
 )
 
-// The threads start at one time and wait for no message afterwards, so a failed forwarder cannot make one late.
+const stormNodeCount = 18
+
+// The threads start at one time and wait for no message afterwards, so a failed router cannot make one late.
 const stormProgram = `
 def work(index):
     start_ms, peers = receive_message()
@@ -32,9 +35,28 @@ def main():
 
 // TestStormsWhileBackupsFail fails the nodes that run no thread of the storms, but back up their event logs.
 func TestStormsWhileBackupsFail(t *testing.T) {
+	checkStormsUnderFaults(t, func(pool *harness.Pool) (backups []*harness.Daemon) {
+		for index := 1; index < stormNodeCount; index += 2 {
+			backups = append(backups, pool.Nodes[index])
+		}
+		return backups
+	})
+}
+
+// TestStormsWhileRoutersFail fails the controllers that do not coordinate the storms, but forward their messages.
+func TestStormsWhileRoutersFail(t *testing.T) {
+	checkStormsUnderFaults(t, func(pool *harness.Pool) []*harness.Daemon {
+		pool.WaitUntilHealthy() // Two failed controllers would leave no quorum.
+		coordinator := pool.GetCoordinator("b-1")
+		return slices.DeleteFunc(slices.Clone(pool.Controllers), func(controller *harness.Daemon) bool { return controller == coordinator })
+	})
+}
+
+// checkStormsUnderFaults runs the storms on the nodes with even indexes, and chooses each fault's daemon from listTargets.
+func checkStormsUnderFaults(t *testing.T, listTargets func(pool *harness.Pool) []*harness.Daemon) {
 	harness.SkipUnlessLong(t)
 	const threadCount, stormsPerFault = 200, 8
-	flags := make([][]string, 18)
+	flags := make([][]string, stormNodeCount)
 	for index := 0; index < len(flags); index += 2 {
 		flags[index] = append(flags[index], "--label", "role=worker")
 	}
@@ -55,18 +77,18 @@ func TestStormsWhileBackupsFail(t *testing.T) {
 		}
 	}
 	for _, fault := range faults {
-		node := pool.Nodes[1+2*random.IntN(len(flags)/2)]
+		target := chooseElement(random, listTargets(pool))
 		runStorms(1)
 		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
 		switch fault {
 		case "kill":
-			node.KillProcess()
+			target.KillProcess()
 			runStorms(2)
-			node.StartProcess()
+			target.StartProcess()
 		case "pause":
-			node.SendSignal(syscall.SIGSTOP)
+			target.SendSignal(syscall.SIGSTOP)
 			runStorms(2)
-			node.SendSignal(syscall.SIGCONT)
+			target.SendSignal(syscall.SIGCONT)
 		case "add":
 			pool.AddNode()
 			runStorms(2)
@@ -78,6 +100,7 @@ func TestStormsWhileBackupsFail(t *testing.T) {
 	require.Equal(t, "true", string(ended.Result), ended.Error)
 	stormCount := len(faults) * stormsPerFault
 	t.Logf("%d storms under %d faults took %d epochs: %v", stormCount, len(faults), len(hitCounts), hitCounts)
+	t.Logf("%v packets waited for the budget", pool.CountDelayedPackets())
 	// A stall of the host can spread the hits of a storm over more time than an epoch collects.
 	assert.LessOrEqual(t, len(hitCounts), stormCount+max(2, stormCount/20))
 }

@@ -59,10 +59,15 @@ func TestLinkFailureBetweenTwoNodesIsBypassed(t *testing.T) {
 			first.proxy.SetClientFilter(newSocketFilter(second.command.Process.Pid))
 			second.proxy.SetClientFilter(newSocketFilter(first.command.Process.Pid))
 			load := p.startLinkLoad()
+			const bypassSeries = "allstop_mesh_bypassed_frames_total"
+			bypassedCount := first.readMetric(bypassSeries) // Frames also bypass a link that is being dialled.
 
 			// Nothing that the first sends reaches the second, whichever of them has dialled.
 			second.proxy.DropTraffic(true, isTwoWay)
 			first.proxy.DropTraffic(isTwoWay, true)
+			harness.WaitUntil(t, "the first node bypasses its direct link", func() bool {
+				return first.readMetric(bypassSeries) > bypassedCount
+			})
 			load.waitForProgress()
 			p.runClient("pause", load.build)
 			require.NotContains(t, p.runClient("inspect", load.build, "--json"), `"lost"`)

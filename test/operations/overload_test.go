@@ -19,10 +19,23 @@ import (
 )
 
 func TestCongestedPoolSurvivesTheDeathOfItsBusiestRouter(t *testing.T) {
+	checkDeathInCongestedPool(t, func(p *pool) []*daemon { return p.controllers })
+}
+
+func TestCongestedPoolSurvivesTheDeathOfItsBusiestNode(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	checkDeathInCongestedPool(t, func(p *pool) []*daemon { return p.nodes })
+}
+
+// checkDeathInCongestedPool kills the daemon of listCandidates that has sent the most packets.
+func checkDeathInCongestedPool(t *testing.T, listCandidates func(*pool) []*daemon) {
 	const nodeCount, packetSeries = 16, "allstop_mesh_packets_total"
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: nodeCount, controllerFlags: harness.ListCongestedFlags(nodeCount)})
 	load := p.startLoad()
-	busiest := slices.MaxFunc(p.controllers, func(left, right *daemon) int {
+	harness.WaitUntil(t, "a router has exceeded its packet budget", func() bool {
+		return sumMetric(p.controllers, "allstop_router_delayed_packets_total") > 0
+	})
+	busiest := slices.MaxFunc(listCandidates(p), func(left, right *daemon) int {
 		return cmp.Compare(left.readMetric(packetSeries), right.readMetric(packetSeries))
 	})
 	require.Positive(t, busiest.readMetric(packetSeries))
