@@ -120,6 +120,9 @@ func (s *state) updateFile(file *pb.NinjaFile, info fs.FileInfo, kind pb.NinjaFi
 	if signature != file.Signature && (kind != file.Kind || !bytes.Equal(content, file.Content) || isRegular(file) && len(content) == 0) {
 		file.Generation, file.ReplicaGroup = max(file.Generation, s.Generation), 0
 	}
+	if kind != file.Kind {
+		file.KindGeneration = file.Generation
+	}
 	file.Kind, file.Signature, file.Content = kind, signature, content
 }
 
@@ -187,7 +190,7 @@ func (s *state) appendDependency(indexes []int, filePath string, startTime time.
 		info := s.examineFiles([]*pb.NinjaFile{file}, true)[0]
 		isChanged := previous.Kind != file.Kind || !bytes.Equal(previous.Content, file.Content)
 		if isChanged && !startTime.IsZero() && file.Kind != kindDirectory && (previous.Kind != kindMissing || hasChangedSince(info, startTime.Add(timeResolution))) {
-			file.Generation = s.Generation + 1
+			file.Generation, file.KindGeneration = s.Generation+1, s.Generation+1
 		}
 	}
 	file.IsDependency = true

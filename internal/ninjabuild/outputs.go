@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/client"
 	"allstop/internal/durablefile"
 	"allstop/internal/pb"
 )
@@ -185,6 +186,12 @@ func (c *collector) applyChanges(r *report, record *pb.NinjaRecord) (isOwn map[s
 }
 
 func (c *collector) applyChange(change *pb.TreeEntry, stagingPath string) (index int, err error) {
+	if source := c.state.findFile(change.Path); isRegular(source) && !source.IsGenerated {
+		uploaded := source.Content
+		if c.state.examineFiles([]*pb.NinjaFile{source}, true); !slices.Equal(uploaded, source.Content) {
+			return 0, &client.ProgramError{Err: fmt.Errorf("both the command and you have changed %s, which keeps your version; build again", change.Path)}
+		}
+	}
 	if err := writeEntry(change, stagingPath); err != nil {
 		return 0, err
 	}
@@ -239,15 +246,15 @@ func writeEntry(change *pb.TreeEntry, stagingPath string) error {
 
 // recordAccesses leaves an edge out of date if it read a file that another edge changed without being ordered before it.
 func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[string]bool) error {
-	var dependencies []int
-	addPaths := func(paths []string, suffix string) {
+	appendPaths := func(indexes []int, paths []string, suffix string) []int {
 		for _, accessed := range paths {
 			if !isOwn[accessed] && accessed != loaderCachePath {
-				dependencies = c.state.appendDependency(dependencies, accessed+suffix, c.startTime)
+				indexes = c.state.appendDependency(indexes, accessed+suffix, c.startTime)
 			}
 		}
+		return indexes
 	}
-	addPaths(r.accesses.Found, "")
+	dependencies := appendPaths(nil, r.accesses.Found, "")
 	isStale := false
 	for _, index := range dependencies {
 		isStale = isStale || c.changeCounts[index] > r.precedingCount
@@ -255,8 +262,8 @@ func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[
 			c.readers[index] = append(c.readers[index], record)
 		}
 	}
-	addPaths(r.accesses.Missing, "")
-	addPaths(r.accesses.Listed, "/")
+	record.FailedLookups = encodeIndexes(appendPaths(nil, append(r.accesses.Missing, r.accesses.NonDirectories...), ""))
+	dependencies = appendPaths(dependencies, r.accesses.Listed, "/")
 	err := c.state.addRecord(r.edge, record, dependencies, c.startTime)
 	if isStale {
 		record.Generation--

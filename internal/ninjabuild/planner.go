@@ -231,10 +231,18 @@ func (p *planner) visitInputs(s *step) error {
 
 // visitRecordedInputs makes s wait for the producers of the files that its last run used, unless that closes a cycle.
 func (p *planner) visitRecordedInputs(s *step) error {
-	for index := range decodeIndexes(p.state.Records[s.GetName()].GetDependencies()) {
-		producer := p.producers[index]
+	record := p.state.Records[s.GetName()]
+	for index := range decodeIndexes(record.GetFailedLookups()) {
 		// A failed lookup is no reason to build a file that the targets do not need.
-		if producer.edge == nil || producer.edge == s.Edge || p.state.Files[index].Kind == kindMissing && p.steps[producer.edge.Index] == nil {
+		if producer := p.producers[index]; producer.edge != nil && p.state.Files[index].Kind == kindMissing {
+			if other := p.steps[producer.edge.Index]; other != nil && other.isComplete {
+				s.addDependency(other, producer.kind)
+			}
+		}
+	}
+	for index := range decodeIndexes(record.GetDependencies()) {
+		producer := p.producers[index]
+		if producer.edge == nil || producer.edge == s.Edge {
 			continue
 		}
 		other, err := p.visitEdge(producer.edge, s)
@@ -270,6 +278,11 @@ func (p *planner) findReason(s *step) string {
 	}
 	if s.newestInput.GetGeneration() > record.Generation {
 		return s.newestInput.Path + " changed"
+	}
+	for index := range decodeIndexes(record.FailedLookups) {
+		if file := p.state.Files[index]; file.KindGeneration > record.Generation && file.Kind != kindMissing {
+			return file.Path + " was added"
+		}
 	}
 	return ""
 }

@@ -126,7 +126,7 @@ func (s *state) compactFiles() {
 	var lists []*[]byte
 	isListed := make([]bool, len(s.Files))
 	for _, record := range s.Records {
-		lists = append(lists, &record.Dependencies, &record.SideOutputs)
+		lists = append(lists, &record.Dependencies, &record.SideOutputs, &record.FailedLookups)
 	}
 	for _, list := range lists {
 		for index := range decodeIndexes(*list) {

@@ -218,9 +218,11 @@ type NinjaFile struct {
 	IsGenerated   bool `protobuf:"varint,7,opt,name=is_generated,json=isGenerated,proto3" json:"is_generated,omitempty"`
 	HasPrivateKey bool `protobuf:"varint,8,opt,name=has_private_key,json=hasPrivateKey,proto3" json:"has_private_key,omitempty"`
 	// As in ArtifactRef, if a build has produced the content.
-	ReplicaGroup  uint64 `protobuf:"fixed64,9,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaGroup uint64 `protobuf:"fixed64,9,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
+	// The generation in which kind last changed.
+	KindGeneration uint64 `protobuf:"varint,10,opt,name=kind_generation,json=kindGeneration,proto3" json:"kind_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NinjaFile) Reset() {
@@ -316,6 +318,13 @@ func (x *NinjaFile) GetReplicaGroup() uint64 {
 	return 0
 }
 
+func (x *NinjaFile) GetKindGeneration() uint64 {
+	if x != nil {
+		return x.KindGeneration
+	}
+	return 0
+}
+
 // NinjaRecord describes the last successful run of an edge.
 type NinjaRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -323,7 +332,7 @@ type NinjaRecord struct {
 	CommandHash []byte `protobuf:"bytes,1,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
 	// The edge is up to date while none of its files has a later generation.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The files that it read or looked for, as varints: the differences between ascending indexes into NinjaState.files.
+	// The files that it read or examined, as varints: the differences between ascending indexes into NinjaState.files.
 	Dependencies []byte `protobuf:"bytes,3,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	// The files that it wrote without declaring them, in the same encoding.
 	SideOutputs []byte `protobuf:"bytes,4,opt,name=side_outputs,json=sideOutputs,proto3" json:"side_outputs,omitempty"`
@@ -332,7 +341,9 @@ type NinjaRecord struct {
 	// For a generator: the newest modification time of its inputs, in Unix nanoseconds.
 	InputTimeNs int64 `protobuf:"varint,6,opt,name=input_time_ns,json=inputTimeNs,proto3" json:"input_time_ns,omitempty"`
 	// Set until the run is in Ninja's own logs.
-	NeedsExport   bool `protobuf:"varint,7,opt,name=needs_export,json=needsExport,proto3" json:"needs_export,omitempty"`
+	NeedsExport bool `protobuf:"varint,7,opt,name=needs_export,json=needsExport,proto3" json:"needs_export,omitempty"`
+	// The paths at which its lookups failed, encoded like dependencies. Only their kind_generation counts.
+	FailedLookups []byte `protobuf:"bytes,9,opt,name=failed_lookups,json=failedLookups,proto3" json:"failed_lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +425,13 @@ func (x *NinjaRecord) GetNeedsExport() bool {
 		return x.NeedsExport
 	}
 	return false
+}
+
+func (x *NinjaRecord) GetFailedLookups() []byte {
+	if x != nil {
+		return x.FailedLookups
+	}
+	return nil
 }
 
 // NinjaRound is what the client needs to write the outputs of one build.
@@ -623,7 +641,7 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.allstop.v1.NinjaRecordR\x05value:\x028\x01\x1a=\n" +
 	"\x0fLocalEdgesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbb\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe4\x02\n" +
 	"\tNinjaFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.allstop.v1.NinjaFileKindR\x04kind\x12\x1c\n" +
@@ -635,7 +653,9 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\ris_dependency\x18\x06 \x01(\bR\fisDependency\x12!\n" +
 	"\fis_generated\x18\a \x01(\bR\visGenerated\x12&\n" +
 	"\x0fhas_private_key\x18\b \x01(\bR\rhasPrivateKey\x12#\n" +
-	"\rreplica_group\x18\t \x01(\x06R\freplicaGroup\"\xff\x01\n" +
+	"\rreplica_group\x18\t \x01(\x06R\freplicaGroup\x12'\n" +
+	"\x0fkind_generation\x18\n" +
+	" \x01(\x04R\x0ekindGeneration\"\xa6\x02\n" +
 	"\vNinjaRecord\x12!\n" +
 	"\fcommand_hash\x18\x01 \x01(\fR\vcommandHash\x12\x1e\n" +
 	"\n" +
@@ -646,7 +666,8 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\vduration_ms\x18\x05 \x01(\rR\n" +
 	"durationMs\x12\"\n" +
 	"\rinput_time_ns\x18\x06 \x01(\x03R\vinputTimeNs\x12!\n" +
-	"\fneeds_export\x18\a \x01(\bR\vneedsExport\"\xf4\x01\n" +
+	"\fneeds_export\x18\a \x01(\bR\vneedsExport\x12%\n" +
+	"\x0efailed_lookups\x18\t \x01(\fR\rfailedLookups\"\xf4\x01\n" +
 	"\n" +
 	"NinjaRound\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12-\n" +

@@ -84,6 +84,7 @@ func (m *NinjaFile) CloneVT() *NinjaFile {
 	r.IsGenerated = m.IsGenerated
 	r.HasPrivateKey = m.HasPrivateKey
 	r.ReplicaGroup = m.ReplicaGroup
+	r.KindGeneration = m.KindGeneration
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -123,6 +124,11 @@ func (m *NinjaRecord) CloneVT() *NinjaRecord {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.SideOutputs = tmpBytes
+	}
+	if rhs := m.FailedLookups; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FailedLookups = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -330,6 +336,9 @@ func (this *NinjaFile) EqualVT(that *NinjaFile) bool {
 	if this.ReplicaGroup != that.ReplicaGroup {
 		return false
 	}
+	if this.KindGeneration != that.KindGeneration {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -365,6 +374,9 @@ func (this *NinjaRecord) EqualVT(that *NinjaRecord) bool {
 		return false
 	}
 	if this.NeedsExport != that.NeedsExport {
+		return false
+	}
+	if string(this.FailedLookups) != string(that.FailedLookups) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -639,6 +651,11 @@ func (m *NinjaFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KindGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KindGeneration))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ReplicaGroup != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplicaGroup))
@@ -737,6 +754,13 @@ func (m *NinjaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FailedLookups) > 0 {
+		i -= len(m.FailedLookups)
+		copy(dAtA[i:], m.FailedLookups)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailedLookups)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.NeedsExport {
 		i--
@@ -1050,6 +1074,9 @@ func (m *NinjaFile) SizeVT() (n int) {
 	if m.ReplicaGroup != 0 {
 		n += 9
 	}
+	if m.KindGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KindGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1083,6 +1110,10 @@ func (m *NinjaRecord) SizeVT() (n int) {
 	}
 	if m.NeedsExport {
 		n += 2
+	}
+	l = len(m.FailedLookups)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1873,6 +1904,25 @@ func (m *NinjaFile) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplicaGroup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KindGeneration", wireType)
+			}
+			m.KindGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KindGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2103,6 +2153,40 @@ func (m *NinjaRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsExport = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedLookups", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedLookups = append(m.FailedLookups[:0], dAtA[iNdEx:postIndex]...)
+			if m.FailedLookups == nil {
+				m.FailedLookups = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

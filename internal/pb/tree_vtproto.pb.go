@@ -69,6 +69,11 @@ func (m *AccessList) CloneVT() *AccessList {
 		copy(tmpContainer, rhs)
 		r.Missing = tmpContainer
 	}
+	if rhs := m.NonDirectories; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.NonDirectories = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -157,6 +162,15 @@ func (this *AccessList) EqualVT(that *AccessList) bool {
 	}
 	for i, vx := range this.Missing {
 		vy := that.Missing[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.NonDirectories) != len(that.NonDirectories) {
+		return false
+	}
+	for i, vx := range this.NonDirectories {
+		vy := that.NonDirectories[i]
 		if vx != vy {
 			return false
 		}
@@ -270,6 +284,15 @@ func (m *AccessList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NonDirectories) > 0 {
+		for iNdEx := len(m.NonDirectories) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NonDirectories[iNdEx])
+			copy(dAtA[i:], m.NonDirectories[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NonDirectories[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.Missing) > 0 {
 		for iNdEx := len(m.Missing) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Missing[iNdEx])
@@ -349,6 +372,12 @@ func (m *AccessList) SizeVT() (n int) {
 	}
 	if len(m.Missing) > 0 {
 		for _, s := range m.Missing {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.NonDirectories) > 0 {
+		for _, s := range m.NonDirectories {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -653,6 +682,38 @@ func (m *AccessList) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Missing = append(m.Missing, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NonDirectories", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NonDirectories = append(m.NonDirectories, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

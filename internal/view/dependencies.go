@@ -117,6 +117,8 @@ func (s *Session) ListAccesses() *pb.AccessList {
 		switch name := cmp.Or(e.path, "/"); {
 		case e.isDirectory && e.hasContent:
 			accesses.Listed = append(accesses.Listed, name)
+		case e.exists() && !e.isResolved && !e.hasContent && !e.isDirectory && e.link == "":
+			accesses.NonDirectories = append(accesses.NonDirectories, name)
 		case e.exists():
 			accesses.Found = append(accesses.Found, name)
 		case !e.isWritten && !e.isRelinked:

@@ -60,6 +60,8 @@ type entry struct {
 	isWritten  bool
 	// isRelinked is set if the command may have put something else at path, so that only the kernel knows what is there.
 	isRelinked bool
+	// isResolved is set once a lookup has ended at the entry.
+	isResolved bool
 }
 
 func (e *entry) exists() bool { return e.isDirectory || e.node != nil || e.stamp.exists() }
@@ -169,6 +171,7 @@ func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, e
 			current = s.top
 		}
 	}
+	current.isResolved = true
 	return current, nil
 }
 

@@ -44,9 +44,10 @@ build all: phony app
 default all
 `
 
+// main.c looks for a header below the path of the executable, which must not make it depend on that.
 func newCompilationProject(t *testing.T, cluster *harness.Cluster) *project {
 	return newProject(t, cluster, compilationManifest, map[string]string{
-		"main.c":        "#include <stdio.h>\n#include <a.h>\nint other(void);\nint main(void) { printf(\"%d\", A + other()); }\n",
+		"main.c":        "#if __has_include(<app/absent.h>)\n#endif\n#include <stdio.h>\n#include <a.h>\nint other(void);\nint main(void) { printf(\"%d\", A + other()); }\n",
 		"other.c":       "#include <generated.h>\n#warning careful\nint other(void) { return B; }\n",
 		"first/b.h":     "",
 		"include/a.h":   "#define A 1\n",
@@ -238,6 +239,12 @@ func testDetach(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, err)
 	require.Equal(t, "11", string(output))
 	p.requireEdges(nil)
+
+	p = newProject(t, cluster, "build format: run\n  script = sed -i s/a/b/ ../text\n", map[string]string{"text": "a"})
+	build = harness.DecodeJSON[dapclient.Build](t, p.runNinja("--detach").RequireSuccess(t))
+	p.writeFile("text", "edited")
+	require.Contains(t, p.cluster.RunAllstop("wait", build.Build).Stderr, "text, which keeps your version")
+	p.requireFile("text", "edited")
 }
 
 func testVolatileEdges(t *testing.T, cluster *harness.Cluster) {
