@@ -62,10 +62,11 @@ func appendFrame(buffer, prefix []byte, message Message) ([]byte, error) {
 
 // frameDecoder splits a stream into frames. It does not read ahead: a tls.Conn buffers already.
 type frameDecoder struct {
-	reader  io.Reader
-	maxSize uint32
-	header  [frameHeaderSize]byte
-	frame   *[]byte
+	reader            io.Reader
+	maxSize           uint32
+	acceptsCompressed bool
+	header            [frameHeaderSize]byte
+	frame             *[]byte
 }
 
 // readFrame returns a frame that is valid until the next call, or io.EOF between two frames.
@@ -76,6 +77,10 @@ func (d *frameDecoder) readFrame() ([]byte, error) {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(d.header[:])
+	isCompressed := d.acceptsCompressed && size&compressedFlag != 0
+	if isCompressed {
+		size -= compressedFlag
+	}
 	if size > d.maxSize {
 		return nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, d.maxSize)
 	}
@@ -86,6 +91,9 @@ func (d *frameDecoder) readFrame() ([]byte, error) {
 			err = io.ErrUnexpectedEOF
 		}
 		return nil, fmt.Errorf("read frame of %d bytes: %w", size, err)
+	}
+	if isCompressed {
+		return d.decompressFrame()
 	}
 	return *d.frame, nil
 }

@@ -34,7 +34,7 @@ type Link struct {
 }
 
 func newLink(c *connection) *Link {
-	return &Link{connection: c, decoder: frameDecoder{reader: c.Conn, maxSize: MaxFrameSize}}
+	return &Link{connection: c, decoder: frameDecoder{reader: c.Conn, maxSize: MaxFrameSize, acceptsCompressed: true}}
 }
 
 // GetPeer returns the verified identity of the other end.
@@ -81,8 +81,11 @@ func (l *Link) writeBacklog() {
 		batch := l.backlog
 		l.backlog = nil
 		l.mutex.Unlock()
-		_, err := l.connection.Write(*batch)
+		packet := acquireBuffer()
+		*packet = appendCompressed(*packet, *batch)
 		releaseBuffer(batch)
+		_, err := l.connection.Write(*packet)
+		releaseBuffer(packet)
 		l.mutex.Lock()
 		if err != nil {
 			l.backlog = nil
