@@ -10,6 +10,7 @@ import (
 
 // nodeStatus is an element of the output of `allstop nodes`.
 type nodeStatus struct {
+	Draining    bool `json:"draining"`
 	Name, State string
 	Slots       int
 }
@@ -22,7 +23,7 @@ func (e *environment) listNodes(ctx context.Context) ([]nodeStatus, error) {
 
 func (e *environment) listLiveNodes(ctx context.Context) ([]nodeStatus, error) {
 	nodes, err := e.listNodes(ctx)
-	return slices.DeleteFunc(nodes, func(node nodeStatus) bool { return node.State != "alive" }), err
+	return slices.DeleteFunc(nodes, func(node nodeStatus) bool { return node.State != "alive" || node.Draining }), err
 }
 
 // countSlots returns the CPU slots of as many live nodes as one build may use.

@@ -124,6 +124,7 @@ func (app *application) newNodeCommand() *cobra.Command {
 		"optional also starts on a host without namespaces, where commands can reach each other", "required", "optional")
 	command.Flags().StringArrayVar(&config.HiddenPaths, "hide", nil, "`PATH` that commands cannot see, beside the data directory and the credentials; repeatable")
 	command.Flags().Uint32Var(&config.CacheSizeMiB, "cache-size-mib", 10<<10, "disk space of the node's part of the action cache, in `MIB`")
+	command.Flags().BoolVar(&config.IsRouter, "router", false, "route the messages of other nodes in place of the controllers, and take no work")
 	addFreezerFlag(command, &config.Freezer, "auto")
 	return command
 }

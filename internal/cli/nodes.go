@@ -18,6 +18,7 @@ type nodeListing struct {
 	Name             string            `json:"name"`
 	State            string            `json:"state"`
 	Draining         bool              `json:"draining"`
+	Router           bool              `json:"router"`
 	Impairment       string            `json:"impairment,omitempty"`
 	ImpairmentReason string            `json:"impairment_reason,omitempty"`
 	Address          string            `json:"address"`
@@ -80,7 +81,8 @@ func newNodeListing(node *pb.NodeStatus) nodeListing {
 	maps.Copy(labels, record.GetLabels())
 	return nodeListing{
 		Name: record.GetPeer().GetName(), State: strings.ToLower(strings.TrimPrefix(node.Health.String(), "NODE_HEALTH_")),
-		Draining: record.GetDraining(), Address: record.GetPeer().GetAddress(), Labels: labels, Slots: record.GetSlots(),
+		Draining: record.GetDraining(), Router: record.GetRouter(),
+		Address: record.GetPeer().GetAddress(), Labels: labels, Slots: record.GetSlots(),
 		SlotDemand: load.GetSlotDemand(), ThreadCount: load.GetThreadCount(), BuildCount: load.GetBuildCount(),
 		Impairment: formatImpairmentKind(node.GetImpairment()), ImpairmentReason: node.GetImpairment().GetReason(),
 	}
@@ -96,7 +98,9 @@ func formatImpairmentKind(impairment *pb.Impairment) string {
 func newNodeTable(nodes []nodeListing) [][]string {
 	rows := [][]string{{"NODE", "STATE", "ADDRESS", "SLOTS", "THREADS", "BUILDS", "LABELS"}}
 	for _, node := range nodes {
-		if node.Draining {
+		if node.Router {
+			node.State += ", router"
+		} else if node.Draining {
 			node.State += ", draining"
 		}
 		if node.Impairment != "" {

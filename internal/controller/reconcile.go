@@ -6,6 +6,7 @@ import (
 
 	"allstop/internal/consensus"
 	"allstop/internal/identity"
+	"allstop/internal/mesh"
 	"allstop/internal/transport"
 )
 
@@ -13,8 +14,8 @@ import (
 func (c *controller) runReconciliation(ctx context.Context) {
 	for {
 		status, statusChanged := c.raft.GetStatus()
-		c.router.SetPeers(ctx, c.listOtherControllers(status))
 		c.reconcileState()
+		c.router.SetPeers(ctx, append(c.listOtherControllers(status), mesh.ListDedicatedRouters(c.ListNodes())...))
 		select {
 		case <-ctx.Done():
 			return

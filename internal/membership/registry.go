@@ -257,7 +257,7 @@ func (r *Registry) buildStatusesLocked() []*pb.NodeStatus {
 		record := entry.registered
 		if entry.announced != nil && !entry.announced.Peer.EqualVT(record.Peer) {
 			record = entry.announced.CloneVT()
-			record.Draining = entry.registered.Draining
+			record.Draining = entry.registered.Draining || record.Router
 		}
 		statuses[index] = &pb.NodeStatus{Record: record, Health: entry.health, Impairment: entry.impairment}
 	}

@@ -40,6 +40,8 @@ const (
 // channel batches frames into packets on one link, in both directions. window has the rule.
 type channel struct {
 	link *transport.Link
+	// leadsToRouter is set at a node's end of its channel to a router.
+	leadsToRouter bool
 	// packetBudget and isIsolated are set only at a router's end of a node's channel.
 	packetBudget *rate.Limiter
 	isIsolated   func() bool
@@ -202,7 +204,7 @@ type dialledChannel struct {
 func (d *dialledChannel) dialChannel(ctx context.Context) error {
 	link, err := d.dialer.DialLink(ctx, d.target, d.lane)
 	if err == nil {
-		d.current.Store(&channel{link: link})
+		d.current.Store(&channel{link: link, leadsToRouter: d.lane == transport.LaneRouter})
 	}
 	return err
 }

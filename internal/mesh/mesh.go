@@ -1,6 +1,7 @@
 // Package mesh carries small frames between any two nodes, over a fixed number of links.
 //
-// Every controller runs a Router. A node has a link to each router, and uses the first one of its
+// Every controller runs a Router, and a large pool has dedicated ones on machines of their own.
+// A node has a link to each router, and uses the first one of its
 // ranking that answers, for both directions. Routers pass frames to each other over trunks. A node also
 // has direct links to the backups of its event logs, and a few shortcuts, and uses the routers while one of those is down.
 // So a node's links and packets do not depend on the size of the pool or on its rate of frames.
@@ -28,10 +29,13 @@ type Mesh struct {
 	handlers [protocolCount]func(from Sender, payload []byte)
 	// requestShortcut is nil unless shortcuts are enabled.
 	requestShortcut func(to string)
+	// setTrunks is nil unless this node is a dedicated router.
+	setTrunks func([]transport.Target)
 
 	mutex sync.RWMutex
 	// routers is in the order of this node's ranking.
-	routers []*dialledChannel
+	routers          []*dialledChannel
+	dedicatedRouters transport.PeerWorkers[transport.Target]
 	// directLinks and shortcuts are keyed by node name.
 	directLinks map[string]*directLink
 	shortcuts   map[string]*shortcut
@@ -64,7 +68,7 @@ func (m *Mesh) newHandler(c *channel) frameHandler {
 	peer := c.link.GetPeer()
 	return func(header frameHeader, payload []byte) {
 		from := Sender{Name: peer.Name, channel: c}
-		if peer.Role != identity.RoleNode {
+		if c.leadsToRouter {
 			from.Name = string(header.origin)
 		}
 		if handle := m.handlers[header.protocol]; handle != nil {
@@ -140,24 +144,37 @@ func (m *Mesh) ConnectRouter(ctx context.Context, target transport.Target) error
 	if err := router.dialChannel(ctx); err != nil {
 		return err
 	}
+	m.addRouter(router)
+	go m.keepRouter(ctx, router)
+	return nil
+}
+
+func (m *Mesh) addRouter(router *dialledChannel) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.routers = append(m.routers, router)
 	rankRouters(m.routers, membership.HashName(m.name))
-	go func() {
-		router.keepChannel(ctx, m.newHandler)
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.routers = slices.DeleteFunc(m.routers, func(other *dialledChannel) bool { return other == router })
-	}()
-	return nil
+	m.updateTrunksLocked()
 }
 
-// rankRouters sorts routers by their rendezvous scores for a node. The node and all routers compute the
-// same order, so they agree on the node's router without exchanging any state.
+// keepRouter removes router when ctx ends.
+func (m *Mesh) keepRouter(ctx context.Context, router *dialledChannel) {
+	router.keepChannel(ctx, m.newHandler)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.routers = slices.DeleteFunc(m.routers, func(other *dialledChannel) bool { return other == router })
+	m.updateTrunksLocked()
+}
+
+// rankRouters puts dedicated routers before controllers, and sorts each kind by rendezvous scores for a node. The node and
+// all routers compute the same order, so they agree on the node's router without exchanging any state.
 func rankRouters(routers []*dialledChannel, nodeNameHash uint64) {
 	computeScore := func(router *dialledChannel) uint64 {
-		return membership.NewCandidate(membership.HashName(router.target.Name)).ComputeScore(nodeNameHash)
+		score := membership.NewCandidate(membership.HashName(router.target.Name)).ComputeScore(nodeNameHash) >> 1
+		if router.target.Role == identity.RoleNode {
+			score |= 1 << 63
+		}
+		return score
 	}
 	slices.SortFunc(routers, func(left, right *dialledChannel) int { return cmp.Compare(computeScore(right), computeScore(left)) })
 }

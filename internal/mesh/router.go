@@ -56,13 +56,8 @@ func NewRouter(server *transport.Server, dialer *transport.Dialer, name string, 
 		self: &dialledChannel{target: transport.Target{Name: name}},
 	}
 	r.table.Store(&routingTable{nodes: map[string]nodeRoute{}})
-	server.HandleLinks(transport.LaneRouter, []identity.Role{identity.RoleNode, identity.RoleController}, func(link *transport.Link) {
-		if link.GetPeer().Role == identity.RoleNode {
-			r.serveNode(link)
-		} else {
-			(&channel{link: link}).serveFrames(r.routeFrame)
-		}
-	})
+	server.HandleLinks(transport.LaneRouter, []identity.Role{identity.RoleNode}, r.serveNode)
+	server.HandleLinks(transport.LaneTrunk, []identity.Role{identity.RoleNode, identity.RoleController}, r.serveTrunk)
 	return r
 }
 
@@ -73,7 +68,7 @@ func (r *Router) SetPeers(ctx context.Context, peers []transport.Target) {
 	previous := r.table.Load()
 	next := &routingTable{nodes: map[string]nodeRoute{}}
 	for _, peer := range peers {
-		trunk := &dialledChannel{dialer: r.dialer, target: peer, lane: transport.LaneRouter}
+		trunk := &dialledChannel{dialer: r.dialer, target: peer, lane: transport.LaneTrunk}
 		if index := slices.IndexFunc(previous.trunks, func(trunk *dialledChannel) bool { return trunk.target == peer }); index >= 0 {
 			trunk = previous.trunks[index]
 		}
@@ -102,6 +97,17 @@ func (r *Router) computeRanking(table *routingTable, node string) []*dialledChan
 func (r *Router) isIsolated() bool {
 	trunks := r.table.Load().trunks
 	return len(trunks) > 0 && !slices.ContainsFunc(trunks, func(trunk *dialledChannel) bool { return trunk.current.Load().isWorking() })
+}
+
+// serveTrunk refuses a node that is not a router, because the frames of a trunk name their own origin.
+func (r *Router) serveTrunk(link *transport.Link) {
+	defer link.Close()
+	peer := link.GetPeer()
+	if peer.Role == identity.RoleController || slices.ContainsFunc(r.table.Load().trunks, func(trunk *dialledChannel) bool {
+		return trunk.target.Role == peer.Role && trunk.target.Name == peer.Name
+	}) {
+		(&channel{link: link}).serveFrames(r.routeFrame)
+	}
 }
 
 func (r *Router) serveNode(link *transport.Link) {

@@ -59,6 +59,8 @@ type Config struct {
 	HiddenPaths []string
 	// CacheSizeMiB bounds the node's part of the action cache.
 	CacheSizeMiB uint32
+	// IsRouter makes the node route the messages of others, and take no work.
+	IsRouter bool
 }
 
 type node struct {
@@ -128,6 +130,9 @@ func RunDaemon(ctx context.Context, config Config) error {
 	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: executor.ComputeMemoryMiB(health.GetMemorySize())}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
 	n.mesh.EnableShortcuts(ctx, peer.Address)
+	if n.record.Router = config.IsRouter; config.IsRouter {
+		n.mesh.StartRouter(ctx, n.server)
+	}
 	n.agent = membership.NewAgent(membership.AgentConfig{
 		Self: n.record, Controllers: config.Controllers, Dialer: n.dialer, Credentials: credentials,
 		ConnectRouter: n.mesh.ConnectRouter, GetLoad: n.getLoad, HandleFrame: n.handleFrame, HandleViewChange: n.handleViewChange,
@@ -249,6 +254,7 @@ func (n *node) removeBuild(b *build) {
 func (n *node) handleViewChange() {
 	n.server.CloseRevoked()
 	n.dialer.CloseRevoked()
+	n.mesh.SetDedicatedRouters(n.ctx, mesh.ListDedicatedRouters(n.agent.ListNodes()))
 	for _, b := range n.listBuilds() {
 		if n.agent.HasBuildEnded(b.id) {
 			go n.removeBuild(b)

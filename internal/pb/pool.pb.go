@@ -266,7 +266,9 @@ type NodeRecord struct {
 	// A draining node receives no new shards, backups or replicas, and its present ones move away.
 	Draining bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The memory that the node divides between commands.
-	MemoryMib     uint32 `protobuf:"varint,10,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	MemoryMib uint32 `protobuf:"varint,10,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	// The node only routes messages. It is always draining.
+	Router        bool `protobuf:"varint,11,opt,name=router,proto3" json:"router,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *NodeRecord) GetMemoryMib() uint32 {
 		return x.MemoryMib
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetRouter() bool {
+	if x != nil {
+		return x.Router
+	}
+	return false
 }
 
 // NodeLoad covers all builds on a node.
@@ -1461,7 +1470,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xfa\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x92\x02\n" +
 	"\n" +
 	"NodeRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x12:\n" +
@@ -1470,7 +1479,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\n" +
-	" \x01(\rR\tmemoryMib\x1a9\n" +
+	" \x01(\rR\tmemoryMib\x12\x16\n" +
+	"\x06router\x18\v \x01(\bR\x06router\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x01\n" +

@@ -47,6 +47,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Slots = m.Slots
 	r.Draining = m.Draining
 	r.MemoryMib = m.MemoryMib
+	r.Router = m.Router
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -459,6 +460,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.MemoryMib != that.MemoryMib {
+		return false
+	}
+	if this.Router != that.Router {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1098,6 +1102,16 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Router {
+		i--
+		if m.Router {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.MemoryMib != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryMib))
@@ -2236,6 +2250,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.MemoryMib != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryMib))
 	}
+	if m.Router {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3049,6 +3066,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Router", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Router = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

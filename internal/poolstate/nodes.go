@@ -29,7 +29,8 @@ func (s *State) listBuildsOnNode(node string) []uint64 {
 }
 
 func (s *State) registerNode(record *pb.NodeRecord) {
-	record.Draining = s.nodes[record.Peer.Name].GetDraining()
+	previous := s.nodes[record.Peer.Name]
+	record.Draining = record.Router || previous.GetDraining() && !previous.GetRouter()
 	s.nodes[record.Peer.Name] = record
 }
 
@@ -38,7 +39,7 @@ func (s *State) drainNode(request *pb.DrainNodeRequest) error {
 	if record == nil {
 		return fmt.Errorf("node %q %w", request.Node, ErrNotFound)
 	}
-	record.Draining = request.Draining
+	record.Draining = request.Draining || record.Router
 	s.nodes[request.Node] = record
 	return nil
 }

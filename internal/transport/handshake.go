@@ -56,11 +56,13 @@ const (
 	LaneRouter
 	// LaneShortcut carries envelopes between two nodes that have agreed to a direct link.
 	LaneShortcut
+	// LaneTrunk carries mesh frames from one router to another.
+	LaneTrunk
 )
 
 // String returns the lane's service name in ALPN.
 func (l Lane) String() string {
-	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft", LaneRouter: "router", LaneShortcut: "shortcut"}[l]
+	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft", LaneRouter: "router", LaneShortcut: "shortcut", LaneTrunk: "trunk"}[l]
 }
 
 func formatProtocol(version int, service string) string {
