@@ -28,6 +28,8 @@ const (
 	// TCP retransmits a lost packet after one round trip if another follows it, and otherwise after 200 ms.
 	pingInterval = 50 * time.Millisecond
 	maxPingCount = 4
+	// maxPingedCount bounds the nodes in one round of pings.
+	maxPingedCount = 24
 	// TakeoverTimeout bounds a successor's wait for answers to its probe, and then for reports,
 	// which follow each node's whole state.
 	TakeoverTimeout = time.Second

@@ -115,8 +115,9 @@ func (c *Coordinator) HandleDirectivesSent(now time.Time) {
 // pingAwaitedMembers makes TCP detect a lost directive or report. A repeated directive would too, but costs a slow node a second report.
 func (c *Coordinator) pingAwaitedMembers(now time.Time) {
 	c.stop.pingCount, c.stop.nextPingTime = c.stop.pingCount+1, now.Add(pingInterval)
-	for _, m := range c.members {
-		if m.awaited {
+	// If many reports are outstanding, the cause is congestion, to which pings would add.
+	if awaited := c.selectMembers(func(m *member) bool { return m.awaited }); len(awaited) <= maxPingedCount {
+		for _, m := range awaited {
 			c.effects.Pings = append(c.effects.Pings, m.name)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,12 +36,31 @@ type Session struct {
 // SendFrame encodes frame and queues it on the link for its kind. It never blocks, and drops the frame if
 // the session has closed.
 func (s *Session) SendFrame(frame *pb.NodeFrame) {
-	link := s.bulk.Load()
+	send := s.bulk.Load().SendMessage
 	switch frame.Kind.(type) {
 	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report:
-		link = s.control
+		send = s.control.SendMessage
+	default:
+		if isProgressOnly(frame) {
+			send = s.bulk.Load().SendLazily
+		}
 	}
-	link.SendMessage(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}})
+	send(&pb.NodeSessionFrame{Kind: &pb.NodeSessionFrame_Build{Build: frame}})
+}
+
+// isProgressOnly reports whether no thread, stop or successful end of a build waits for frame.
+func isProgressOnly(frame *pb.NodeFrame) bool {
+	shards := frame.GetEvents().GetShards()
+	return frame.GetSpans() != nil || len(shards) > 0 && !slices.ContainsFunc(shards, func(events *pb.ShardEvents) bool {
+		progress := &pb.ShardEvents{
+			Shard: events.Shard, Generation: events.Generation, DroppedMessageCount: events.DroppedMessageCount,
+			Started: events.Started, Ended: events.Ended,
+		}
+		if events.Passive.GetThreadCount() > 0 {
+			progress.Passive = events.Passive
+		}
+		return events.SizeVT() > progress.SizeVT()
+	})
 }
 
 func (s *Session) sendSubscription(subscription *pb.ViewSubscription) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"allstop/internal/identity"
 	"allstop/internal/pb"
@@ -39,6 +40,8 @@ type RegistryConfig struct {
 // Registry is a controller's end of all node sessions. It derives the health of nodes, and sends them
 // the pool view.
 type Registry struct {
+	controlBudget, bulkBudget *rate.Limiter
+
 	config RegistryConfig
 	// statuses caches the result of ListNodes. It is nil after a change.
 	statuses    atomic.Pointer[[]*pb.NodeStatus]
@@ -81,6 +84,7 @@ type nodeEntry struct {
 // NewRegistry returns a registry that accepts node sessions once server serves.
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
 	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[string]*nodeEntry{}, pool: &pb.PoolView{}}
+	r.controlBudget, r.bulkBudget = rate.NewLimiter(controlPacketRate, packetBurstSize), rate.NewLimiter(bulkPacketRate, packetBurstSize)
 	roles := []identity.Role{identity.RoleNode}
 	server.HandleLinks(transport.LaneControl, roles, r.serveControlLink)
 	server.HandleLinks(transport.LaneBulk, roles, r.serveBulkLink)

@@ -16,7 +16,7 @@ const (
 	// works sooner than TCP's next retransmission.
 	failureTickCount = 25
 	// probeTickCount ticks without a packet from the peer cause an empty request.
-	probeTickCount = 10
+	probeTickCount = 25
 )
 
 // packetHeader precedes the bytes of each packet.

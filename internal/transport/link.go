@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"allstop/internal/identity"
 )
 
@@ -16,6 +18,8 @@ const (
 	maxBacklogSize = 2 * MaxFrameSize
 	// lingerTimeout bounds the time for which a closed link writes its remaining frames.
 	lingerTimeout = time.Second
+	// lazyInterval is the least time between two writes for lazy frames alone.
+	lazyInterval = 250 * time.Millisecond
 )
 
 // Link carries frames in both directions, in order, until it is closed.
@@ -31,6 +35,10 @@ type Link struct {
 	backlog    *[]byte // Nil if empty.
 	isWriting  bool
 	closeCause error // Nil while open.
+	// packetBudget is nil unless the link shares one.
+	packetBudget *rate.Limiter
+	// isHoldingLazy is set for lazyInterval after a write for lazy frames.
+	isHoldingLazy bool
 }
 
 func newLink(c *connection) *Link {
@@ -47,6 +55,49 @@ func (l *Link) GetPeer() identity.Identity {
 func (l *Link) SendMessage(message Message) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.queueFrameLocked(message)
+	l.flushFramesLocked()
+}
+
+// SendLazily is SendMessage for a frame that may wait for other frames, for up to 250 ms. On an idle link it does not wait.
+func (l *Link) SendLazily(message Message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queueFrameLocked(message); !l.isHoldingLazy {
+		l.flushLazyFramesLocked()
+	}
+}
+
+func (l *Link) flushLazyFramesLocked() {
+	if l.isHoldingLazy = l.backlog != nil; l.isHoldingLazy {
+		l.flushFramesLocked()
+		time.AfterFunc(lazyInterval, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.flushLazyFramesLocked()
+		})
+	}
+}
+
+// SetPacketBudget makes each write of queued frames wait for budget. Frames that are sent meanwhile share that write.
+func (l *Link) SetPacketBudget(budget *rate.Limiter) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.packetBudget = budget
+}
+
+func (l *Link) waitForBudgetLocked() {
+	if l.packetBudget == nil {
+		return
+	}
+	if delay := l.packetBudget.Reserve().Delay(); delay > 0 {
+		l.mutex.Unlock()
+		defer l.mutex.Lock()
+		time.Sleep(delay)
+	}
+}
+
+func (l *Link) queueFrameLocked(message Message) {
 	if l.closeCause != nil {
 		return
 	}
@@ -62,9 +113,7 @@ func (l *Link) SendMessage(message Message) {
 		slog.Warn("closing link", "peer", l.GetPeer().Name, "error", err)
 		l.backlog = nil
 		l.closeWithCauseLocked(err)
-		return
 	}
-	l.flushFramesLocked()
 }
 
 func (l *Link) flushFramesLocked() {
@@ -78,6 +127,9 @@ func (l *Link) writeBacklog() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.backlog != nil {
+		if l.waitForBudgetLocked(); l.backlog == nil {
+			break // The backlog has overflowed meanwhile.
+		}
 		batch := l.backlog
 		l.backlog = nil
 		l.mutex.Unlock()
