@@ -110,6 +110,9 @@ func (s *debugService) Pause(ctx context.Context, request *pb.SessionRequest) (*
 		return nil, err
 	}
 	snapshot, err := access.server.Pause(ctx, access.user.Name, request)
+	if request.Session != "" {
+		snapshot = &pb.Snapshot{} // The session gets the stop as an event.
+	}
 	return snapshot, s.auditCall(access, "pause", "", err)
 }
 

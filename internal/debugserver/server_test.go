@@ -216,7 +216,7 @@ func TestOutputWaitsForResume(t *testing.T) {
 		h.pauseBuild()
 		h.admitLines([]*pb.LogLine{{Sequence: 2}})
 		h.loop.RunEvent(func() { h.server.AdmitLogpointOutput(&pb.LogpointOutput{BreakpointId: ids[0], Text: "x"}) })
-		require.Equal(t, []string{"running 0", "lines to 1", "stopped 1.1"}, a.readEvents())
+		require.Equal(t, []string{"running 0", "lines to 1", "summary 1.1", "stopped 1.1"}, a.readEvents())
 		require.Len(t, h.lines, 1)
 		require.NoError(t, h.server.Resume(t.Context(), "ada", &pb.ResumeRequest{Session: "a"}))
 		h.saveLines()
@@ -349,7 +349,7 @@ func TestEndReachesSessionsAfterServerCloses(t *testing.T) {
 		requireCode(t, codes.FailedPrecondition, err)
 		h.loop.RunEvent(func() { h.server.FinishSessions(&pb.BuildStatus{}) })
 		h.cancel()
-		require.Equal(t, []string{"running 0", "stopped 1.1", "lines to 1", "ended"}, a.readEvents())
+		require.Equal(t, []string{"running 0", "summary 1.1", "stopped 1.1", "lines to 1", "ended"}, a.readEvents())
 		require.NoError(t, <-a.result)
 	})
 }

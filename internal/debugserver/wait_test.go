@@ -70,6 +70,6 @@ func TestUnsavedLinesReachASessionOnlyWithAStop(t *testing.T) {
 		require.Equal(t, []string{"running 0"}, a.readEvents())
 		h.pauseBuild()
 		h.saveLines()
-		require.Equal(t, []string{"lines to 1", "stopped 1.1"}, a.readEvents())
+		require.Equal(t, []string{"lines to 1", "summary 1.1", "stopped 1.1"}, a.readEvents())
 	})
 }

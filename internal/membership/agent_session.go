@@ -27,10 +27,13 @@ type Session struct {
 	removed chan struct{}
 
 	controlSilence, bulkSilence silenceTimer
+	// hasSent and hasReceived cover the frames of builds on the control link since the last tick.
+	hasSent, hasReceived atomic.Bool
 
 	// Agent.mu guards the following fields.
-	ready              bool
-	sinceBulkHeartbeat time.Duration
+	ready                 bool
+	sinceBulkHeartbeat    time.Duration
+	skippedHeartbeatCount int
 }
 
 // SendFrame encodes frame and queues it on the link for its kind. It never blocks, and drops the frame if
@@ -40,6 +43,7 @@ func (s *Session) SendFrame(frame *pb.NodeFrame) {
 	switch frame.Kind.(type) {
 	case nil, *pb.NodeFrame_GateStatus, *pb.NodeFrame_StopRequest, *pb.NodeFrame_StepBlocked, *pb.NodeFrame_Report:
 		send = s.control.SendMessage
+		s.hasSent.Store(true)
 	default:
 		if isProgressOnly(frame) {
 			send = s.bulk.Load().SendLazily
@@ -76,7 +80,13 @@ func (s *Session) handleTick(elapsed time.Duration, heartbeat *pb.NodeSessionFra
 	if bulk == nil {
 		return
 	}
-	s.control.SendMessage(heartbeat)
+	// Other frames in both directions show that the link works, so they replace some heartbeats.
+	isBusy := s.hasSent.Swap(false)
+	isBusy = s.hasReceived.Swap(false) && isBusy
+	if s.skippedHeartbeatCount++; !isBusy || s.skippedHeartbeatCount > maxSkippedHeartbeatCount {
+		s.skippedHeartbeatCount = 0
+		s.control.SendMessage(heartbeat)
+	}
 	if s.sinceBulkHeartbeat += elapsed; s.sinceBulkHeartbeat >= bulkHeartbeatInterval {
 		s.sinceBulkHeartbeat = 0
 		bulk.SendMessage(heartbeat)
@@ -157,6 +167,9 @@ func (a *Agent) handleSessionFrame(session *Session, link *transport.Link, frame
 	case nil: // See Registry.PingNode.
 		link.SendMessage(&pb.NodeSessionFrame{})
 	case *pb.ControllerSessionFrame_Build:
+		if link == session.control {
+			session.hasReceived.Store(true)
+		}
 		a.config.HandleFrame(session, kind.Build)
 	case *pb.ControllerSessionFrame_Heartbeat:
 		a.setReady(session, kind.Heartbeat.GetReady())

@@ -29,6 +29,8 @@ const (
 	DeadTimeout = 4 * time.Second
 
 	heartbeatInterval = 400 * time.Millisecond
+	// maxSkippedHeartbeatCount bounds the age of the load and the impairment that heartbeats carry.
+	maxSkippedHeartbeatCount = 3
 	// The bulk link has heartbeats only to detect its own failure. They can queue behind large frames.
 	bulkHeartbeatInterval = 5 * time.Second
 	bulkSilenceTimeout    = 20 * time.Second

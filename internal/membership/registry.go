@@ -84,7 +84,7 @@ type nodeEntry struct {
 // NewRegistry returns a registry that accepts node sessions once server serves.
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
 	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[string]*nodeEntry{}, pool: &pb.PoolView{}}
-	r.controlBudget, r.bulkBudget = rate.NewLimiter(controlPacketRate, packetBurstSize), rate.NewLimiter(bulkPacketRate, packetBurstSize)
+	r.controlBudget, r.bulkBudget = rate.NewLimiter(controlPacketRate, packetBurstSize), rate.NewLimiter(bulkPacketRate, 3*packetBurstSize)
 	roles := []identity.Role{identity.RoleNode}
 	server.HandleLinks(transport.LaneControl, roles, r.serveControlLink)
 	server.HandleLinks(transport.LaneBulk, roles, r.serveBulkLink)

@@ -19,9 +19,10 @@ import (
 
 // A controller writes at most this many packets a second on all control links, and on all bulk links. Without a limit,
 // the broadcasts of several builds overflow the queue of its network interface, and a lost directive costs a stop 200 ms.
-// One broadcast to a build of the default size does not wait. journal/control-isolation.md has the measurements.
+// Neither one broadcast to a build of the default size nor its start waits.
+// journal/control-isolation.md has the measurements.
 const (
-	controlPacketRate = 8000
+	controlPacketRate = 6500
 	bulkPacketRate    = 2000
 	packetBurstSize   = limits.DefaultNodeCount
 )

@@ -3,21 +3,28 @@ package snapshot
 import (
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // NewSummary returns the snapshot without threads, nodes and stacks, in time independent of the number of
 // threads. It returns nil unless the reports alone prove the remaining fields: every thread has stopped,
-// the cut is consistent, and a hit gives the focus. The reports must list the thread of every hit.
+// the cut is consistent, and a hit or main gives the focus. The reports must list the thread of every hit.
 func (r *Revision) NewSummary() *pb.Snapshot {
 	full := r.Snapshot
-	if !full.Complete || len(full.Hits) == 0 || len(r.Violations) > 0 || slices.ContainsFunc(full.Hits, hasEndedThread) ||
+	if !full.Complete || len(r.Violations) > 0 || slices.ContainsFunc(full.Hits, hasEndedThread) ||
 		slices.ContainsFunc(r.Shards, func(shard Shard) bool { return !shard.isFrozen() }) {
 		return nil
 	}
+	focus := chooseFocusAmongHits(full.Hits, func(uint32) bool { return true })
+	if focus == 0 {
+		if focus = uint32(ids.MainThread); len(r.Shards) == 0 || !slices.Contains(r.Shards[ids.MainShard].Report.threadIDs, focus) {
+			return nil
+		}
+	}
 	return &pb.Snapshot{
 		IsSummary: true, Build: full.Build, Epoch: full.Epoch, Revision: full.Revision, Complete: full.Complete,
-		Hits: slices.Clone(full.Hits), FocusThread: chooseFocusAmongHits(full.Hits, func(uint32) bool { return true }),
+		Hits: slices.Clone(full.Hits), FocusThread: focus,
 		PausedBy: full.PausedBy, StepCancelled: full.StepCancelled, InFlightCount: full.InFlightCount, Timing: full.Timing, ClockNs: full.ClockNs,
 		RunDigest: full.RunDigest,
 	}

@@ -18,6 +18,8 @@ const (
 	maxBacklogSize = 2 * MaxFrameSize
 	// lingerTimeout bounds the time for which a closed link writes its remaining frames.
 	lingerTimeout = time.Second
+	// A write counts as one more packet of a budget for each budgetUnitSize bytes.
+	budgetUnitSize = 6 << 10
 	// lazyInterval is the least time between two writes for lazy frames alone.
 	lazyInterval = 250 * time.Millisecond
 )
@@ -137,8 +139,11 @@ func (l *Link) writeBacklog() {
 		*packet = appendCompressed(*packet, *batch)
 		releaseBuffer(batch)
 		_, err := l.connection.Write(*packet)
-		releaseBuffer(packet)
 		l.mutex.Lock()
+		if l.packetBudget != nil {
+			l.packetBudget.ReserveN(time.Now(), min(len(*packet)/budgetUnitSize, l.packetBudget.Burst()))
+		}
+		releaseBuffer(packet)
 		if err != nil {
 			l.backlog = nil
 			l.closeWithCauseLocked(err)
