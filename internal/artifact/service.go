@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"allstop/internal/membership"
+	"allstop/internal/mesh"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -33,19 +34,22 @@ type ServiceConfig struct {
 	Server *transport.Server
 	Dialer *transport.Dialer
 	Pool   NodePool
+	// Mesh may be nil.
+	Mesh *mesh.Mesh
 }
 
 // Service is a node's artifact store. Every artifact that a build puts, fetches or reads here is
 // pinned for that build. The methods are safe for concurrent use. Those with a context wait while
 // too few nodes are alive, and return ErrLost if no node has the artifact.
 type Service struct {
-	name     string
-	store    *store
-	remote   *Remote
-	groups   groupSequence
-	fetches  fetchTable
-	repairer *repairer
-	reads    *readServer
+	name      string
+	store     *store
+	remote    *Remote
+	referrals *referrals
+	groups    groupSequence
+	fetches   fetchTable
+	repairer  *repairer
+	reads     *readServer
 	// checkPoolHealth is NodePool.CheckHealth.
 	checkPoolHealth func() error
 }
@@ -63,6 +67,9 @@ func NewService(config ServiceConfig) (*Service, error) {
 	s.repairer = &repairer{service: s}
 	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})
 	s.reads = newReadServer(s)
+	if config.Mesh != nil {
+		s.referrals = newReferrals(config.Mesh, s.reads)
+	}
 	config.Server.HandleStreams(memberRoles, s.reads.serveCall)
 	return s, nil
 }

@@ -17,6 +17,8 @@ const (
 	ProtocolEnvelopes Protocol = iota
 	// ProtocolEventLog carries the replication of event logs.
 	ProtocolEventLog
+	// ProtocolReferrals carries the questions which node to read an artifact from, and their answers.
+	ProtocolReferrals
 	// protocolShortcut asks for a shortcut, and carries the address to dial.
 	protocolShortcut
 	protocolCount

@@ -143,7 +143,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	}
 	defer n.logs.Close()
 	n.artifacts, err = artifact.NewService(artifact.ServiceConfig{
-		Directory: filepath.Join(config.DataDirectory, "artifacts"), Self: peer, Server: n.server, Dialer: n.dialer, Pool: n.agent,
+		Directory: filepath.Join(config.DataDirectory, "artifacts"), Self: peer, Server: n.server, Dialer: n.dialer, Pool: n.agent, Mesh: n.mesh,
 	})
 	if err != nil {
 		return err

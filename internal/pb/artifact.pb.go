@@ -955,6 +955,68 @@ func (x *DownloadRequest) GetReplicaGroup() uint64 {
 	return 0
 }
 
+// ArtifactReferral asks the holder of an artifact which node to read it from, or answers that.
+type ArtifactReferral struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Artifact *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	IsAnswer bool                   `protobuf:"varint,2,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
+	// Empty for the holder itself.
+	Parent        string `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArtifactReferral) Reset() {
+	*x = ArtifactReferral{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArtifactReferral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArtifactReferral) ProtoMessage() {}
+
+func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArtifactReferral.ProtoReflect.Descriptor instead.
+func (*ArtifactReferral) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ArtifactReferral) GetArtifact() *ArtifactRef {
+	if x != nil {
+		return x.Artifact
+	}
+	return nil
+}
+
+func (x *ArtifactReferral) GetIsAnswer() bool {
+	if x != nil {
+		return x.IsAnswer
+	}
+	return false
+}
+
+func (x *ArtifactReferral) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
 var File_allstop_v1_artifact_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_artifact_proto_rawDesc = "" +
@@ -1022,7 +1084,11 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\"N\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12#\n" +
-	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup2\x8f\x02\n" +
+	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup\"|\n" +
+	"\x10ArtifactReferral\x123\n" +
+	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
+	"\tis_answer\x18\x02 \x01(\bR\bisAnswer\x12\x16\n" +
+	"\x06parent\x18\x03 \x01(\tR\x06parent2\x8f\x02\n" +
 	"\x14ArtifactStoreService\x122\n" +
 	"\x04Ping\x12\x17.allstop.v1.PingRequest\x1a\x11.allstop.v1.Empty\x12?\n" +
 	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12>\n" +
@@ -1046,7 +1112,7 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_artifact_proto_rawDescData
 }
 
-var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_allstop_v1_artifact_proto_goTypes = []any{
 	(*PingRequest)(nil),          // 0: allstop.v1.PingRequest
 	(*LocateRequest)(nil),        // 1: allstop.v1.LocateRequest
@@ -1064,38 +1130,40 @@ var file_allstop_v1_artifact_proto_goTypes = []any{
 	(*UploadedArtifact)(nil),     // 13: allstop.v1.UploadedArtifact
 	(*ReuseResponse)(nil),        // 14: allstop.v1.ReuseResponse
 	(*DownloadRequest)(nil),      // 15: allstop.v1.DownloadRequest
-	(*ArtifactRef)(nil),          // 16: allstop.v1.ArtifactRef
-	(*Empty)(nil),                // 17: allstop.v1.Empty
+	(*ArtifactReferral)(nil),     // 16: allstop.v1.ArtifactReferral
+	(*ArtifactRef)(nil),          // 17: allstop.v1.ArtifactRef
+	(*Empty)(nil),                // 18: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
 	3,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
-	16, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	17, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	9,  // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
-	16, // 3: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	17, // 3: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
 	11, // 4: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
 	13, // 5: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	16, // 6: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
-	0,  // 7: allstop.v1.ArtifactStoreService.Ping:input_type -> allstop.v1.PingRequest
-	1,  // 8: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
-	7,  // 9: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
-	8,  // 10: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	12, // 11: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	12, // 12: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	7,  // 13: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	15, // 14: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	17, // 15: allstop.v1.ArtifactStoreService.Ping:output_type -> allstop.v1.Empty
-	2,  // 16: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	17, // 17: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	10, // 18: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	14, // 19: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	17, // 20: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	17, // 21: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	6,  // 22: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 6: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	17, // 7: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
+	0,  // 8: allstop.v1.ArtifactStoreService.Ping:input_type -> allstop.v1.PingRequest
+	1,  // 9: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
+	7,  // 10: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
+	8,  // 11: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
+	12, // 12: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	12, // 13: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	7,  // 14: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	15, // 15: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	18, // 16: allstop.v1.ArtifactStoreService.Ping:output_type -> allstop.v1.Empty
+	2,  // 17: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	18, // 18: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	10, // 19: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	14, // 20: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	18, // 21: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	18, // 22: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	6,  // 23: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_artifact_proto_init() }
@@ -1112,7 +1180,7 @@ func file_allstop_v1_artifact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

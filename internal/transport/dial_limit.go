@@ -32,6 +32,7 @@ func (d *Dialer) acquireDialSlot(ctx context.Context) (release func(), err error
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	dialTurnstile.waitForTurn()
 	free := sync.OnceFunc(func() { <-d.dialSlots })
 	timer := time.AfterFunc(dialSlotTimeout, free)
 	return func() {

@@ -68,6 +68,12 @@ func (p *StreamPool) CallPeer(ctx context.Context, target Target, request Messag
 	return ctx.Err()
 }
 
+// IsConnected reports whether a stream to target is open.
+func (p *StreamPool) IsConnected(target Target) bool {
+	found, isKnown := p.peers.Load(target)
+	return isKnown && found.(*peerStreams).openCount.Load() > 0
+}
+
 // dialStream outlives the call that caused it, so that a slow first contact serves the next call.
 func (p *StreamPool) dialStream(target Target) (*Stream, error) {
 	c, err := p.dialer.dialProtocol(context.Background(), target, formatProtocol(ProtocolVersion, streamService))

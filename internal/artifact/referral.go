@@ -1,0 +1,73 @@
+package artifact
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"allstop/internal/mesh"
+	"allstop/internal/pb"
+)
+
+const (
+	// minReferralPoolSize is the number of nodes from which a connection to each can overwhelm a holder.
+	minReferralPoolSize = 32
+	// referralTimeout is when a reader stops waiting for an answer, and connects to the holder.
+	referralTimeout = time.Second
+)
+
+// referrals finds a reader's parent in a distribution tree through the routers. The holder of a popular
+// artifact then needs connections only to its own children, and not to hundreds of readers that it would redirect.
+type referrals struct {
+	mesh *mesh.Mesh
+	// answers maps a digest to the channel on which its one fetch waits.
+	answers sync.Map
+}
+
+func newReferrals(m *mesh.Mesh, server *readServer) *referrals {
+	r := &referrals{mesh: m}
+	m.HandleFrames(mesh.ProtocolReferrals, func(from mesh.Sender, payload []byte) {
+		referral := &pb.ArtifactReferral{}
+		if referral.UnmarshalVT(payload) != nil {
+			return
+		}
+		switch id, err := parseRef(referral.Artifact); {
+		case err != nil:
+		case referral.IsAnswer:
+			if answer, isAwaited := r.answers.LoadAndDelete(id); isAwaited {
+				answer.(chan string) <- referral.Parent
+			}
+		default:
+			if referral.IsAnswer = true; server.service.store.findCopy(id) != nil {
+				referral.Parent = server.readers.assignReader(id, from.Name)
+			}
+			m.SendMessage(from.Name, mesh.ProtocolReferrals, referral)
+		}
+	})
+	return r
+}
+
+// findParent returns the node to read id from, or "" for holder itself.
+func (r *referrals) findParent(ctx context.Context, id contentID, holder string) string {
+	answer := make(chan string, 1)
+	r.answers.Store(id, answer)
+	defer r.answers.CompareAndDelete(id, answer)
+	r.mesh.SendMessage(holder, mesh.ProtocolReferrals, &pb.ArtifactReferral{Artifact: &pb.ArtifactRef{Digest: id.digest[:], Size: id.size}})
+	select {
+	case parent := <-answer:
+		return parent
+	case <-time.After(referralTimeout):
+	case <-ctx.Done():
+	}
+	return ""
+}
+
+// requestReferral returns "" unless the holder at the end of path, to which this node has no connection, names a parent.
+func (c *contentRead) requestReferral(ctx context.Context, path route) string {
+	r := c.remote
+	if c.reader == "" || r.local.referrals == nil || c.id.size < redirectSize ||
+		len(r.getView().members) < minReferralPoolSize || r.streams.IsConnected(path.getTarget()) {
+		return ""
+	}
+	return r.local.referrals.findParent(ctx, c.id, path.target.GetName())
+}
