@@ -36,8 +36,14 @@ type spanReader struct {
 }
 
 func (r *spanReader) sendNewSpans(ctx context.Context, content traceContent) error {
-	for ; r.segmentCount < len(content.segments); r.segmentCount, r.batchCount = r.segmentCount+1, 0 {
-		if err := r.sendBatches(r.readRestOfSegment(ctx, content)); err != nil {
+	for ; r.segmentCount < len(content.segments); r.segmentCount++ {
+		// The reader may have passed batches that arrived while the segment was being saved.
+		batches := r.readSegment(ctx, content)
+		sentCount := min(r.batchCount, len(batches))
+		if r.batchCount -= sentCount; r.readErr != nil && batches == nil {
+			batches, r.batchCount = []*pb.SpanBatch{trace.NewTruncation()}, 0
+		}
+		if err := r.sendBatches(batches[sentCount:]); err != nil {
 			return err
 		}
 	}
@@ -46,19 +52,19 @@ func (r *spanReader) sendNewSpans(ctx context.Context, content traceContent) err
 	return r.sendBatches(batches)
 }
 
-// readRestOfSegment returns a truncation marker in place of an unreadable segment, since the build's result does not depend on it.
-func (r *spanReader) readRestOfSegment(ctx context.Context, content traceContent) []*pb.SpanBatch {
+// readSegment returns nil for an unreadable segment, since the build's result does not depend on it.
+func (r *spanReader) readSegment(ctx context.Context, content traceContent) []*pb.SpanBatch {
 	if content.lastSegment != nil && r.segmentCount == len(content.segments)-1 {
-		return content.lastSegment[r.batchCount:]
+		return content.lastSegment
 	}
 	if r.readErr == nil {
 		var segment *pb.TraceSegment
 		if segment, r.readErr = readTraceSegment(ctx, r.artifacts, r.build, content.segments[r.segmentCount], spanReadTimeout); r.readErr == nil {
-			return segment.Batches[r.batchCount:]
+			return segment.Batches
 		}
 		slog.Warn("a watcher misses a part of the build's trace", "build", r.build, "error", r.readErr)
 	}
-	return []*pb.SpanBatch{trace.NewTruncation()}
+	return nil
 }
 
 func (r *spanReader) sendBatches(batches []*pb.SpanBatch) error {
