@@ -67,6 +67,7 @@ var failures = []faultKind{
 	{"cut from nodes", func(f *fault) { f.cutRoutes(f.pool.nodes) }},
 	{"cut from controllers", func(f *fault) { f.cutRoutes(f.pool.controllers) }},
 	{"cut from random members", (*fault).cutRandomRoutes},
+	{"cut from some connections", (*fault).stallConnections},
 	{"block dials", func(f *fault) { f.target.AcceptResumeTime = f.endTime }},
 }
 
