@@ -56,6 +56,7 @@ func TestShortRunWithNetworkFaultsKeepsPromises(t *testing.T) {
 }
 
 func TestRestartsAtFailureBreakpointsKeepPromises(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	cluster := harness.StartCluster(t, 4, "--slots", "8")
 	report := requireCleanRun(t, "--config", cluster.ConfigPath, "--duration", "1s", "--max-clock-skew", "0", "--stop-on-failure")
 	require.Positive(t, report.Counts["restarts at a failure breakpoint"])

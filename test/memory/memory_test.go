@@ -71,6 +71,7 @@ def main():
 `
 
 func TestLongHistoryIsRecoveredAndRestartedInFlatMemory(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	cluster := startSmallCluster(t, 4)
 	build := cluster.SubmitProgram(longHistoryProgram)
 	log := cluster.WaitForLog(build, "consumed on")
@@ -84,6 +85,7 @@ func TestLongHistoryIsRecoveredAndRestartedInFlatMemory(t *testing.T) {
 }
 
 func TestJoinedResultsLeaveMemory(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	cluster := startSmallCluster(t, 3)
 	e2e.RequireResult(t, `[320000000, 100000]`, cluster.RunProgram(`
 def produce(index): return index, "a" * 100000
@@ -127,6 +129,7 @@ def main(): return `
 
 // The buffers of each build alone fit a node, but those of all builds do not.
 func TestManyBuildsShareTheMemoryOfANode(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	const buildCount = 12
 	cluster, directory := startSmallCluster(t, 3), t.TempDir()
 	var builds []string

@@ -32,10 +32,11 @@ func requirePrograms(t testing.TB, names ...string) {
 func pauseAtReport(t testing.TB, cluster *harness.Cluster, build, reportName string, expectedTexts ...string) (report string) {
 	harness.WaitUntil(t, fmt.Sprintf("the report %s contains %q", reportName, expectedTexts), func() bool {
 		cluster.RunAllstop("pause", build).RequireSuccess(t)
-		harness.WaitUntil(t, "the stop is complete", func() bool {
-			cluster.RunAllstop("refresh", build).RequireSuccess(t)
-			return cluster.InspectBuild(build).Complete
-		})
+		// No refresh admits a late node that has spawned on a new shard, so an incomplete stop is repeated.
+		if cluster.RunAllstop("refresh", build).RequireSuccess(t); !cluster.InspectBuild(build).Complete {
+			cluster.RunAllstop("resume", build).RequireSuccess(t)
+			return false
+		}
 		report = cluster.RunAllstop("inspect", build, reportName).RequireSuccess(t)
 		for _, text := range expectedTexts {
 			if !strings.Contains(report, text) {

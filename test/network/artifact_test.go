@@ -41,6 +41,7 @@ func TestArtifactsPassBetweenTwoNodesWithoutDirectRoute(t *testing.T) {
 }
 
 func TestIsolatedNodeIsListedAsImpairedUntilItIsHealed(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	t.Parallel()
 	pool := harness.StartNetworkPool(t, nil, [][]string{{"--label", "side=a"}, {"--label", "side=b"}, nil})
 	pool.Network.BlockDials("*", "node-1")
@@ -53,6 +54,7 @@ func TestIsolatedNodeIsListedAsImpairedUntilItIsHealed(t *testing.T) {
 }
 
 func TestSyncedArtifactsAreFoundWhileControllerHeals(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const artifactCount = 12
 	pool := harness.StartNetworkPool(t, nil, make([][]string, 6))

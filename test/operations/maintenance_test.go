@@ -68,6 +68,7 @@ def get_name(): return get_node().name`), `"`+node.name+`"`)
 }
 
 func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3})
 	load := p.startLoad()
 	for index, old := range slices.Clone(p.controllers) {

@@ -19,6 +19,7 @@ import (
 )
 
 func TestCongestedPoolSurvivesTheDeathOfItsBusiestRouter(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	checkDeathInCongestedPool(t, func(p *pool) []*daemon { return p.controllers })
 }
 
@@ -66,6 +67,7 @@ func (d *daemon) confineToOneCPU() {
 }
 
 func TestCPUSaturationCausesNoVerdict(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	t.Setenv("GOMAXPROCS", "2")
 	p := startPool(t, poolOptions{nodeCount: 3})
 	p.nodes[0].confineToOneCPU()

@@ -59,6 +59,7 @@ func (p *pool) runRelease(binary string, arguments ...string) harness.Result {
 }
 
 func TestAnotherProtocolVersionIsRefused(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	const expectedText = "install the same allstop release on both"
 	binary := buildOtherRelease(t, "internal/transport/handshake.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
@@ -76,6 +77,7 @@ func TestAnotherProtocolVersionIsRefused(t *testing.T) {
 }
 
 func TestAnotherStoredFormatIsRefusedAndLeftIntact(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	binary := buildOtherRelease(t, "internal/consensus/storage.go", "internal/artifact/disk.go", "internal/client/config.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
 	build := p.submitProgram("def main(): print('saved')")
@@ -90,6 +92,7 @@ func TestAnotherStoredFormatIsRefusedAndLeftIntact(t *testing.T) {
 }
 
 func TestAnotherFormatOfCertificatesIsRefused(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	const expectedText = `certificate has format version "1", expected 99`
 	binary := buildOtherRelease(t, "internal/identity/identity.go")
 	p := startPool(t, poolOptions{nodeCount: 1})
@@ -105,6 +108,7 @@ func TestAnotherFormatOfCertificatesIsRefused(t *testing.T) {
 }
 
 func TestAnotherFormatOfPoolSnapshotsAndWorkspacesIsRefused(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	binary := buildOtherRelease(t, "internal/poolstate/state.go", "internal/workspace/index.go")
 	p := startPool(t, poolOptions{nodeCount: 2})
 	const program = "def main(): return glob_sources('*')"
@@ -121,6 +125,7 @@ func TestAnotherFormatOfPoolSnapshotsAndWorkspacesIsRefused(t *testing.T) {
 }
 
 func TestAnotherFormatOfBuildStateIsRefused(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	binary := buildOtherRelease(t, "internal/coordinator/logs.go", "internal/trace/collector.go", "internal/coordinator/outcome.go",
 		"internal/debugserver/saver.go", "internal/shard/state.go", "internal/interpreter/value/encode.go", "internal/localcluster/cluster_linux.go")
 

@@ -11,6 +11,7 @@ import (
 
 // The messages exceed the backlog at which a link closes, and the coordinator's cache.
 func TestHugeMailboxCanBeInspected(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	cluster := harness.StartCluster(t, 3)
 	build := cluster.SubmitProgram(`
 def fill(parent):

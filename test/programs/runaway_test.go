@@ -61,6 +61,7 @@ func requireCompleteStops(t *testing.T, cluster *harness.Cluster, build string) 
 }
 
 func TestRunawayThreadDelaysNoStop(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	sharedCluster := startSingleSlotCluster(t)
 	bystander := submitRunaway(sharedCluster, "while True: sleep_ms(10)")
 	for name, statements := range map[string]string{
@@ -82,6 +83,7 @@ func TestRunawayThreadDelaysNoStop(t *testing.T) {
 }
 
 func TestRunawayThreadFailsAlone(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	sharedCluster := startSingleSlotCluster(t)
 	bystander := submitRunaway(sharedCluster, "while True: sleep_ms(10)")
 	for name, test := range map[string]struct{ statements, expected string }{

@@ -9,9 +9,11 @@ import (
 
 	"allstop/test/faults/checker"
 	"allstop/test/faults/defects"
+	"allstop/test/harness"
 )
 
 func TestEveryEditAppliesAndCompiles(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	moduleRoot, err := findModuleRoot(t.Context())
 	require.NoError(t, err)
 	promises := map[string]bool{}
