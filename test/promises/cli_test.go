@@ -23,7 +23,7 @@ func TestInterface(t *testing.T) {
 		"Members": checkMembers, "Builtins": checkBuiltins, "ExitCodes": checkExitCodes, "Outputs": checkOutputs,
 		"Snapshot": checkSnapshot, "CommandLifetime": checkCommandLifetime, "TerminalDebugger": checkTerminalDebugger,
 		"Inspection": checkInspection, "Stepping": checkStepping, "Failure": checkFailure, "Attach": checkAttach,
-		"RequestOrders": checkRequestOrders, "EarlyPause": checkEarlyPause,
+		"RequestOrders": checkRequestOrders, "EarlyPause": checkEarlyPause, "ReverseSteps": checkReverseSteps,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, cluster.WithTest(t)) })
 	}
