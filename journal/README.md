@@ -55,6 +55,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [deployment](deployment.md) | Following the deployment page |
 | [trace](trace.md) | The timeline of a build |
 | [model-checking](model-checking.md) | Simulations and Promela models |
+| [simulation](simulation.md) | The real daemons under a seeded scheduler, and what that found |
 | [fault-suite](fault-suite.md) | The independent fault suite, its mutants and its runs |
 | [network-faults](network-faults.md) | Partitions, packet loss and delay on real packets, and what they found |
 | [black-box-audit](black-box-audit.md) | The independent check of the interface |
