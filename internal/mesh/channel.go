@@ -42,9 +42,10 @@ type channel struct {
 	link *transport.Link
 	// leadsToRouter is set at a node's end of its channel to a router.
 	leadsToRouter bool
-	// packetBudget and isIsolated are set only at a router's end of a node's channel.
-	packetBudget *rate.Limiter
-	isIsolated   func() bool
+	// These are set only at a router's end of a node's channel. immediateFrame ends a wait for packetBudget.
+	packetBudget   *rate.Limiter
+	immediateFrame wakeup.Signal
+	isIsolated     func() bool
 
 	isStalled, isPeerIsolated atomic.Bool
 
@@ -82,7 +83,11 @@ func (c *channel) queueFrame(header frameHeader, payloadSize int, encodePayload 
 	frame = frame[:len(frame)+payloadSize]
 	encodePayload(frame[len(frame)-payloadSize:])
 	c.queue.Write(frame)
-	c.window.addFrame(len(frame), header.isLazy)
+	c.window.addFrame(len(frame), header.urgency == urgencyLazy)
+	if header.urgency == urgencyImmediate {
+		c.window.isFlushDue = true
+		c.immediateFrame.NotifyReceiver()
+	}
 	c.startWriterLocked()
 }
 
@@ -99,7 +104,10 @@ func (c *channel) writePackets() {
 		if c.packetBudget != nil {
 			if delay := c.packetBudget.Reserve().Delay(); delay > 0 {
 				delayedPacketCount.Inc()
-				time.Sleep(delay)
+				select {
+				case <-time.After(delay):
+				case <-c.immediateFrame:
+				}
 			}
 		}
 		c.link.WriteFrame(c.appendPacket)

@@ -24,12 +24,23 @@ const (
 	protocolCount
 )
 
+// urgency specifies what a frame may wait for, on every link of its path.
+type urgency uint8
+
+const (
+	// urgencyPrompt waits for the answer to the last packet, and for a router's packet budget.
+	urgencyPrompt urgency = iota
+	// urgencyLazy also waits for a packet that other frames cause.
+	urgencyLazy
+	// urgencyImmediate waits for nothing, and flushes the frames before it.
+	urgencyImmediate
+)
+
 // frameHeader precedes the payload of each frame. A frame is encoded as its size (a varint), a byte each for
-// protocol, isLazy and nextRank, origin and destination with their sizes, and the payload.
+// protocol, urgency and nextRank, origin and destination with their sizes, and the payload.
 type frameHeader struct {
 	protocol Protocol
-	// isLazy lets the frame wait for a packet that other frames cause, on every link of its path.
-	isLazy bool
+	urgency  urgency
 	// nextRank is the index, in the destination's ranking, of the first router that has not had the frame.
 	nextRank uint8
 	// origin and destination are node names. The first router sets origin, and the last one clears destination.
@@ -42,7 +53,7 @@ const fixedHeaderSize = 3
 func (h *frameHeader) appendTo(buffer []byte, payloadSize int) []byte {
 	size := fixedHeaderSize + protowire.SizeBytes(len(h.origin)) + protowire.SizeBytes(len(h.destination)) + payloadSize
 	buffer = binary.AppendUvarint(buffer, uint64(size))
-	buffer = append(buffer, byte(h.protocol), byte(protowire.EncodeBool(h.isLazy)), h.nextRank)
+	buffer = append(buffer, byte(h.protocol), byte(h.urgency), h.nextRank)
 	return protowire.AppendBytes(protowire.AppendBytes(buffer, h.origin), h.destination)
 }
 
@@ -73,7 +84,7 @@ func parseFrame(frame []byte) (header frameHeader, payload []byte, isValid bool)
 	if len(frame) < fixedHeaderSize || Protocol(frame[0]) >= protocolCount {
 		return header, nil, false
 	}
-	header = frameHeader{protocol: Protocol(frame[0]), isLazy: frame[1] != 0, nextRank: frame[2]}
+	header = frameHeader{protocol: Protocol(frame[0]), urgency: urgency(frame[1]), nextRank: frame[2]}
 	payload = frame[fixedHeaderSize:]
 	var size int
 	if header.origin, size = protowire.ConsumeBytes(payload); size < 0 {

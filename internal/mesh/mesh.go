@@ -91,7 +91,7 @@ func (s Sender) SendReply(protocol Protocol, message transport.Message) {
 // SendMessage encodes message and queues it for the node with the name to, whatever its incarnation.
 // It never blocks and never calls a handler.
 func (m *Mesh) SendMessage(to string, protocol Protocol, message transport.Message) {
-	m.sendFrame(to, frameHeader{protocol: protocol}, message)
+	m.sendFrame(to, frameHeader{protocol: protocol, urgency: urgencyPrompt}, message)
 	if protocol == ProtocolEnvelopes && m.requestShortcut != nil {
 		m.requestShortcut(to)
 	}
@@ -99,7 +99,12 @@ func (m *Mesh) SendMessage(to string, protocol Protocol, message transport.Messa
 
 // SendLazily is SendMessage for a frame that may wait for other frames, for up to 200 ms on each of its links.
 func (m *Mesh) SendLazily(to string, protocol Protocol, message transport.Message) {
-	m.sendFrame(to, frameHeader{protocol: protocol, isLazy: true}, message)
+	m.sendFrame(to, frameHeader{protocol: protocol, urgency: urgencyLazy}, message)
+}
+
+// SendImmediately is SendMessage for a frame that a stop waits for. Its packets count against the routers' budgets, but do not wait for them.
+func (m *Mesh) SendImmediately(to string, protocol Protocol, message transport.Message) {
+	m.sendFrame(to, frameHeader{protocol: protocol, urgency: urgencyImmediate}, message)
 }
 
 func (m *Mesh) sendFrame(to string, header frameHeader, message transport.Message) {

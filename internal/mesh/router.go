@@ -12,6 +12,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/membership"
 	"allstop/internal/transport"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -112,7 +113,7 @@ func (r *Router) serveTrunk(link *transport.Link) {
 
 func (r *Router) serveNode(link *transport.Link) {
 	name := link.GetPeer().Name
-	c := &channel{link: link, packetBudget: r.packetBudget, isIsolated: r.isIsolated}
+	c := &channel{link: link, packetBudget: r.packetBudget, immediateFrame: wakeup.NewSignal(), isIsolated: r.isIsolated}
 	r.updateNodes(func(table *routingTable) {
 		if previous := table.nodes[name].channel; previous != nil {
 			previous.link.Close()

@@ -37,8 +37,8 @@ type window struct {
 	queuedSize int
 	// needsRequest is set while prompt frames are queued, or a probe is due.
 	needsRequest bool
-	// isLazyWriteDue is set once lazy frames have waited for a tick.
-	isLazyWriteDue bool
+	// isFlushDue is set once lazy frames have waited for a tick, or an immediate frame is queued.
+	isFlushDue bool
 	// isHandling is set while the frames of a packet are handled, and isHandlingRequest if that is a request.
 	isHandling, isHandlingRequest bool
 	// unansweredCount counts this end's requests, and owedCount the peer's.
@@ -76,7 +76,7 @@ func (w *window) mayRequest() bool {
 }
 
 func (w *window) isWriteDue() bool {
-	return w.owedCount > 0 || !w.isHandling && (w.isLazyWriteDue || w.mayRequest())
+	return w.owedCount > 0 || !w.isHandling && (w.isFlushDue || w.mayRequest())
 }
 
 // takePacket returns the header of the next packet, and the number of queued bytes that it carries.
@@ -87,7 +87,7 @@ func (w *window) takePacket() (header packetHeader, size int) {
 	}
 	size = min(w.queuedSize, maxPacketSize)
 	w.queuedSize -= size
-	w.owedCount, w.isLazyWriteDue, w.needsRequest = 0, false, w.queuedSize > 0
+	w.owedCount, w.isFlushDue, w.needsRequest = 0, false, w.queuedSize > 0
 	return header, size
 }
 
@@ -100,7 +100,7 @@ func (w *window) advanceTick() {
 	default:
 		w.idleTicks++
 		w.needsRequest = w.needsRequest || w.idleTicks >= probeTickCount
-		w.isLazyWriteDue = w.queuedSize > 0
+		w.isFlushDue = w.queuedSize > 0
 	}
 }
 

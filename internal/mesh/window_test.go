@@ -116,7 +116,7 @@ func TestSilentPeerStallsAndThenFailsAnIdleChannel(t *testing.T) {
 }
 
 func FuzzParseFrames(f *testing.F) {
-	header := frameHeader{protocol: ProtocolEventLog, isLazy: true, nextRank: 2, origin: []byte("a"), destination: []byte("bc")}
+	header := frameHeader{protocol: ProtocolEventLog, urgency: urgencyLazy, nextRank: 2, origin: []byte("a"), destination: []byte("bc")}
 	f.Add(append(header.appendTo(nil, 3), "xyz\x09"...))
 	f.Add([]byte{3, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, stream []byte) {

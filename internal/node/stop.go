@@ -112,7 +112,7 @@ func (b *build) BroadcastMarker(marker uint64) {
 	for id := range b.shards.table {
 		if owner := b.shards.getOwner(id); owner != nil && !isSent[owner.Name] {
 			isSent[owner.Name] = true
-			b.shards.mesh.SendMessage(owner.Name, mesh.ProtocolEnvelopes, batch)
+			b.shards.mesh.SendImmediately(owner.Name, mesh.ProtocolEnvelopes, batch)
 		}
 	}
 }

@@ -46,8 +46,8 @@ func TestStormsWhileBackupsFail(t *testing.T) {
 // TestStormsWhileRoutersFail fails the controllers that do not coordinate the storms, but forward their messages.
 func TestStormsWhileRoutersFail(t *testing.T) {
 	checkStormsUnderFaults(t, func(pool *harness.Pool) []*harness.Daemon {
-		pool.WaitUntilHealthy() // Two failed controllers would leave no quorum.
-		coordinator := pool.GetCoordinator("b-1")
+		pool.WaitUntilHealthy()                   // Two failed controllers would leave no quorum.
+		coordinator := pool.GetCoordinator("b-2") // b-1 exhausts the packet budgets.
 		return slices.DeleteFunc(slices.Clone(pool.Controllers), func(controller *harness.Daemon) bool { return controller == coordinator })
 	})
 }
@@ -61,6 +61,7 @@ func checkStormsUnderFaults(t *testing.T, listTargets func(pool *harness.Pool) [
 		flags[index] = append(flags[index], "--label", "role=worker")
 	}
 	pool, random, client, ctx := harness.StartPool(t, harness.ListCongestedFlags(len(flags)), flags), newRandom(), harness.StartAdapter(t), harness.NewContext(t)
+	pool.ExhaustPacketBudgets()
 	faults := shuffleFaults(random, []string{"kill", "pause", "add"})
 	source := fmt.Sprintf(stormProgram, threadCount, len(faults)*stormsPerFault)
 	program := harness.WriteProgram(t, source)
@@ -100,7 +101,6 @@ func checkStormsUnderFaults(t *testing.T, listTargets func(pool *harness.Pool) [
 	require.Equal(t, "true", string(ended.Result), ended.Error)
 	stormCount := len(faults) * stormsPerFault
 	t.Logf("%d storms under %d faults took %d epochs: %v", stormCount, len(faults), len(hitCounts), hitCounts)
-	t.Logf("%v packets waited for the budget", pool.CountDelayedPackets())
 	// A stall of the host can spread the hits of a storm over more time than an epoch collects.
 	assert.LessOrEqual(t, len(hitCounts), stormCount+max(2, stormCount/20))
 }

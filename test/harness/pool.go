@@ -254,20 +254,3 @@ func (d *Daemon) fetchPage(path string) string {
 	}
 	return string(content)
 }
-
-// ListCongestedFlags returns controller flags with which a router writes to each of its nodes about every
-// 32 ms, if a pool of nodeCount nodes is busy.
-func ListCongestedFlags(nodeCount int) []string {
-	const routerCount, packetsPerNode = 3, 31
-	return []string{"--packet-budget", strconv.Itoa(packetsPerNode * nodeCount / routerCount)}
-}
-
-// StartCongestedPool returns a healthy pool whose routers have the flags of ListCongestedFlags.
-func StartCongestedPool(t testing.TB, nodeCount int) *Pool {
-	return StartPool(t, ListCongestedFlags(nodeCount), make([][]string, nodeCount))
-}
-
-// CountDelayedPackets returns the packets that the controllers have held back for their budgets.
-func (p *Pool) CountDelayedPackets() float64 {
-	return sumMetric(p.Controllers, "allstop_router_delayed_packets_total")
-}

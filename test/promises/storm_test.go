@@ -28,11 +28,8 @@ func TestStorms(t *testing.T) {
 func TestCongestedStorms(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	pool := harness.StartCongestedPool(t, 18)
-	// On a busy host, links batch so many frames that a series of storms can stay within the packet budget.
-	harness.WaitUntil(t, "a series of storms has exceeded the packet budget", func() bool {
-		checkStorms(t, pool.Client, true)
-		return pool.CountDelayedPackets() > 0
-	})
+	pool.ExhaustPacketBudgets()
+	checkStorms(t, pool.Client, true)
 }
 
 func checkStorms(t *testing.T, cluster *harness.Cluster, isCongested bool) {
