@@ -53,7 +53,6 @@ about 255 ms means that the stop waited its full 230 ms. The variants ran altern
 
 The slots and pings remove the collapse, and the turnstile removes the tail of the stops. Slots and pings were not timed apart. The guess that the bounds would
 lower the descriptors was wrong at this size: each of 48 readers may still open eight streams. The bound falls to four from 128 nodes on.
-IDLE_RESULT
 
 An idle transfer did not change beyond the noise, which was large. Milliseconds, alternately, with the package's benchmarks:
 

@@ -24,9 +24,9 @@ A node cannot know whether a message is on its way to it. Only the sender's node
 
 The rule is now: every thread whose wakeup was under way at the first hit gets one time slice. The stop request names the shard whose envelope woke the thread, if one did.
 That shard's node sends one marker to every other node once its woken threads have run and its envelopes have left. A send renews the sender's time slice, so a long loop of sends finishes.
-The marker affects only which hits share an epoch. If it is lost, the stop takes 75 ms longer and is as consistent as any other.
+The marker affects only which hits share an epoch. If it is lost, the stop takes 50 ms longer and is as consistent as any other.
 
-Two constants remain: the window of 2 ms, and a timeout of 75 ms for each of the two waits. Twice 75 is below the 170 ms after which a node reports what it has.
+Two constants remain: the window of 2 ms, and a timeout of 50 ms for each of the two waits. It was 75 ms at first, which left an overloaded node too little of the stop's 230 ms to report.
 One deadline for both waits would leave no time for the time slices on a node that stalls during the window.
 
 ## Measurements
@@ -46,4 +46,4 @@ One shared 32-core host, at load averages of 110 to 130. The columns were not ru
 - A stop by a woken thread costs one frame for each node, and waits for the slowest of them. Before, a thread without waiting siblings, such as `main` after a join, waited for nothing.
   That was not measured on hundreds of machines.
 - The marker covers one sender. In a broadcast through a tree, the later levels can fall into the next epoch. The old rule covered them if they took under 50 ms.
-- A sender that never pauses uses the whole 75 ms, where it used 50.
+- A sender that never pauses uses the whole timeout.

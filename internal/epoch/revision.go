@@ -219,7 +219,8 @@ func (v *view) listUnlistedNodes() (names []string) {
 	return slices.Compact(names)
 }
 
-// describeShard takes a shard that its owner does not report as lost, unless it is new and so merely not open yet.
+// describeShard finds the shard in its owner's report. If the report lacks it, a shard of the first generation counts as
+// stopped, because it has never been open. One of a later generation is still being recovered, and so is lost.
 func (c *Coordinator) describeShard(id ids.Shard, nodeIndex uint32, node viewNode) snapshot.Shard {
 	shard := snapshot.Shard{Node: nodeIndex, State: node.state}
 	if node.report == nil {

@@ -22,7 +22,7 @@ type stop struct {
 	nextPingTime time.Time
 	// extendedDeadline is zero unless the stop waits beyond that for thread lists or for its requester.
 	extendedDeadline time.Time
-	// clock is the estimate as if the build had not stopped. advanceClock ignores reported clocks above it.
+	// clock is a copy of the build clock that keeps running during the stop. advanceClock ignores reported clocks above it.
 	clock buildClock
 
 	// required is set if the stop is published even without a hit.
@@ -30,7 +30,7 @@ type stop struct {
 	pausedBy string
 	// requester is the node whose hit opened the epoch, if any.
 	requester *member
-	// coalescedRequest is the requester's, while the first directives go out. Later ones do not let a node coalesce.
+	// coalescedRequest is set only while openEpoch creates its directives, so that only those let a node wait for concurrent hits.
 	coalescedRequest *pb.StopRequest
 	// inherited is set if an earlier term may have published this stop; record describes its revision, if known.
 	inherited bool
@@ -49,7 +49,7 @@ type stop struct {
 	expired bool
 }
 
-// HandleStopRequest opens an epoch for the first request of a running node, and folds the others into it.
+// HandleStopRequest opens an epoch for the first request of a running node. It ignores the others, whose hits will be in the reports.
 func (c *Coordinator) HandleStopRequest(node string, request *pb.StopRequest, now time.Time) {
 	m := c.findMember(node)
 	// A node repeats its request after every directive to run, and gets one when it comes back into contact.
@@ -149,7 +149,7 @@ func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time)
 	timing.SlowestParkNs, timing.SlowestFreezeNs, timing.SlowestTotalNs = report.ParkNs, report.FreezeNs, report.TotalNs
 }
 
-// publishIfReady publishes the first revision, or abandons a stop whose hits are all stale.
+// publishIfReady publishes the first revision, or abandons a stop whose hits are all stale, as when their breakpoints have been removed.
 func (c *Coordinator) publishIfReady(now time.Time) {
 	s := c.stop
 	// A new build has no shard until main is placed.
@@ -157,6 +157,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		return
 	}
 	s.extendedDeadline = time.Time{}
+	// After a failover, the thread table and the log are incomplete until every shard has sent its state.
 	if len(c.unlistedShards) > 0 && now.Before(c.listingDeadline) {
 		s.extendedDeadline = c.listingDeadline
 		return
@@ -167,12 +168,13 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		c.abandonStop(v, now)
 		return
 	}
-	// The hit of a slow requester is not stale, and resuming would repeat this stop without end.
+	// The requester's report, which has the hit, is still missing. After a resume, that hit would only cause this stop again.
 	if deadline := s.openTime.Add(RequesterTimeout); lacksCause && now.Before(deadline) {
 		s.extendedDeadline = deadline
 		return
 	}
 	if s.epoch > c.epochLimit {
+		// Raft has not reserved this number yet. HandleReservation tries again.
 		return
 	}
 	c.advanceClock(v, now)

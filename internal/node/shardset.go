@@ -29,7 +29,7 @@ type shardServices struct {
 	memory   *sharedMemory
 	// newThread returns the parked thread for an image of host. isRecovered is set if the image comes from an event log.
 	newThread func(host *shardHost, image *pb.ThreadImage, isRecovered bool) hostedThread
-	// isStopOrdered is the method of epoch.Participant.
+	// isStopOrdered reports whether the coordinator's last directive was to stop.
 	isStopOrdered func() bool
 	// notifyCommit is called after a shard has committed records and released their effects.
 	notifyCommit func()

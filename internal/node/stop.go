@@ -47,7 +47,7 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 func (t *thread) addHit(hit *pb.Hit) {
 	if hit.Text != "" {
 		for host := range t.build.shards.iterateRunningHosts {
-			// The report shows the text, which can quote any value.
+			// The text can quote any value, so the report waits until every shard has committed its records.
 			host.releaseOutput(func() {})
 		}
 	}

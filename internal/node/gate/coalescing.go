@@ -26,7 +26,7 @@ type coalescing struct {
 	// hasWaker is set if Coalescing waits for the waker's marker, which follows its last envelope.
 	// isWaker is set if this node is to send that marker.
 	hasWaker, isWaker bool
-	// expectedMarker is 0 until the directive has arrived. receivedMarker may arrive first.
+	// A marker is the sequence of its stop's directive. expectedMarker is 0 until that directive has arrived, which the marker may overtake.
 	expectedMarker, receivedMarker uint64
 }
 
@@ -47,7 +47,7 @@ func (g *Gate) adoptWaker(directive *pb.Directive) {
 	c.isWaker = c.hasWaker && g.config.Host.HostsShard(ids.Shard(*directive.WakerShard))
 }
 
-// HandleMarker takes a pb.EnvelopeBatch.Marker.
+// HandleMarker notes that the waker's last envelope has arrived.
 func (g *Gate) HandleMarker(marker uint64) {
 	g.coalescing.receivedMarker = marker
 	g.AdvanceStop()

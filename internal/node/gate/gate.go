@@ -15,7 +15,8 @@ import (
 	"allstop/internal/wakeup"
 )
 
-// Phase refines epoch.Gate by the stages in which a gate closes.
+// Phase is the actual state of a gate, and epoch.Gate the required one. For a hit, a gate goes from Open through
+// Coalescing and Draining to Closed. For a pause, it closes at once.
 type Phase uint8
 
 const (
@@ -27,15 +28,16 @@ const (
 	Open
 	// Coalescing is still open for threads, timers and envelopes, while the commands freeze.
 	Coalescing
-	// Draining wakes no thread, but lets those that were woken run until they block, hit or yield.
+	// Draining stops the build clock and the envelopes. It wakes no thread, but lets those that were woken run until they block, hit or yield.
 	Draining
 )
 
 // Host is the build's threads and shards, as its gate sees them.
 type Host interface {
-	// AcceptDirective is called for each new directive, before the phase changes. The consumed hits hold their threads no longer.
+	// AcceptDirective is called for each new directive, before the phase changes. consumed lists the hits
+	// whose epoch has ended, so that their threads may run again.
 	AcceptDirective(directive *pb.Directive, consumed []*pb.Hit)
-	// ApplyPhase is called whenever the phase is set, before any deferred thread is woken.
+	// ApplyPhase is called whenever the phase is set, before the threads that waited for the gate are woken.
 	ApplyPhase(phase Phase)
 	// HostsShard reports whether the shard is on this node.
 	HostsShard(id ids.Shard) bool
@@ -43,7 +45,7 @@ type Host interface {
 	HasUnreleasedEnvelopes() bool
 	// BroadcastMarker sends marker to every other node of the build, after the envelopes released so far.
 	BroadcastMarker(marker uint64)
-	// CanReport reports whether a report could describe the present state truthfully.
+	// CanReport is false while a report would omit a running command, or show text that a failure could still undo.
 	CanReport() bool
 	// DescribeState adds the shards and threads to report.
 	DescribeState(report *pb.Report)
@@ -103,7 +105,8 @@ func (g *Gate) IsFrozen() bool { return g.isFrozen }
 // AdmitsEnvelopes reports whether shards are open and the build clock runs.
 func (g *Gate) AdmitsEnvelopes() bool { return g.phase == Open || g.phase == Coalescing }
 
-// AdmitsThread reports whether a thread without a hit may run. isFresh is that of its scheduler.Task.
+// AdmitsThread reports whether a thread without a hit may run. isFresh states whether it has yet to finish
+// its first time slice since its wakeup.
 func (g *Gate) AdmitsThread(id ids.Thread, isFresh bool) bool {
 	return g.AdmitsEnvelopes() || g.phase == Draining && isFresh || g.IsStepping(id)
 }

@@ -14,7 +14,7 @@ import (
 // This file is a node's part of a stop, in order: a thread hits, the node requests an epoch, the
 // coordinator's directive arrives, the gate closes in phases, and the report is sent.
 
-// reportTimeout is when a node reports what has stopped, and names the rest as unconfirmed.
+// reportTimeout is the time from a directive until the node reports even if some threads have not stopped. It lists those as unconfirmed.
 const reportTimeout = 170 * time.Millisecond
 
 var stopDuration = promauto.NewHistogram(prometheus.HistogramOpts{
@@ -23,8 +23,8 @@ var stopDuration = promauto.NewHistogram(prometheus.HistogramOpts{
 	Buckets: prometheus.ExponentialBuckets(0.0005, 2, 11),
 })
 
-// AddHit asks for an epoch and begins to stop without waiting for it. wakerShard is that of pb.StopRequest.
-// The thread that has hit must call AdvanceStop once it is at a safe point.
+// AddHit asks for an epoch and begins to stop without waiting for it. wakerShard is the shard whose envelope had
+// woken the thread, or nil. The thread that has hit must call AdvanceStop once it is at a safe point.
 func (g *Gate) AddHit(hit *pb.Hit, wakerShard *uint32) {
 	hit.TimeUnixNs = time.Now().UnixNano()
 	request := g.config.Participant.AddHit(hit, g.config.Clock.ReadNs())
@@ -97,7 +97,7 @@ func (g *Gate) moveGate(directive *pb.Directive) {
 }
 
 type pendingReport struct {
-	// receiveTime is when the directive arrived. The others are zero until the event has happened.
+	// receiveTime is when the directive arrived. parkTime is zero until all threads are at safe points, and freezeTime until all commands are frozen.
 	receiveTime, parkTime, freezeTime time.Time
 	// hasBeenSent is set once a report has been sent. If that names unconfirmed threads, a complete one is still due.
 	hasBeenSent bool
@@ -128,8 +128,10 @@ func (g *Gate) AdvanceStop() {
 	case !isStopped && now.Before(deadline):
 		g.setTimer(deadline)
 	case !isStopped && report.hasBeenSent:
+		// The coordinator has a report with unconfirmed threads. The next one follows when all have stopped.
 	case g.config.Host.CanReport():
-		if report.hasBeenSent = true; isStopped {
+		report.hasBeenSent = true
+		if isStopped {
 			g.pendingReport = nil
 		}
 		g.sendReport(report, now)
