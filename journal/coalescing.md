@@ -47,3 +47,23 @@ One shared 32-core host, at load averages of 110 to 130. The columns were not ru
   That was not measured on hundreds of machines.
 - The marker covers one sender. In a broadcast through a tree, the later levels can fall into the next epoch. The old rule covered them if they took under 50 ms.
 - A sender that never pauses uses the whole timeout.
+
+## Markers behind a packet budget
+
+The routers came after this rule, and `TestCongestedStorms` kept passing because [it never exhausted their budgets](test-reliability.md#review-of-the-changes-to-fault-tests).
+With a background build that does, a router writes to each node about every 32 ms. A marker can wait that long twice: for the answer that lets the sender's node write, and for
+the receiver's turn. That exceeds the 50 ms, so nearly every storm that messages released took two epochs.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout | Not built. It comes out of the stop's 230 ms, and a lower budget would exceed it again. |
+| The marker leaves at once on every link, with the frames queued before it | **Chosen.** Its packets still count against the budget, so later packets wait longer and the rate stays the same. |
+
+Epochs for 30 storms of `TestCongestedStorms/message`, on a shared 32-core host:
+
+| Load average | Before | After |
+|---|---|---|
+| Up to 360, both at the same time | 60, 60, 57, 58 | 30, 31, 36, 34 |
+| 235 to 320 | | 30, 32, 30, 30, 30 |
+
+The test allows 32, so two runs with the change failed. I attribute them to nodes that got no processor for 50 ms, but did not trace them. The cost on hundreds of machines was not measured.

@@ -117,3 +117,12 @@ The common cause: `complete` was computed from the listed threads, so it was onl
 Rejected: making every stop incomplete beside a shard that has not stopped. It is simpler, and covers the regeneration, but leases open shards
 ahead of their threads, so a silent node that never had one would make stops partial. The proof by counters errs only towards incomplete, as when
 a result is in flight to an empty silent shard. It runs only if a shard has neither stopped nor reported, and no such shard has a known thread.
+
+## A regeneration that outlived its shard
+
+A stop directs only the owners of shards. It covers all commands only if a node without a shard runs none, and restating that argument showed an exception.
+A regeneration had the lifetime of the build, so that it would survive a caller that cancels. After a drain had moved the producer's shard, the old node kept running the command with an open gate.
+On real processes, `inspect` showed a complete stop while that process was not frozen. The simulation had not found this schedule.
+
+A regeneration now ends with its shard's host, and its callers ask the new owner, as they already did after a failure. Directing former owners too would have needed a rule for
+when they stop being members. `TestRegenerationLeavesTheNodeWithItsShard` has the schedule.

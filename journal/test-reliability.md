@@ -106,3 +106,28 @@ Each earlier round found something new, so one clean round does not show that no
 | `TestTutorial` | Commands on a stalled disk cannot confirm a freeze, so the stop was rightly partial | Only their own threads are now unconfirmed. The test still fails if that happens. |
 
 With disks capped at 800 operations a second, 240 faults of the fault suite (seeds 20 to 29, on 140b61b) had no violation.
+
+## Review of the changes to fault tests
+
+A model that had written none of them read the changes from 7a682ca to 4779192. The question for each was whether the new test still meets the fault that the old one met.
+Reading did not suffice for the congested pools: only their counters showed that they were not congested.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `TestCongestedStorms` uses the routers' budgets, and repeats until one packet is delayed | Weaker. A series delayed 0 packets, because a router saves up a second of its budget. | A background build exhausts the budgets. The test then failed, on [a defect](coalescing.md#markers-behind-a-packet-budget). |
+| `TestStormsWhileBackupsFail` replaces failed forwarders | Weaker. It delayed 0 packets, and failed nothing that forwards. | The same background build, and `TestStormsWhileRoutersFail` |
+| `TestLogsAcrossFailovers` uses the routers' budgets | Weaker. Its event logs use direct links. It also still allowed an exit code that `logs` no longer has. | Links between its nodes are delayed, and every call must succeed. |
+| A congested pool loses a router instead of a node | Weaker. It recovered no shard, and did not check for congestion. | It waits for congestion, and a second test kills a node. |
+| `TestLinkFailureBetweenTwoNodesIsBypassed` lost its assertion on a metric | Weaker. It would pass if the fault met no traffic. | It waits for `allstop_mesh_bypassed_frames_total` to rise. |
+| The unit tests of the old mesh were deleted with it | Weaker. One-way loss on a direct link, revocation, a blocked handler and the bound on a queue had no successor. | `internal/mesh` tests them. |
+| `TestTrafficUnderFaults` uses the routers' budgets | As strict: 5,043 delayed packets in one run | |
+| The tests of tree fan-out fail controllers that are routers | As strict. Only the assertions on the removed relays are gone. | |
+| `TestKilledAdapterCleansUp` | The promise has changed. `TestVanishedSessionHasFiveMinutesToReturn` keeps the old one for a client whose machine vanishes. | |
+| `TestSuccessorServesTheWholeLogWithoutAnyNode`; no complete stop beside an unreported shard | Stricter | |
+| `TestCommandInUninterruptibleSleep` takes the next command if one exits too early | As strict. Only the setup repeats, and it now checks for state D. | |
+| The simulation replaces `TestInspectionsAreIdentical` and `TestTimersStandStillDuringAStop` | As strict. It checks both at every stop, and the fault suite compares inspections of real processes. | |
+| The epoch simulation allows a stop without a hit | As strict as the new promise: only an incomplete stop, after `RequesterTimeout` | |
+| Stalled commands use a file lease, and orphans a file lock, in place of pids | As strict | |
+| 357b8b3, and the fixtures of daebde2, d8107bd and 1ec62f7 | As strict. They wait until a fault has taken effect, or supply a new callback. | |
+
+The timing and workload of `test/faults` are unchanged without `--network`. Many of these tests now run only with `ALLSTOP_LONG_TESTS=1`, which `.ci/run` sets.
