@@ -184,3 +184,29 @@ build slow: run
 	log = cluster.RunAllstop("ninja", "-C", directory, "-k", "0", "broken", "slow").Stderr
 	require.Equal(t, 1, strings.Count(log, "FAILED"), log)
 }
+
+func TestEachWarningAppearsOnceWhileTraceSegmentsAreSaved(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3)
+	// The warnings fill a segment every second.
+	result := cluster.RunAllstop("run", harness.WriteProgram(t, `
+def write_warning(index):
+    run_command(["sh", "-c", "printf 'warning %d\\n%%30000s\\n' end >&2" % index])
+
+def do_nothing():
+    pass
+
+def main():
+    for index in range(150):
+        spawn_thread(write_warning, index)
+        for _ in range(10):
+            join_thread(spawn_thread(do_nothing))
+            sleep_ms(2)
+`))
+	require.Zero(t, result.ExitCode)
+	for _, log := range []string{result.Stderr, cluster.RunAllstop("wait", "b-1").Stderr} {
+		for index := range 150 {
+			require.Equal(t, 1, strings.Count(log, fmt.Sprintf("\nwarning %d\n", index)), index)
+		}
+	}
+}
