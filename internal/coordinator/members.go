@@ -67,6 +67,9 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 			c.termination.updateShard(record)
 		}
 		if index < len(c.shards) {
+			if previous := c.shards[index].Current.GetOwner(); previous != nil && record.Current.GetFollowsCrash() && previous.EqualVT(record.Active.GetOwner()) && !previous.EqualVT(record.Current.Owner) {
+				c.trace.AddNodeLoss(previous.Name)
+			}
 			if previous := c.shards[index].Active.GetOwner(); previous != nil && !previous.EqualVT(record.Active.Owner) {
 				formerOwners[previous.Name] = true
 			}

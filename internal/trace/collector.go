@@ -76,6 +76,15 @@ func (c *Collector) AddDebugEvent(event *pb.DebugEvent) {
 	}
 }
 
+// AddNodeLoss records that node has been declared dead.
+func (c *Collector) AddNodeLoss(node string) {
+	// The time is an id that neither an epoch nor another coordinator uses.
+	now := time.Now()
+	c.appendBatch(&pb.SpanBatch{Spans: []*pb.Span{
+		{Id: uint64(now.UnixNano()), Kind: pb.SpanKind_SPAN_KIND_NODE_LOSS, Name: node, StartUnixUs: now.UnixMicro(), EndUnixUs: now.UnixMicro()},
+	}})
+}
+
 func describeCause(stop *pb.Snapshot) string {
 	if len(stop.Hits) == 0 {
 		return strings.TrimSuffix("paused by "+stop.PausedBy, " by ")

@@ -11,6 +11,9 @@ import (
 // unfinishedDetail marks a span whose end is inferred: it still runs, or its end was never reported.
 const unfinishedDetail = "unfinished"
 
+// hiddenKinds start no span of the timeline.
+var hiddenKinds = []pb.SpanKind{pb.SpanKind_SPAN_KIND_UNSPECIFIED, pb.SpanKind_SPAN_KIND_WAKEUP, pb.SpanKind_SPAN_KIND_NODE_LOSS}
+
 // mergedSpan is a span into which its later records are merged.
 type mergedSpan struct {
 	*pb.Span
@@ -40,7 +43,7 @@ func mergeSpans(batches []*pb.SpanBatch, endUnixUs int64) []mergedSpan {
 			key := spanKey{batch.Node, record.Id}
 			if span, found := byKey[key]; found {
 				mergeEnd(span.Span, record)
-			} else if record.Kind != pb.SpanKind_SPAN_KIND_UNSPECIFIED && record.Kind != pb.SpanKind_SPAN_KIND_WAKEUP {
+			} else if !slices.Contains(hiddenKinds, record.Kind) {
 				byKey[key] = mergedSpan{record.CloneVT(), batch.Node}
 			}
 			endUnixUs = max(endUnixUs, record.StartUnixUs, record.EndUnixUs)

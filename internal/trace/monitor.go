@@ -2,6 +2,7 @@ package trace
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -118,6 +119,8 @@ func (m *Monitor) startSpan(key spanKey, span mergedSpan) {
 			mergeEnd(m.epochs[len(m.epochs)-1], &pb.Span{EndUnixUs: span.StartUnixUs})
 		}
 		m.epochs = append(m.epochs, span.Span)
+	case pb.SpanKind_SPAN_KIND_NODE_LOSS:
+		maps.DeleteFunc(m.openCommands, func(key spanKey, _ mergedSpan) bool { return key.node == span.Name })
 	case pb.SpanKind_SPAN_KIND_TRUNCATION:
 		m.isTruncated = true
 		// The ends of these spans may never arrive.
@@ -168,6 +171,7 @@ func (m *Monitor) GetActivity(now time.Time, countLimit int) (activity Activity)
 }
 
 // hasAbandoned reports whether the thread has recovered from the failure of the node that ran command, which therefore gets no end.
+// A failover can lose the record of that node's loss.
 func (t *threadHistory) hasAbandoned(command mergedSpan) bool {
 	return slices.ContainsFunc(t.threadSpans, func(span mergedSpan) bool {
 		return span.StartUnixUs > command.StartUnixUs && span.Detail != DepartureDetail

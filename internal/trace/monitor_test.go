@@ -28,6 +28,13 @@ func TestActivityLeavesOutStopsAndCommandsOfDeadNodes(t *testing.T) {
 	expected := Activity{RunningCount: 1, Longest: []Command{{ThreadName: "a.c", Node: "successor", CommandLine: "cc", RunDuration: 15 * time.Microsecond}}}
 	require.Equal(t, expected, monitor.GetActivity(time.UnixMicro(1000), 5))
 
+	collector := NewCollector(nil)
+	collector.AddNodeLoss("successor")
+	_, tail := collector.GetContent()
+	monitor.AddBatches(tail.Batches)
+	require.Zero(t, monitor.GetActivity(time.UnixMicro(1000), 5))
+
+	startCommand("third", 200)
 	monitor.AddBatches([]*pb.SpanBatch{NewTruncation()})
 	require.Zero(t, monitor.GetActivity(time.UnixMicro(1000), 5))
 }
