@@ -182,11 +182,9 @@ func (SpillRecord_Log) EnumDescriptor() ([]byte, []int) {
 }
 
 type RegenerateRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Build    uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Artifact *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	// If set, the callee passes the request on to the node with this name.
-	ForwardTo     string `protobuf:"bytes,3,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Artifact      *ArtifactRef           `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,13 +231,6 @@ func (x *RegenerateRequest) GetArtifact() *ArtifactRef {
 		return x.Artifact
 	}
 	return nil
-}
-
-func (x *RegenerateRequest) GetForwardTo() string {
-	if x != nil {
-		return x.ForwardTo
-	}
-	return ""
 }
 
 // EnvelopeBatch carries consecutive envelopes of one link, and acknowledges the opposite link.
@@ -2151,12 +2142,10 @@ var File_allstop_v1_shard_proto protoreflect.FileDescriptor
 const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/shard.proto\x12\n" +
-	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x1aallstop/v1/recording.proto\x1a\x1ballstop/v1/tiered_log.proto\"}\n" +
+	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x1aallstop/v1/recording.proto\x1a\x1ballstop/v1/tiered_log.proto\"d\n" +
 	"\x11RegenerateRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
-	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1d\n" +
-	"\n" +
-	"forward_to\x18\x03 \x01(\tR\tforwardTo\"\xcd\x02\n" +
+	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifactJ\x04\b\x03\x10\x04\"\xcd\x02\n" +
 	"\rEnvelopeBatch\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x1d\n" +
 	"\n" +

@@ -27,7 +27,6 @@ func (m *RegenerateRequest) CloneVT() *RegenerateRequest {
 	r := new(RegenerateRequest)
 	r.Build = m.Build
 	r.Artifact = m.Artifact.CloneVT()
-	r.ForwardTo = m.ForwardTo
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -755,9 +754,6 @@ func (this *RegenerateRequest) EqualVT(that *RegenerateRequest) bool {
 		return false
 	}
 	if !this.Artifact.EqualVT(that.Artifact) {
-		return false
-	}
-	if this.ForwardTo != that.ForwardTo {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2082,13 +2078,6 @@ func (m *RegenerateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.ForwardTo) > 0 {
-		i -= len(m.ForwardTo)
-		copy(dAtA[i:], m.ForwardTo)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForwardTo)))
-		i--
-		dAtA[i] = 0x1a
 	}
 	if m.Artifact != nil {
 		size, err := m.Artifact.MarshalToSizedBufferVT(dAtA[:i])
@@ -4019,10 +4008,6 @@ func (m *RegenerateRequest) SizeVT() (n int) {
 		l = m.Artifact.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.ForwardTo)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4925,38 +4910,6 @@ func (m *RegenerateRequest) UnmarshalVT(dAtA []byte) error {
 			if err := m.Artifact.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForwardTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ForwardTo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
