@@ -15,7 +15,7 @@ and cut off from only some members. Nodes also had their stored files corrupted,
 |---|---|---|
 | 14 threads exchange about 500 messages a second, a fifth of them to one thread. Each hashes the order of its receipts into its messages, log lines and artifacts. | Counters against pending messages for every pair at every stop; every hash that anyone saw against the final history | The cut, identical inspections, silent nodes within 5 s, exactly once, synced artifacts, shown values survive, a dump equals its stop |
 | 60 threads hit one breakpoint and extend a chain of flushed artifacts, with restarts | The hash chain | No hit is lost; restarts and regeneration equal a clean run |
-| 52 small manifests with edits; a random graph of 72 edges with undeclared files; CMake and Meson projects | A clean build by `ninja` | Incremental and cached builds are right, also under faults and after a killed client |
+| 53 small manifests with edits; a random graph of 72 edges with undeclared files; CMake and Meson projects | A clean build by `ninja` | Incremental and cached builds are right, also under faults and after a killed client |
 | A threaded C program that appends to a file, crashes or times out | Equal files, CPU times, stacks and GDB variables before and after a fault | Nothing runs in a stop; shell, GDB and export; other users are refused |
 | Commands and builds that exceed their memory | The documented limits; a second build survives | Isolation and memory bounds |
 | A build that fails after 22 MB of messages; mutations through aliases | Values that the build printed; the live forward steps | Cuts, dumps, reverse steps and `sender` |
@@ -23,7 +23,8 @@ and cut off from only some members. Nodes also had their stored files corrupted,
 
 ## Findings
 
-No promise about stops, messages, artifacts, recovery or the upgrade was violated. The faults were all in the new features:
+Of 11,355 checks in a run on dd59c60, 21 failed; 7,978 of the checks are pairs of threads in cuts. No promise about stops, messages, artifacts, recovery or the upgrade was violated.
+The faults, all present in that commit, were in the new features:
 
 | Fault | Effect |
 |---|---|
@@ -34,6 +35,7 @@ No promise about stops, messages, artifacts, recovery or the upgrade was violate
 | A manifest with CR line ends that begins with a comment was read as empty. | Success without a build |
 | The cut left out a failed thread whose node had just died. | The cause of the failure was not listed |
 | A thread that had failed at its memory limit could not be replayed. | No variables |
+| The dump of a thread that had stopped inside a long comprehension showed another value than the live stop, in 1 of 9 stops. | A wrong variable |
 | `memory_mib` did not count a memfd that is written and not mapped. | 300 MiB passed a limit of 100 |
 
 The comparison with `ninja` found most. It needed no failure of a machine: what found faults was the variety of ways in which real tools use a file, and a sequence of edits
@@ -44,6 +46,7 @@ that returns to an earlier state, so that the cache has an entry to misapply.
 - A suspended agent seemed never to return, three times. Each time, the shell that had started the checker had exited during the suspension, and the suspended processes had got
   SIGHUP. A plain `sleep` died in the same way. With the shell alive, 108 of 108 suspended agents returned.
 - Clean rebuilds of the random graph had no cache hit after an incremental build. Its edges overwrite undeclared files, whose presence the cache compares. That is safe, and with the files declared they hit.
+- 600 MB of messages exceeded the checker's timeout of 90 s at a load of 200. The checker now requires progress every 15 s, and allows 300 s; it took 103 s on the test network, with a small heap. On loopback, with no such limit, 200 MB take 2.1 to 2.5 s.
 - A controller on a full disk did not become healthy again. It exits with the reason, and needs a restart.
 - A session that attaches gets no earlier log lines, and a live `step` stops once more in the caller than a replayed one. Neither breaks a promise.
 
