@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -72,21 +74,38 @@ func (m *memoryMonitor) measureUsage(isProportional bool) int64 {
 	// A process that is missing from the listing has exited, or is in the next one.
 	threads, _ := listDescendantThreads(os.Getpid())
 	var privateSize, sharedSize int64
-	isCounted := map[int]bool{}
+	isCounted, memoryFileSizes := map[int]bool{}, map[uint64]int64{}
 	for _, thread := range threads {
 		if thread.state == stateExited || isCounted[thread.pid] || isProportional && sharesMemoryWithParent(thread) {
 			continue
 		}
 		isCounted[thread.pid] = true
+		addMemoryFiles(memoryFileSizes, thread)
 		private, shared := readProcessMemory(thread, isProportional)
 		privateSize, sharedSize = privateSize+private, sharedSize+shared
 	}
+	var fileSize int64
 	var fileSystem unix.Statfs_t
 	if m.sharedMemory != nil && unix.Fstatfs(int(m.sharedMemory.Fd()), &fileSystem) == nil {
-		// The processes may have mapped these very files.
-		sharedSize = max(sharedSize, int64(fileSystem.Blocks-fileSystem.Bfree)*fileSystem.Bsize)
+		fileSize = int64(fileSystem.Blocks-fileSystem.Bfree) * fileSystem.Bsize
 	}
-	return privateSize + sharedSize
+	for _, size := range memoryFileSizes {
+		fileSize += size
+	}
+	// The processes may have mapped these very files.
+	return privateSize + max(sharedSize, fileSize)
+}
+
+// addMemoryFiles records, by inode, the size of each file from memfd_create that the process has open.
+func addMemoryFiles(sizes map[uint64]int64, thread threadStatus) {
+	const blockSize = 512
+	paths, _ := filepath.Glob(thread.getPath() + "fd/*")
+	for _, path := range paths {
+		var status unix.Stat_t
+		if target, _ := os.Readlink(path); strings.HasPrefix(target, "/memfd:") && unix.Stat(path, &status) == nil {
+			sizes[status.Ino] = status.Blocks * blockSize
+		}
+	}
 }
 
 // sharesMemoryWithParent is true between vfork and execve.

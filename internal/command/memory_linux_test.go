@@ -7,10 +7,18 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // runAllocator keeps sizeText mebibytes resident for a second.
 func runAllocator(sizeText string) {
+	if sizeText == "file" {
+		descriptor, _ := unix.MemfdCreate("file", 0)
+		if err := unix.Fallocate(descriptor, 0, 0, 250<<20); err != nil {
+			panic(err)
+		}
+		time.Sleep(10 * time.Minute)
+	}
 	size, _ := strconv.Atoi(sizeText)
 	if _, err := syscall.Mmap(-1, 0, size<<20, syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE|syscall.MAP_POPULATE); err != nil {
 		panic(err)
@@ -28,6 +36,7 @@ func TestMemoryLimit(t *testing.T) {
 		"one process":       {`"$SELF" 250; sleep 600`, true},
 		"sum of processes":  {`while :; do "$SELF" 90 & setsid "$SELF" 90 & "$SELF" 90; done`, true},
 		"shared memory":     {`head -c 250M /dev/zero >/dev/shm/file; sleep 600`, true},
+		"memory file":       {`"$SELF" file`, true},
 		"page cache":        {`head -c 250M /dev/zero >file; sleep 0.3`, false},
 		"pages after forks": {`text=$(head -c 30M /dev/zero | tr '\0' x); for i in 1 2 3 4 5 6 7 8 9; do (sleep 1; :) & done; wait`, false},
 	} {

@@ -91,6 +91,8 @@ func (s *Session) submitProgram(ctx context.Context, submission client.Submissio
 // AttachToBuild opens a session on a build, or on the cut of its failure if it has ended. If the build is stopped,
 // or has failed, the first event reports this. handle and ctx are as for LaunchBuild.
 func AttachToBuild(ctx context.Context, pool Pool, build uint64, handle func(Event)) (*Session, error) {
+	getProgram := sync.OnceValues(func() (*pb.Program, error) { return fetchProgram(ctx, pool, build) })
+	go getProgram() //nolint:errcheck // The later call has the result.
 	status, err := pool.GetBuild(ctx, build)
 	if err != nil {
 		return nil, err
@@ -103,7 +105,7 @@ func AttachToBuild(ctx context.Context, pool Pool, build uint64, handle func(Eve
 		return newDumpSession(stop, handle), nil
 	}
 	session := &Session{pool: pool, id: rand.Text(), status: status}
-	if session.program, err = fetchProgram(ctx, pool, build); err != nil {
+	if session.program, err = getProgram(); err != nil {
 		return nil, err
 	}
 	pool.SetCleanup(client.Cleanup{Detach: &pb.DetachRequest{Build: build, Session: session.id}})
