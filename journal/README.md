@@ -28,6 +28,8 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [pool-traffic](pool-traffic.md) | The traffic of `bench pool`, overload under CPU quotas, and profiles of daemons |
 | [overload](overload.md) | The collapse on 600 machines |
 | [grid](grid.md) | Aggregating scattered messages, and the Pool at its full rate |
+| [message-path](message-path.md) | Routers against an overlay, and the cost of a packet |
+| [control-isolation](control-isolation.md) | The four queues in which stops waited behind data |
 | [link-transport](link-transport.md) | Framed TLS against gRPC streams |
 | [event-log-replication](event-log-replication.md) | The replicated log and its cost |
 | [controller-replication](controller-replication.md) | Raft, and controllers with empty or old disks |

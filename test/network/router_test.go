@@ -29,12 +29,12 @@ def main():
             fail("wrong replies in round", round)
     return [join_thread(thread) for thread in threads]
 `)
-	runBuild := func() string { return pool.RunAllstop("run", program, "--json").RequireSuccess(t) }
+	runBuild := func() string { return pool.Client.RunAllstop("run", program, "--json").RequireSuccess(t) }
 	countPackets := func() float64 { return routers[0].ReadMetric(packetSeries) + routers[1].ReadMetric(packetSeries) }
 	countBefore := countPackets()
 	result := runBuild()
 	require.Greater(t, countPackets()-countBefore, 500.0)
-	require.Contains(t, pool.RunAllstop("nodes").RequireSuccess(t), "alive, router")
+	require.Contains(t, pool.Client.RunAllstop("nodes").RequireSuccess(t), "alive, router")
 	for _, router := range routers {
 		require.NotContains(t, result, `"`+router.Name+`"`)
 		router.KillProcess()

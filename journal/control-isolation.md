@@ -1,0 +1,64 @@
+# Keeping stops on time under any load
+
+The machines and the caveats are those of [the message path](message-path.md). A row is one run, and times are p50 / p99 in milliseconds.
+There were four separate queues in which a stop waited behind data. Each became visible only once the one before was gone.
+
+## 1. Go's run queue on a node
+
+At 50 times the Pool's message rate, which is about six times what a node can carry, 87 of 323 stops on 100 machines were incomplete. The bare barrier took 30 ms.
+An execution trace of a late node (`allstop profile --kind trace`) showed why. The reader of the control link was runnable for 22 ms at the median before it ran, and up to 95 ms.
+Go had two processors, which Starlark, the readers of messages and the collector kept busy, and its queue has no priorities. A freeze passes about six goroutines.
+
+On 60 machines, with four-core controllers that lost up to 40% of their time to other tenants:
+
+| Variant | Stop at normal load | Incomplete at 50 times | Pause p50 at 50 times |
+|---|---|---|---|
+| 2 processors | 53 / 170 | 75 of 249 | 178 |
+| 4 processors, one packet handled at a time | 43 / 80 | 34 of 286 | 50 |
+| The same with `GOGC=400` | 44 / 134 | 37 of 257 | 66 |
+| 8 processors, one packet at a time, kernel time slices of 0.3 ms | 42 / 94 | 10 of 265 | 55 |
+| 8 processors, one packet at a time | 42 / 95 | 4 of 277 | 48 |
+| **8 processors** (70bf4bd) | 42 / 91 | 5 of 315 | 45 |
+
+With a free processor a goroutine gets a thread at once, and the kernel prefers a thread that has slept. The reader's wait fell to 1 to 3 ms at p90. The semaphore, the time slices and the
+larger heap gained nothing that shows, and were dropped. A separate process for control was not built: closing a gate needs the build's threads, which live in the agent.
+
+The remaining misses at that load were stops at breakpoints, which first let concurrent hits coalesce. Each of the two phases had 75 ms, and 54 of 330 stops were incomplete; they now have 50 ms (4207540).
+
+## 2. Messages in the controller's network interface
+
+On 600 machines the routers filled the controllers' interfaces. They moved to machines of their own.
+
+## 3. The controller's own packets
+
+That left 24 of 443 stops incomplete. Each controller's interface had dropped 26,500 packets from a queue of 1,000, and a drop costs 200 ms. Counting the frames of one node showed who sent them:
+
+- 44 KB of program and shard table for each build and node, 180 MB for each controller when 40 builds start together;
+- one packet for the start and one for the end of every thread;
+- up to four pings to each node whose report was late, which is a reaction to slowness that adds load.
+
+| Change, in order | Incomplete | Stop | Pause | Attach p50 / max |
+|---|---|---|---|---|
+| Dedicated routers; frames over 1 KB compressed, which leaves 16 of the 44 KB (d7bc21d) | 24 of 443 | 97 / miss | 102 / 1,282 | 1,907 / 4,282 |
+| Token buckets for control and bulk packets; progress at most every 250 ms; no pings while over 24 nodes are late (82b0ba9) | 0 of 490 | 115 / 286 | 132 / 321 | 1,233 / 2,482 |
+| Bulk charged by size; control at 6,500 packets a second instead of 8,000; frames replace heartbeats; a pause gets a summary, and its snapshot once (10a7ebd) | 0 of 551 | 99 / 202 | 88 / 184 | 415 / 1,216 |
+
+After the second row the interface dropped nothing. The changes within a row were not timed apart, because 600 machines cost 11 core-hours a minute.
+Charging bulk by size has a cost: while 40 builds start at once, a request for variables waits behind their programs, for up to 1.6 s.
+
+What is left is the limit of the design on these machines. A stop, a resume and an edit each cost 300 packets out and 300 in, and TCP adds acknowledgements. At 22 stops a second, each of three
+controllers is at about two thirds of its packet rate. Five controllers would be the next step.
+
+## 4. Artifact traffic on a node
+
+With the mixed traffic, 46 of 644 stops were still incomplete, on 16 nodes. The busiest had 380 to 415 descriptors. The holder of a popular artifact shook hands with every reader, only to
+redirect it, and a link step dialled 300 holders at once. Traces showed the agent's control goroutines on time, so the delay was below it, in the kernel and the tunnel.
+The turnstile that had ranked transfers last relied on `runtime.Gosched`, which the spare processors had made a no-op.
+
+Readers now ask for their parent through the routers, and the turnstile pauses when a sleep of 1 ms ends late (bfcfb9f). On 200 machines with about the same load on each, 1 of 452 stops was incomplete, in a run in which the barrier had a round of 259 ms.
+The two changes were not timed apart. A fixed limit on bandwidth was rejected, since it would be wrong for any other network. The cost is that large transfers are slower on a saturated one-core machine.
+
+## Lagging nodes
+
+A node measures how late its own timer fires. That detects a quota, swapping or another tenant, and does not count a build's own Starlark. A lagging node loses its shards, unless more than one in eight lags:
+moving work in an overloaded pool would only add to it. This is tested with an agent that runs a tenth of the time, and its gain on real machines was not measured.
