@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,10 +33,13 @@ func requirePrograms(t testing.TB, names ...string) {
 func pauseAtReport(t testing.TB, cluster *harness.Cluster, build, reportName string, expectedTexts ...string) (report string) {
 	harness.WaitUntil(t, fmt.Sprintf("the report %s contains %q", reportName, expectedTexts), func() bool {
 		cluster.RunAllstop("pause", build).RequireSuccess(t)
-		// No refresh admits a late node that has spawned on a new shard, so an incomplete stop is repeated.
-		if cluster.RunAllstop("refresh", build).RequireSuccess(t); !cluster.InspectBuild(build).Complete {
-			cluster.RunAllstop("resume", build).RequireSuccess(t)
-			return false
+		// No refresh admits a late node that has spawned on a new shard, so a stop that stays incomplete is repeated.
+		for deadline := time.Now().Add(10 * time.Second); !cluster.InspectBuild(build).Complete; cluster.RunAllstop("refresh", build).RequireSuccess(t) {
+			if time.Now().After(deadline) {
+				t.Log(cluster.RunAllstop("inspect", build, "summary").Stdout)
+				cluster.RunAllstop("resume", build).RequireSuccess(t)
+				return false
+			}
 		}
 		report = cluster.RunAllstop("inspect", build, reportName).RequireSuccess(t)
 		for _, text := range expectedTexts {
