@@ -20,9 +20,8 @@ install_go_tools() {
   done
 }
 
-# Each argument names both a package and the program that it provides.
 install_debian_packages() {
-  hash "$@" 2>/dev/null && return
+  (($(dpkg-query --list "$@" 2>/dev/null | grep --count '^ii') == $#)) && return
   apt-get update -qq
   DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
 }
