@@ -68,7 +68,7 @@ func (m Moment) CountFrames() int { return len(m.frames) }
 func (p *Program) NewRerun(self *pb.ThreadRef, entry *pb.Entry, end *pb.ExecutionPoint, host RerunHost) *Rerun {
 	r := &Rerun{host: host, end: end}
 	r.thread = p.NewThread(self, entry, rerunAdapter{r})
-	r.thread.rerun, r.thread.meter.HooksTargets = r, true
+	r.thread.rerun, r.thread.meter.HooksTargets, r.thread.meter.IgnoresThreadLimit = r, true, true
 	// Nothing else waits for the processor, and an abandoned operation would mutate values after the end.
 	r.thread.meter.OperationSlots = nil
 	return r
@@ -161,17 +161,23 @@ func (r *Rerun) reachSite(site int) error {
 		t.AbortExecution()
 		return errAborted
 	}
-	if t.point.siteCount < r.end.SiteCount || r.end.Kind != pb.ExecutionPoint_KIND_INSTRUCTION {
+	if r.isInLastStatement() {
+		t.meter.SetInstructionHook(r.checkEnd)
+	}
+	return r.checkEnd()
+}
+
+func (r *Rerun) isInLastStatement() bool {
+	return r.thread.point.siteCount == r.end.SiteCount && r.end.SiteCount > 0 && r.end.Kind == pb.ExecutionPoint_KIND_INSTRUCTION
+}
+
+// checkEnd ends the rerun if it has reached a point of KIND_INSTRUCTION. Polls call it too, because one advances the
+// step count by the work that was charged, and may be inside a builtin.
+func (r *Rerun) checkEnd() error {
+	if !r.isInLastStatement() || r.thread.meter.CountStatementSteps() < r.end.InstructionCount {
 		return nil
 	}
-	endAtInstruction := func() error {
-		if t.meter.CountStatementSteps() < r.end.InstructionCount {
-			return nil
-		}
-		return r.saveEnd()
-	}
-	t.meter.SetInstructionHook(endAtInstruction)
-	return endAtInstruction()
+	return r.saveEnd()
 }
 
 // saveReturn ends the rerun with the last variables of the entry function, which has returned.

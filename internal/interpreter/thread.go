@@ -1,6 +1,7 @@
 package interpreter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -226,6 +227,9 @@ func (t threadObserver) ReachSite(site int) error {
 }
 
 func (t threadObserver) PollThread() error {
+	if t.rerun != nil {
+		return cmp.Or(t.rerun.checkEnd(), t.checkAborted())
+	}
 	t.isYieldDue = t.isYieldDue || t.program.isStopRequested.Load() || time.Since(t.sliceStart) >= timeSlice || t.meter.GetAnnouncedSize() > 0
 	if t.isYieldDue && t.meter.CanSuspend() {
 		return t.yieldToHost()

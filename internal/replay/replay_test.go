@@ -255,6 +255,34 @@ func TestStopInsideALongStatement(t *testing.T) {
 	require.Len(t, states, 10)
 }
 
+func TestEveryPollOfALongStatementIsReproduced(t *testing.T) {
+	o := newOriginal(t, "def main():\n    seen = [0]\n    [seen.append(seen.pop() + 1) for _ in range(2000) if seen.append(seen.pop() + 1)]\n")
+	o.program.SetStopRequested(true)
+	yieldCount := 0
+	o.onYield = func() {
+		timeline := o.newTimeline(t)
+		require.Equal(t, o.describeState(), describePosition(t, timeline, timeline.GetEnd()))
+		yieldCount++
+	}
+	require.NotNil(t, o.thread.RunEntry().Value)
+	require.Greater(t, yieldCount, 50)
+}
+
+func TestRerunPassesTheMemoryLimitOfAThread(t *testing.T) {
+	if testing.Short() {
+		t.Skip("allocates more than 1 GiB")
+	}
+	// The original has small values, and stands for one whose node has measured it late.
+	const program = "def main():\n    values = []\n    for _ in range(180):\n        values.append('a' * %d)\n    fail()\n"
+	o := newOriginal(t, fmt.Sprintf(program, 1))
+	require.NotEmpty(t, o.thread.RunEntry().Error)
+	o.source = newOriginal(t, fmt.Sprintf(program, 8<<20)).source
+	timeline := o.newTimeline(t)
+	result, err := timeline.AnswerQuery(t.Context(), timeline.GetEnd(), &pb.Query{Root: &pb.Query_Expression{Expression: "len(values)"}})
+	require.NoError(t, err)
+	require.Equal(t, "180", result.Variable.GetValue())
+}
+
 const echoProgram = `def double(number):
     return 2 * number
 

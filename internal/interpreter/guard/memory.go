@@ -89,7 +89,7 @@ func (m *Meter) auditMemory() error {
 		m.NotifyPressure()
 		isHeapFull = false
 	}
-	if !isHeapFull && (audit.allowance > 0 || getHeapSize() < limits.ThreadMemory) {
+	if !isHeapFull && (m.IgnoresThreadLimit || audit.allowance > 0 || getHeapSize() < limits.ThreadMemory) {
 		return nil
 	}
 	size, err := m.measureReachable()
@@ -162,7 +162,7 @@ func (m *Meter) measureReachable() (int, error) {
 	var counter SizeCounter
 	visitCount := 0
 	err := counter.AddValues(m.listVariables(), func(totalSize int) error {
-		if totalSize > limits.ThreadMemory {
+		if totalSize > limits.ThreadMemory && !m.IgnoresThreadLimit {
 			m.memory.isExceeded = true
 			return fmt.Errorf("the thread holds at least %d bytes of memory, which exceeds the limit of %d", totalSize, limits.ThreadMemory)
 		}

@@ -59,6 +59,9 @@ type Meter struct {
 	// execution, since the target of an assignment is evaluated before the statements that compute its value.
 	UndoLog      *UndoLog
 	HooksTargets bool
+	// IgnoresThreadLimit leaves only the heap limit in force. When limits.ThreadMemory is checked depends on
+	// timing, so a repeated execution could fail earlier than its original.
+	IgnoresThreadLimit bool
 
 	observer Observer
 	operand  operand
