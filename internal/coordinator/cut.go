@@ -24,6 +24,8 @@ const (
 	// cutTimeout bounds the wait for the parts of live nodes. Every cutCheckInterval, the wait drops the nodes that have fallen silent.
 	cutTimeout       = 6 * time.Second
 	cutCheckInterval = 250 * time.Millisecond
+	// failureSummarySize leaves room for the names of a thread and of its node.
+	failureSummarySize = 1 << 10
 )
 
 // startFailureCut begins to store the cut, if the build has failed. waitForCut returns nil if there is none.
@@ -76,6 +78,7 @@ func (c *Coordinator) waitForCutParts() {
 
 func (c *Coordinator) describeCut(nodes nodeIndex) *pb.FailureCut {
 	cut := &pb.FailureCut{FormatVersion: snapshot.FailureCutVersion, Program: c.record.Program, FailedThreads: c.rankFailedThreads()}
+	cut.FailureSummaries = c.summarizeFailures(cut.FailedThreads)
 	indexes := map[string]uint32{}
 	for _, record := range c.shards {
 		owner := record.Current.GetOwner()
@@ -126,4 +129,16 @@ func (c *Coordinator) rankFailedThreads() (threads []uint32) {
 		addThread(failure.Thread)
 	}
 	return threads
+}
+
+func (c *Coordinator) summarizeFailures(threads []uint32) map[uint32]*pb.ThreadRecording {
+	summaries := make(map[uint32]*pb.ThreadRecording, len(threads))
+	for _, failure := range append(slices.Clip(c.termination.failures.results), c.termination.mainResult) {
+		if slices.Contains(threads, failure.GetThread()) {
+			summaries[failure.Thread] = &pb.ThreadRecording{
+				Info: c.threads.FindFailedThread(ids.Thread(failure.Thread)), Error: interpreter.ShortenText(failure.Error, failureSummarySize),
+			}
+		}
+	}
+	return summaries
 }

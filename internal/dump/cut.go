@@ -52,6 +52,9 @@ func OpenFailureCut(ctx context.Context, status *pb.BuildStatus, ref *pb.Artifac
 		return recording, err
 	})
 	addFailedThreads(content, slices.DeleteFunc(failed, func(recording *pb.ThreadRecording) bool { return recording.GetError() == "" }))
+	for _, thread := range cut.FailedThreads {
+		addUnreachableThread(content.Snapshot, thread, cut.FailureSummaries[thread])
+	}
 	return opened, err
 }
 
@@ -107,7 +110,8 @@ func mergeReports(content *pb.Dump, cut *pb.FailureCut, parts []*pb.NodeDump) er
 }
 
 // failureHeaderPattern matches what the result of a failed thread has in front of the text of its hit.
-var failureHeaderPattern = regexp.MustCompile(`(?s)^thread \d+ \(.*?\) on \S+ failed(?: in attempt \d+)?: `)
+// It captures the names of the thread and of its node.
+var failureHeaderPattern = regexp.MustCompile(`(?s)^thread \d+ \((.*?)\) on (\S+) failed(?: in attempt \d+)?: `)
 
 // addFailedThreads lists the threads of recordings as if each had stopped at its failure, and focuses on the first.
 func addFailedThreads(content *pb.Dump, recordings []*pb.ThreadRecording) {
@@ -122,4 +126,19 @@ func addFailedThreads(content *pb.Dump, recordings []*pb.ThreadRecording) {
 	}
 	slices.SortFunc(merged.Hits, func(a, b *pb.Hit) int { return cmp.Compare(a.Thread, b.Thread) })
 	slices.SortStableFunc(content.Messages, snapshot.CompareMessages)
+}
+
+// addUnreachableThread lists a failed thread unless merged has it already. summary may be nil.
+func addUnreachableThread(merged *pb.Snapshot, id uint32, summary *pb.ThreadRecording) {
+	names := failureHeaderPattern.FindStringSubmatch(summary.GetError())
+	_, isListed := slices.BinarySearchFunc(merged.Threads, id, func(thread *pb.SnapshotThread, id uint32) int { return cmp.Compare(thread.Info.GetId(), id) })
+	if isListed || names == nil {
+		return
+	}
+	nodeCount, recording := len(merged.Nodes), &pb.ThreadRecording{Info: cmp.Or(summary.Info, &pb.ThreadInfo{Id: id, Name: names[1]}), Node: names[2]}
+	thread := snapshot.PlaceRecordedThread(merged, recording, nil)
+	thread.State, thread.Activity = pb.ThreadState_THREAD_STATE_UNREACHABLE, pb.Activity_ACTIVITY_UNSPECIFIED
+	if merged.Complete = false; len(merged.Nodes) > nodeCount {
+		merged.Nodes[nodeCount].State = thread.State
+	}
 }

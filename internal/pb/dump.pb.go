@@ -180,8 +180,10 @@ type FailureCut struct {
 	Shards []*CutShard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The threads that had failed, with the cause of the build's error first.
 	FailedThreads []uint32 `protobuf:"varint,5,rep,packed,name=failed_threads,json=failedThreads,proto3" json:"failed_threads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a failed thread whose node is lost with its recording: the start of its error, and its info if the coordinator has it.
+	FailureSummaries map[uint32]*ThreadRecording `protobuf:"bytes,6,rep,name=failure_summaries,json=failureSummaries,proto3" json:"failure_summaries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FailureCut) Reset() {
@@ -245,6 +247,13 @@ func (x *FailureCut) GetShards() []*CutShard {
 func (x *FailureCut) GetFailedThreads() []uint32 {
 	if x != nil {
 		return x.FailedThreads
+	}
+	return nil
+}
+
+func (x *FailureCut) GetFailureSummaries() map[uint32]*ThreadRecording {
+	if x != nil {
+		return x.FailureSummaries
 	}
 	return nil
 }
@@ -483,14 +492,18 @@ const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\barchives\x18\x02 \x03(\v2\x1c.allstop.v1.RecordingArchiveR\barchives\x12*\n" +
 	"\x06report\x18\x03 \x01(\v2\x12.allstop.v1.ReportR\x06report\x126\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x125\n" +
-	"\bcommands\x18\x05 \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands\"\xe2\x01\n" +
+	"\bcommands\x18\x05 \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands\"\x9f\x03\n" +
 	"\n" +
 	"FailureCut\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\aprogram\x18\x02 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x13.allstop.v1.CutNodeR\x05nodes\x12,\n" +
 	"\x06shards\x18\x04 \x03(\v2\x14.allstop.v1.CutShardR\x06shards\x12%\n" +
-	"\x0efailed_threads\x18\x05 \x03(\rR\rfailedThreads\"c\n" +
+	"\x0efailed_threads\x18\x05 \x03(\rR\rfailedThreads\x12Y\n" +
+	"\x11failure_summaries\x18\x06 \x03(\v2,.allstop.v1.FailureCut.FailureSummariesEntryR\x10failureSummaries\x1a`\n" +
+	"\x15FailureSummariesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\x05value:\x028\x01\"c\n" +
 	"\aCutNode\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.allstop.v1.SnapshotNodeR\x04node\x12*\n" +
 	"\x04dump\x18\x02 \x01(\v2\x16.allstop.v1.StoredPartR\x04dump\"p\n" +
@@ -525,7 +538,7 @@ func file_allstop_v1_dump_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_dump_proto_rawDescData
 }
 
-var file_allstop_v1_dump_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_allstop_v1_dump_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_allstop_v1_dump_proto_goTypes = []any{
 	(*GetNodeDumpRequest)(nil), // 0: allstop.v1.GetNodeDumpRequest
 	(*NodeDump)(nil),           // 1: allstop.v1.NodeDump
@@ -533,48 +546,51 @@ var file_allstop_v1_dump_proto_goTypes = []any{
 	(*CutNode)(nil),            // 3: allstop.v1.CutNode
 	(*CutShard)(nil),           // 4: allstop.v1.CutShard
 	(*Dump)(nil),               // 5: allstop.v1.Dump
-	(*ThreadRecording)(nil),    // 6: allstop.v1.ThreadRecording
-	(*RecordingArchive)(nil),   // 7: allstop.v1.RecordingArchive
-	(*Report)(nil),             // 8: allstop.v1.Report
-	(*PendingMessage)(nil),     // 9: allstop.v1.PendingMessage
-	(*NativeCommand)(nil),      // 10: allstop.v1.NativeCommand
-	(*Program)(nil),            // 11: allstop.v1.Program
-	(*SnapshotNode)(nil),       // 12: allstop.v1.SnapshotNode
-	(*StoredPart)(nil),         // 13: allstop.v1.StoredPart
-	(*ThreadInfo)(nil),         // 14: allstop.v1.ThreadInfo
-	(*BuildStatus)(nil),        // 15: allstop.v1.BuildStatus
-	(*Snapshot)(nil),           // 16: allstop.v1.Snapshot
-	(*BuildRequest)(nil),       // 17: allstop.v1.BuildRequest
-	(*ArtifactRef)(nil),        // 18: allstop.v1.ArtifactRef
+	nil,                        // 6: allstop.v1.FailureCut.FailureSummariesEntry
+	(*ThreadRecording)(nil),    // 7: allstop.v1.ThreadRecording
+	(*RecordingArchive)(nil),   // 8: allstop.v1.RecordingArchive
+	(*Report)(nil),             // 9: allstop.v1.Report
+	(*PendingMessage)(nil),     // 10: allstop.v1.PendingMessage
+	(*NativeCommand)(nil),      // 11: allstop.v1.NativeCommand
+	(*Program)(nil),            // 12: allstop.v1.Program
+	(*SnapshotNode)(nil),       // 13: allstop.v1.SnapshotNode
+	(*StoredPart)(nil),         // 14: allstop.v1.StoredPart
+	(*ThreadInfo)(nil),         // 15: allstop.v1.ThreadInfo
+	(*BuildStatus)(nil),        // 16: allstop.v1.BuildStatus
+	(*Snapshot)(nil),           // 17: allstop.v1.Snapshot
+	(*BuildRequest)(nil),       // 18: allstop.v1.BuildRequest
+	(*ArtifactRef)(nil),        // 19: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_dump_proto_depIdxs = []int32{
-	6,  // 0: allstop.v1.NodeDump.threads:type_name -> allstop.v1.ThreadRecording
-	7,  // 1: allstop.v1.NodeDump.archives:type_name -> allstop.v1.RecordingArchive
-	8,  // 2: allstop.v1.NodeDump.report:type_name -> allstop.v1.Report
-	9,  // 3: allstop.v1.NodeDump.messages:type_name -> allstop.v1.PendingMessage
-	10, // 4: allstop.v1.NodeDump.commands:type_name -> allstop.v1.NativeCommand
-	11, // 5: allstop.v1.FailureCut.program:type_name -> allstop.v1.Program
+	7,  // 0: allstop.v1.NodeDump.threads:type_name -> allstop.v1.ThreadRecording
+	8,  // 1: allstop.v1.NodeDump.archives:type_name -> allstop.v1.RecordingArchive
+	9,  // 2: allstop.v1.NodeDump.report:type_name -> allstop.v1.Report
+	10, // 3: allstop.v1.NodeDump.messages:type_name -> allstop.v1.PendingMessage
+	11, // 4: allstop.v1.NodeDump.commands:type_name -> allstop.v1.NativeCommand
+	12, // 5: allstop.v1.FailureCut.program:type_name -> allstop.v1.Program
 	3,  // 6: allstop.v1.FailureCut.nodes:type_name -> allstop.v1.CutNode
 	4,  // 7: allstop.v1.FailureCut.shards:type_name -> allstop.v1.CutShard
-	12, // 8: allstop.v1.CutNode.node:type_name -> allstop.v1.SnapshotNode
-	13, // 9: allstop.v1.CutNode.dump:type_name -> allstop.v1.StoredPart
-	14, // 10: allstop.v1.CutShard.threads:type_name -> allstop.v1.ThreadInfo
-	15, // 11: allstop.v1.Dump.status:type_name -> allstop.v1.BuildStatus
-	11, // 12: allstop.v1.Dump.program:type_name -> allstop.v1.Program
-	16, // 13: allstop.v1.Dump.snapshot:type_name -> allstop.v1.Snapshot
-	9,  // 14: allstop.v1.Dump.messages:type_name -> allstop.v1.PendingMessage
-	6,  // 15: allstop.v1.Dump.threads:type_name -> allstop.v1.ThreadRecording
-	7,  // 16: allstop.v1.Dump.archives:type_name -> allstop.v1.RecordingArchive
-	10, // 17: allstop.v1.Dump.commands:type_name -> allstop.v1.NativeCommand
-	0,  // 18: allstop.v1.DumpService.GetNodeDump:input_type -> allstop.v1.GetNodeDumpRequest
-	17, // 19: allstop.v1.DumpService.GetFailureCut:input_type -> allstop.v1.BuildRequest
-	13, // 20: allstop.v1.DumpService.GetNodeDump:output_type -> allstop.v1.StoredPart
-	18, // 21: allstop.v1.DumpService.GetFailureCut:output_type -> allstop.v1.ArtifactRef
-	20, // [20:22] is the sub-list for method output_type
-	18, // [18:20] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 8: allstop.v1.FailureCut.failure_summaries:type_name -> allstop.v1.FailureCut.FailureSummariesEntry
+	13, // 9: allstop.v1.CutNode.node:type_name -> allstop.v1.SnapshotNode
+	14, // 10: allstop.v1.CutNode.dump:type_name -> allstop.v1.StoredPart
+	15, // 11: allstop.v1.CutShard.threads:type_name -> allstop.v1.ThreadInfo
+	16, // 12: allstop.v1.Dump.status:type_name -> allstop.v1.BuildStatus
+	12, // 13: allstop.v1.Dump.program:type_name -> allstop.v1.Program
+	17, // 14: allstop.v1.Dump.snapshot:type_name -> allstop.v1.Snapshot
+	10, // 15: allstop.v1.Dump.messages:type_name -> allstop.v1.PendingMessage
+	7,  // 16: allstop.v1.Dump.threads:type_name -> allstop.v1.ThreadRecording
+	8,  // 17: allstop.v1.Dump.archives:type_name -> allstop.v1.RecordingArchive
+	11, // 18: allstop.v1.Dump.commands:type_name -> allstop.v1.NativeCommand
+	7,  // 19: allstop.v1.FailureCut.FailureSummariesEntry.value:type_name -> allstop.v1.ThreadRecording
+	0,  // 20: allstop.v1.DumpService.GetNodeDump:input_type -> allstop.v1.GetNodeDumpRequest
+	18, // 21: allstop.v1.DumpService.GetFailureCut:input_type -> allstop.v1.BuildRequest
+	14, // 22: allstop.v1.DumpService.GetNodeDump:output_type -> allstop.v1.StoredPart
+	19, // 23: allstop.v1.DumpService.GetFailureCut:output_type -> allstop.v1.ArtifactRef
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_dump_proto_init() }
@@ -594,7 +610,7 @@ func file_allstop_v1_dump_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_dump_proto_rawDesc), len(file_allstop_v1_dump_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,13 +19,14 @@ type ThreadTable struct {
 	senders map[ids.Thread]ids.Shard
 	byShard map[ids.Shard]map[ids.Thread]*pb.ThreadInfo
 	ended   map[ids.Thread]bool
+	failed  map[ids.Thread]*pb.ThreadInfo
 }
 
 // NewThreadTable returns an empty table.
 func NewThreadTable() *ThreadTable {
 	return &ThreadTable{
 		locations: map[ids.Thread]ids.Shard{}, senders: map[ids.Thread]ids.Shard{},
-		byShard: map[ids.Shard]map[ids.Thread]*pb.ThreadInfo{}, ended: map[ids.Thread]bool{},
+		byShard: map[ids.Shard]map[ids.Thread]*pb.ThreadInfo{}, ended: map[ids.Thread]bool{}, failed: map[ids.Thread]*pb.ThreadInfo{},
 	}
 }
 
@@ -43,6 +44,12 @@ func (t *ThreadTable) ApplyEvents(events *pb.ShardEvents) {
 	}
 	for _, moved := range events.Moved {
 		t.placeSentThread(moved.Info, shard, ids.Shard(moved.ToShard))
+	}
+	for _, result := range events.Results {
+		id := ids.Thread(result.Thread)
+		if info := t.byShard[t.locations[id]][id]; info != nil && result.Error != "" {
+			t.failed[id] = info
+		}
 	}
 	for _, id := range events.Ended {
 		t.ended[ids.Thread(id)] = true
@@ -86,6 +93,9 @@ func (t *ThreadTable) FindThread(id ids.Thread) (shard ids.Shard, found bool) {
 	shard, found = t.locations[id]
 	return shard, found
 }
+
+// FindFailedThread returns nil unless the thread was known to be live when it failed.
+func (t *ThreadTable) FindFailedThread(id ids.Thread) *pb.ThreadInfo { return t.failed[id] }
 
 // ListShardThreads returns the live threads of the shard, and those that may still be in one of its outboxes.
 func (t *ThreadTable) ListShardThreads(shard ids.Shard) []*pb.ThreadInfo {

@@ -263,6 +263,30 @@ def main():
 	requireSessions(t, cluster, build, "print len(threads)\n> = 8")
 }
 
+func TestCutListsAFailedThreadWhoseNodeDied(t *testing.T) {
+	cluster, marker := harness.StartCluster(t, 4), filepath.Join(t.TempDir(), "marker")
+	build := cluster.SubmitProgram(`def fail_early():
+    fail("early")
+
+def main():
+    host = "node-1" if get_node().name == "node-0" else "node-0"
+    thread = spawn_thread(fail_early, labels = {"host": host})
+    join_thread(thread, check = False)
+    print("it failed on", host)
+    run_command(["sh", "-c", "until [ -e $0 ]; do sleep 0.01; done", get_param("marker")])
+    join_thread(thread)
+`, "marker="+marker)
+	fields := strings.Fields(cluster.WaitForLog(build, "it failed on"))
+	deadNode := fields[len(fields)-1]
+	cluster.KillMember(deadNode)
+	e2e.CreateFile(t, marker)
+	e2e.RequireFailure(t, cluster.WaitForBuild(build), "early")
+	threads := cluster.InspectBuild(build).Threads
+	require.Len(t, threads, 2)
+	require.Equal(t, deadNode, threads[1].Node)
+	requireSessions(t, cluster, build, "thread 1\nprint len(host)\n> = 6")
+}
+
 func TestRecordingsSurviveARecovery(t *testing.T) {
 	cluster := harness.StartCluster(t, 8)
 	build := cluster.SubmitProgram(`def report(main, number):
