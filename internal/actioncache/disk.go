@@ -14,7 +14,7 @@ import (
 const (
 	// formatVersion names the directory of all files, and is part of every key. It must change with the meaning of
 	// a key or of a dependency's state.
-	formatVersion = "v1"
+	formatVersion = "v2"
 	// blockSize is what a file takes beside its content, at most.
 	blockSize = 4 << 10
 )

@@ -78,6 +78,7 @@ func TestInvalidManifestNamesItsLine(t *testing.T) {
 		"a = b $\n $(c)\n":                `:2: bad $-escape "$("`,
 		"a = b":                           ":1: expected the end of the line, got the end of the file",
 		"pool p\n  depth = -1\n":          `:2: the pool depth is "-1"`,
+		"# c\rbuild o: phony\r":           ":1: a line ends with CR",
 		"default a\n":                     `:1: unknown target "a"`,
 		"include build.ninja\n":           ":1: inclusion cycle: build.ninja -> build.ninja",
 		"subninja other.ninja\n":          ":1: open other.ninja: file does not exist",

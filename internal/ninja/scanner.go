@@ -138,6 +138,9 @@ func (s *scanner) skipComments() string {
 		if content := s.rest[spaceBytes.measurePrefix(s.rest):]; !strings.HasPrefix(content, "#") {
 			return content
 		}
+		if line, _, _ := strings.Cut(s.rest, "\n"); len(line) == len(s.rest) && strings.Contains(line, "\r") {
+			s.setError(s.getPosition().NewError("a line ends with CR, expected LF or CRLF"))
+		}
 		s.skipLine()
 	}
 }

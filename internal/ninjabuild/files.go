@@ -106,7 +106,9 @@ func (s *state) examineFiles(files []*pb.NinjaFile, needsContent bool) []fs.File
 		if err != nil {
 			kind, content = kindOther, nil
 		}
-		s.updateFile(file, info, kind, content)
+		if s.updateFile(file, info, kind, content) {
+			file.EditGeneration = file.Generation
+		}
 		if hasChangedSince(info, now) {
 			file.Signature = 0
 		}
@@ -115,15 +117,17 @@ func (s *state) examineFiles(files []*pb.NinjaFile, needsContent bool) []fs.File
 	return infos
 }
 
-func (s *state) updateFile(file *pb.NinjaFile, info fs.FileInfo, kind pb.NinjaFileKind, content []byte) {
+func (s *state) updateFile(file *pb.NinjaFile, info fs.FileInfo, kind pb.NinjaFileKind, content []byte) (isChanged bool) {
 	signature := computeSignature(info)
-	if signature != file.Signature && (kind != file.Kind || !bytes.Equal(content, file.Content) || isRegular(file) && len(content) == 0) {
+	isChanged = signature != file.Signature && (kind != file.Kind || !bytes.Equal(content, file.Content) || isRegular(file) && len(content) == 0)
+	if isChanged {
 		file.Generation, file.ReplicaGroup = max(file.Generation, s.Generation), 0
 	}
 	if kind != file.Kind {
 		file.KindGeneration = file.Generation
 	}
 	file.Kind, file.Signature, file.Content = kind, signature, content
+	return isChanged
 }
 
 func (s *state) readContent(file *pb.NinjaFile, kind pb.NinjaFileKind, needsDigest bool) ([]byte, error) {

@@ -136,7 +136,11 @@ func (d *Driver) runLocalEdge(ctx context.Context, s *step) error {
 		record.InputTimeNs = max(record.InputTimeNs, d.getModificationTime(input))
 		dependencies = d.state.appendDependency(dependencies, ninja.ResolvePath(d.state.directory, input), startTime)
 	}
-	delete(d.state.Records, s.GetName())
+	previous := d.state.Records[s.GetName()]
+	if delete(d.state.Records, s.GetName()); d.state.LocalEdges[s.GetName()] != "" {
+		d.state.Records[s.GetName()] = &pb.NinjaRecord{Dependencies: previous.GetDependencies()}
+		dependencies = slices.AppendSeq(dependencies, decodeIndexes(previous.GetDependencies()))
+	}
 	d.state.isModified = true
 	if err := d.runShell(ctx, s.Edge); err != nil {
 		d.outcomes[s.GetName()] = outcomeFailed

@@ -30,10 +30,9 @@ const (
 // collector applies the reports of one build to the user's files and to the state, in the order of the build's log.
 type collector struct {
 	*Round
-	state       *state
-	startTime   time.Time
-	isOmitted   map[string]bool
-	rootParents []string
+	state     *state
+	startTime time.Time
+	omissions *omissionIndex
 	// isValid is cleared once an edge has succeeded without an omitted file that it looked for. Later results may derive from that one.
 	isValid, isComplete bool
 	successCount        int
@@ -48,15 +47,7 @@ type collector struct {
 func (r *Round) WriteOutputs(ctx context.Context, pool Pool) (isComplete bool, err error) {
 	c := &collector{
 		Round: r, state: r.driver.state, startTime: time.Unix(0, r.summary.ScanTimeNs), isValid: true, isComplete: true,
-		isOmitted: map[string]bool{}, changeCounts: map[int]int{}, readers: map[int][]*pb.NinjaRecord{},
-	}
-	for _, omission := range r.summary.Omissions {
-		c.isOmitted[omission] = true
-	}
-	for _, root := range r.summary.Roots {
-		if parent := getParent(root); !isSharedDirectory(parent) {
-			c.rootParents = append(c.rootParents, parent)
-		}
+		omissions: newOmissionIndex(r.summary), changeCounts: map[int]int{}, readers: map[int][]*pb.NinjaRecord{},
 	}
 	c.state.isModified = true
 	reports := make(chan *report, maxQueuedReportCount)
@@ -111,9 +102,10 @@ func (c *collector) applyReport(r *report) error {
 	name := r.edge.Outputs[0]
 	record := &pb.NinjaRecord{DurationMs: c.state.Records[name].GetDurationMs()}
 	delete(c.state.Records, name)
-	if omission := c.findOmission(r.accesses.Missing); omission != "" {
+	if omission := c.omissions.findOmission(&r.accesses); omission != "" {
 		c.driver.options.Announce(fmt.Sprintf("%s needs %s, which is not uploaded. It runs on this machine from now on.", name, omission))
 		c.state.LocalEdges[name], c.isComplete, c.isValid = omission, false, c.isValid && !r.isSuccess
+		c.state.Records[name] = c.newLocalRecord(r, omission)
 		return nil
 	}
 	if !c.isValid {
@@ -136,24 +128,6 @@ func (c *collector) applyReport(r *report) error {
 	return c.recordAccesses(r, record, isOwn)
 }
 
-// findOmission returns a path that a command did not find because it was not uploaded, or "". That is one
-// which the snapshot omitted, or one beside a root that exists on this machine.
-func (c *collector) findOmission(missingPaths []string) string {
-	for _, missing := range missingPaths {
-		if !containsPath(c.summary.Roots, missing) && containsPath(c.rootParents, missing) {
-			if _, err := os.Lstat(missing); err == nil {
-				return missing
-			}
-		}
-		for ; containsPath(c.summary.Roots, missing); missing = getParent(missing) {
-			if c.isOmitted[missing] {
-				return missing
-			}
-		}
-	}
-	return ""
-}
-
 // applyChanges returns the paths that belong to the edge.
 func (c *collector) applyChanges(r *report, record *pb.NinjaRecord) (isOwn map[string]bool, err error) {
 	isOutput, isOwn := map[string]bool{}, map[string]bool{r.edge.Depfile: true, r.edge.ResponseFile: true}
@@ -171,10 +145,12 @@ func (c *collector) applyChanges(r *report, record *pb.NinjaRecord) (isOwn map[s
 		if err != nil {
 			return nil, err
 		}
-		if !isOwn[change.Path] && !change.GetDirectory() {
-			sideOutputs = append(sideOutputs, index)
+		if file := c.state.Files[index]; !isOwn[change.Path] && !change.GetDirectory() {
+			sideOutputs, file.IsDependency = append(sideOutputs, index), file.IsDependency || !file.IsGenerated
 		}
-		isOwn[change.Path], isChanged = true, isChanged || isOutput[change.Path]
+		// An undeclared file that keeps its content is still an input.
+		keepsContent := change.GetFile() != nil && c.changeCounts[index] != c.successCount
+		isOwn[change.Path], isChanged = isOwn[change.Path] || !keepsContent, isChanged || isOutput[change.Path]
 	}
 	// An output may have come into being as the parent of a change, or below a new link.
 	c.state.examineFiles(outputs, false)

@@ -265,7 +265,7 @@ func (p *planner) findReason(s *step) string {
 	switch {
 	case s.HasVariable("generator"):
 		return p.findGeneratorReason(s.Edge, record)
-	case record == nil:
+	case len(record.GetCommandHash()) == 0:
 		return "no earlier run is recorded"
 	case !bytes.Equal(record.CommandHash, p.commandHashes[s.Index]):
 		return "the command or the list of inputs changed"
@@ -278,6 +278,12 @@ func (p *planner) findReason(s *step) string {
 	}
 	if s.newestInput.GetGeneration() > record.Generation {
 		return s.newestInput.Path + " changed"
+	}
+	// Only edits count, or two edges that append to one file would outdate each other forever.
+	for index := range decodeIndexes(record.SideOutputs) {
+		if file := p.state.Files[index]; !file.IsGenerated && file.EditGeneration > record.Generation {
+			return file.Path + " changed"
+		}
 	}
 	for index := range decodeIndexes(record.FailedLookups) {
 		if file := p.state.Files[index]; file.KindGeneration > record.Generation && file.Kind != kindMissing {

@@ -53,8 +53,8 @@ func (w *walker) readDirectory(directory string) (subdirectories []string) {
 	isPrivate := workspace.NewPrivateNameFilter(directory, entries)
 	for _, entry := range entries {
 		switch entryPath := directory + "/" + entry.Name(); {
-		case entry.Name() == stateDirectory || !utf8.ValidString(entry.Name()):
-		case (isPrivate(entry.Name()) || isBookkeepingName(entry.Name())) && (entry.IsDir() || !w.isDeclared[entryPath]):
+		case entry.Name() == stateDirectory:
+		case !utf8.ValidString(entry.Name()), (isPrivate(entry.Name()) || isBookkeepingName(entry.Name())) && (entry.IsDir() || !w.isDeclared[entryPath]):
 			omissions = append(omissions, entryPath)
 		case entry.IsDir():
 			subdirectories = append(subdirectories, entryPath)

@@ -53,7 +53,7 @@ func TestEditDuringBuildLeavesDependencyOutOfDate(t *testing.T) {
 func TestLookupOfFileBesideRootsIsOmission(t *testing.T) {
 	parent := t.TempDir()
 	require.NoError(t, os.Mkdir(parent+"/data", 0o755))
-	c := &collector{Round: &Round{summary: &pb.NinjaRound{Roots: []string{parent + "/src"}}}, rootParents: []string{parent}}
-	require.Empty(t, c.findOmission([]string{parent + "/src/a.h", parent + "/nothing", "/usr"}))
-	require.Equal(t, parent+"/data", c.findOmission([]string{parent + "/data"}))
+	omissions := newOmissionIndex(&pb.NinjaRound{Roots: []string{parent + "/src"}})
+	require.Empty(t, omissions.findOmission(&pb.AccessList{Missing: []string{parent + "/src/a.h", parent + "/nothing", "/usr"}}))
+	require.Equal(t, parent+"/data", omissions.findOmission(&pb.AccessList{Missing: []string{parent + "/data"}}))
 }

@@ -221,6 +221,8 @@ type NinjaFile struct {
 	ReplicaGroup uint64 `protobuf:"fixed64,9,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
 	// The generation in which kind last changed.
 	KindGeneration uint64 `protobuf:"varint,10,opt,name=kind_generation,json=kindGeneration,proto3" json:"kind_generation,omitempty"`
+	// The generation of the last change that no edge on the pool has made.
+	EditGeneration uint64 `protobuf:"varint,11,opt,name=edit_generation,json=editGeneration,proto3" json:"edit_generation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *NinjaFile) GetReplicaGroup() uint64 {
 func (x *NinjaFile) GetKindGeneration() uint64 {
 	if x != nil {
 		return x.KindGeneration
+	}
+	return 0
+}
+
+func (x *NinjaFile) GetEditGeneration() uint64 {
+	if x != nil {
+		return x.EditGeneration
 	}
 	return 0
 }
@@ -641,7 +650,7 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.allstop.v1.NinjaRecordR\x05value:\x028\x01\x1a=\n" +
 	"\x0fLocalEdgesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe4\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x03\n" +
 	"\tNinjaFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.allstop.v1.NinjaFileKindR\x04kind\x12\x1c\n" +
@@ -655,7 +664,8 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x0fhas_private_key\x18\b \x01(\bR\rhasPrivateKey\x12#\n" +
 	"\rreplica_group\x18\t \x01(\x06R\freplicaGroup\x12'\n" +
 	"\x0fkind_generation\x18\n" +
-	" \x01(\x04R\x0ekindGeneration\"\xa6\x02\n" +
+	" \x01(\x04R\x0ekindGeneration\x12'\n" +
+	"\x0fedit_generation\x18\v \x01(\x04R\x0eeditGeneration\"\xa6\x02\n" +
 	"\vNinjaRecord\x12!\n" +
 	"\fcommand_hash\x18\x01 \x01(\fR\vcommandHash\x12\x1e\n" +
 	"\n" +

@@ -85,6 +85,7 @@ func (m *NinjaFile) CloneVT() *NinjaFile {
 	r.HasPrivateKey = m.HasPrivateKey
 	r.ReplicaGroup = m.ReplicaGroup
 	r.KindGeneration = m.KindGeneration
+	r.EditGeneration = m.EditGeneration
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -337,6 +338,9 @@ func (this *NinjaFile) EqualVT(that *NinjaFile) bool {
 		return false
 	}
 	if this.KindGeneration != that.KindGeneration {
+		return false
+	}
+	if this.EditGeneration != that.EditGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -650,6 +654,11 @@ func (m *NinjaFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EditGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditGeneration))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.KindGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KindGeneration))
@@ -1076,6 +1085,9 @@ func (m *NinjaFile) SizeVT() (n int) {
 	}
 	if m.KindGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KindGeneration))
+	}
+	if m.EditGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EditGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1919,6 +1931,25 @@ func (m *NinjaFile) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KindGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EditGeneration", wireType)
+			}
+			m.EditGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EditGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

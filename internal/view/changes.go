@@ -1,6 +1,8 @@
 package view
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -96,8 +98,9 @@ func (c *changeScanner) addChange(layerPath, path string, mode fs.FileMode, prev
 		if err != nil {
 			return err
 		}
+		info, statErr := file.Stat()
 		ref, err := c.storeFile(file)
-		if err != nil {
+		if err := cmp.Or(statErr, err); err != nil || isUnmodifiedCopy(previous, ref, info) {
 			return err
 		}
 		change.Kind = &pb.TreeEntry_File{File: ref}
@@ -118,4 +121,10 @@ func (c *changeScanner) addChange(layerPath, path string, mode fs.FileMode, prev
 	}
 	c.changes = append(c.changes, change)
 	return nil
+}
+
+// isUnmodifiedCopy reports whether the kernel has only copied previous to the upper layer, as it does for O_RDWR and for a hard link.
+func isUnmodifiedCopy(previous *filetree.Node, ref *pb.ArtifactRef, info fs.FileInfo) bool {
+	return previous != nil && bytes.Equal(previous.File.GetDigest(), ref.Digest) && previous.File.Executable == ref.Executable &&
+		previous.ModifiedNs == info.ModTime().UnixNano()
 }

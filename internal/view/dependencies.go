@@ -33,11 +33,8 @@ func computeTreeState(node *filetree.Node, hasContent bool) string {
 	case node.Link != "":
 		return linkState + node.Link
 	case node.File != nil:
-		state := formatFileState(uint32(getPermissions(node)), node.File.Size)
-		if hasContent {
-			state += string(node.File.Digest)
-		}
-		return state
+		// A command that only examines a file may take its modification time for its version, as cp -u and make do.
+		return formatFileState(uint32(getPermissions(node)), node.File.Size) + string(node.File.Digest)
 	case hasContent:
 		hash := sha256.New()
 		for name, child := range node.IterateChildren() {

@@ -70,7 +70,10 @@ func (h *HostFiles) computeState(name string, stamp fileStamp, hasContent bool) 
 		target, _ := os.Readlink(name)
 		return linkState + target
 	case typeRegular:
-		state = formatFileState(stamp.mode&^typeMask, stamp.size)
+		if state = formatFileState(stamp.mode&^typeMask, stamp.size); !hasContent {
+			// The time stands for the content, which ls -l /usr/lib must not have hashed.
+			return state + strconv.FormatInt(stamp.modifiedNs, 10)
+		}
 	case typeDirectory:
 	default:
 		return specialState

@@ -101,6 +101,10 @@ func (s *Session) useContent(e *entry) error {
 	case zoneTree:
 		return s.materializeChildren(e)
 	case zoneAncestor:
+		if e != s.top && !s.isHostPath(e.path) {
+			// The command has a directory of its own here, such as /tmp.
+			return nil
+		}
 		e.stamp = readStamp(cmp.Or(e.path, "/"))
 		s.entries = append(s.entries, e)
 		fallthrough

@@ -1,0 +1,74 @@
+package ninjabuild
+
+import (
+	"cmp"
+	"os"
+	"path"
+	"slices"
+	"time"
+
+	"allstop/internal/pb"
+)
+
+// omissionIndex finds the commands that would have seen more on the user's machine than on their node.
+type omissionIndex struct {
+	roots, rootParents []string
+	isOmitted          map[string]bool
+	// omittedChildren holds one omitted entry of each directory that has any.
+	omittedChildren map[string]string
+}
+
+func newOmissionIndex(round *pb.NinjaRound) *omissionIndex {
+	o := &omissionIndex{roots: round.Roots, isOmitted: map[string]bool{}, omittedChildren: map[string]string{}}
+	for _, omission := range round.Omissions {
+		o.isOmitted[omission] = true
+		if parent := getParent(omission); !isBookkeepingName(path.Base(omission)) {
+			o.omittedChildren[parent] = cmp.Or(o.omittedChildren[parent], omission)
+		}
+	}
+	for _, root := range round.Roots {
+		if parent := getParent(root); !isSharedDirectory(parent) {
+			o.rootParents = append(o.rootParents, parent)
+		}
+	}
+	return o
+}
+
+// findOmission returns a path that a lookup or a listing did not find because it was not uploaded, or "". That is one
+// which the snapshot omitted, or one beside a root that exists on this machine.
+func (o *omissionIndex) findOmission(accesses *pb.AccessList) string {
+	for _, missing := range accesses.Missing {
+		if !containsPath(o.roots, missing) && containsPath(o.rootParents, missing) {
+			if _, err := os.Lstat(missing); err == nil {
+				return missing
+			}
+		}
+		for ; containsPath(o.roots, missing); missing = getParent(missing) {
+			if o.isOmitted[missing] {
+				return missing
+			}
+		}
+	}
+	for _, directory := range accesses.Listed {
+		if omission := o.omittedChildren[directory]; omission != "" {
+			return omission
+		}
+	}
+	return ""
+}
+
+// newLocalRecord returns a record of no run, with omission and what the command of r has used. The local runs of
+// the edge keep these dependencies, because nothing records theirs.
+func (c *collector) newLocalRecord(r *report, omission string) *pb.NinjaRecord {
+	isExcluded := map[string]bool{r.edge.Depfile: true, r.edge.ResponseFile: true, loaderCachePath: true}
+	for _, change := range r.changes {
+		isExcluded[change.Path] = true
+	}
+	var dependencies []int
+	for suffix, paths := range map[string][]string{"": append(r.accesses.Found, omission), "/": r.accesses.Listed} {
+		for _, accessed := range slices.DeleteFunc(paths, func(accessed string) bool { return isExcluded[accessed] }) {
+			dependencies = c.state.appendDependency(dependencies, accessed+suffix, time.Time{})
+		}
+	}
+	return &pb.NinjaRecord{Dependencies: encodeIndexes(dependencies)}
+}

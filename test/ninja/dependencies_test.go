@@ -1,0 +1,67 @@
+//go:build linux
+
+package ninja_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+func TestUndeclaredDependencies(t *testing.T) {
+	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
+		"examined file": testExaminedFile, "writable source": testWritableSource, "shared log": testSharedLog,
+		"omitted entry": testOmittedEntry, "private directory": testPrivateDirectory,
+	})
+}
+
+func testExaminedFile(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build o: run ../a\n  script = stat -c %y ../a > o\n", map[string]string{"a": "1"})
+	p.requireEdges([]string{"o"})
+	p.writeFile("a", "2")
+	require.NotContains(t, p.requireEdges([]string{"o"}), "; cache hit")
+}
+
+func testWritableSource(t *testing.T, cluster *harness.Cluster) {
+	for _, script := range []string{"cat <> ../a > o", "ln -f ../a o", "touch ../a; cp ../a o", "cp ../a o; echo >> ../a"} {
+		p := newProject(t, cluster, "build o: run\n  script = "+script+"\n", nil)
+		for _, content := range []string{"1", "2"} {
+			p.writeFile("a", content)
+			p.requireEdges([]string{"o"})
+			p.requireFile("out/o", content)
+			p.requireEdges(nil)
+		}
+	}
+}
+
+func testSharedLog(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "rule log\n  command = echo $out >> ../log; touch $out\nbuild x: log ../a\nbuild y: log || x\n", map[string]string{"a": "1", "log": ""})
+	p.requireEdges([]string{"x", "y"})
+	p.writeFile("a", "2")
+	p.requireEdges([]string{"x"})
+	p.requireEdges(nil)
+}
+
+func testOmittedEntry(t *testing.T, cluster *harness.Cluster) {
+	for _, name := range []string{"data/.env", "data/1\xe9"} {
+		p := newProject(t, cluster, "build o: run\n  script = find ../data -type f -exec cat {} + | sort > o\n", map[string]string{name: "1\n", "data/b": "2\n"})
+		require.Contains(t, p.runNinja().Stderr, "which is not uploaded")
+		p.requireFile("out/o", "1\n2\n")
+		p.requireEdges(nil)
+		p.writeFile("data/b", "3\n")
+		p.requireEdges([]string{"o"})
+		require.NoError(t, os.Remove(p.getPath(name)))
+		p.requireEdges([]string{"o"})
+		p.requireFile("out/o", "3\n")
+	}
+}
+
+func testPrivateDirectory(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build o: run\n  script = cd /; ls tmp; touch \"$$OLDPWD/o\"\n", nil)
+	p.requireEdges([]string{"o"})
+	harness.CreateSearchableDirectory(t)
+	p.requireEdges(nil)
+}
