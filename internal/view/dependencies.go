@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"allstop/internal/filetree"
 	"allstop/internal/pb"
@@ -13,6 +14,7 @@ import (
 
 // The first byte of pb.Dependency.State. The states are stored in the action cache, whose format version covers them.
 const (
+	// fileState alone stands for any regular file.
 	fileState      = "f"
 	directoryState = "d"
 	linkState      = "l"
@@ -60,7 +62,7 @@ func (s *Store) FindDifference(tree *filetree.Tree, dependencies []*pb.Dependenc
 			default:
 				state = s.computeHostState(name, readStamp(name), dependency.HasContent)
 			}
-			if state != string(dependency.State) {
+			if expected := string(dependency.State); state != expected && (expected != fileState || !strings.HasPrefix(state, fileState)) {
 				return describeDifference(dependency, state)
 			}
 		}
@@ -93,7 +95,9 @@ func (s *Session) ListDependencies() (dependencies []*pb.Dependency, obstacle st
 		name := cmp.Or(e.path, "/")
 		dependency := &pb.Dependency{Path: []byte(name), HasContent: e.hasContent, State: []byte(e.hostState)}
 		if dependencies = append(dependencies, dependency); e.zone == zoneTree {
-			dependency.State = []byte(computeTreeState(e.node, e.hasContent))
+			if dependency.State = []byte(fileState); !e.isOnlyNonDirectory() {
+				dependency.State = []byte(computeTreeState(e.node, e.hasContent))
+			}
 			continue
 		}
 		// Either the command has changed the node's files, or it may have seen two versions of one.
@@ -114,7 +118,7 @@ func (s *Session) ListAccesses() *pb.AccessList {
 		switch name := cmp.Or(e.path, "/"); {
 		case e.isDirectory && e.hasContent:
 			accesses.Listed = append(accesses.Listed, name)
-		case e.exists() && !e.isResolved && !e.hasContent && !e.isDirectory && e.link == "":
+		case e.isOnlyNonDirectory():
 			accesses.NonDirectories = append(accesses.NonDirectories, name)
 		case e.exists():
 			accesses.Found = append(accesses.Found, name)
@@ -126,4 +130,9 @@ func (s *Session) ListAccesses() *pb.AccessList {
 	slices.Sort(accesses.Listed)
 	slices.Sort(accesses.Missing)
 	return accesses
+}
+
+// isOnlyNonDirectory reports whether e has done no more than make the lookup of a path below it fail.
+func (e *entry) isOnlyNonDirectory() bool {
+	return e.exists() && !e.isResolved && !e.hasContent && !e.isDirectory && e.link == ""
 }

@@ -283,7 +283,7 @@ def main():
 	e2e.RequireFailure(t, cluster.WaitForBuild(build), "early")
 	threads := cluster.InspectBuild(build).Threads
 	require.Len(t, threads, 2)
-	require.Equal(t, deadNode, threads[1].Node)
+	require.Equal(t, deadNode, threads[1].Node, "%+v", threads)
 	requireSessions(t, cluster, build, "thread 1\nprint len(host)\n> = 6")
 }
 
