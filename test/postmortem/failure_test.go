@@ -264,13 +264,14 @@ def main():
 }
 
 func TestCutListsAFailedThreadWhoseNodeDied(t *testing.T) {
-	cluster, marker := harness.StartCluster(t, 4), filepath.Join(t.TempDir(), "marker")
-	build := cluster.SubmitProgram(`def fail_early():
-    fail("early")
+	cluster, marker := harness.StartCluster(t, 8), filepath.Join(t.TempDir(), "marker")
+	build := cluster.SubmitProgram(`def fail_early(main):
+    send_message(main, get_node().name)
+    fail("the cause")
 
 def main():
-    host = "node-1" if get_node().name == "node-0" else "node-0"
-    thread = spawn_thread(fail_early, labels = {"host": host})
+    thread = spawn_thread(fail_early, get_current_thread(), labels = {"os": "linux" if get_node().labels["os"] == "macos" else "macos"})
+    host = receive_message()
     join_thread(thread, check = False)
     print("it failed on", host)
     run_command(["sh", "-c", "until [ -e $0 ]; do sleep 0.01; done", get_param("marker")])
@@ -280,10 +281,11 @@ def main():
 	deadNode := fields[len(fields)-1]
 	cluster.KillMember(deadNode)
 	e2e.CreateFile(t, marker)
-	e2e.RequireFailure(t, cluster.WaitForBuild(build), "early")
+	e2e.RequireFailure(t, cluster.WaitForBuild(build), "the cause")
 	threads := cluster.InspectBuild(build).Threads
 	require.Len(t, threads, 2)
-	require.Equal(t, deadNode, threads[1].Node, "%+v", threads)
+	require.Equal(t, deadNode, threads[1].Node)
+	require.Equal(t, "unreachable", threads[1].State)
 	requireSessions(t, cluster, build, "thread 1\nprint len(host)\n> = 6")
 }
 
