@@ -40,7 +40,7 @@ func (app *application) newNinjaCommand() *cobra.Command {
 		Use:   "ninja [TARGET...]",
 		Short: "Run a build.ninja from CMake, Meson or GN",
 		Long: `Bring the targets of an unmodified Ninja manifest up to date, with a thread for each edge that must run,
-and leave the outputs where ninja would. If nothing is out of date, no cluster is contacted or started.
+and leave the outputs where ninja would. If nothing is out of date, no build or cluster is started.
 
 After --detach, "allstop wait" on this machine writes the outputs. "allstop debug DIR/build.ninja" runs
 the build in the debugger.
@@ -99,6 +99,9 @@ func (app *application) runNinja(ctx context.Context, flags *ninjaFlags) (err er
 
 // runNinjaRounds returns the status of the build that failed, or else of the last one, or nil.
 func (app *application) runNinjaRounds(ctx context.Context, driver *ninjabuild.Driver, flags *ninjaFlags) (result *pb.BuildStatus, err error) {
+	if err := app.checkHostFiles(ctx, driver); err != nil {
+		return nil, err
+	}
 	round, err := driver.PrepareRound(ctx)
 	if round == nil || err != nil {
 		return nil, err
@@ -138,6 +141,21 @@ func (app *application) runNinjaRounds(ctx context.Context, driver *ninjabuild.D
 		}
 	}
 	return result, err
+}
+
+// checkHostFiles skips a temporary cluster, whose nodes have the files of this machine.
+func (app *application) checkHostFiles(ctx context.Context, driver *ninjabuild.Driver) error {
+	configPath := app.getConfigPath()
+	if configPath == "" {
+		return nil
+	}
+	pool, err := openClient(configPath)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	pool.AnnounceWaits(app.printNotice)
+	return driver.CheckHostFiles(ctx, pool)
 }
 
 // superviseRound is superviseBuild, and writes the outputs meanwhile. It kills the build if that fails.

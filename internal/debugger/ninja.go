@@ -65,6 +65,9 @@ func (s *Session) submitNinjaBuild(ctx context.Context, submission client.Submis
 }
 
 func (s *Session) submitRound(ctx context.Context, driver *ninjabuild.Driver, options *pb.BuildOptions) (*ninjabuild.Round, error) {
+	if err := driver.CheckHostFiles(ctx, s.pool); err != nil {
+		return nil, err
+	}
 	round, err := driver.PrepareRound(ctx)
 	if failures := driver.ListFailures(); len(failures) > 0 {
 		return nil, &client.ProgramError{Err: fmt.Errorf("cannot build %s", strings.Join(failures, ", "))}

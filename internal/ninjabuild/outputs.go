@@ -240,6 +240,7 @@ func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[
 	}
 	record.FailedLookups = encodeIndexes(appendPaths(nil, append(r.accesses.Missing, r.accesses.NonDirectories...), ""))
 	dependencies = appendPaths(dependencies, r.accesses.Listed, "/")
+	c.state.addHostFingerprints(&r.accesses)
 	err := c.state.addRecord(r.edge, record, dependencies, c.startTime)
 	if isStale {
 		record.Generation--

@@ -290,7 +290,7 @@ func (p *planner) findReason(s *step) string {
 			return file.Path + " was added"
 		}
 	}
-	return ""
+	return p.state.findHostReason(record)
 }
 
 // wouldRunAgain reports whether another invocation would find s out of date. s may be nil.

@@ -43,6 +43,7 @@ var forwardedVariables = []string{
 // Pool is the part of *client.Client that a Round uses.
 type Pool interface {
 	ListNodes(ctx context.Context) ([]*pb.NodeStatus, error)
+	FindReplacedFiles(ctx context.Context, files []*pb.HostFile) ([]*pb.HostFile, error)
 	SubmitBuild(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
 	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
 	DownloadArtifact(ctx context.Context, ref *pb.ArtifactRef, path string) error

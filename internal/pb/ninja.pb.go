@@ -223,6 +223,10 @@ type NinjaFile struct {
 	KindGeneration uint64 `protobuf:"varint,10,opt,name=kind_generation,json=kindGeneration,proto3" json:"kind_generation,omitempty"`
 	// The generation of the last change that no edge on the pool has made.
 	EditGeneration uint64 `protobuf:"varint,11,opt,name=edit_generation,json=editGeneration,proto3" json:"edit_generation,omitempty"`
+	// As in HostFile: the versions that commands have used on their nodes.
+	HostFingerprints []uint64 `protobuf:"varint,12,rep,packed,name=host_fingerprints,json=hostFingerprints,proto3" json:"host_fingerprints,omitempty"`
+	// The generation in which one of those was last found on no node.
+	HostGeneration uint64 `protobuf:"varint,13,opt,name=host_generation,json=hostGeneration,proto3" json:"host_generation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -330,6 +334,20 @@ func (x *NinjaFile) GetKindGeneration() uint64 {
 func (x *NinjaFile) GetEditGeneration() uint64 {
 	if x != nil {
 		return x.EditGeneration
+	}
+	return 0
+}
+
+func (x *NinjaFile) GetHostFingerprints() []uint64 {
+	if x != nil {
+		return x.HostFingerprints
+	}
+	return nil
+}
+
+func (x *NinjaFile) GetHostGeneration() uint64 {
+	if x != nil {
+		return x.HostGeneration
 	}
 	return 0
 }
@@ -650,7 +668,7 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.allstop.v1.NinjaRecordR\x05value:\x028\x01\x1a=\n" +
 	"\x0fLocalEdgesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x03\n" +
 	"\tNinjaFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.allstop.v1.NinjaFileKindR\x04kind\x12\x1c\n" +
@@ -665,7 +683,9 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\rreplica_group\x18\t \x01(\x06R\freplicaGroup\x12'\n" +
 	"\x0fkind_generation\x18\n" +
 	" \x01(\x04R\x0ekindGeneration\x12'\n" +
-	"\x0fedit_generation\x18\v \x01(\x04R\x0eeditGeneration\"\xa6\x02\n" +
+	"\x0fedit_generation\x18\v \x01(\x04R\x0eeditGeneration\x12+\n" +
+	"\x11host_fingerprints\x18\f \x03(\x04R\x10hostFingerprints\x12'\n" +
+	"\x0fhost_generation\x18\r \x01(\x04R\x0ehostGeneration\"\xa6\x02\n" +
 	"\vNinjaRecord\x12!\n" +
 	"\fcommand_hash\x18\x01 \x01(\fR\vcommandHash\x12\x1e\n" +
 	"\n" +

@@ -86,10 +86,16 @@ func (m *NinjaFile) CloneVT() *NinjaFile {
 	r.ReplicaGroup = m.ReplicaGroup
 	r.KindGeneration = m.KindGeneration
 	r.EditGeneration = m.EditGeneration
+	r.HostGeneration = m.HostGeneration
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Content = tmpBytes
+	}
+	if rhs := m.HostFingerprints; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HostFingerprints = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -341,6 +347,18 @@ func (this *NinjaFile) EqualVT(that *NinjaFile) bool {
 		return false
 	}
 	if this.EditGeneration != that.EditGeneration {
+		return false
+	}
+	if len(this.HostFingerprints) != len(that.HostFingerprints) {
+		return false
+	}
+	for i, vx := range this.HostFingerprints {
+		vy := that.HostFingerprints[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HostGeneration != that.HostGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -654,6 +672,31 @@ func (m *NinjaFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HostGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostGeneration))
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.HostFingerprints) > 0 {
+		var pksize2 int
+		for _, num := range m.HostFingerprints {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.HostFingerprints {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.EditGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditGeneration))
@@ -1088,6 +1131,16 @@ func (m *NinjaFile) SizeVT() (n int) {
 	}
 	if m.EditGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EditGeneration))
+	}
+	if len(m.HostFingerprints) > 0 {
+		l = 0
+		for _, e := range m.HostFingerprints {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HostGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1950,6 +2003,101 @@ func (m *NinjaFile) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EditGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.HostFingerprints = append(m.HostFingerprints, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.HostFingerprints) == 0 {
+					m.HostFingerprints = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.HostFingerprints = append(m.HostFingerprints, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostFingerprints", wireType)
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostGeneration", wireType)
+			}
+			m.HostGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

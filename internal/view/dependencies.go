@@ -113,8 +113,11 @@ func (s *Session) ListDependencies() (dependencies []*pb.Dependency, obstacle st
 func (s *Session) ListAccesses() *pb.AccessList {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	accesses := &pb.AccessList{}
+	accesses, fingerprints := &pb.AccessList{}, map[string]uint64{}
 	for _, e := range s.entries {
+		if e.zone == zoneHost && !e.isWritten && !e.isRelinked {
+			fingerprints[e.path] = s.store.computeFingerprint(e, e.hasContent)
+		}
 		switch name := cmp.Or(e.path, "/"); {
 		case e.isDirectory && e.hasContent:
 			accesses.Listed = append(accesses.Listed, name)
@@ -129,6 +132,9 @@ func (s *Session) ListAccesses() *pb.AccessList {
 	slices.Sort(accesses.Found)
 	slices.Sort(accesses.Listed)
 	slices.Sort(accesses.Missing)
+	for _, name := range slices.Concat(accesses.Found, accesses.Listed, accesses.Missing, accesses.NonDirectories) {
+		accesses.HostFingerprints = append(accesses.HostFingerprints, fingerprints[name])
+	}
 	return accesses
 }
 

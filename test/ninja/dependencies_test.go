@@ -5,6 +5,7 @@ package ninja_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,7 @@ import (
 func TestUndeclaredDependencies(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"examined file": testExaminedFile, "writable source": testWritableSource, "shared log": testSharedLog,
-		"omitted entry": testOmittedEntry, "private directory": testPrivateDirectory,
+		"omitted entry": testOmittedEntry, "private directory": testPrivateDirectory, "file of the nodes": testFileOfTheNodes,
 	})
 }
 
@@ -63,5 +64,18 @@ func testPrivateDirectory(t *testing.T, cluster *harness.Cluster) {
 	p := newProject(t, cluster, "build o: run\n  script = cd /; ls tmp; touch \"$$OLDPWD/o\"\n", nil)
 	p.requireEdges([]string{"o"})
 	harness.CreateSearchableDirectory(t)
+	p.requireEdges(nil)
+}
+
+// The client shares the nodes' files here. It ignores a new modification time, so only they see this change.
+func testFileOfTheNodes(t *testing.T, cluster *harness.Cluster) {
+	tool := harness.CreateSearchableDirectory(t) + "/tool"
+	require.NoError(t, os.WriteFile(tool, nil, 0o644))
+	p := newProject(t, cluster, "build o: run\n  script = stat -c %Y "+tool+" > o\nbuild other: run\n  script = touch other\n", nil)
+	p.requireEdges([]string{"o", "other"})
+	p.requireEdges(nil)
+	require.NoError(t, os.Chtimes(tool, time.Time{}, time.Unix(1000, 0)))
+	require.Contains(t, p.requireEdges([]string{"o"}), tool+" changed on the nodes")
+	p.requireFile("out/o", "1000\n")
 	p.requireEdges(nil)
 }

@@ -145,9 +145,11 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"ActionCacheService":    nodeRule,
 		"DumpService":           clientRule,
 	}
-	serviceRules["NativeService"], serviceRules["NativeService of a node"] = clientRule, serviceRules["ProfileService"]
 	methodsByService := listMethods()
-	methodsByService["NativeService of a node"] = methodsByService["NativeService"]
+	for _, service := range []string{"NativeService", "HostFileService"} {
+		serviceRules[service], serviceRules[service+" of a node"] = clientRule, serviceRules["ProfileService"]
+		methodsByService[service+" of a node"] = methodsByService[service]
+	}
 	laneRules := map[transport.Lane]rule{
 		transport.LaneControl: nodeSessionRule, transport.LaneBulk: nodeSessionRule, transport.LaneRaft: controllerRule, transport.LanePeer: nodeRule,
 	}
