@@ -44,8 +44,8 @@ func (t *Thread) reportFailure(err error) Exit {
 	defer func() { t.unwoundFrames = nil }()
 	t.point.kind, t.point.failedFrames = pb.ExecutionPoint_KIND_FAILURE, t.AppendFrames(nil)
 	if t.meter.HasExceededMemory() {
-		// That depends on the node's heap, so a rerun would not fail. It ends at the start of the statement.
-		t.point.kind, t.point.instructionCount = pb.ExecutionPoint_KIND_INSTRUCTION, 0
+		// That depends on the node's heap, so a rerun would not fail.
+		t.noteInstructionPoint()
 	}
 	if t.rerun == nil && !t.program.breakpointSet.Load().GetStopOnFailure() {
 		return Exit{Error: text}

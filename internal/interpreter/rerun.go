@@ -2,6 +2,7 @@ package interpreter
 
 import (
 	"cmp"
+	"fmt"
 
 	"go.starlark.net/syntax"
 
@@ -70,14 +71,17 @@ func (p *Program) NewRerun(self *pb.ThreadRef, entry *pb.Entry, end *pb.Executio
 	r.thread = p.NewThread(self, entry, rerunAdapter{r})
 	r.thread.rerun, r.thread.meter.HooksTargets, r.thread.meter.IgnoresThreadLimit = r, true, true
 	// Nothing else waits for the processor, and an abandoned operation would mutate values after the end.
-	r.thread.meter.OperationSlots = nil
+	r.thread.meter.RunsOperationsInline = true
 	return r
 }
 
 // RunToEnd returns the moment at the end point, which is valid if StartUndoLog was called, or else the error of the host.
 // An error of the thread itself is an end like any other; the caller compares GetSiteCount with the point.
 func (r *Rerun) RunToEnd() (Moment, error) {
-	if r.thread.RunEntry(); r.endMoment == nil {
+	if r.thread.RunEntry(); r.thread.meter.HasExceededMemory() {
+		return Moment{}, fmt.Errorf("this machine has too little memory: its heap is limited to %d bytes", guard.GetHeapLimit())
+	}
+	if r.endMoment == nil {
 		return Moment{}, cmp.Or(r.err, errAborted)
 	}
 	return *r.endMoment, nil
@@ -206,6 +210,9 @@ type rerunAdapter struct{ rerun *Rerun }
 
 func (a rerunAdapter) CallBuiltin(request *pb.Request) (outcome *pb.Outcome) {
 	r := a.rerun
+	if r.checkEnd() != nil {
+		return nil
+	}
 	if outcome, r.err = r.host.ReplayCall(request); r.err != nil {
 		r.AbortExecution()
 	} else if outcome == nil {

@@ -174,6 +174,8 @@ func (t *Thread) callHost(request *pb.Request) (*pb.Outcome, error) {
 		return nil, err
 	}
 	t.meter.ReleaseFrames()
+	// FailExecution during the call must not have the point of the instruction's start.
+	t.meter.AdvanceStepCount()
 	t.point.kind = pb.ExecutionPoint_KIND_CALL
 	outcome := t.host.CallBuiltin(request)
 	if err := t.checkAborted(); err != nil {

@@ -113,7 +113,7 @@ func (t *Timeline) AnswerQuery(ctx context.Context, position Position, query *pb
 		return nil, err
 	}
 	if expected := t.recording.Point.Frames; position == t.end && len(expected) > 0 && !slices.Equal(t.window.rerun.AppendFrames(nil), expected) {
-		return nil, errors.New("replay does not reproduce this stack, as when a thread fails for lack of memory; step back to see its earlier statements")
+		return nil, errors.New("replay does not reproduce this stack; step back to see its earlier statements")
 	}
 	return t.window.rerun.AnswerQuery(query), nil
 }

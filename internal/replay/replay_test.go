@@ -81,12 +81,13 @@ type original struct {
 	segments  map[string][]byte
 	onTrap    func(interpreter.Trap)
 	onYield   func()
+	onCall    func()
 }
 
 func newOriginal(t testing.TB, text string) *original {
 	source, err := interpreter.CompileProgram("build.star", func(string) ([]byte, error) { return []byte(text), nil })
 	require.NoError(t, err)
-	o := &original{source: source, segments: map[string][]byte{}, onYield: func() {}}
+	o := &original{source: source, segments: map[string][]byte{}, onYield: func() {}, onCall: func() {}}
 	o.recording = &pb.ThreadRecording{Info: &pb.ThreadInfo{Id: 1}, History: &pb.TieredLog{}, Receivers: []uint32{1}, SentCounts: []uint64{0}}
 	o.program, err = interpreter.LoadProgram(t.Context(), source, nil)
 	require.NoError(t, err)
@@ -95,6 +96,7 @@ func newOriginal(t testing.TB, text string) *original {
 }
 
 func (o *original) CallBuiltin(request *pb.Request) *pb.Outcome {
+	o.onCall()
 	step, history := &pb.HistoryStep{Operation: shard.GetOperation(request)}, o.recording.History
 	switch step.Operation {
 	case pb.Operation_OPERATION_SEND_MESSAGE:

@@ -90,7 +90,8 @@ func (m *Meter) awaitHeap(size int) error {
 func (m *Meter) checkHeap(size int) error {
 	// The live size may still include threads that have ended.
 	m.operationSize = 0
-	if _, err := m.runLongOperation(func() (starlark.Value, error) { runtime.GC(); return starlark.None, nil }); err != nil {
+	// Whether this collection happens depends on timing, so it counts as no step.
+	if _, err := m.awaitOperation(func() {}, func() (starlark.Value, error) { runtime.GC(); return starlark.None, nil }); err != nil {
 		return err
 	}
 	if m.memory.isExceeded = GetLiveSize()+size > GetHeapLimit()/8*9; m.memory.isExceeded {

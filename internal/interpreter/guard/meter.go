@@ -53,6 +53,8 @@ type Meter struct {
 	Thread starlark.Thread
 	// OperationSlots is nil if long operations are to run on the thread's goroutine.
 	OperationSlots OperationSlots
+	// RunsOperationsInline keeps long operations on the thread's goroutine, and yet counts steps as OperationSlots implies.
+	RunsOperationsInline bool
 	// NotifyPressure is nil if the execution is to fail when the heap of the process is over its limit.
 	NotifyPressure func()
 	// UndoLog is nil unless mutations are to be recorded. HooksTargets must then have been set from the start of the
@@ -146,6 +148,9 @@ func (m *Meter) CountStatementSteps() uint64 { return m.Thread.Steps - m.stateme
 
 // GetStepCount returns the instructions executed so far, plus the equivalent of the work charged.
 func (m *Meter) GetStepCount() uint64 { return m.Thread.Steps }
+
+// AdvanceStepCount gives the rest of the present instruction a step count of its own.
+func (m *Meter) AdvanceStepCount() { m.Thread.Steps++ }
 
 // SetInstructionHook makes the Meter call hook before every instruction, until it is set to nil.
 func (m *Meter) SetInstructionHook(hook func() error) {

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"sync"
@@ -95,8 +96,19 @@ func canUseMeter(arguments starlark.Tuple, keywords []starlark.Tuple) bool {
 // runLongOperation calls operation, which must not use the Meter. If a poll fails, the operation is
 // abandoned: it runs to its end on values that the program never uses again.
 func (m *Meter) runLongOperation(operation func() (starlark.Value, error)) (starlark.Value, error) {
+	// A stop during the operation shows its effect, and so must differ in its step count from a stop before it.
+	return m.awaitOperation(m.AdvanceStepCount, operation)
+}
+
+// awaitOperation calls onStart on the thread's goroutine when operation starts.
+func (m *Meter) awaitOperation(onStart func(), operation func() (starlark.Value, error)) (starlark.Value, error) {
 	if m.OperationSlots == nil {
 		return operation()
+	}
+	if m.RunsOperationsInline {
+		onStart()
+		result, err := operation()
+		return result, cmp.Or(m.observer.PollThread(), err)
 	}
 	var result starlark.Value
 	var operationErr error
@@ -118,6 +130,7 @@ func (m *Meter) runLongOperation(operation func() (starlark.Value, error)) (star
 				continue
 			}
 			hasStarted, m.operationDone = true, done
+			onStart()
 			go func() {
 				defer close(done)
 				defer func() { <-slots }()
