@@ -204,6 +204,9 @@ func (a *adapter) describeFrames(thread *debugger.Thread, nativeFrames []debugge
 		frames = append(frames, godap.StackFrame{Name: thread.DescribeState(), PresentationHint: "label"})
 	}
 	if thread.IsStopped() && thread.Parent != 0 && a.editor.isInteractive {
+		if !thread.HasSpawnSite() {
+			return append(frames, godap.StackFrame{Name: "on " + thread.Node, PresentationHint: "label"})
+		}
 		spawnSite := a.describeFrame(thread.SpawnSite)
 		// The node comes first, because editors cut off a name that is wider than their side bar.
 		spawnSite.Name = fmt.Sprintf("on %s, spawned by thread %d", thread.Node, thread.Parent)

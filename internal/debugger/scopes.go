@@ -119,7 +119,10 @@ func (s *Stop) newThreadTree(name string, thread *Thread) treeNode {
 		newLeaf("labels", formatLabels(thread.Labels)),
 	}
 	if thread.Parent != 0 {
-		fields = append(fields, newLeaf("spawned by", s.FormatThread(thread.Parent)), newLeaf("spawned in", thread.SpawnSite))
+		fields = append(fields, newLeaf("spawned by", s.FormatThread(thread.Parent)))
+	}
+	if thread.HasSpawnSite() {
+		fields = append(fields, newLeaf("spawned in", thread.SpawnSite))
 	}
 	if len(thread.WaitsFor) > 0 {
 		fields = append(fields, newLeaf("waits for", joinSample(thread.WaitsFor, sampleSize, s.FormatThread)))
@@ -128,7 +131,7 @@ func (s *Stop) newThreadTree(name string, thread *Thread) treeNode {
 		fields = append(fields, newLeaf("attempt", thread.Attempt), newLeaf("pending messages", thread.PendingCount), newFrameList(thread.Frames))
 	}
 	summary := describePosition(thread) + " on " + thread.Node
-	if thread.Parent != 0 {
+	if thread.HasSpawnSite() {
 		summary += ", spawned in " + thread.SpawnSite.String()
 	}
 	return newRecord(name, summary, fields...)

@@ -31,7 +31,7 @@ type Thread struct {
 	Node   string
 	Labels map[string]string
 	State  pb.ThreadState
-	// Parent is 0 for main, which has no SpawnSite.
+	// Parent is 0 for main. SpawnSite is zero for main and for a target, which the user's files do not spawn.
 	Parent    uint32
 	SpawnSite Frame
 
@@ -210,12 +210,15 @@ func (s *Stop) decodeThreads() {
 			Frames: getElement(stacks, encoded.Stack), merged: getElement(mergedStacks, encoded.Stack),
 			WaitsFor: encoded.WaitsFor, Blocked: encoded.Blocked, WaitsForSlot: encoded.WaitsForSlot,
 		}
-		if thread.Parent != 0 {
+		if thread.Parent != 0 && s.program.GetTargetMap() == nil {
 			thread.SpawnSite = s.decodeFrame(encoded.Info.SpawnFunction, encoded.Info.SpawnLine)
 		}
 		s.threads[index] = thread
 	}
 }
+
+// HasSpawnSite reports whether SpawnSite is set.
+func (t *Thread) HasSpawnSite() bool { return t.SpawnSite != Frame{} }
 
 func (s *Stop) decodeFrame(functionIndex, line uint32) Frame {
 	function := getElement(s.program.Functions, functionIndex)

@@ -16,7 +16,7 @@ import (
 func (s *Stop) DescribeStop() string {
 	parts := []string{s.describeCause()}
 	if hitCount := s.CountHits(); hitCount > 1 {
-		parts = append(parts, FormatCount(hitCount, "thread")+" hit")
+		parts = append(parts, FormatCount(hitCount, "thread")+" "+s.getHitVerb())
 	}
 	if s.snapshot.StepCancelled {
 		parts = append(parts, "the step was cancelled")
@@ -31,7 +31,7 @@ func (s *Stop) DescribeStop() string {
 func (s *Stop) DescribeBriefly() string {
 	var parts []string
 	if hitCount := s.CountHits(); hitCount > 1 {
-		parts = append(parts, fmt.Sprintf("%d hit", hitCount))
+		parts = append(parts, fmt.Sprintf("%d %s", hitCount, s.getHitVerb()))
 	}
 	if s.snapshot.StepCancelled {
 		parts = append(parts, "step cancelled")
@@ -41,6 +41,9 @@ func (s *Stop) DescribeBriefly() string {
 	}
 	if len(parts) == 0 {
 		return s.describeCause()
+	}
+	if s.isFailureCut() {
+		return "Ended: " + strings.Join(parts, ", ")
 	}
 	return "Paused: " + strings.Join(parts, ", ")
 }
@@ -54,9 +57,22 @@ func (s *Stop) GetPrimaryHit() *pb.Hit {
 	return getElement(s.snapshot.Hits, 0)
 }
 
+// isFailureCut is false for the dump of a live stop.
+func (s *Stop) isFailureCut() bool { return s.IsPostMortem() && s.snapshot.Epoch == 0 }
+
+func (s *Stop) getHitVerb() string {
+	if s.isFailureCut() {
+		return "failed"
+	}
+	return "hit"
+}
+
 func (s *Stop) describeCause() string {
 	if s.IsInPast(s.snapshot.FocusThread) {
 		return "Paused in the past"
+	}
+	if s.isFailureCut() {
+		return "The build has failed"
 	}
 	switch hit := s.GetPrimaryHit(); hit.GetReason() {
 	case pb.HitReason_HIT_REASON_BREAKPOINT:

@@ -72,7 +72,7 @@ func (t *Thread) evaluateText(text string, frame guard.Frame) (starlark.Value, e
 func (t *Thread) listLocals(frame guard.Frame) []value.Variable {
 	var locals []value.Variable
 	for _, v := range t.program.listVariables(frame) {
-		if current := v.getValue(frame); current != nil {
+		if current := v.getValue(frame); current != nil && (t.target < 0 || slices.Contains(targetVariables, v.name)) {
 			locals = append(locals, value.Variable{Name: v.name, Expression: v.name, Value: current})
 		}
 	}
@@ -148,7 +148,9 @@ func (t *Thread) listCompletions(text string, frame guard.Frame) []value.Variabl
 		}
 	} else if !strings.HasSuffix(strings.TrimSuffix(text, prefix), ".") {
 		maps.Copy(candidates, starlark.Universe)
-		maps.Copy(candidates, t.program.getModule(frame).scope)
+		if t.target < 0 {
+			maps.Copy(candidates, t.program.getModule(frame).scope)
+		}
 		for _, local := range t.listLocals(frame) {
 			candidates[local.Name] = local.Value
 		}

@@ -23,6 +23,9 @@ type targetTable struct {
 	firstFunction int
 }
 
+// targetVariables are the locals of the entry function that describe a target. Its other locals and the globals are not listed.
+var targetVariables = []string{"rule", "command", "inputs", "implicit_inputs", "order_only_inputs", "outputs", "reason", "result"}
+
 func newTargetTable(program *pb.Program) (targetTable, error) {
 	table := targetTable{TargetMap: program.GetTargetMap()}
 	if table.firstFunction = len(program.GetFunctions()) - len(table.GetTargets()); table.firstFunction < 0 {
@@ -117,7 +120,10 @@ func (t *Thread) formatThreadFailure(err error) string {
 func (t *Thread) findTargetRoot(query *pb.Query, entryFrame guard.Frame) (value.Variable, error) {
 	table := t.program.targets
 	chain := table.listChain(t.target)
-	if query.Frame == 0 || int(query.Frame) >= len(chain) || query.GetGlobals() || query.GetArtifacts() {
+	if query.GetGlobals() && int(query.Frame) < len(chain) {
+		return value.Variable{Name: "Globals"}, nil
+	}
+	if query.Frame == 0 || int(query.Frame) >= len(chain) || query.GetArtifacts() {
 		return t.findRootInFrames(query, slices.Repeat([]guard.Frame{entryFrame}, len(chain)))
 	}
 	outer := chain[query.Frame]

@@ -174,7 +174,7 @@ func (s *shell) printBacktrace(ctx context.Context, mode string) error {
 			}
 		}
 	}
-	if thread, _ := s.getSelectedThread(); thread.Parent != 0 {
+	if thread, _ := s.getSelectedThread(); thread.HasSpawnSite() {
 		s.printf("Spawned by thread %s in %s\n", s.stop.FormatThread(thread.Parent), safetext.EscapeLine(thread.SpawnSite.String()))
 	}
 	return nil

@@ -49,9 +49,11 @@ continue
 
 func testFailureStop(t *testing.T, cluster *harness.Cluster) {
 	p := newProject(t, cluster, "build a: run\n  script = echo partial > a; exit 7\n", nil)
-	result := p.runDebugger("run\nprint outputs\ncontinue\ncontinue\n")
+	result := p.runDebugger("run\nprint outputs\nbacktrace full\ninfo globals\ncontinue\ncontinue\n")
 	require.Equal(t, 1, result.ExitCode, result.Stdout+result.Stderr)
 	require.Regexp(t, `(?s)exited with code 7.*3\tbuild a: run.*\["a"\]`, result.Stdout)
+	require.Regexp(t, `(?s)rule = "run".*reason = .*result = `, result.Stdout)
+	require.NotRegexp(t, `Spawned|SETTINGS|\s(index|details|report|problem) = `, result.Stdout)
 
 	build := harness.DecodeJSON[dapclient.Build](t, p.runNinja("--json").Stdout).Build
 	require.Contains(t, p.cluster.RunAllstop("inspect", build).RequireSuccess(t), "rule run at build.ninja:1")

@@ -82,7 +82,7 @@ func TestFailedBuilds(t *testing.T) {
 
 	runSubtest("a wrong value is followed back through two messages", func(t *testing.T, cluster *harness.Cluster) {
 		requireSessions(t, cluster, failed.Build, `
-			> Paused on failure
+			> The build has failed; 2 threads failed.
 			> (checker) on node-3
 			info command
 			> stderr
