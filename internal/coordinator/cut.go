@@ -28,22 +28,23 @@ const (
 	failureSummarySize = 1 << 10
 )
 
-// startFailureCut begins to store the cut, if the build has failed. waitForCut returns nil if there is none.
-func (c *Coordinator) startFailureCut() (waitForCut func() *pb.ArtifactRef) {
-	hasFailed := false
+// requestFailureCut asks the nodes for their parts, if the build has failed.
+func (c *Coordinator) requestFailureCut() (hasFailed bool) {
 	c.loop.RunEvent(func() {
 		if hasFailed = c.pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED; hasFailed {
 			c.broadcastFrame(slices.Sorted(maps.Keys(c.members)), &pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}})
 		}
 	})
-	if !hasFailed {
-		return func() *pb.ArtifactRef { return nil }
-	}
+	return hasFailed
+}
+
+// startCutWrite stores the cut with the parts that arrive by deadline. waitForCut returns nil if that fails.
+func (c *Coordinator) startCutWrite(deadline time.Time) (waitForCut func() *pb.ArtifactRef) {
 	result := make(chan *pb.ArtifactRef, 1)
 	go func() {
-		ctx, cancel := context.WithTimeout(c.done, failedLogTimeout)
+		ctx, cancel := context.WithDeadline(c.done, deadline.Add(failedLogTimeout-cutTimeout))
 		defer cancel()
-		c.waitForCutParts()
+		c.waitForCutParts(deadline)
 		nodes := newNodeIndex(c.pool.ListNodes())
 		var cut *pb.FailureCut
 		c.loop.RunEvent(func() { cut = c.describeCut(nodes) })
@@ -56,8 +57,8 @@ func (c *Coordinator) startFailureCut() (waitForCut func() *pb.ArtifactRef) {
 	return func() *pb.ArtifactRef { return <-result }
 }
 
-func (c *Coordinator) waitForCutParts() {
-	ctx, cancel := context.WithTimeout(c.done, cutTimeout)
+func (c *Coordinator) waitForCutParts(deadline time.Time) {
+	ctx, cancel := context.WithDeadline(c.done, deadline)
 	defer cancel()
 	for ctx.Err() == nil {
 		nodes := newNodeIndex(c.pool.ListNodes())

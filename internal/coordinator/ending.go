@@ -51,17 +51,22 @@ func (c *Coordinator) checkTermination(isStopped bool) {
 // decideEnd sets pendingEnd, unless that is set already.
 func (c *Coordinator) decideEnd(pendingEnd *pb.BuildEnd) {
 	if c.pendingEnd == nil {
-		if pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
-			otherFailures := describeOtherFailures(pendingEnd.Error, c.termination.failures.results)
-			pendingEnd.Error += otherFailures
-			pendingEnd.OtherFailuresSize = uint32(len(otherFailures))
-		}
-		liveCount, endedCount := c.threads.CountThreads()
-		pendingEnd.ThreadCount = uint64(liveCount + endedCount)
-		pendingEnd.DroppedMessageCount = c.termination.countDroppedMessages()
 		c.pendingEnd = pendingEnd
 		close(c.endDecided)
 	}
+}
+
+// completeEnd adds to pendingEnd what needs the state of every shard. A successor can decide the end from the first
+// shard that it hears of, so this follows collectLastLines.
+func (c *Coordinator) completeEnd() {
+	if c.pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
+		otherFailures := describeOtherFailures(c.pendingEnd.Error, c.termination.failures.results)
+		c.pendingEnd.Error += otherFailures
+		c.pendingEnd.OtherFailuresSize = uint32(len(otherFailures))
+	}
+	liveCount, endedCount := c.threads.CountThreads()
+	c.pendingEnd.ThreadCount = uint64(liveCount + endedCount)
+	c.pendingEnd.DroppedMessageCount = c.termination.countDroppedMessages()
 }
 
 func (c *Coordinator) failBuild(reason string) {
@@ -71,8 +76,13 @@ func (c *Coordinator) failBuild(reason string) {
 // finishBuild records pendingEnd in Raft before the nodes drop their state, since a successor would
 // otherwise find a build with neither an end nor shards.
 func (c *Coordinator) finishBuild() {
-	waitForCut := c.startFailureCut()
+	hasCut, cutDeadline := c.requestFailureCut(), time.Now().Add(cutTimeout)
 	c.collectLastLines()
+	c.loop.RunEvent(c.completeEnd)
+	waitForCut := func() *pb.ArtifactRef { return nil }
+	if hasCut {
+		waitForCut = c.startCutWrite(cutDeadline)
+	}
 	waitForTraceUpdate := c.startLastTraceWrite()
 	logContext, abandonLog := context.WithCancel(c.done)
 	defer abandonLog()

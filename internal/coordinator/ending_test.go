@@ -49,6 +49,7 @@ func TestErrorOfAFailedBuildEndsWithTheOtherFailures(t *testing.T) {
 			c.checkTermination(false)
 
 			require.NotNil(t, c.pendingEnd)
+			c.completeEnd()
 			require.Equal(t, test.expectedCause+test.expectedSuffix, c.pendingEnd.Error)
 			require.EqualValues(t, len(test.expectedSuffix), c.pendingEnd.OtherFailuresSize)
 		})
