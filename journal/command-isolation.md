@@ -84,6 +84,8 @@ Deep trees gain, because children no longer wait for their parents. The rest is 
 The fault suite later found what `SIGSTOP` had given for free. A killed agent's tracer exits too, so a frozen command ran again until its supervisor
 killed it: 22 ms after the kill, on an overloaded host. A confirmed freeze now sets `PTRACE_O_EXITKILL`, and the thaw clears it. Setting it with `PTRACE_SEIZE` was rejected, since
 only a stopped thread's options can be cleared, and a thaw would then kill a thread that had not stopped yet. A parent that waits in `vfork` is therefore not covered.
+Covering it needs a tracer that outlives the thaw until each such thread has stopped and been detached, and that the next freeze reuses. An error there would kill healthy
+commands, whereas the gap only lets a command run briefly before it is killed. It was not built; the cgroup freezer has no such gap.
 
 ## Room for later work
 

@@ -41,6 +41,33 @@ The faults, all present in that commit, were in the new features:
 The comparison with `ninja` found most. It needed no failure of a machine: what found faults was the variety of ways in which real tools use a file, and a sequence of edits
 that returns to an earlier state, so that the cache has an entry to misapply.
 
+## Fixes of cuts, replay and the memory limit
+
+**A dump that differs from its stop.** A point inside a statement is a step count, and a rerun must count exactly as the original did. The audit's case had one cause.
+A search for every way in which the two can differ found two more, each with a test in `internal/replay` that fails without its fix.
+
+| Cause | Live, and replayed | Fix |
+|---|---|---|
+| A poll adds the charged work to the count. The rerun compared counts only before that, and so ran one instruction more. | `[]`, and `[1000766]` | Polls compare too. |
+| A stop waits for a long operation that has started, and shows its effect. The count was the same before and after the start. | A set of 300,000 members, and of 0 | The start is a step, and the rerun polls when the operation returns. |
+| The rerun ran long operations inline by having no operation slots, which also skipped the charge for a long rehash. | A list of 117 elements, and of 200 | `RunsOperationsInline` changes the goroutine and nothing else. |
+
+**A thread that failed for its memory.** When a thread is measured depends on elapsed time, so the rerun could reach the thread's limit earlier than the original. It now ignores that limit.
+That was not enough. Such a failure was recorded as the start of the last statement begun, so a comprehension that had appended 915 elements showed none, and a statement that had called a function
+showed no variables at all. The failure now has its exact step count, and a call of the host counts as a step, so that a failure during the call has a point of its own. The price is that the rerun
+allocates what the thread did. A rerun that exceeds the debugger's own heap limit used to pass for the thread's end; it is now an error.
+
+**A failed thread on a dead node.** It had ended, so no shard listed it, and its recording was on that node. The coordinator has every failure, and now puts each one's thread and first
+kilobyte into the cut. A failed thread without a recording is listed from that, as unreachable.
+
+**A failover during the cut** had no test. The new one suspends a node so that the cut waits, and kills the coordinator once a command is frozen. It failed 3 times of 3: the successor
+decided the end from the first report that had the failure of `main`, and described it at once, so the error lacked a failure in another shard. The other failures, the counts and the cut
+are now put together after every live shard has sent its whole state, for which the coordinator already waited to get the last log lines. The test then passed 15 times of 15.
+
+**A memfd** that is written and never mapped is in no process's memory figures. The limit now adds the blocks of each memory file that a process of the command has open, once for each inode.
+
+Afterwards the audit's 17 checks of dumps, of kinds of failure and of the dead node passed, in one run.
+
 ## Wrong guesses
 
 - A suspended agent seemed never to return, three times. Each time, the shell that had started the checker had exited during the suspension, and the suspended processes had got

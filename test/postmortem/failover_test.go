@@ -31,11 +31,12 @@ def report_node(main):
     receive_message()
 
 def main():
-    threads = [spawn_thread(report_node, get_current_thread()) for _ in range(8)]
-    nodes = set([receive_message() for _ in threads])
+    other_labels = {"os": "windows" if get_node().labels["os"] == "macos" else "macos"}
+    threads = [spawn_thread(report_node, get_current_thread(), labels = other_labels) for _ in range(8)]
+    nodes = [receive_message() for _ in threads]
     join_thread(spawn_thread(fail_early, 41, labels = get_node().labels), check = False)
     send_message(spawn_thread(hold_secret, 42, labels = get_node().labels), "unread")
-    print("another node is", max(nodes - set([get_node().name])))
+    print("another node is", nodes[0])
     run_command(["sh", "-c", "until [ -e $0 ]; do sleep 0.01; done; exit 1", get_param("marker")])
 `, "marker="+marker, "duration="+duration+"s")
 	fields := strings.Fields(cluster.WaitForLog(build, "another node is"))
