@@ -18,7 +18,10 @@ import (
 	"allstop/internal/pb"
 )
 
-var projectDirectory = flag.String("project", "", "for BenchmarkCompile: a directory with sources, and a finished Ninja build of them in build/")
+var (
+	projectTarget    = flag.String("target", "all", "for benchmarks: the Ninja target of -project whose commands run")
+	projectDirectory = flag.String("project", "", "for benchmarks: a directory with sources, and a finished Ninja build of them in build/")
+)
 
 func (f *fixture) readProject() *filetree.Tree {
 	var entries []*pb.TreeEntry
@@ -39,20 +42,24 @@ func (f *fixture) readProject() *filetree.Tree {
 	return tree
 }
 
-// BenchmarkCompile runs compiler commands of a real project, each in all variants in turn.
-func BenchmarkCompile(b *testing.B) {
+func listCompilerScripts(b *testing.B) (scripts []string) {
 	if *projectDirectory == "" {
 		b.Skip("it needs -project")
 	}
 	buildDirectory := *projectDirectory + "/build"
-	listing, err := exec.Command("ninja", "-C", buildDirectory, "-t", "commands").Output()
+	listing, err := exec.Command("ninja", "-C", buildDirectory, "-t", "commands", *projectTarget).Output()
 	require.NoError(b, err)
-	var scripts []string
 	for line := range strings.Lines(string(listing)) {
 		if strings.Contains(line, " -c ") {
 			scripts = append(scripts, "cd "+buildDirectory+" && "+line)
 		}
 	}
+	return scripts
+}
+
+// BenchmarkCompile runs compiler commands of a real project, each in all variants in turn.
+func BenchmarkCompile(b *testing.B) {
+	scripts := listCompilerScripts(b)
 	f := newFixture(b, command.Config{})
 	tree := f.readProject()
 	var last *run
@@ -67,7 +74,7 @@ func BenchmarkCompile(b *testing.B) {
 			require.Zero(b, started.GetExit().Code)
 		},
 		"view": func(_ *testing.B, script string) {
-			last = f.startProcess(tree, command.Process{Argv: []string{"sh", "-c", script}, WorkPath: buildDirectory})
+			last = f.startProcess(tree, command.Process{Argv: []string{"sh", "-c", script}, WorkPath: *projectDirectory + "/build"})
 			last.waitForSuccess()
 		},
 	}

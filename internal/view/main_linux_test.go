@@ -55,7 +55,10 @@ func newFixture(t testing.TB, config command.Config) *fixture {
 	}
 	require.NoError(t, err)
 	f := &fixture{TB: t, group: runner.NewGroup("test")}
-	f.Store = NewStore(Config{Directory: filepath.Join(directory, "views"), Sandbox: runner.DescribeSandbox(), HostFiles: &HostFiles{}, CopyFile: f.copyFile})
+	f.Store = NewStore(Config{
+		Directory: filepath.Join(directory, "views"), Sandbox: runner.DescribeSandbox(), HostFiles: &HostFiles{}, CopyFile: f.copyFile,
+		PrefetchFile: func(context.Context, *pb.ArtifactRef) error { return nil },
+	})
 	t.Cleanup(func() {
 		runner.Close()
 		require.NoError(t, f.Close())

@@ -208,6 +208,7 @@ func (s *Session) useChild(parent *entry, name string) (*entry, error) {
 			return nil, fmt.Errorf("the command used more than %d paths, which is the limit", limits.ObservedPathCount)
 		}
 		if e = s.newChild(parent, name); e.zone == zoneTree {
+			s.prefetchSiblings(e)
 			if err := s.materializeEntry(e); err != nil {
 				return nil, err
 			}

@@ -36,6 +36,8 @@ type Session struct {
 	// entries lists all that the command has used, in the order of their first use.
 	entries   []*entry
 	pathCount int
+	// groupUseCounts counts the files of the tree that the command has looked up.
+	groupUseCounts map[siblingGroup]int
 	// failure is why the command was killed.
 	failure error
 	// sideEffect describes the first thing that the command did which its dependencies and outputs do not cover.
@@ -54,6 +56,7 @@ func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *
 		return session, nil
 	}
 	s.sessionCount.Add(1)
+	session.groupUseCounts = map[siblingGroup]int{}
 	process.CopyOverlay = session.startCopy
 	session.top.node, session.top.base = tree.Top, tree.Base
 	var err error

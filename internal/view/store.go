@@ -32,6 +32,8 @@ type Config struct {
 	// CopyFile creates the file path with the content of ref.
 	CopyFile     func(ctx context.Context, ref *pb.ArtifactRef, path string) error
 	ReadManifest func(ctx context.Context, ref *pb.ArtifactRef) ([]byte, error)
+	// PrefetchFile brings the content of ref to the node, so that a later CopyFile needs no transfer.
+	PrefetchFile func(ctx context.Context, ref *pb.ArtifactRef) error
 	// ListUploads returns the files of the build's workspace.
 	ListUploads func() ([]*pb.WorkspaceFile, error)
 }
@@ -39,6 +41,7 @@ type Config struct {
 // Store holds the trees of one build on one node, and the files of theirs that commands have used. It is safe for concurrent use.
 type Store struct {
 	Config
+	prefetcher *prefetcher
 	// trees maps a treeKey to its *filetree.Tree. loadLock serializes additions.
 	trees    sync.Map
 	loadLock *semaphore.Weighted
@@ -57,7 +60,7 @@ type treeKey struct {
 
 // NewStore returns an empty Store.
 func NewStore(config Config) *Store {
-	return &Store{Config: config, loadLock: semaphore.NewWeighted(1)}
+	return &Store{Config: config, prefetcher: newPrefetcher(config.PrefetchFile), loadLock: semaphore.NewWeighted(1)}
 }
 
 // Close removes all files, once all sessions are closed too. LoadTree fails afterwards. Close may be repeated.
@@ -65,6 +68,7 @@ func (s *Store) Close() error {
 	if s.isClosed.Swap(true) {
 		return nil
 	}
+	s.prefetcher.cancel()
 	// The session of a failed command may last for hours, and must not keep the memory of its build.
 	_ = s.loadLock.Acquire(context.Background(), 1) // It fails only with its context.
 	s.ReadManifest, s.ListUploads = func(context.Context, *pb.ArtifactRef) ([]byte, error) { return nil, fs.ErrClosed }, nil

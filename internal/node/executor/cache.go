@@ -41,9 +41,16 @@ func (e *Executor) findCachedResult(ctx context.Context, job *Job) (result *pb.C
 	if reason := cmp.Or(job.Request.ForceReason, job.ForceReason); reason != "" {
 		return nil, reason
 	}
+	var newestDependencies []*pb.Dependency
 	result, runReason = e.Shared.Cache.FindResult(ctx, *job.cacheKey, e.Build, func(dependencies []*pb.Dependency) string {
+		if newestDependencies == nil {
+			newestDependencies = dependencies
+		}
 		return e.views.FindDifference(job.tree, dependencies)
 	})
+	if result == nil && job.tree != nil {
+		e.views.PrefetchDependencies(job.tree, newestDependencies)
+	}
 	if result != nil {
 		result.Cached = true
 		for _, output := range result.Outputs {

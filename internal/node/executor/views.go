@@ -60,6 +60,9 @@ func (e *Executor) newViewStore() *view.Store {
 		CopyFile: func(ctx context.Context, ref *pb.ArtifactRef, path string) error {
 			return artifacts.CopyToFile(ctx, build, ref, path)
 		},
+		PrefetchFile: func(ctx context.Context, ref *pb.ArtifactRef) error {
+			return artifacts.PrefetchArtifact(ctx, build, ref)
+		},
 		ReadManifest: func(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
 			err = e.useArtifact(ctx, ref, func(ctx context.Context, build uint64, ref *pb.ArtifactRef) (err error) {
 				content, err = e.Artifacts.ReadArtifact(ctx, build, ref)
