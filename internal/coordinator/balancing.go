@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -15,10 +16,11 @@ type slotState struct {
 	freeCount, reservedCount uint32
 	reservationTime          time.Time
 	movableCounts            map[uint32]uint32
+	maxPriority              uint32
 }
 
 func (c *Coordinator) applySlotStatus(m *member, status *pb.SlotStatus) {
-	m.slots = slotState{freeCount: status.FreeSlots, movableCounts: status.MovableCounts}
+	m.slots = slotState{freeCount: status.FreeSlots, movableCounts: status.MovableCounts, maxPriority: status.MaxPriority}
 	if len(status.MovableCounts) > 0 {
 		c.hasMovableThreads = true
 	}
@@ -27,7 +29,7 @@ func (c *Coordinator) applySlotStatus(m *member, status *pb.SlotStatus) {
 	}
 }
 
-// balanceThreads gives every free CPU slot a thread from the longest queue with the same selector.
+// balanceThreads gives every free CPU slot a thread from a queue with the same selector.
 func (c *Coordinator) balanceThreads() {
 	if !c.hasMovableThreads {
 		return
@@ -55,11 +57,14 @@ func (c *Coordinator) balanceThreads() {
 			continue
 		}
 		for free.reservedCount < free.freeCount {
-			source := c.findLongestQueue(sources, target.Selector)
+			source := c.chooseSource(sources, target.Selector)
 			if source == nil {
 				break
 			}
-			c.members[source.Current.Owner.Name].slots.movableCounts[source.Id]--
+			queue := &c.members[source.Current.Owner.Name].slots
+			queue.movableCounts[source.Id]--
+			// The priority of the remaining threads is unknown until the next status.
+			queue.maxPriority = 0
 			free.reservedCount, free.reservationTime = free.reservedCount+1, now
 			order := &pb.MoveOrder{FromShard: source.Id, ToShard: target.Id}
 			c.sendFrame(source.Current.Owner.Name, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Move{Move: order}})
@@ -67,14 +72,16 @@ func (c *Coordinator) balanceThreads() {
 	}
 }
 
-func (c *Coordinator) findLongestQueue(sources []*pb.Shard, selector map[string]string) *pb.Shard {
-	var longest *pb.Shard
-	var longestCount uint32
+// chooseSource returns the shard with selector whose queue has the highest priority, and among those the longest, or nil.
+func (c *Coordinator) chooseSource(sources []*pb.Shard, selector map[string]string) (chosen *pb.Shard) {
+	var chosenPriority, chosenCount uint32
 	for _, source := range sources {
-		count := c.members[source.Current.Owner.Name].slots.movableCounts[source.Id]
-		if count > longestCount && maps.Equal(source.Selector, selector) {
-			longest, longestCount = source, count
+		slots := &c.members[source.Current.Owner.Name].slots
+		count := slots.movableCounts[source.Id]
+		order := cmp.Or(cmp.Compare(slots.maxPriority, chosenPriority), cmp.Compare(count, chosenCount))
+		if count > 0 && order > 0 && maps.Equal(source.Selector, selector) {
+			chosen, chosenPriority, chosenCount = source, slots.maxPriority, count
 		}
 	}
-	return longest
+	return chosen
 }

@@ -48,7 +48,7 @@ func runInTree(t *Thread, c call) (starlark.Value, error) {
 	view, shared := &pb.CommandView{}, commandArguments{cpuCount: 1, check: true, cache: true}
 	err := c.unpackArguments("argv", &shared.argv, "tree", &tree, "cwd", &cwd, "changes??", &changes, "prefetch??", &prefetch,
 		"cache?", &shared.cache, "force??", &force, "list_accesses?", &view.ListsAccesses, "env??", &shared.env, "cpus?", &shared.cpuCount,
-		"memory_mib??", &shared.memory, "timeout_ms??", &shared.timeout, "check?", &shared.check)
+		"memory_mib??", &shared.memory, "timeout_ms??", &shared.timeout, "check?", &shared.check, "priority?", &view.Priority)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,9 @@ LAYER_SIZE = 16
 # A cache hit takes no CPU slot, so a series of them lets up to this many more edges start.
 MAX_EXTRA_JOB_COUNT = 128
 
+# The priority of the edge with index 0, for CPU slots.
+MAX_PRIORITY = 1 << 30
+
 def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, outputs, reason, details):  # buildifier: disable=unused-variable
     """A debugger shows the parameters as the variables of the edge."""
     result = execute_command(index, command, inputs + implicit_inputs, details)
@@ -53,6 +56,7 @@ def execute_command(index, command, declared_inputs, details):
             cache = details.is_cacheable,
             force = force,
             cpus = cpus,
+            priority = MAX_PRIORITY - index,
             list_accesses = True,
             check = False,
         )

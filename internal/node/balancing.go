@@ -85,6 +85,7 @@ func (b *balancer) sendStatus() {
 		for _, waiting := range b.waiting {
 			if t := waiting.thread; t.host.shard.CanMove(t.image) {
 				status.MovableCounts[uint32(t.host.id)]++
+				status.MaxPriority = max(status.MaxPriority, waiting.job.Request.View.GetPriority())
 			}
 		}
 	}

@@ -805,6 +805,8 @@ type SlotStatus struct {
 	FreeSlots uint32                 `protobuf:"varint,1,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
 	// For each shard, the number of its threads that wait for a slot and can move.
 	MovableCounts map[uint32]uint32 `protobuf:"bytes,2,rep,name=movable_counts,json=movableCounts,proto3" json:"movable_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The highest CommandView.priority among those threads.
+	MaxPriority   uint32 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *SlotStatus) GetMovableCounts() map[uint32]uint32 {
 		return x.MovableCounts
 	}
 	return nil
+}
+
+func (x *SlotStatus) GetMaxPriority() uint32 {
+	if x != nil {
+		return x.MaxPriority
+	}
+	return 0
 }
 
 // MoveOrder moves the movable thread of from_shard that is next in line for a slot, if there still is one.
@@ -1447,12 +1456,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x0ffirst_thread_id\x18\x02 \x01(\rR\rfirstThreadId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xbf\x01\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xe2\x01\n" +
 	"\n" +
 	"SlotStatus\x12\x1d\n" +
 	"\n" +
 	"free_slots\x18\x01 \x01(\rR\tfreeSlots\x12P\n" +
-	"\x0emovable_counts\x18\x02 \x03(\v2).allstop.v1.SlotStatus.MovableCountsEntryR\rmovableCounts\x1a@\n" +
+	"\x0emovable_counts\x18\x02 \x03(\v2).allstop.v1.SlotStatus.MovableCountsEntryR\rmovableCounts\x12!\n" +
+	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\x1a@\n" +
 	"\x12MovableCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"E\n" +

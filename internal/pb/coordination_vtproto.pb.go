@@ -372,6 +372,7 @@ func (m *SlotStatus) CloneVT() *SlotStatus {
 	}
 	r := new(SlotStatus)
 	r.FreeSlots = m.FreeSlots
+	r.MaxPriority = m.MaxPriority
 	if rhs := m.MovableCounts; rhs != nil {
 		tmpContainer := make(map[uint32]uint32, len(rhs))
 		for k, v := range rhs {
@@ -1352,6 +1353,9 @@ func (this *SlotStatus) EqualVT(that *SlotStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MaxPriority != that.MaxPriority {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2507,6 +2511,11 @@ func (m *SlotStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxPriority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPriority))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.MovableCounts) > 0 {
 		for k := range m.MovableCounts {
 			v := m.MovableCounts[k]
@@ -3474,6 +3483,9 @@ func (m *SlotStatus) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.MaxPriority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPriority))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5602,6 +5614,25 @@ func (m *SlotStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MovableCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPriority", wireType)
+			}
+			m.MaxPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPriority |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

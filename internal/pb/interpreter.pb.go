@@ -1741,6 +1741,8 @@ type CommandView struct {
 	// Paths that the command is expected to read, absolute or relative to its cwd.
 	Prefetch      []string `protobuf:"bytes,3,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
 	ListsAccesses bool     `protobuf:"varint,4,opt,name=lists_accesses,json=listsAccesses,proto3" json:"lists_accesses,omitempty"`
+	// Among the waiting commands of a build, one with a higher priority gets its CPU slots first.
+	Priority      uint32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1801,6 +1803,13 @@ func (x *CommandView) GetListsAccesses() bool {
 		return x.ListsAccesses
 	}
 	return false
+}
+
+func (x *CommandView) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 type CommandFile struct {
@@ -2900,12 +2909,13 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x05cache\x18\n" +
 	" \x01(\bR\x05cache\x12!\n" +
 	"\fforce_reason\x18\v \x01(\tR\vforceReason\x12%\n" +
-	"\x0ereports_stderr\x18\f \x01(\bR\rreportsStderr\"\xae\x01\n" +
+	"\x0ereports_stderr\x18\f \x01(\bR\rreportsStderr\"\xca\x01\n" +
 	"\vCommandView\x12+\n" +
 	"\x04tree\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\x04tree\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.allstop.v1.TreeEntryR\achanges\x12\x1a\n" +
 	"\bprefetch\x18\x03 \x03(\tR\bprefetch\x12%\n" +
-	"\x0elists_accesses\x18\x04 \x01(\bR\rlistsAccesses\"V\n" +
+	"\x0elists_accesses\x18\x04 \x01(\bR\rlistsAccesses\x12\x1a\n" +
+	"\bpriority\x18\x05 \x01(\rR\bpriority\"V\n" +
 	"\vCommandFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x123\n" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xc9\x01\n" +

@@ -684,6 +684,7 @@ func (m *CommandView) CloneVT() *CommandView {
 	r := new(CommandView)
 	r.Tree = m.Tree.CloneVT()
 	r.ListsAccesses = m.ListsAccesses
+	r.Priority = m.Priority
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*TreeEntry, len(rhs))
 		for k, v := range rhs {
@@ -2191,6 +2192,9 @@ func (this *CommandView) EqualVT(that *CommandView) bool {
 		}
 	}
 	if this.ListsAccesses != that.ListsAccesses {
+		return false
+	}
+	if this.Priority != that.Priority {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4357,6 +4361,11 @@ func (m *CommandView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Priority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Priority))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ListsAccesses {
 		i--
 		if m.ListsAccesses {
@@ -6035,6 +6044,9 @@ func (m *CommandView) SizeVT() (n int) {
 	}
 	if m.ListsAccesses {
 		n += 2
+	}
+	if m.Priority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Priority))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10395,6 +10407,25 @@ func (m *CommandView) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListsAccesses = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
+			}
+			m.Priority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Priority |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,9 +47,12 @@ func (e *Executor) EndArrival() { e.staging.updateQueue(func(q *stagingQueue) { 
 
 // EnqueueJob ranks job and enters it in the staging order. RunJob must follow. Any but the first job of a thread
 // ranks after all that the node knows of, so that a thread overtakes others only once.
+// Jobs with a priority rank before all those, and after regenerations.
 func (e *Executor) EnqueueJob(job *Job, isFirstOfThread bool) {
 	e.staging.updateQueue(func(q *stagingQueue) {
-		if job.rank = getFirstRank(ids.Thread(job.Producer.Id)); !isFirstOfThread {
+		if priority := job.Request.View.GetPriority(); priority > 0 {
+			job.rank = getFirstRank(ids.MainThread) - uint64(priority)
+		} else if job.rank = getFirstRank(ids.Thread(job.Producer.Id)); !isFirstOfThread {
 			q.lastRank++
 			job.rank = q.lastRank
 		}
