@@ -25,6 +25,8 @@ type stagingQueue struct {
 	lastRank    uint64
 	waiting     []*Job
 	activeCount int
+	// unstagedCount is the number of jobs between EnqueueJob and the end of stageJob, also after stagingTimeout.
+	unstagedCount int
 	// arrivingCount is the number of threads between BeginArrival and EndArrival.
 	arrivingCount int
 }
@@ -56,6 +58,7 @@ func (e *Executor) EnqueueJob(job *Job, isFirstOfThread bool) {
 			q.lastRank++
 			job.rank = q.lastRank
 		}
+		q.unstagedCount++
 		job.admitted = make(chan struct{})
 		index, _ := slices.BinarySearchFunc(q.waiting, job, CompareJobs)
 		q.waiting = slices.Insert(q.waiting, index, job)
@@ -65,9 +68,10 @@ func (e *Executor) EnqueueJob(job *Job, isFirstOfThread bool) {
 // CompareJobs orders enqueued jobs as they get their CPU slots.
 func CompareJobs(a, b *Job) int { return cmp.Compare(a.rank, b.rank) }
 
-// CountStagingJobs returns the number of jobs that are about to ask for CPU slots.
+// CountStagingJobs returns the number of jobs that are about to ask for CPU slots. It includes slow ones: their node
+// would otherwise receive one more thread at every stagingTimeout, and none of those can move again.
 func (e *Executor) CountStagingJobs() (count int) {
-	e.staging.updateQueue(func(q *stagingQueue) { count = len(q.waiting) + q.activeCount })
+	e.staging.updateQueue(func(q *stagingQueue) { count = q.unstagedCount })
 	return count
 }
 
@@ -80,9 +84,12 @@ func (e *Executor) stageJob(ctx context.Context, job *Job) (*pb.CommandResult, e
 			}
 			q.activeCount--
 		})
-		e.Host.HandleSlotChange()
 	})
-	defer leaveQueue()
+	defer func() {
+		leaveQueue()
+		e.staging.updateQueue(func(q *stagingQueue) { q.unstagedCount-- })
+		e.Host.HandleSlotChange()
+	}()
 	defer time.AfterFunc(stagingTimeout, leaveQueue).Stop()
 	select {
 	case <-job.admitted:
