@@ -242,6 +242,11 @@ func (c *command) convertResult(result *pb.CommandResult) (starlark.Value, error
 	}
 	if c.request.View != nil {
 		fields["changes"], fields["accesses"] = convertViewResult(result)
+		tools := make(starlark.Tuple, len(result.GetTools()))
+		for index, path := range result.GetTools() {
+			tools[index] = starlark.String(path)
+		}
+		fields["tools"] = tools
 	} else {
 		fields["outputs"] = outputs
 	}

@@ -42,13 +42,13 @@ func writeTree(t *Thread, c call) (starlark.Value, error) {
 
 func runInTree(t *Thread, c call) (starlark.Value, error) {
 	var tree value.Artifact
-	var cwd, prefetch starlark.Value
+	var cwd, prefetch, tools starlark.Value
 	var changes *starlark.Dict
 	var force starlark.Value = starlark.String("")
 	view, shared := &pb.CommandView{}, commandArguments{cpuCount: 1, check: true, cache: true}
 	err := c.unpackArguments("argv", &shared.argv, "tree", &tree, "cwd", &cwd, "changes??", &changes, "prefetch??", &prefetch,
 		"cache?", &shared.cache, "force??", &force, "list_accesses?", &view.ListsAccesses, "env??", &shared.env, "cpus?", &shared.cpuCount,
-		"memory_mib??", &shared.memory, "timeout_ms??", &shared.timeout, "check?", &shared.check, "priority?", &view.Priority)
+		"memory_mib??", &shared.memory, "timeout_ms??", &shared.timeout, "check?", &shared.check, "priority?", &view.Priority, "tools??", &tools)
 	if err != nil {
 		return nil, err
 	}
@@ -67,6 +67,9 @@ func runInTree(t *Thread, c call) (starlark.Value, error) {
 		return nil, err
 	}
 	if view.Prefetch, err = convertElements("prefetch", prefetch, convertString); err != nil {
+		return nil, err
+	}
+	if view.Tools, err = convertElements("tools", tools, convertAbsolutePath); err != nil {
 		return nil, err
 	}
 	return command.performRequest(t)

@@ -18,6 +18,9 @@ MAX_EXTRA_JOB_COUNT = 128
 # The priority of the edge with index 0, for CPU slots.
 MAX_PRIORITY = 1 << 30
 
+# Every node prefetches the uploaded programs and libraries that two edges have used, up to this many.
+MAX_TOOL_COUNT = 64
+
 def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, outputs, reason, details):  # buildifier: disable=unused-variable
     """A debugger shows the parameters as the variables of the edge."""
     result = execute_command(index, command, inputs + implicit_inputs, details)
@@ -36,7 +39,7 @@ def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, o
     for change in changes.values():
         if type(change) == "Artifact":
             sync_artifact(change)
-    return report | {"changes": changes, "cached": result.cached, "description": details.description}
+    return report | {"changes": changes, "cached": result.cached, "tools": result.tools, "description": details.description}
 
 def execute_command(index, command, declared_inputs, details):
     """Runs the command of an edge in a view of the source and build trees."""
@@ -52,6 +55,7 @@ def execute_command(index, command, declared_inputs, details):
             SETTINGS["directory"],
             changes = changes,
             prefetch = declared_inputs,
+            tools = details.tools,
             env = SETTINGS["env"],
             cache = details.is_cacheable,
             force = force,
@@ -115,6 +119,8 @@ def load_schedule():
         ready = [],
         pools = [struct(depth = depth, running = set(), ready = []) for depth in plan["pool_depths"]],
         chunks = {},
+        tools = [],
+        tool_use_counts = {},
         **plan
     )
     for kind, lists in schedule.dependencies.items():
@@ -189,6 +195,13 @@ def leave_pool(schedule, index):
     if pool.ready:
         push_heap(schedule.ready, pop_heap(pool.ready))
 
+def add_tools(schedule, paths):
+    """Counts one edge's use of each of paths."""
+    for path in paths:
+        schedule.tool_use_counts[path] = schedule.tool_use_counts.get(path, 0) + 1
+        if schedule.tool_use_counts[path] == 2 and len(schedule.tools) < MAX_TOOL_COUNT:
+            schedule.tools.append(path)
+
 def spawn_edge(schedule, index, tree, changes):
     """Starts the thread of an edge, which sees tree with changes."""
     chunk = index // SETTINGS["chunk_size"]
@@ -196,7 +209,7 @@ def spawn_edge(schedule, index, tree, changes):
         schedule.chunks[chunk] = dict(enumerate(read_json("edges/%d" % chunk)))
     edge = schedule.chunks[chunk].pop(index % SETTINGS["chunk_size"])
     variables = [edge.pop(name) for name in ["rule", "command", "inputs", "implicit_inputs", "order_only_inputs", "outputs"]]
-    arguments = [index] + variables + [schedule.reasons[index], struct(tree = tree, changes = changes, **edge)]
+    arguments = [index] + variables + [schedule.reasons[index], struct(tree = tree, changes = changes, tools = tuple(schedule.tools), **edge)]
     return spawn_thread(run_edge, name = schedule.names[index], *arguments)
 
 def list_triggers(schedule, index, changes):
@@ -235,6 +248,7 @@ def main():
         if len(changes) >= 2 * LAYER_SIZE:
             tree, changes = write_tree(tree, changes), {}
         total_count -= finish_edge(schedule, index, list_triggers(schedule, index, report["changes"]), report["changes"])
+        add_tools(schedule, report.pop("tools"))
         finished_count += 1
         cached_count += int(report["cached"])
         extra_job_count = min(extra_job_count + 2, MAX_EXTRA_JOB_COUNT) if report["cached"] and SETTINGS["adapts_job_count"] else 0

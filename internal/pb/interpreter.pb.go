@@ -1742,7 +1742,9 @@ type CommandView struct {
 	Prefetch      []string `protobuf:"bytes,3,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
 	ListsAccesses bool     `protobuf:"varint,4,opt,name=lists_accesses,json=listsAccesses,proto3" json:"lists_accesses,omitempty"`
 	// Among the waiting commands of a build, one with a higher priority gets its CPU slots first.
-	Priority      uint32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority uint32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Absolute paths that later commands are expected to read. The command does not wait for them.
+	Tools         []string `protobuf:"bytes,6,rep,name=tools,proto3" json:"tools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,6 +1812,13 @@ func (x *CommandView) GetPriority() uint32 {
 		return x.Priority
 	}
 	return 0
+}
+
+func (x *CommandView) GetTools() []string {
+	if x != nil {
+		return x.Tools
+	}
+	return nil
 }
 
 type CommandFile struct {
@@ -2015,7 +2024,9 @@ type CommandResult struct {
 	Changes []*TreeEntry `protobuf:"bytes,16,rep,name=changes,proto3" json:"changes,omitempty"`
 	Cached  bool         `protobuf:"varint,18,opt,name=cached,proto3" json:"cached,omitempty"`
 	// Why the cache did not answer a request that allowed it.
-	RunReason     string `protobuf:"bytes,19,opt,name=run_reason,json=runReason,proto3" json:"run_reason,omitempty"`
+	RunReason string `protobuf:"bytes,19,opt,name=run_reason,json=runReason,proto3" json:"run_reason,omitempty"`
+	// The large programs and shared libraries that the command read in the first layer of its view. Empty if cached.
+	Tools         []string `protobuf:"bytes,24,rep,name=tools,proto3" json:"tools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2125,6 +2136,13 @@ func (x *CommandResult) GetRunReason() string {
 		return x.RunReason
 	}
 	return ""
+}
+
+func (x *CommandResult) GetTools() []string {
+	if x != nil {
+		return x.Tools
+	}
+	return nil
 }
 
 // Outcome answers a Request.
@@ -2909,13 +2927,14 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x05cache\x18\n" +
 	" \x01(\bR\x05cache\x12!\n" +
 	"\fforce_reason\x18\v \x01(\tR\vforceReason\x12%\n" +
-	"\x0ereports_stderr\x18\f \x01(\bR\rreportsStderr\"\xca\x01\n" +
+	"\x0ereports_stderr\x18\f \x01(\bR\rreportsStderr\"\xe0\x01\n" +
 	"\vCommandView\x12+\n" +
 	"\x04tree\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\x04tree\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.allstop.v1.TreeEntryR\achanges\x12\x1a\n" +
 	"\bprefetch\x18\x03 \x03(\tR\bprefetch\x12%\n" +
 	"\x0elists_accesses\x18\x04 \x01(\bR\rlistsAccesses\x12\x1a\n" +
-	"\bpriority\x18\x05 \x01(\rR\bpriority\"V\n" +
+	"\bpriority\x18\x05 \x01(\rR\bpriority\x12\x14\n" +
+	"\x05tools\x18\x06 \x03(\tR\x05tools\"V\n" +
 	"\vCommandFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x123\n" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xc9\x01\n" +
@@ -2927,7 +2946,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\bH\x00R\adeleted\x12\x1f\n" +
 	"\vmodified_ns\x18\x06 \x01(\x03R\n" +
 	"modifiedNsB\x06\n" +
-	"\x04kind\"\xf6\x02\n" +
+	"\x04kind\"\x8c\x03\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +
 	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\x12\x16\n" +
@@ -2940,7 +2959,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\achanges\x18\x10 \x03(\v2\x15.allstop.v1.TreeEntryR\achanges\x12\x16\n" +
 	"\x06cached\x18\x12 \x01(\bR\x06cached\x12\x1d\n" +
 	"\n" +
-	"run_reason\x18\x13 \x01(\tR\trunReason\"\xec\x03\n" +
+	"run_reason\x18\x13 \x01(\tR\trunReason\x12\x14\n" +
+	"\x05tools\x18\x18 \x03(\tR\x05tools\"\xec\x03\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12-\n" +

@@ -24,21 +24,22 @@ const (
 // siblingGroup identifies the files of one directory that have the same extension.
 type siblingGroup struct{ directory, extension string }
 
-// prefetcher is a FIFO queue of predicted files, with up to maxTransferCount workers.
+// prefetcher is a FIFO queue of predicted files, with up to maxWorkerCount workers.
 type prefetcher struct {
-	ctx       context.Context
-	cancel    context.CancelFunc
-	fetchFile func(context.Context, *pb.ArtifactRef) error
-	// predictedGroups is a set of siblingGroup.
-	predictedGroups sync.Map
+	ctx            context.Context
+	cancel         context.CancelFunc
+	fetchFile      func(context.Context, *pb.ArtifactRef) error
+	maxWorkerCount int
+	// predictions is the set of the sibling groups or digests that have been enqueued.
+	predictions sync.Map
 
 	mutex       sync.Mutex
 	queue       []*pb.ArtifactRef
 	workerCount int
 }
 
-func newPrefetcher(fetchFile func(context.Context, *pb.ArtifactRef) error) *prefetcher {
-	p := &prefetcher{fetchFile: fetchFile}
+func newPrefetcher(fetchFile func(context.Context, *pb.ArtifactRef) error, maxWorkerCount int) *prefetcher {
+	p := &prefetcher{fetchFile: fetchFile, maxWorkerCount: maxWorkerCount}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p
 }
@@ -47,7 +48,7 @@ func (p *prefetcher) enqueueFiles(refs []*pb.ArtifactRef) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.queue = append(p.queue, refs...)
-	for range min(len(refs), maxTransferCount-p.workerCount) {
+	for range min(len(refs), p.maxWorkerCount-p.workerCount) {
 		p.workerCount++
 		go func() {
 			for ref := p.dequeueFile(); ref != nil; ref = p.dequeueFile() {
@@ -90,7 +91,7 @@ func (s *Session) prefetchSiblings(e *entry) {
 	if s.groupUseCounts[group]++; s.groupUseCounts[group] != groupTriggerCount {
 		return
 	}
-	if _, isPredicted := s.store.prefetcher.predictedGroups.LoadOrStore(group, nil); isPredicted {
+	if _, isPredicted := s.store.prefetcher.predictions.LoadOrStore(group, nil); isPredicted {
 		return
 	}
 	var refs []*pb.ArtifactRef

@@ -31,7 +31,8 @@ func (f *fixture) listPrefetches(operation func()) (contents []string) {
 		defer mutex.Unlock()
 		contents = append(contents, f.getContent(ref))
 		return errors.New("the file is lost")
-	})
+	}, maxTransferCount)
+	f.toolPrefetcher = f.prefetcher
 	operation()
 	f.waitForPrefetcher()
 	return contents
@@ -61,12 +62,27 @@ func TestDependenciesPredictTheCurrentContent(t *testing.T) {
 	require.ElementsMatch(t, []string{"a", "edited"}, f.listPrefetches(func() { f.PrefetchDependencies(tree, dependencies) }))
 }
 
+func TestToolsOfOneCommandArePrefetchedOnce(t *testing.T) {
+	f := newFixture(t, command.Config{})
+	padding := strings.Repeat("#", maxSiblingSize+1)
+	program, library := "#!/bin/sh\n"+padding, "library"+padding
+	tree := f.newTree(files{"program": program, "unused": program, "lib.so.1": library, "data.source": padding, "small": "#!/bin/sh"}, files{"output": program})
+	r := f.startScript(tree, "./program; ./small; ./output; cksum lib.so.1 data.source; test -x unused")
+	r.waitForSuccess()
+	require.Equal(t, []string{sourceRoot + "/program", sourceRoot + "/lib.so.1"}, r.ListTools())
+	require.ElementsMatch(t, []string{program, library}, f.listPrefetches(func() {
+		for range 2 {
+			f.PrefetchTools(tree, append(r.ListTools(), "", "relative", "/missing", sourceRoot))
+		}
+	}))
+}
+
 func TestBlockedPrefetchDelaysNoCommandAndEndsWithTheStore(t *testing.T) {
 	f := newFixture(t, command.Config{})
 	f.prefetcher = newPrefetcher(func(ctx context.Context, _ *pb.ArtifactRef) error {
 		<-ctx.Done()
 		return ctx.Err()
-	})
+	}, maxTransferCount)
 	require.Equal(t, "ab", f.startScript(f.newTree(files{"a.h": "a", "b.h": "b", "c.h": "c"}), "cat a.h b.h").waitForSuccess())
 	require.NoError(t, f.Close())
 	f.waitForPrefetcher()
@@ -107,7 +123,7 @@ func BenchmarkColdNode(b *testing.B) {
 			f, network := newFixture(b, command.Config{}), &simulatedNetwork{}
 			tree := f.readProject()
 			if variant == "prefetch" {
-				f.prefetcher = newPrefetcher(network.fetchFile)
+				f.prefetcher = newPrefetcher(network.fetchFile, maxTransferCount)
 			}
 			var waitDuration time.Duration
 			f.CopyFile = func(ctx context.Context, ref *pb.ArtifactRef, path string) error {

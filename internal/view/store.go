@@ -41,7 +41,8 @@ type Config struct {
 // Store holds the trees of one build on one node, and the files of theirs that commands have used. It is safe for concurrent use.
 type Store struct {
 	Config
-	prefetcher *prefetcher
+	// toolPrefetcher has one worker, so that it leaves bandwidth to running commands.
+	prefetcher, toolPrefetcher *prefetcher
 	// trees maps a treeKey to its *filetree.Tree. loadLock serializes additions.
 	trees    sync.Map
 	loadLock *semaphore.Weighted
@@ -60,7 +61,10 @@ type treeKey struct {
 
 // NewStore returns an empty Store.
 func NewStore(config Config) *Store {
-	return &Store{Config: config, prefetcher: newPrefetcher(config.PrefetchFile), loadLock: semaphore.NewWeighted(1)}
+	return &Store{
+		Config: config, loadLock: semaphore.NewWeighted(1),
+		prefetcher: newPrefetcher(config.PrefetchFile, maxTransferCount), toolPrefetcher: newPrefetcher(config.PrefetchFile, 1),
+	}
 }
 
 // Close removes all files, once all sessions are closed too. LoadTree fails afterwards. Close may be repeated.
@@ -69,6 +73,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.prefetcher.cancel()
+	s.toolPrefetcher.cancel()
 	// The session of a failed command may last for hours, and must not keep the memory of its build.
 	_ = s.loadLock.Acquire(context.Background(), 1) // It fails only with its context.
 	s.ReadManifest, s.ListUploads = func(context.Context, *pb.ArtifactRef) ([]byte, error) { return nil, fs.ErrClosed }, nil

@@ -21,6 +21,9 @@ func (e *Executor) prepareJob(ctx context.Context, job *Job) (result *pb.Command
 	if result, job.runReason = e.findCachedResult(ctx, job); result != nil {
 		return result, nil
 	}
+	if job.tree != nil {
+		e.views.PrefetchTools(job.tree, job.Request.View.Tools)
+	}
 	return nil, e.fetchInputs(ctx, job)
 }
 

@@ -133,6 +133,7 @@ func (e *Executor) storeChanges(job *Job, session *view.Session, result *pb.Comm
 			result.Changes = append(result.Changes, change)
 		}
 	}
+	result.Tools = session.ListTools()
 	if !job.Request.View.ListsAccesses {
 		return nil
 	}

@@ -1,0 +1,41 @@
+package view
+
+import (
+	"path"
+	"strings"
+
+	"allstop/internal/filetree"
+	"allstop/internal/pb"
+)
+
+// maxToolCount bounds the result of ListTools, which is stored in a thread's history.
+const maxToolCount = 64
+
+// ListTools returns the large programs and shared libraries of the tree's first layer that the command has read.
+func (s *Session) ListTools() (paths []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range s.entries {
+		if len(paths) < maxToolCount && e.hasContent && e.node == e.base && isTool(path.Base(e.path), e.node) {
+			paths = append(paths, e.path)
+		}
+	}
+	return paths
+}
+
+func isTool(name string, node *filetree.Node) bool {
+	return node != nil && node.File.GetSize() > maxSiblingSize && (node.File.Executable || strings.Contains(name+".", ".so."))
+}
+
+// PrefetchTools starts to fetch the files that tree has at paths, for later commands. Each content is tried once.
+func (s *Store) PrefetchTools(tree *filetree.Tree, paths []string) {
+	var refs []*pb.ArtifactRef
+	for _, name := range paths {
+		if node := tree.FindNode(name); node != nil && node.File != nil {
+			if _, isPredicted := s.toolPrefetcher.predictions.LoadOrStore(string(node.File.Digest), nil); !isPredicted {
+				refs = append(refs, node.File)
+			}
+		}
+	}
+	s.toolPrefetcher.enqueueFiles(refs)
+}
