@@ -43,6 +43,7 @@ type Store struct {
 	Config
 	// toolPrefetcher has one worker, so that it leaves bandwidth to running commands.
 	prefetcher, toolPrefetcher *prefetcher
+	toolSize                   atomic.Int64
 	// trees maps a treeKey to its *filetree.Tree. loadLock serializes additions.
 	trees    sync.Map
 	loadLock *semaphore.Weighted

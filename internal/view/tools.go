@@ -8,8 +8,12 @@ import (
 	"allstop/internal/pb"
 )
 
-// maxToolCount bounds the result of ListTools, which is stored in a thread's history.
-const maxToolCount = 64
+const (
+	// maxToolCount bounds the result of ListTools, which is stored in a thread's history.
+	maxToolCount = 64
+	// maxToolSize bounds the bytes of the tools that a node prefetches for one build.
+	maxToolSize = 512 << 20
+)
 
 // ListTools returns the large programs and shared libraries of the tree's first layer that the command has read.
 func (s *Session) ListTools() (paths []string) {
@@ -31,8 +35,9 @@ func isTool(name string, node *filetree.Node) bool {
 func (s *Store) PrefetchTools(tree *filetree.Tree, paths []string) {
 	var refs []*pb.ArtifactRef
 	for _, name := range paths {
-		if node := tree.FindNode(name); node != nil && node.File != nil {
-			if _, isPredicted := s.toolPrefetcher.predictions.LoadOrStore(string(node.File.Digest), nil); !isPredicted {
+		if node := tree.FindNode(name); node != nil && node.File != nil && node.File.Size <= maxToolSize {
+			_, isPredicted := s.toolPrefetcher.predictions.LoadOrStore(string(node.File.Digest), nil)
+			if !isPredicted && s.toolSize.Add(node.File.Size) <= maxToolSize {
 				refs = append(refs, node.File)
 			}
 		}

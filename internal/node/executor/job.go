@@ -32,6 +32,8 @@ type Job struct {
 	HandleExit  func(*pb.CommandResult)
 	// ForceReason, unless empty, is why the command runs whatever the cache holds.
 	ForceReason string
+	// HasMoved is set if the job's thread has left its first shard, and so cannot move to a free CPU slot.
+	HasMoved bool
 
 	// rank orders the jobs that wait for CPU slots. It is 0 for a regeneration, which other jobs wait for.
 	rank uint64

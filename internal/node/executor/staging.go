@@ -3,6 +3,7 @@ package executor
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -53,6 +54,10 @@ func (e *Executor) EndArrival() { e.staging.updateQueue(func(q *stagingQueue) { 
 func (e *Executor) EnqueueJob(job *Job, isFirstOfThread bool) {
 	e.staging.updateQueue(func(q *stagingQueue) {
 		if priority := job.Request.View.GetPriority(); priority > 0 {
+			if job.HasMoved {
+				// Any free slot of the pool can take the other jobs.
+				priority = math.MaxUint32
+			}
 			job.rank = getFirstRank(ids.MainThread) - uint64(priority)
 		} else if job.rank = getFirstRank(ids.Thread(job.Producer.Id)); !isFirstOfThread {
 			q.lastRank++

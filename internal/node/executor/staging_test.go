@@ -23,6 +23,9 @@ func TestJobsRankByPriorityAndThenBySpawnOrder(t *testing.T) {
 	}
 	const regenerationRank = 0
 	require.IsIncreasing(t, []uint64{regenerationRank, computeRank(9, math.MaxUint32), computeRank(8, 1), computeRank(1, 0), computeRank(2, 0)})
+	moved := &Job{HasMoved: true, Request: &pb.CommandRequest{View: &pb.CommandView{Priority: 1}}}
+	e.EnqueueJob(moved, true)
+	require.IsIncreasing(t, []uint64{regenerationRank, moved.rank, computeRank(3, 1<<30)})
 }
 
 type slotChangeCounter struct {
