@@ -148,7 +148,7 @@ func (t *Tree) ContainsPath(name string) bool {
 
 // FindNode returns the node at the clean absolute path name. It follows no link.
 func (t *Tree) FindNode(name string) *Node {
-	return t.Top.FindDescendant(name[1:])
+	return t.Top.FindDescendant(strings.TrimPrefix(name, "/"))
 }
 
 // FindDescendant returns the node at the clean relative path name. It follows no link.
