@@ -84,7 +84,7 @@ func (app *application) runNinja(ctx context.Context, flags *ninjaFlags) (err er
 	if app.json = app.json || flags.detach; app.json {
 		options.Stdout = app.Stderr
 	}
-	app.isNinjaBuild = true
+	app.isNinjaBuild, options.RepeatsRounds = true, !flags.detach
 	setHeapFloor(ninjaHeapFloor)
 	driver, err := ninjabuild.NewDriver(options)
 	if err != nil {

@@ -45,6 +45,8 @@ type Options struct {
 	// Env adds to the environment of commands on nodes.
 	Env                               map[string]string
 	IsVerbose, Explains, IgnoresCache bool
+	// RepeatsRounds promises another round after an incomplete one, so that an upload may leave out unused directories.
+	RepeatsRounds bool
 
 	// Announce receives text for the user.
 	Announce func(text string)

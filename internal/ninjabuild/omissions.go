@@ -18,15 +18,15 @@ type omissionIndex struct {
 	omittedChildren map[string]string
 }
 
-func newOmissionIndex(round *pb.NinjaRound) *omissionIndex {
-	o := &omissionIndex{roots: round.Roots, isOmitted: map[string]bool{}, omittedChildren: map[string]string{}}
-	for _, omission := range round.Omissions {
+func newOmissionIndex(roots, omissions []string) *omissionIndex {
+	o := &omissionIndex{roots: roots, isOmitted: map[string]bool{}, omittedChildren: map[string]string{}}
+	for _, omission := range omissions {
 		o.isOmitted[omission] = true
 		if parent := getParent(omission); !isBookkeepingName(path.Base(omission)) {
 			o.omittedChildren[parent] = cmp.Or(o.omittedChildren[parent], omission)
 		}
 	}
-	for _, root := range round.Roots {
+	for _, root := range roots {
 		if parent := getParent(root); !isSharedDirectory(parent) {
 			o.rootParents = append(o.rootParents, parent)
 		}
@@ -37,7 +37,7 @@ func newOmissionIndex(round *pb.NinjaRound) *omissionIndex {
 // findOmission returns a path that a lookup or a listing did not find because it was not uploaded, or "". That is one
 // which the snapshot omitted, or one beside a root that exists on this machine.
 func (o *omissionIndex) findOmission(accesses *pb.AccessList) string {
-	for _, missing := range accesses.Missing {
+	for _, missing := range slices.Concat(accesses.Missing, accesses.AbsentTargets) {
 		if !containsPath(o.roots, missing) && containsPath(o.rootParents, missing) {
 			if _, err := os.Lstat(missing); err == nil {
 				return missing

@@ -47,7 +47,7 @@ type collector struct {
 func (r *Round) WriteOutputs(ctx context.Context, pool Pool) (isComplete bool, err error) {
 	c := &collector{
 		Round: r, state: r.driver.state, startTime: time.Unix(0, r.summary.ScanTimeNs), isValid: true, isComplete: true,
-		omissions: newOmissionIndex(r.summary), changeCounts: map[int]int{}, readers: map[int][]*pb.NinjaRecord{},
+		omissions: newOmissionIndex(r.summary.Roots, slices.Concat(r.summary.Omissions, r.unusedDirectories)), changeCounts: map[int]int{}, readers: map[int][]*pb.NinjaRecord{},
 	}
 	c.state.isModified = true
 	reports := make(chan *report, maxQueuedReportCount)
@@ -102,7 +102,12 @@ func (c *collector) applyReport(r *report) error {
 	name := r.edge.Outputs[0]
 	record := &pb.NinjaRecord{DurationMs: c.state.Records[name].GetDurationMs()}
 	delete(c.state.Records, name)
-	if omission := c.omissions.findOmission(&r.accesses); omission != "" {
+	if omission := c.omissions.findOmission(&r.accesses); slices.Contains(c.unusedDirectories, omission) {
+		// The edge has no record now, so the next round uploads everything.
+		c.driver.options.Announce(fmt.Sprintf("%s needs %s, which no edge has used before. It runs again with that directory.", name, omission))
+		c.isComplete, c.isValid = false, c.isValid && !r.isSuccess
+		return nil
+	} else if omission != "" {
 		c.driver.options.Announce(fmt.Sprintf("%s needs %s, which is not uploaded. It runs on this machine from now on.", name, omission))
 		c.state.LocalEdges[name], c.isComplete, c.isValid = omission, false, c.isValid && !r.isSuccess
 		c.state.Records[name] = c.newLocalRecord(r, omission)

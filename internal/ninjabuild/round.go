@@ -59,6 +59,8 @@ type Round struct {
 	driver  *Driver
 	summary *pb.NinjaRound
 	plan    *plan
+	// unusedDirectories were left out of the upload because no command is expected to use them.
+	unusedDirectories []string
 }
 
 // newRound returns nil if the pool has nothing to run.
@@ -84,11 +86,10 @@ func (p *planner) newRound() (*Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	tree, omissions, err := p.takeSnapshot(r.summary.Roots, steps)
+	tree, err := p.takeSnapshot(r, steps)
 	if err != nil {
 		return nil, err
 	}
-	r.summary.Omissions = omissions
 	program, err := p.newProgram()
 	if err != nil {
 		return nil, err

@@ -20,10 +20,12 @@ import (
 type walker struct {
 	// isDeclared holds the paths of the graph's nodes, and the directories above them. They are never omitted.
 	isDeclared map[string]bool
+	// isUnused reports whether an undeclared directory need not be uploaded.
+	isUnused func(directory string) bool
 
 	mutex sync.Mutex
 	// paths has each directory twice: also with a final slash, for its listing.
-	paths, omissions []string
+	paths, omissions, unusedDirectories []string
 }
 
 // walkDirectories reads one level of the trees at a time.
@@ -40,7 +42,7 @@ func (w *walker) walkDirectories(directories []string) error {
 }
 
 func (w *walker) readDirectory(directory string) (subdirectories []string) {
-	var paths, omissions []string
+	var paths, omissions, unusedDirectories []string
 	entries, err := os.ReadDir(directory)
 	isOtherBuild := !w.isDeclared[directory] && slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
 		return entry.Name() == "CMakeCache.txt" || entry.Name() == "meson-private" || isBookkeepingName(entry.Name())
@@ -56,6 +58,8 @@ func (w *walker) readDirectory(directory string) (subdirectories []string) {
 		case entry.Name() == stateDirectory:
 		case !utf8.ValidString(entry.Name()), (isPrivate(entry.Name()) || isBookkeepingName(entry.Name())) && (entry.IsDir() || !w.isDeclared[entryPath]):
 			omissions = append(omissions, entryPath)
+		case entry.IsDir() && !w.isDeclared[entryPath] && w.isUnused(entryPath):
+			unusedDirectories = append(unusedDirectories, entryPath)
 		case entry.IsDir():
 			subdirectories = append(subdirectories, entryPath)
 		default:
@@ -65,29 +69,31 @@ func (w *walker) readDirectory(directory string) (subdirectories []string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.paths, w.omissions = append(w.paths, paths...), append(w.omissions, omissions...)
+	w.unusedDirectories = append(w.unusedDirectories, unusedDirectories...)
 	return subdirectories
 }
 
-// takeSnapshot returns the tree that the commands of steps start from, and the paths that it leaves out.
-func (p *planner) takeSnapshot(roots []string, steps []*step) (tree *pb.TreeManifest, omissions []string, err error) {
-	w := &walker{isDeclared: map[string]bool{}}
+// takeSnapshot returns the tree that the commands of steps start from, and notes in r what it leaves out.
+func (p *planner) takeSnapshot(r *Round, steps []*step) (*pb.TreeManifest, error) {
+	roots, isPartial := r.summary.Roots, p.options.RepeatsRounds && !slices.ContainsFunc(steps, p.hasUnknownAccesses)
+	w := &walker{isDeclared: map[string]bool{}, isUnused: func(directory string) bool { return isPartial && p.state.isUnusedDirectory(directory) }}
 	for _, declared := range slices.Concat(p.listAbsolutePaths(p.graph.Nodes), roots, []string{p.state.directory}) {
 		for ; !w.isDeclared[declared]; declared = getParent(declared) {
 			w.isDeclared[declared] = true
 		}
 	}
 	if err := w.walkDirectories(roots); err != nil {
-		return nil, nil, fmt.Errorf("upload %s: %w", strings.Join(roots, ", "), err)
+		return nil, fmt.Errorf("upload %s: %w", strings.Join(roots, ", "), err)
 	}
 	slices.Sort(w.paths)
-	files := p.state.replaceUnusedFiles(w.paths)
+	files := p.state.addSnapshotFiles(w.paths, isPartial)
 	isObsolete := map[*pb.NinjaFile]bool{}
 	for _, s := range steps {
 		for _, output := range s.Outputs {
 			isObsolete[p.getFile(output)] = s.reason != "" && !keepsOutputs(s)
 		}
 	}
-	tree, omissions = &pb.TreeManifest{FormatVersion: filetree.FormatVersion, Roots: roots}, w.omissions
+	tree, omissions := &pb.TreeManifest{FormatVersion: filetree.FormatVersion, Roots: roots}, w.omissions
 	var totalSize int64
 	firstFiles := make(map[string]*pb.NinjaFile, len(files))
 	for index, info := range p.state.examineFiles(files, true) {
@@ -116,23 +122,36 @@ func (p *planner) takeSnapshot(roots []string, steps []*step) (tree *pb.TreeMani
 		tree.Entries = append(tree.Entries, entry)
 	}
 	if totalSize > limits.WorkspaceSize {
-		return nil, nil, fmt.Errorf("upload %s: they have %d bytes, and the limit is %d", strings.Join(roots, ", "), totalSize, int64(limits.WorkspaceSize))
+		return nil, fmt.Errorf("upload %s: they have %d bytes, and the limit is %d", strings.Join(roots, ", "), totalSize, int64(limits.WorkspaceSize))
 	}
-	return tree, omissions, nil
+	r.summary.Omissions, r.unusedDirectories = omissions, w.unusedDirectories
+	return tree, nil
+}
+
+// hasUnknownAccesses reports whether s may run a command that has no recorded run.
+func (p *planner) hasUnknownAccesses(s *step) bool {
+	return s.hasCommand() && !slices.Equal(p.state.Records[s.GetName()].GetCommandHash(), p.commandHashes[s.Index])
+}
+
+// isUnusedDirectory reports whether directory was in an earlier snapshot, and no command has created it, looked it up or listed its parent.
+func (s *state) isUnusedDirectory(directory string) bool {
+	file := s.findFile(directory)
+	return file.GetKind() == kindDirectory && !file.IsDependency && !file.IsGenerated &&
+		!s.findFile(directory+"/").GetIsDependency() && !s.findFile(getParent(directory)+"/").GetIsDependency()
 }
 
 // keepsOutputs reports whether the command of s sees its previous outputs. A dyndep file may add restat.
 func keepsOutputs(s *step) bool { return s.Dyndep != nil || s.HasVariable("restat") }
 
-// replaceUnusedFiles returns the files of paths, and forgets all others that are no dependency.
-func (s *state) replaceUnusedFiles(paths []string) []*pb.NinjaFile {
+// addSnapshotFiles returns the files of paths. Unless isPartial is set, it forgets all others that are no dependency.
+func (s *state) addSnapshotFiles(paths []string, isPartial bool) []*pb.NinjaFile {
 	files, isPresent := make([]*pb.NinjaFile, len(paths)), make([]bool, len(s.Files)+len(paths))
 	for pathIndex, filePath := range paths {
 		index := s.addFile(filePath)
 		files[pathIndex], isPresent[index] = s.Files[index], true
 	}
 	for index, file := range s.Files {
-		if !isPresent[index] && !file.IsDependency {
+		if !isPartial && !isPresent[index] && !file.IsDependency {
 			file.Kind, file.Signature, file.Content = kindMissing, 0, nil
 		}
 	}

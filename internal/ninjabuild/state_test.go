@@ -43,7 +43,7 @@ func TestEditDuringBuildLeavesDependencyOutOfDate(t *testing.T) {
 	require.NoError(t, os.WriteFile(edited, []byte("1"), 0o644))
 	require.NoError(t, os.WriteFile(untouched, []byte("1"), 0o644))
 	startTime := time.Now()
-	s.examineFiles(s.replaceUnusedFiles([]string{edited, untouched}), true)
+	s.examineFiles(s.addSnapshotFiles([]string{edited, untouched}, false), true)
 	require.NoError(t, os.WriteFile(edited, []byte("2"), 0o644))
 	for filePath, expected := range map[string]uint64{edited: 2, untouched: 1} {
 		require.Equal(t, expected, s.Files[s.appendDependency(nil, filePath, startTime)[0]].Generation)
@@ -53,7 +53,7 @@ func TestEditDuringBuildLeavesDependencyOutOfDate(t *testing.T) {
 func TestLookupOfFileBesideRootsIsOmission(t *testing.T) {
 	parent := t.TempDir()
 	require.NoError(t, os.Mkdir(parent+"/data", 0o755))
-	omissions := newOmissionIndex(&pb.NinjaRound{Roots: []string{parent + "/src"}})
+	omissions := newOmissionIndex([]string{parent + "/src"}, nil)
 	require.Empty(t, omissions.findOmission(&pb.AccessList{Missing: []string{parent + "/src/a.h", parent + "/nothing", "/usr"}}))
 	require.Equal(t, parent+"/data", omissions.findOmission(&pb.AccessList{Missing: []string{parent + "/data"}}))
 }

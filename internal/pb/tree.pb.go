@@ -109,8 +109,10 @@ type AccessList struct {
 	NonDirectories []string `protobuf:"bytes,4,rep,name=non_directories,json=nonDirectories,proto3" json:"non_directories,omitempty"`
 	// Parallel to the concatenation of the lists above: HostFile.fingerprint, or 0 for a path that is not the node's.
 	HostFingerprints []uint64 `protobuf:"varint,5,rep,packed,name=host_fingerprints,json=hostFingerprints,proto3" json:"host_fingerprints,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent paths in the tree that it tried to create, write or remove.
+	AbsentTargets []string `protobuf:"bytes,6,rep,name=absent_targets,json=absentTargets,proto3" json:"absent_targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessList) Reset() {
@@ -178,6 +180,13 @@ func (x *AccessList) GetHostFingerprints() []uint64 {
 	return nil
 }
 
+func (x *AccessList) GetAbsentTargets() []string {
+	if x != nil {
+		return x.AbsentTargets
+	}
+	return nil
+}
+
 var File_allstop_v1_tree_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_tree_proto_rawDesc = "" +
@@ -188,14 +197,15 @@ const file_allstop_v1_tree_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\tR\x05roots\x12/\n" +
 	"\aentries\x18\x03 \x03(\v2\x15.allstop.v1.TreeEntryR\aentries\x12/\n" +
-	"\x06parent\x18\x04 \x01(\v2\x17.allstop.v1.ArtifactRefR\x06parent\"\xaa\x01\n" +
+	"\x06parent\x18\x04 \x01(\v2\x17.allstop.v1.ArtifactRefR\x06parent\"\xd1\x01\n" +
 	"\n" +
 	"AccessList\x12\x14\n" +
 	"\x05found\x18\x01 \x03(\tR\x05found\x12\x16\n" +
 	"\x06listed\x18\x02 \x03(\tR\x06listed\x12\x18\n" +
 	"\amissing\x18\x03 \x03(\tR\amissing\x12'\n" +
 	"\x0fnon_directories\x18\x04 \x03(\tR\x0enonDirectories\x12+\n" +
-	"\x11host_fingerprints\x18\x05 \x03(\x04R\x10hostFingerprintsB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\x11host_fingerprints\x18\x05 \x03(\x04R\x10hostFingerprints\x12%\n" +
+	"\x0eabsent_targets\x18\x06 \x03(\tR\rabsentTargetsB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_tree_proto_rawDescOnce sync.Once

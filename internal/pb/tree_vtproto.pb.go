@@ -79,6 +79,11 @@ func (m *AccessList) CloneVT() *AccessList {
 		copy(tmpContainer, rhs)
 		r.HostFingerprints = tmpContainer
 	}
+	if rhs := m.AbsentTargets; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AbsentTargets = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -185,6 +190,15 @@ func (this *AccessList) EqualVT(that *AccessList) bool {
 	}
 	for i, vx := range this.HostFingerprints {
 		vy := that.HostFingerprints[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.AbsentTargets) != len(that.AbsentTargets) {
+		return false
+	}
+	for i, vx := range this.AbsentTargets {
+		vy := that.AbsentTargets[i]
 		if vx != vy {
 			return false
 		}
@@ -297,6 +311,15 @@ func (m *AccessList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AbsentTargets) > 0 {
+		for iNdEx := len(m.AbsentTargets) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AbsentTargets[iNdEx])
+			copy(dAtA[i:], m.AbsentTargets[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbsentTargets[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if len(m.HostFingerprints) > 0 {
 		var pksize2 int
@@ -422,6 +445,12 @@ func (m *AccessList) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.AbsentTargets) > 0 {
+		for _, s := range m.AbsentTargets {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -832,6 +861,38 @@ func (m *AccessList) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HostFingerprints", wireType)
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentTargets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbsentTargets = append(m.AbsentTargets, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -127,6 +127,8 @@ func (s *Session) ListAccesses() *pb.AccessList {
 			accesses.Found = append(accesses.Found, name)
 		case !e.isWritten && !e.isRelinked:
 			accesses.Missing = append(accesses.Missing, name)
+		case e.zone == zoneTree && e.parent.node != nil:
+			accesses.AbsentTargets = append(accesses.AbsentTargets, name)
 		}
 	}
 	slices.Sort(accesses.Found)

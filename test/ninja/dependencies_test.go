@@ -16,6 +16,7 @@ func TestUndeclaredDependencies(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"examined file": testExaminedFile, "writable source": testWritableSource, "shared log": testSharedLog,
 		"omitted entry": testOmittedEntry, "private directory": testPrivateDirectory, "file of the nodes": testFileOfTheNodes,
+		"unused directory": testUnusedDirectory, "written omission": testWrittenOmission,
 	})
 }
 
@@ -78,4 +79,26 @@ func testFileOfTheNodes(t *testing.T, cluster *harness.Cluster) {
 	require.Contains(t, p.requireEdges([]string{"o"}), tool+" changed on the nodes")
 	p.requireFile("out/o", "1000\n")
 	p.requireEdges(nil)
+}
+
+func testUnusedDirectory(t *testing.T, cluster *harness.Cluster) {
+	for script, expected := range map[string]string{
+		"cat ../data/a": "1", "cat ../data/a || true": "1", "cat ../*/a || true": "1", "mkdir -p ../data; ls ../data": "a\n",
+		"mkdir ../data && rmdir ../data || echo exists": "exists\n",
+	} {
+		p := newProject(t, cluster, "build o: run ../script\n  script = sh ../script > o\nbuild copy: run o\n  script = cp o copy\n", map[string]string{"script": "", "data/a": "1"})
+		p.requireEdges([]string{"o", "copy"})
+		p.writeFile("script", script)
+		result := p.runNinja()
+		result.RequireSuccess(t)
+		require.Contains(t, result.Stderr, "which no edge has used before")
+		p.requireFile("out/copy", expected)
+		p.requireEdges(nil)
+	}
+}
+
+func testWrittenOmission(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build o: run\n  script = echo 2 >> ../.env; touch o\n", map[string]string{".env": "1"})
+	p.runNinja().RequireSuccess(t)
+	p.requireFile(".env", "12\n")
 }
