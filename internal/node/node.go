@@ -197,6 +197,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 }
 
 func (n *node) reclaimSpace() {
+	n.shared.RetainedLayers.ReclaimSpace()
 	n.shared.Cache.ReclaimSpace()
 	n.artifacts.ReclaimSpace(n.agent.HasBuildEnded)
 }

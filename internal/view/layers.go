@@ -100,10 +100,7 @@ func (s *Store) createEntry(ctx context.Context, path string, node *filetree.Nod
 
 // createLayers returns the overlay of a session that has a tree.
 func (s *Session) createLayers() (_ *command.Overlay, err error) {
-	s.sharedLayer, err = s.store.createOnce(s.ctx, s.tree.Base, func() (string, error) {
-		path := s.store.newPath("shared")
-		return path, os.MkdirAll(path, 0o700)
-	})
+	s.sharedLayer, err = s.store.createOnce(s.ctx, s.tree.Base, func() (string, error) { return s.store.createSharedLayer(s.tree) })
 	if err != nil {
 		return nil, err
 	}

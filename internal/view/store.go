@@ -29,6 +29,8 @@ type Config struct {
 	Directory string
 	Sandbox   command.Sandbox
 	HostFiles *HostFiles
+	// RetainedLayers may be nil. Its layers are beside Directory.
+	RetainedLayers *RetainedLayers
 	// CopyFile creates the file path with the content of ref.
 	CopyFile     func(ctx context.Context, ref *pb.ArtifactRef, path string) error
 	ReadManifest func(ctx context.Context, ref *pb.ArtifactRef) ([]byte, error)
@@ -48,8 +50,9 @@ type Store struct {
 	trees    sync.Map
 	loadLock *semaphore.Weighted
 	// creations maps a key to its *creation.
-	creations  sync.Map
-	lastNumber atomic.Uint64
+	creations       sync.Map
+	lastNumber      atomic.Uint64
+	lastSharedLayer atomic.Pointer[retainedLayer]
 	// sessionCount counts the open sessions with a tree, minus one after Close.
 	sessionCount atomic.Int64
 	isClosed     atomic.Bool
@@ -87,7 +90,7 @@ func (s *Store) releaseFiles() error {
 	if s.sessionCount.Add(-1) >= 0 {
 		return nil
 	}
-	return command.RemoveTree(s.Directory)
+	return errors.Join(s.retainSharedLayer(), command.RemoveTree(s.Directory))
 }
 
 // LoadTree returns the tree that view describes.

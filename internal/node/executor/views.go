@@ -21,11 +21,12 @@ import (
 
 // Shared holds what the executors of one node have in common.
 type Shared struct {
-	Cache         *actioncache.Cache
-	Debugger      *commanddebug.Service
-	viewDirectory string
-	sandbox       command.Sandbox
-	hostFiles     view.HostFiles
+	Cache          *actioncache.Cache
+	Debugger       *commanddebug.Service
+	RetainedLayers view.RetainedLayers
+	viewDirectory  string
+	sandbox        command.Sandbox
+	hostFiles      view.HostFiles
 }
 
 // OpenShared removes the views that an earlier agent left in dataDirectory, and opens the cache there.
@@ -57,6 +58,7 @@ func (e *Executor) newViewStore() *view.Store {
 	artifacts, build := e.Artifacts, e.Build
 	return view.NewStore(view.Config{
 		Directory: filepath.Join(e.Shared.viewDirectory, strconv.FormatUint(e.Build, 10)), Sandbox: e.Shared.sandbox, HostFiles: &e.Shared.hostFiles,
+		RetainedLayers: &e.Shared.RetainedLayers,
 		CopyFile: func(ctx context.Context, ref *pb.ArtifactRef, path string) error {
 			return artifacts.CopyToFile(ctx, build, ref, path)
 		},
