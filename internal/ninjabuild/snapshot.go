@@ -18,6 +18,7 @@ import (
 
 // walker lists the paths below the roots. Its methods may run concurrently.
 type walker struct {
+	state *state
 	// isDeclared holds the paths of the graph's nodes, and the directories above them. They are never omitted.
 	isDeclared map[string]bool
 	// isUnused reports whether an undeclared directory need not be uploaded.
@@ -28,11 +29,41 @@ type walker struct {
 	paths, omissions, unusedDirectories []string
 }
 
+// pendingDirectory is a directory with the exclusions of its parent.
+type pendingDirectory struct {
+	path       string
+	exclusions workspace.Exclusions
+	// isExcluded is set if a rule excludes the directory or one above it.
+	isExcluded bool
+}
+
+// newPendingDirectory reads the exclusions of all directories above directory.
+func newPendingDirectory(directory string) (pendingDirectory, error) {
+	if directory == "/" {
+		return pendingDirectory{path: directory}, nil
+	}
+	parent, err := newPendingDirectory(getParent(directory))
+	if err != nil {
+		return parent, err
+	}
+	exclusions, err := parent.exclusions.EnterDirectory(parent.path)
+	return pendingDirectory{directory, exclusions, parent.isExcluded || exclusions.ExcludesPath(directory, true)}, err
+}
+
 // walkDirectories reads one level of the trees at a time.
-func (w *walker) walkDirectories(directories []string) error {
+func (w *walker) walkDirectories(roots []string) (err error) {
+	directories := make([]pendingDirectory, len(roots))
+	for index, root := range roots {
+		if directories[index], err = newPendingDirectory(root); err != nil {
+			return err
+		}
+	}
 	for len(directories) > 0 {
-		children := make([][]string, len(directories))
-		forEachIndex(len(directories), func(index int) { children[index] = w.readDirectory(directories[index]) })
+		children, errs := make([][]pendingDirectory, len(directories)), make([]error, len(directories))
+		forEachIndex(len(directories), func(index int) { children[index], errs[index] = w.readDirectory(directories[index]) })
+		if err := cmp.Or(errs...); err != nil {
+			return err
+		}
 		if len(w.paths) > limits.WorkspaceFileCount {
 			return fmt.Errorf("they have at least %d files, and the limit is %d", len(w.paths), limits.WorkspaceFileCount)
 		}
@@ -41,27 +72,39 @@ func (w *walker) walkDirectories(directories []string) error {
 	return nil
 }
 
-func (w *walker) readDirectory(directory string) (subdirectories []string) {
+// isBuildOutput reports whether entryPath is generated, or is a directory that leads to the outputs in the build directory.
+func (w *walker) isBuildOutput(entryPath string, isDirectory bool) bool {
+	return w.state.findFile(entryPath).GetIsGenerated() ||
+		isDirectory && (filetree.IsWithin(w.state.directory, entryPath) || w.isDeclared[entryPath] && filetree.IsWithin(entryPath, w.state.directory))
+}
+
+func (w *walker) readDirectory(pending pendingDirectory) (subdirectories []pendingDirectory, _ error) {
 	var paths, omissions, unusedDirectories []string
+	directory, exclusions := pending.path, pending.exclusions
 	entries, err := os.ReadDir(directory)
 	isOtherBuild := !w.isDeclared[directory] && slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
 		return entry.Name() == "CMakeCache.txt" || entry.Name() == "meson-private" || isBookkeepingName(entry.Name())
 	})
 	if err != nil || isOtherBuild {
 		entries, omissions = nil, []string{directory}
+	} else if exclusions, err = exclusions.EnterDirectory(directory); err != nil {
+		return nil, err
 	} else {
 		paths = []string{directory, directory + "/"}
 	}
 	isPrivate := workspace.NewPrivateNameFilter(directory, entries)
 	for _, entry := range entries {
-		switch entryPath := directory + "/" + entry.Name(); {
+		entryPath := directory + "/" + entry.Name()
+		isExcluded := pending.isExcluded && directory != w.state.directory || exclusions.ExcludesPath(entryPath, entry.IsDir())
+		switch {
 		case entry.Name() == stateDirectory:
-		case !utf8.ValidString(entry.Name()), (isPrivate(entry.Name()) || isBookkeepingName(entry.Name())) && (entry.IsDir() || !w.isDeclared[entryPath]):
+		case !utf8.ValidString(entry.Name()), isExcluded && !w.isBuildOutput(entryPath, entry.IsDir()),
+			(isPrivate(entry.Name()) || isBookkeepingName(entry.Name())) && (entry.IsDir() || !w.isDeclared[entryPath]):
 			omissions = append(omissions, entryPath)
 		case entry.IsDir() && !w.isDeclared[entryPath] && w.isUnused(entryPath):
 			unusedDirectories = append(unusedDirectories, entryPath)
 		case entry.IsDir():
-			subdirectories = append(subdirectories, entryPath)
+			subdirectories = append(subdirectories, pendingDirectory{entryPath, exclusions, isExcluded})
 		default:
 			paths = append(paths, entryPath)
 		}
@@ -70,13 +113,13 @@ func (w *walker) readDirectory(directory string) (subdirectories []string) {
 	defer w.mutex.Unlock()
 	w.paths, w.omissions = append(w.paths, paths...), append(w.omissions, omissions...)
 	w.unusedDirectories = append(w.unusedDirectories, unusedDirectories...)
-	return subdirectories
+	return subdirectories, nil
 }
 
 // takeSnapshot returns the tree that the commands of steps start from, and notes in r what it leaves out.
 func (p *planner) takeSnapshot(r *Round, steps []*step) (*pb.TreeManifest, error) {
 	roots, isPartial := r.summary.Roots, p.options.RepeatsRounds && !slices.ContainsFunc(steps, p.hasUnknownAccesses)
-	w := &walker{isDeclared: map[string]bool{}, isUnused: func(directory string) bool { return isPartial && p.state.isUnusedDirectory(directory) }}
+	w := &walker{state: p.state, isDeclared: map[string]bool{}, isUnused: func(directory string) bool { return isPartial && p.state.isUnusedDirectory(directory) }}
 	for _, declared := range slices.Concat(p.listAbsolutePaths(p.graph.Nodes), roots, []string{p.state.directory}) {
 		for ; !w.isDeclared[declared]; declared = getParent(declared) {
 			w.isDeclared[declared] = true

@@ -4,6 +4,7 @@ package ninja_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ func TestUndeclaredDependencies(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"examined file": testExaminedFile, "writable source": testWritableSource, "shared log": testSharedLog,
 		"omitted entry": testOmittedEntry, "private directory": testPrivateDirectory, "file of the nodes": testFileOfTheNodes,
-		"unused directory": testUnusedDirectory, "written omission": testWrittenOmission,
+		"unused directory": testUnusedDirectory, "written omission": testWrittenOmission, "ignore file": testIgnoreFile,
 	})
 }
 
@@ -101,4 +102,21 @@ func testWrittenOmission(t *testing.T, cluster *harness.Cluster) {
 	p := newProject(t, cluster, "build o: run\n  script = echo 2 >> ../.env; touch o\n", map[string]string{".env": "1"})
 	p.runNinja().RequireSuccess(t)
 	p.requireFile(".env", "12\n")
+}
+
+func testIgnoreFile(t *testing.T, cluster *harness.Cluster) {
+	for file, rules := range map[string]string{".allstopignore": "out/\n*.o\ndata/\n", "data/.allstopignore": "/secret\r\n", "../.allstopignore": "secret\n"} {
+		p := newProject(t, cluster, `build a.o: run
+  script = echo public > a.o
+build b: run a.o ../data/secret
+  script = cat a.o ../data/secret > b
+build c: run b
+  script = cp a.o c
+`, map[string]string{file: rules, "data/secret": "secret"})
+		result := p.runNinja()
+		result.RequireSuccess(t)
+		require.Regexp(t, `b needs .*/data.*, which is not uploaded`, result.Stderr)
+		require.Equal(t, 1, strings.Count(result.Stderr, "[local]"), result.Stderr)
+		p.requireFile("out/b", "public\nsecret")
+	}
 }
