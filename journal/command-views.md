@@ -70,5 +70,5 @@ the filter lets pass, and leaves all else to the notification. That would turn 6
 
 ## Left open
 
-- Listing a directory fetches all its files, and `stat` fetches the content. Undeclared files arrive one round trip after another; the previous run's dependencies could predict them.
+- Listing a directory fetches all its files, and `stat` fetches the content. [Cold builds](cold-builds.md) adds the prediction of undeclared files.
 - A root that the node lacks costs one bind mount for each entry of its deepest existing ancestor. With one root below `/` and one below `/usr`, `/bin/true` takes 7.7 to 9.3 ms (`BenchmarkStart`).

@@ -32,7 +32,7 @@ func TestNextBuildCopiesOnlyChangedFiles(t *testing.T) {
 	} {
 		r := f.startScript(f.newTree(build.sources), fmt.Sprintf(`test "$(grep -R . * | xargs)" = %q`, build.expectedContent))
 		r.waitForSuccess()
-		r.Session.Close()
+		r.Close()
 		require.Equal(t, build.expectedCopyCount, copyCount.Swap(0))
 		require.NoError(t, f.Close())
 		f.Store = NewStore(config)
