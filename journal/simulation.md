@@ -15,7 +15,7 @@ Only the last option was built. The others were rejected by reading the product 
 | Inject a clock, network and disk everywhere | It touches every package, and gRPC, bbolt and goroutine order stay nondeterministic. |
 | `testing/synctest` | It gives virtual time, but no order of goroutines. Its clock stands still while a goroutine waits for a mutex, and the debugger holds one across a request. It cannot pause one daemon. |
 | Compile to WebAssembly | One thread and no preemption, but no `mmap` or `flock`, and still no way to pause a daemon. |
-| Patch the runtime with `go build -overlay` | Chosen: a scheduler of 150 lines and about 35 one-line patches. The product has no code for it. |
+| Patch the runtime with `go build -overlay` | Chosen: a scheduler of 150 lines and about 40 one-line patches. The product has no code for it. |
 
 Owning the scheduler gave more than determinism. A goroutine inherits its process, so `SIGSTOP`, a slow machine and a wrong clock are
 each a field, and `net.Dial` knows who dials. The price is a second compilation of everything (140 s of processor time, then cached), and patches that may need work after an upgrade of Go.
@@ -80,4 +80,19 @@ These remain:
 
 - A hit is lost if its node dies before a stop has shown it. The log records the trap, not that it was shown, and a replay does not trap again.
 - A lost envelope is sent again only after 1.2 s in which the build runs. With frequent stops, one spawn stayed in flight through 17 of them.
+- A stop that a refresh has completed still holds back the late nodes' log lines. If a failover renumbers it, they appear. The check allows that, since the epoch is new.
 - A drained node that has not heard of a stop can advance its peers' build clocks, by less than 250 ms at a time. This cause is from reading; the clock was 28 ms ahead.
+
+## A million schedules
+
+The long runs used `--schedules 500 --failure-interval 40 --parallel 10`, at the lowest priority, so one schedule in 40 had a failure.
+Together they had 1,022,342 schedules, 2.2 million faults (34,298 of them failures), 1.8 million stops and 191,141 builds, in 8.7 virtual days and 7.6 hours of processor time.
+
+| Commit | Seeds | Schedules | Failed seeds |
+|---|---|---|---|
+| 904e09f | 760, from 1 | 378,215 | Three defects of the product: seeds 160, 263 and 411. Five reports about the log, where the check required more than the guarantees. |
+| 920baeb | 1,290, from 1001 | 644,127 | The consumed hit twice: seeds 1412 and 2105. Three reports where the simulator had not noted its own detach. |
+| 74c1e01, with the default flags | 161, from 5001 | 16,100 | None |
+
+No complete stop in these runs omitted a thread. The million was not repeated after the last fix. A fix changes the schedule, so a seed that then passes
+proves little, and each fix has a unit test instead.

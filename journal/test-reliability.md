@@ -131,3 +131,19 @@ Reading did not suffice for the congested pools: only their counters showed that
 | 357b8b3, and the fixtures of daebde2, d8107bd and 1ec62f7 | As strict. They wait until a fault has taken effect, or supply a new callback. | |
 
 The timing and workload of `test/faults` are unchanged without `--network`. Many of these tests now run only with `ALLSTOP_LONG_TESTS=1`, which `.ci/run` sets.
+
+## Eight minutes on two cores: not reached
+
+The suite is bound by the processor, not by its waits. At e7cbfb9 its packages used at least 1,980 s of processor time without compilation, and eight minutes on two cores allow 960 s.
+Two tests that slept were replaced by checks of the [simulation](simulation.md), which saved about 10 s. Forty-five slow tests now run, unchanged, only with
+`ALLSTOP_LONG_TESTS=1`, as in `.ci/run`.
+
+Each run below is `taskset` on two cores with `go test ./...`, in a new clone, with only the binary in the build cache. Other work shared those cores, at load averages of 70 to 290.
+
+| Long tests | Time | Processor time |
+|---|---|---|
+| 25: faults that the simulation also injects, and release builds | 1,038 s | 1,551 s |
+| 45: also saturation and recompilation (492eaa7) | 830 s | 1,295 s |
+
+Both runs include three minutes in which `TestDeadlockAmong300Commands` polled until its timeout; its cause is not established. The simulation takes 160 to 180 s, most of
+it to compile everything with the patched runtime. The suite was not timed on an idle machine.
