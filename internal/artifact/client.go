@@ -38,7 +38,7 @@ func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, ref 
 		return err
 	}
 	temporaryPath := filepath.Join(filepath.Dir(path), ".allstop-download-"+rand.Text())
-	err := createFile(temporaryPath, ref.GetExecutable(), func(file io.Writer) error { return downloadArtifact(ctx, connection, ref, file) })
+	err := createFile(temporaryPath, ref.GetExecutable(), func(file io.Writer) error { return DownloadToWriter(ctx, connection, ref, file) })
 	if err != nil {
 		return err
 	}
@@ -54,14 +54,14 @@ func DownloadContent(ctx context.Context, connection grpc.ClientConnInterface, r
 	if err != nil {
 		return nil, err
 	}
-	if err := downloadArtifact(ctx, connection, ref, buffer); err != nil {
+	if err := DownloadToWriter(ctx, connection, ref, buffer); err != nil {
 		return nil, err
 	}
 	return buffer.Bytes(), nil
 }
 
-// downloadArtifact verifies the content once it has written all of it to output.
-func downloadArtifact(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef, output io.Writer) error {
+// DownloadToWriter verifies the content once it has written all of it to output.
+func DownloadToWriter(ctx context.Context, connection grpc.ClientConnInterface, ref *pb.ArtifactRef, output io.Writer) error {
 	expected, err := parseDigest(ref.GetDigest())
 	if err != nil {
 		return err

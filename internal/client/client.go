@@ -6,6 +6,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -162,6 +163,16 @@ func selectNewLines(lines []*pb.LogLine, lineCounts map[uint32]uint64) []*pb.Log
 		}
 	}
 	return selected
+}
+
+// ReadArtifact is DownloadArtifact for content that is to stay in memory. description names it in messages.
+func (c *Client) ReadArtifact(ctx context.Context, ref *pb.ArtifactRef, description string) ([]byte, error) {
+	var content bytes.Buffer
+	err := c.callTransfer(ctx, "the download of "+description, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		content.Reset()
+		return artifact.DownloadToWriter(ctx, connection, ref, &content)
+	})
+	return content.Bytes(), err
 }
 
 // DownloadArtifact verifies the synced artifact with the digest of ref and atomically writes it to path.

@@ -96,7 +96,7 @@ func (c *collector) applyReport(r *report) error {
 		c.isComplete = false
 		return nil
 	}
-	if err := r.waitForDownloads(); err != nil {
+	if err := r.downloads.Wait(); err != nil {
 		return err
 	}
 	name := r.edge.Outputs[0]

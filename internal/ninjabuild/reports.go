@@ -1,10 +1,8 @@
 package ninjabuild
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"path"
 	"strconv"
 
@@ -82,28 +80,23 @@ func (r *report) getStagingPath(changeIndex int) string {
 
 // startDownloads takes an element of slots for each download.
 func (r *report) startDownloads(ctx context.Context, pool Pool, slots chan struct{}) {
-	startDownload := func(ref *pb.ArtifactRef, stagingPath string) {
+	startDownload := func(download func() error) {
 		slots <- struct{}{}
 		r.downloads.Go(func() error {
 			defer func() { <-slots }()
-			return pool.DownloadArtifact(ctx, ref, stagingPath)
+			return download()
 		})
 	}
-	startDownload(r.accessRef, r.stagingPrefix)
+	startDownload(func() error {
+		encoded, err := pool.ReadArtifact(ctx, r.accessRef, "the access list of "+r.edge.Outputs[0])
+		if err != nil {
+			return err
+		}
+		return r.accesses.UnmarshalVT(encoded)
+	})
 	for index, change := range r.changes {
 		if ref := change.GetFile(); ref != nil {
-			startDownload(ref, r.getStagingPath(index))
+			startDownload(func() error { return pool.DownloadArtifact(ctx, ref, r.getStagingPath(index)) })
 		}
 	}
-}
-
-func (r *report) waitForDownloads() error {
-	if err := r.downloads.Wait(); err != nil {
-		return err
-	}
-	encoded, err := os.ReadFile(r.stagingPrefix)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(r.accesses.UnmarshalVT(encoded), os.Remove(r.stagingPrefix))
 }

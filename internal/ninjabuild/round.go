@@ -46,6 +46,7 @@ type Pool interface {
 	FindReplacedFiles(ctx context.Context, files []*pb.HostFile) ([]*pb.HostFile, error)
 	SubmitBuild(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
 	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
+	ReadArtifact(ctx context.Context, ref *pb.ArtifactRef, description string) ([]byte, error)
 	DownloadArtifact(ctx context.Context, ref *pb.ArtifactRef, path string) error
 }
 
