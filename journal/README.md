@@ -54,6 +54,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [command-views](command-views.md) | Trees at their real paths, and recording what a command uses: seccomp against FUSE |
 | [ninja](ninja.md) | Running Ninja manifests: what is out of date, scheduling, and outputs |
 | [cold-builds](cold-builds.md) | Cold Ninja builds: idle nodes, priorities, prefetching, and the cost of interception |
+| [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout |
 | [action-cache](action-cache.md) | Keys, dependencies and storage of cached results |
 | [security-model](security-model.md) | Identity, authorization and limits |
 | [deployment](deployment.md) | Following the deployment page |

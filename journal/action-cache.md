@@ -19,7 +19,7 @@ Only the chosen designs were built.
 | Users | Separate entries, by the name in the certificate | Shared entries: the record is not proof against a command that changes a path after the agent has read it. |
 | Writes to the node | Judged by their effect when the command ends | Judged by the attempt: Python tries to write `__pycache__` below `/usr`, and would never be cached. |
 
-`stat` and `open` are different dependencies. Otherwise `ls -l /usr/lib` would hash gigabytes. The assembler and the linker examine their old output, so a Ninja edge hides it; a
+On the node, `stat` and `open` are different dependencies; in the tree that was [a mistake](ninja-rebuilds.md). Otherwise `ls -l /usr/lib` would hash gigabytes. The assembler and the linker examine their old output, so a Ninja edge hides it; a
 clean build could not use the entries of an incremental one otherwise. `cc -march=native` reads no file, so the processor's model is in the key, at the price of no sharing between models.
 
 A directory output is one tar archive. Syncs, pins, regeneration and downloads then work unchanged, and a handle cannot name content that its build does not own. Equal files in two directories are stored twice.

@@ -80,6 +80,6 @@ not reveal are found by their failed lookup of an omitted path; the client then 
 | One edit: 1.2 to 2.3 s more | In a traced run: 0.4 s to scan, pin and check 12,000 files; 0.1 s until the first command, while its node loads the tree; links of 0.3 to 0.9 s, in which each build copies the objects into its view again; 0.1 s to sync the last output; 0.1 s to end the build; 0.08 s to download. |
 | Warm cache: equal to `ccache`, not half | 13 ms of the nodes' CPU time for each edge, mostly to sync two artifacts to three disks. Every replica shares the same six cores. |
 
-The next steps would be to pin a tree by reference to an earlier build's, to keep a node's view across builds, and not to sync what the cache already holds. None was built.
+Those are the figures before the work on [rebuilds](ninja-rebuilds.md), which narrowed the last two misses.
 
 Six seeds of the random edit test, with 200 builds each, found no stale output.
