@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"allstop/internal/identity"
 	"allstop/internal/pb"
@@ -40,7 +39,7 @@ type RegistryConfig struct {
 // Registry is a controller's end of all node sessions. It derives the health of nodes, and sends them
 // the pool view.
 type Registry struct {
-	controlBudget, bulkBudget *rate.Limiter
+	pacer *pacer
 
 	config RegistryConfig
 	// statuses caches the result of ListNodes. It is nil after a change.
@@ -84,7 +83,7 @@ type nodeEntry struct {
 // NewRegistry returns a registry that accepts node sessions once server serves.
 func NewRegistry(server *transport.Server, config RegistryConfig) *Registry {
 	r := &Registry{config: config, viewChanged: wakeup.NewSignal(), nodes: map[string]*nodeEntry{}, pool: &pb.PoolView{}}
-	r.controlBudget, r.bulkBudget = rate.NewLimiter(controlPacketRate, packetBurstSize), rate.NewLimiter(bulkPacketRate, 3*packetBurstSize)
+	r.pacer = newPacer()
 	roles := []identity.Role{identity.RoleNode}
 	server.HandleLinks(transport.LaneControl, roles, r.serveControlLink)
 	server.HandleLinks(transport.LaneBulk, roles, r.serveBulkLink)
@@ -204,6 +203,7 @@ func (r *Registry) HasSession(node string) bool {
 // SendFrame encodes frame once, and queues it on each node's link for its kind. It never blocks or calls a handler,
 // and skips a node that has no session.
 func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
+	r.pacer.noteFrame(frame.Build, time.Now())
 	lane := transport.LaneBulk
 	if frame.GetDirective() != nil {
 		lane = transport.LaneControl

@@ -17,16 +17,6 @@ import (
 	"allstop/internal/wakeup"
 )
 
-// A controller writes at most this many packets a second on all control links, and on all bulk links. Without a limit,
-// the broadcasts of several builds overflow the queue of its network interface, and a lost directive costs a stop 200 ms.
-// Neither one broadcast to a build of the default size nor its start waits.
-// journal/control-isolation.md has the measurements.
-const (
-	controlPacketRate = 6500
-	bulkPacketRate    = 2000
-	packetBurstSize   = limits.DefaultNodeCount
-)
-
 var sessionCount = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "allstop_node_sessions_total",
 	Help: "Node sessions that have started.",
@@ -77,7 +67,7 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 		slog.Warn("refused node session", "node", name, "error", err)
 		return
 	}
-	link.SetPacketBudget(r.controlBudget)
+	link.SetPacketBudget(r.pacer.controlBudget)
 	session := &nodeSession{id: hello.Session, control: link, started: make(chan struct{}), closed: make(chan struct{})}
 	entry := r.addSession(session, hello.Record)
 	err = readFrames(link, &entry.silence, func(frame *pb.NodeSessionFrame) { r.handleSessionFrame(name, session, frame) })
@@ -150,7 +140,7 @@ func (r *Registry) serveBulkLink(link *transport.Link) {
 	}
 	defer session.readers.Done()
 	defer session.control.Close()
-	link.SetPacketBudget(r.bulkBudget)
+	link.SetPacketBudget(r.pacer.bulkBudget)
 	sessionCount.Inc()
 	r.config.HandleSessionStart(name)
 	close(session.started)

@@ -1,0 +1,54 @@
+package membership
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"allstop/internal/limits"
+)
+
+const (
+	// The packets a second that a controller writes on all control links, and on all bulk links.
+	controlPacketRate = 6500
+	bulkPacketRate    = 2000
+	// Neither one broadcast to a build of the default size nor its start waits.
+	controlBurstSize = limits.DefaultNodeCount
+	bulkBurstSize    = 3 * limits.DefaultNodeCount
+	// contentionTimeout is how long the rates apply after frames of two different builds.
+	contentionTimeout = time.Second
+)
+
+// pacer keeps the broadcasts of several builds from overflowing the queue of a controller's network interface, where a
+// lost directive costs a stop 200 ms. One build alone needs no limit, because it waits for its nodes' reports.
+// journal/control-isolation.md has the measurements.
+type pacer struct {
+	controlBudget, bulkBudget *rate.Limiter
+
+	mu             sync.Mutex
+	lastBuild      uint64
+	contentionTime time.Time
+	isLimiting     bool
+}
+
+func newPacer() *pacer {
+	return &pacer{controlBudget: rate.NewLimiter(rate.Inf, controlBurstSize), bulkBudget: rate.NewLimiter(rate.Inf, bulkBurstSize)}
+}
+
+// noteFrame precedes the sending of a frame of build.
+func (p *pacer) noteFrame(build uint64, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if build != p.lastBuild {
+		p.lastBuild, p.contentionTime = build, now
+	}
+	if isContended := now.Sub(p.contentionTime) < contentionTimeout; isContended != p.isLimiting {
+		controlRate, bulkRate := rate.Inf, rate.Inf
+		if p.isLimiting = isContended; isContended {
+			controlRate, bulkRate = controlPacketRate, bulkPacketRate
+		}
+		p.controlBudget.SetLimit(controlRate)
+		p.bulkBudget.SetLimit(bulkRate)
+	}
+}

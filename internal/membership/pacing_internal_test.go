@@ -1,0 +1,23 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyCompetingBuildsArePaced(t *testing.T) {
+	p, now := newPacer(), time.Now()
+	allowsThreeBroadcasts := func() bool {
+		sendTime := time.Now()
+		return p.controlBudget.AllowN(sendTime, controlBurstSize) && p.controlBudget.AllowN(sendTime, controlBurstSize) && p.controlBudget.AllowN(sendTime, controlBurstSize)
+	}
+	p.noteFrame(1, now)
+	p.noteFrame(1, now.Add(contentionTimeout))
+	require.True(t, allowsThreeBroadcasts())
+	p.noteFrame(2, now.Add(contentionTimeout))
+	require.False(t, allowsThreeBroadcasts())
+	p.noteFrame(2, now.Add(2*contentionTimeout))
+	require.True(t, allowsThreeBroadcasts())
+}
