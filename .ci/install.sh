@@ -8,6 +8,7 @@ declare -rA GO_TOOLS=(
   [buf]=github.com/bufbuild/buf/cmd/buf@v1.75.0
   [buildifier]=github.com/bazelbuild/buildtools/buildifier@v0.0.0-20260904073137-eaa4d125b423
   [golangci-lint]=github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+  [gotestsum]=gotest.tools/gotestsum@v1.13.0
   [protoc-gen-go]=google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
   [protoc-gen-go-grpc]=google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
   [protoc-gen-go-vtproto]=github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
