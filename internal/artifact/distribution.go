@@ -30,7 +30,7 @@ type readerTree struct {
 
 // assignReader returns the node that reader must ask instead, or "" if this node serves it.
 func (t *readerTable) assignReader(id contentID, reader string) string {
-	if reader == "" || id.size < redirectSize {
+	if reader == "" {
 		return ""
 	}
 	t.mutex.Lock()

@@ -127,10 +127,10 @@ func (c *contentRead) selectAlternative(routes []route) route {
 func (c *contentRead) tryRoute(ctx context.Context, path route) bool {
 	request := &pb.ReadArtifactRequest{VerifyFirst: c.verifyFirst, Reader: c.reader}
 	redirect, hasEnded := c.requestReferral(ctx, path), false
-	if redirect == "" {
-		if redirect, hasEnded = c.streamContent(ctx, path, request); redirect == "" {
-			return hasEnded
-		}
+	if redirect != "" {
+		c.stallTimeout = max(c.stallTimeout, parentStallTimeout)
+	} else if redirect, hasEnded = c.streamContent(ctx, path, request); redirect == "" {
+		return hasEnded
 	}
 	if parent := c.remote.getView().membersByName[redirect]; parent != nil && c.remote.isResponsive(parent) {
 		if _, hasEnded = c.streamContent(ctx, c.remote.listRoutes(parent)[0], &pb.ReadArtifactRequest{IsRedirected: true}); hasEnded {

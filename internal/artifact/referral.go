@@ -13,7 +13,9 @@ const (
 	// minReferralPoolSize is the number of nodes from which a connection to each can overwhelm a holder.
 	minReferralPoolSize = 32
 	// referralTimeout is when a reader stops waiting for an answer, and connects to the holder.
-	referralTimeout = time.Second
+	referralTimeout = 2 * time.Second
+	// parentStallTimeout covers a slow first contact with a parent, after which all readers would turn to the holder at once.
+	parentStallTimeout = 4 * initialStallTimeout
 )
 
 // referrals finds a reader's parent in a distribution tree through the routers. The holder of a popular
@@ -65,7 +67,9 @@ func (r *referrals) findParent(ctx context.Context, id contentID, holder string)
 // requestReferral returns "" unless the holder at the end of path, to which this node has no connection, names a parent.
 func (c *contentRead) requestReferral(ctx context.Context, path route) string {
 	r := c.remote
-	if c.reader == "" || r.local.referrals == nil || c.id.size < redirectSize ||
+	// A node reads so many small workspace files that it needs a connection to their holders anyway.
+	isSmallSource := c.id.size < redirectSize && c.hint.node == ""
+	if c.reader == "" || r.local.referrals == nil || isSmallSource ||
 		len(r.getView().members) < minReferralPoolSize || r.streams.IsConnected(path.getTarget()) {
 		return ""
 	}

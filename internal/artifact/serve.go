@@ -74,8 +74,10 @@ func (s *readServer) serveRead(request *pb.ReadArtifactRequest, stream *transpor
 			return "", err
 		}
 	}
-	if redirect := s.readers.assignReader(id, request.GetReader()); redirect != "" {
-		return redirect, nil
+	if id.size >= redirectSize {
+		if redirect := s.readers.assignReader(id, request.GetReader()); redirect != "" {
+			return redirect, nil
+		}
 	}
 	if err := s.sendRange(opened, offset, id.size, stream); err != nil {
 		return "", s.service.store.discardIfDamaged(id, opened.stored, err)
