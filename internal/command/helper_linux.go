@@ -93,9 +93,13 @@ func (h *helper) initializeProcess() (err error) {
 
 // startLauncher creates the next command's namespaces while the agent still handles the previous one.
 func (h *helper) startLauncher() {
+	if h.IsIsolated {
+		setNextProcessID(firstSupervisorThreadID)
+	}
 	h.launcher = startDisposableThread()
 	h.launcherReady = h.launcher.submitOperation(func() error {
 		if h.IsIsolated {
+			reserveThreads()
 			if err := enterNamespaces(); err != nil {
 				return err
 			}

@@ -42,7 +42,7 @@ func (j *job) startProcess() (pid int, err error) {
 	}
 	err = retryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {
 		if j.IsIsolated {
-			resetProcessIDs()
+			setNextProcessID(firstProcessID)
 		}
 		pid, err = syscall.ForkExec(path, request.Argv, attributes)
 		return err

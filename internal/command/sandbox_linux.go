@@ -20,8 +20,6 @@ const (
 	sandboxHostName = "localhost"
 	// sharedMemoryPath is a tmpfs of the command, whose content counts towards its memory limit.
 	sharedMemoryPath = "/dev/shm"
-	// firstProcessID is the pid of a command's first process. It is above the ids of the supervisor's threads.
-	firstProcessID = 100
 )
 
 var (
@@ -278,10 +276,4 @@ func dropCapabilities() error {
 	// This also empties the ambient set.
 	sets[0].Inheritable, sets[1].Inheritable = 0, 0
 	return os.NewSyscallError("capset", unix.Capset(&header, &sets[0]))
-}
-
-// resetProcessIDs makes firstProcessID the next pid of the namespace, so that pids do not depend on earlier commands.
-func resetProcessIDs() {
-	// Without CONFIG_CHECKPOINT_RESTORE, pids keep rising as they do on the host.
-	_ = writeKernelFile("/proc/sys/kernel/ns_last_pid", fmt.Sprint(firstProcessID-1))
 }
