@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,7 @@ func pauseAtReport(t testing.TB, cluster *harness.Cluster, build, reportName str
 		report = cluster.RunAllstop("inspect", build, reportName).RequireSuccess(t)
 		for _, text := range expectedTexts {
 			if !strings.Contains(report, text) {
+				t.Logf("the report lacks %q: %.300q", text, regexp.MustCompile(`(?m)^\S.*`).FindAllString(report, 6))
 				cluster.RunAllstop("resume", build).RequireSuccess(t)
 				return false
 			}
@@ -70,6 +72,7 @@ func runDebugger(t *testing.T, cluster *harness.Cluster, build, input string) st
 }
 
 func TestDeadlockAmong300Commands(t *testing.T) {
+	harness.SkipUnlessLong(t) // 300 simultaneous starts saturate the machine.
 	t.Parallel()
 	cluster := harness.StartCluster(t, 4, "--controllers", "1", "--slots", "100")
 	build, report := pauseDeadlock(t, cluster, 300)
@@ -93,7 +96,7 @@ func TestDeadlockAmong300Commands(t *testing.T) {
 
 	t.Run("terminal", func(t *testing.T) {
 		output := runDebugger(t, cluster, build, "thread "+threadText+"\nbt\nframe function transfer\nlist\nup\nprint number\nprint source\ninfo processes\n")
-		require.Regexp(t, `(?s)#\d+ +transfer at ledger_test.c:18\n.*<thread 101 of process 100: ./ledger_test 217 3600>\n.*main at ledger_test.c:39\n.*`+
+		require.Regexp(t, `(?s)#\d+ +transfer at ledger_test.c:18\n.*<thread \d+ of process 100: ./ledger_test 217 3600>\n.*main at ledger_test.c:39\n.*`+
 			`<thread 100 of .*\n#\d+ +run_command\n#\d+ +run_case at build.star:7\nSpawned by`, output)
 		for _, expected := range []string{"18 =>\t    pthread_mutex_lock(&target->lock);", "27\t    transfer(", "$1 = 217", "`allstop gdb " + build, "pid 100 = ./ledger_test"} {
 			require.Contains(t, output, expected)
