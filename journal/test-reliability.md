@@ -145,5 +145,37 @@ Each run below is `taskset` on two cores with `go test ./...`, in a new clone, w
 | 25: faults that the simulation also injects, and release builds | 1,038 s | 1,551 s |
 | 45: also saturation and recompilation (492eaa7) | 830 s | 1,295 s |
 
-Both runs include three minutes in which `TestDeadlockAmong300Commands` polled until its timeout; its cause is not established. The simulation takes 160 to 180 s, most of
+Both runs include three minutes in which `TestDeadlockAmong300Commands` polled until its timeout; the next section has the cause. The simulation takes 160 to 180 s, most of
 it to compile everything with the patched runtime. The suite was not timed on an idle machine.
+
+## Every check side by side (c4160d0 to d9fb515)
+
+The steps of `.ci/run` and three runs of `go test ./...` shared 20 cores with other work, at load averages of 90 to 310. Seven steps passed, and `test_go` failed.
+The runs of `go test` were as `nobody`, in new clones, on two cores each. One of the first three passed. They took 741 to 820 s, with 711 to 762 s of processor time,
+which does not count detached daemons. The README's example took 125 s with empty caches.
+
+| Failure | Cause | Change |
+|---|---|---|
+| An error counted 1,486 of 1,492 failed threads | The coordinator wrote it when `main` failed, before other nodes' results had arrived | It is written after every shard has sent its state. |
+| A command's first pid was 101, or its second thread was 102 | The Go runtime of the supervisor created a thread in the command's PID namespace | See below. |
+| `TestDeadlockAmong300Commands` timed out | On one shared core, 300 simultaneous starts starved the nodes until they were declared dead, and each recovery started the commands again | It is a long test. **Open:** a node with far more slots than cores does not pace its starts. |
+| Storms took 27 and 31 epochs, where the tests under faults allow 26 | Not established. Both were at load averages near 200. In 29 runs with a probe on the drain's 50 ms timeout, no storm split and the timeout never expired. | None |
+| A node's peak was 313 MiB of the allowed 300, with 100,000 threads | Not established; once, at a load average near 300 | None |
+| A controller listed a killed node as alive | It had lost its quorum for 4 s after the test reset its connections, and therefore discarded its verdicts. Why the quorum took so long is not established. | None |
+
+For the last one I suspected the test's socket filter, which reads `/proc/net/tcp` (74 ms for 16,700 sockets) up to three times for each connection.
+With `netlink.SocketGet` in its place, `TestLinkFailureBetweenTwoNodesIsBypassed` once met no fault, so I dropped that change.
+
+### Threads of the supervisor
+
+Between commands, the supervisor now sets the next pid to 2 and occupies six threads at once, so that the runtime has idle threads with low ids.
+A check ran 64 commands on one or two busy cores, and required each to see the pids 100 to 110:
+
+| Reserved threads | Checks that failed |
+|---|---|
+| 0 | 10 of 10 |
+| 6 | 4 of 30 |
+| 10 | 8 of 60 |
+
+So the number is not what remains, and only the first pid is promised. No failure of this check had a wrong first pid, but a thread can in principle still take it.
+`clone3` with `set_tid` would exclude that, and Go's `ForkExec` does not offer it. `BenchmarkRun/signal` took 23, 48 and 28 ms before and 24, 23 and 23 ms after, which is too noisy to show a cost.
