@@ -11,7 +11,12 @@ func TestOnlyCompetingBuildsArePaced(t *testing.T) {
 	p, now := newPacer(), time.Now()
 	allowsThreeBroadcasts := func() bool {
 		sendTime := time.Now()
-		return p.controlBudget.AllowN(sendTime, controlBurstSize) && p.controlBudget.AllowN(sendTime, controlBurstSize) && p.controlBudget.AllowN(sendTime, controlBurstSize)
+		for range 3 {
+			if !p.controlBudget.AllowN(sendTime, controlBurstSize) {
+				return false
+			}
+		}
+		return true
 	}
 	p.noteFrame(1, now)
 	p.noteFrame(1, now.Add(contentionTimeout))
