@@ -151,7 +151,7 @@ it to compile everything with the patched runtime. The suite was not timed on an
 ## Every check side by side (c4160d0 to d9fb515)
 
 The steps of `.ci/run` and three runs of `go test ./...` shared 20 cores with other work, at load averages of 90 to 310. Seven steps passed, and `test_go` failed.
-The runs of `go test` were as `nobody`, in new clones, on two cores each. One of the first three passed. They took 741 to 820 s, with 711 to 762 s of processor time,
+The runs of `go test` were as `nobody`, in new clones, on two cores each. One of six passed, all before the changes below except the first. The first three took 741 to 820 s, with 711 to 762 s of processor time,
 which does not count detached daemons. The README's example took 125 s with empty caches.
 
 | Failure | Cause | Change |
@@ -161,10 +161,11 @@ which does not count detached daemons. The README's example took 125 s with empt
 | `TestDeadlockAmong300Commands` timed out | On one shared core, 300 simultaneous starts starved the nodes until they were declared dead, and each recovery started the commands again | It is a long test. **Open:** a node with far more slots than cores does not pace its starts. |
 | Storms took 27 and 31 epochs, where the tests under faults allow 26 | Not established. Both were at load averages near 200. In 29 runs with a probe on the drain's 50 ms timeout, no storm split and the timeout never expired. | None |
 | A node's peak was 313 MiB of the allowed 300, with 100,000 threads | Not established; once, at a load average near 300 | None |
-| A controller listed a killed node as alive | It had lost its quorum for 4 s after the test reset its connections, and therefore discarded its verdicts. Why the quorum took so long is not established. | None |
+| A controller listed a killed node as alive | It had lost its quorum for 2 and 4 s in two runs, after the test reset its connections, and therefore discarded its verdicts. Why the quorum took so long is not established. | See below. |
 
 For the last one I suspected the test's socket filter, which reads `/proc/net/tcp` (74 ms for 16,700 sockets) up to three times for each connection.
 With `netlink.SocketGet` in its place, `TestLinkFailureBetweenTwoNodesIsBypassed` once met no fault, so I dropped that change.
+The filter now reads the table once. Whether that removes the failure is not known.
 
 ### Threads of the supervisor
 

@@ -3,8 +3,6 @@
 package operations_test
 
 import (
-	"net"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -76,13 +74,11 @@ func TestControllerThatCannotReachNodesListsOnlyDeadOnesAsDead(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3, hasControllerProxies: true})
 	isolated := p.controllers[0]
-	var filters []func(net.Addr) bool
+	var pids []int
 	for _, node := range p.nodes {
-		filters = append(filters, newSocketFilter(node.command.Process.Pid))
+		pids = append(pids, node.command.Process.Pid)
 	}
-	isolated.proxy.SetClientFilter(func(client net.Addr) bool {
-		return slices.ContainsFunc(filters, func(isNode func(net.Addr) bool) bool { return isNode(client) })
-	})
+	isolated.proxy.SetClientFilter(newSocketFilter(pids...))
 	isolated.proxy.DropTraffic(true, true)
 	isolated.proxy.ResetConnections()
 	p.nodes[2].killProcess()

@@ -78,15 +78,17 @@ func TestLinkFailureBetweenTwoNodesIsBypassed(t *testing.T) {
 	}
 }
 
-// newSocketFilter returns a function that reports whether a local TCP address belongs to process pid.
-func newSocketFilter(pid int) func(net.Addr) bool {
+// newSocketFilter returns a function that reports whether a local TCP address belongs to one of the processes pids.
+func newSocketFilter(pids ...int) func(net.Addr) bool {
 	return func(address net.Addr) bool {
 		const localAddressColumn, inodeColumn = 1, 9
 		var sockets []string
-		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-		for _, descriptor := range descriptors {
-			target, _ := os.Readlink(descriptor)
-			sockets = append(sockets, target)
+		for _, pid := range pids {
+			descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+			for _, descriptor := range descriptors {
+				target, _ := os.Readlink(descriptor)
+				sockets = append(sockets, target)
+			}
 		}
 		table, _ := os.ReadFile("/proc/net/tcp")
 		portSuffix := fmt.Sprintf(":%04X", address.(*net.TCPAddr).Port)
