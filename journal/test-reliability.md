@@ -153,6 +153,7 @@ it to compile everything with the patched runtime. The suite was not timed on an
 The steps of `.ci/run` and three runs of `go test ./...` shared 20 cores with other work, at load averages of 90 to 310. Seven steps passed, and `test_go` failed.
 The runs of `go test` were as `nobody`, in new clones, on two cores each. One of six passed, all before the changes below except the first. The first three took 741 to 820 s, with 711 to 762 s of processor time,
 which does not count detached daemons. The README's example took 125 s with empty caches.
+After the changes (f7d4b69), at load averages near 25, `go test -p 8 ./...` passed as root on 20 cores in 149 s. The storm and memory tests below passed twice each once the load had fallen.
 
 | Failure | Cause | Change |
 |---|---|---|
