@@ -180,6 +180,29 @@ those points is only a `write_artifact`, which keeps its thread active. The caus
 On 7b73577, with unchanged checks, `--seed 3 --faults 500 --parallel 12` had 3,400 stops and no violation. Seed 1 with 100 faults and `--nodes 16`, which
 forms a grid, had none on 88ea784. Neither explains the stop above.
 
+## A revision in which no thread changed
+
+`--seed 3 --faults 500 --parallel 12` on 32df8aa, at a load average of 100 to 200 on 20 cores, had three violations of P1, "epochs and revisions
+rise only for a documented reason". The first suspects were the load and the recent changes to heartbeats, progress frames and summaries.
+None was the cause. In all three records a node without a live thread was killed during a step near the end of a build:
+
+| Trial, build, epoch | Fault | Threads in revisions 1 and 2 | `complete` |
+|---|---|---|---|
+| 11, b-8, 1006 | `kill-outage` of node-1 | Two, stopped on node-2 and node-0 | True, then false |
+| 06, b-28, 2014 | `kill-restart` of node-2 | None | True, then false |
+| 13, b-1, 2010 | `kill-restart` of node-2 | Two, stopped on node-5 and node-3 | True, then false |
+
+The defect was in the product. Since 34f7d8b, completeness is defined by shards and not by threads, because a shard that has not reported
+may have unknown threads. `publishRevision` took any change of `complete` as new content, so the loss of a shard that had already
+reported itself empty also made a revision.
+
+Now only a change from incomplete to complete is a reason by itself, and only a refresh causes that. The other option, to count an empty
+lost shard in `isComplete`, was not built: it would also let a refresh call a partial stop complete beside a dead node.
+`TestCompleteStopKeepsItsRevisionWhenNodeWithoutThreadsFails` reproduces the violation on the earlier code, with no timing involved. The suite is unchanged.
+
+One related case follows from the code and is in none of these violations. If such a node still holds an ended thread's message in flight, its failure
+lowers the receiver's `pending_count`, which also makes a revision without a newly unreachable or lost thread.
+
 ## Not covered
 
 - Power loss and slow disks need other machines and the external mode, which checks P3 only in part. Partitions are in [network-faults.md](network-faults.md).

@@ -86,3 +86,26 @@ func TestResumeKeepsHitInShardAddedDuringStop(t *testing.T) {
 	f.resumeBuild()
 	require.Zero(t, f.getDirective(0).ConsumedHitId, "no revision has shown the hit")
 }
+
+// The report has proved that the node has no thread, so its failure changes no thread's state.
+func TestCompleteStopKeepsItsRevisionWhenNodeWithoutThreadsFails(t *testing.T) {
+	for _, health := range []pb.NodeHealth{pb.NodeHealth_NODE_HEALTH_UNREACHABLE, pb.NodeHealth_NODE_HEALTH_DEAD} {
+		f := newPausedFixture(t)
+		f.confirmSender(0, 0)
+		emptyReport := f.newReport(1)
+		emptyReport.Shards[0].Threads = nil
+		f.sendReport(1, emptyReport)
+		require.True(t, f.requireStop(1, 1, "s").Complete)
+
+		f.nodes[1].Health = health
+		f.applyTopology()
+		require.Empty(t, f.events)
+		f.RefreshStop()
+		require.True(t, f.requireStop(1, 1, "s").Complete)
+
+		f.nodes[0].Health = health
+		f.applyTopology()
+		require.EqualValues(t, 2, f.GetRevision().Snapshot.Revision)
+		require.False(t, f.GetRevision().Snapshot.Complete)
+	}
+}

@@ -297,7 +297,7 @@ func isHitOnNode(hit *pb.Hit, report *snapshot.Report, nodeIndex uint32, shards 
 func (c *Coordinator) publishRevision(v *view) {
 	previous := c.stop.view
 	c.stop.lateNoticeSent = false
-	if haveSameContent(v.Snapshot, previous.Snapshot) {
+	if !needsNewRevision(v.Snapshot, previous.Snapshot) {
 		v.Snapshot = previous.Snapshot
 		c.stop.view = v
 		return
@@ -305,9 +305,11 @@ func (c *Coordinator) publishRevision(v *view) {
 	c.publishView(v, v.Snapshot)
 }
 
-func haveSameContent(a, b *pb.Snapshot) bool {
-	return a.Complete == b.Complete && slices.EqualFunc(a.Threads, b.Threads, (*pb.SnapshotThread).EqualVT) &&
-		slices.EqualFunc(a.Hits, b.Hits, (*pb.Hit).EqualVT)
+// needsNewRevision reports whether next changes a thread or a hit of previous, or completes the stop.
+// A complete stop stays complete if a node fails whose report has proved that it has no thread.
+func needsNewRevision(next, previous *pb.Snapshot) bool {
+	return next.Complete && !previous.Complete || !slices.EqualFunc(next.Threads, previous.Threads, (*pb.SnapshotThread).EqualVT) ||
+		!slices.EqualFunc(next.Hits, previous.Hits, (*pb.Hit).EqualVT)
 }
 
 // publishView announces v with shown, which is its snapshot or its summary.
