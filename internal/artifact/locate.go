@@ -78,13 +78,16 @@ func (s *search) queryPredictedNodes(ctx context.Context) {
 func (s *search) queryAllNodes(ctx context.Context) error {
 	answered := map[uint64]bool{} // by fingerprint, so that a new incarnation is asked again
 	var answerTime time.Time
+	// hasStaleVerdict is set once a dead node has answered, so that the others may be alive too.
+	hasStaleVerdict := false
 	var wait waitState
 	wait.recordProgress()
 	for delay := time.Duration(0); !s.isComplete(); delay = min(2*delay+retryInterval, maxSearchDelay) {
 		view := s.remote.getView()
 		s.silent = slices.DeleteFunc(slices.Clone(view.members), func(m *member) bool { return answered[computeFingerprint(m)] })
+		isUncertain := hasStaleVerdict && len(s.silent) > 0 || s.isAbsenceUncertain(view)
 		if delay > 0 && len(answered) >= 2 && !slices.ContainsFunc(s.silent, func(m *member) bool { return !m.isDead() }) &&
-			(!s.isAbsenceUncertain(view) || time.Since(answerTime) > lossGracePeriod) {
+			(!isUncertain || time.Since(answerTime) > lossGracePeriod) {
 			return nil
 		}
 		if err := wait.checkDeadline(s.remote, "the search for "+s.digests[0].String(), s.silent); err != nil {
@@ -105,6 +108,7 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 		}
 		for _, m := range s.queryMembers(ctx, queries, locateTimeout, searchCallSlots) {
 			answered[computeFingerprint(m)], answerTime = true, time.Now()
+			hasStaleVerdict = hasStaleVerdict || m.isDead()
 			wait.recordProgress()
 		}
 	}
