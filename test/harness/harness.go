@@ -25,10 +25,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -51,6 +53,12 @@ var cacheDirectory string
 
 // RunTests builds the binary and runs the tests.
 func RunTests(m *testing.M) {
+	// Children inherit an ignored signal, as under nohup, but not a handler.
+	for _, ignored := range []os.Signal{syscall.SIGHUP, syscall.SIGINT} {
+		if signal.Ignored(ignored) {
+			signal.Notify(make(chan os.Signal, 1), ignored)
+		}
+	}
 	directory, err := os.MkdirTemp("", "allstop-test-")
 	if err == nil {
 		err = os.Chmod(directory, 0o755)
