@@ -57,7 +57,7 @@ func (s *connectionSet) addConnection(tlsConnection *tls.Conn) *connection {
 }
 
 // setPeer records the verified identity of c, which holds until its certificate expires. It closes c if
-// a concurrent closeRevoked has missed it.
+// a concurrent CloseRevoked has missed it.
 func (s *connectionSet) setPeer(c *connection, peer identity.Identity) {
 	c.peer = peer
 	expiryTime := c.ConnectionState().PeerCertificates[0].NotAfter
@@ -72,7 +72,8 @@ func (s *connectionSet) setPeer(c *connection, peer identity.Identity) {
 	}
 }
 
-func (s *connectionSet) closeRevoked() {
+// CloseRevoked closes the connections of peers that now fail the revocation check of the credentials.
+func (s *connectionSet) CloseRevoked() {
 	s.mutex.Lock()
 	connections := maps.Clone(s.connections)
 	s.mutex.Unlock()

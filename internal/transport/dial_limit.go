@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -11,32 +13,23 @@ import (
 const (
 	// maxDialCount bounds the handshakes in progress, other than those of node sessions and between controllers.
 	maxDialCount = 16
-	// dialSlotTimeout frees the slot of a dial to a silent peer, which uses no processor time.
-	dialSlotTimeout = 500 * time.Millisecond
+	// dialPermitTimeout releases the permit of a dial to a silent peer, which uses no processor time.
+	dialPermitTimeout = 500 * time.Millisecond
 )
 
-// isUrgent reports whether dials of protocol bypass the limit, because liveness depends on them.
-func isUrgent(protocol string) bool {
-	for _, service := range []string{grpcService, streamService, LanePeer.String(), LaneShortcut.String()} {
-		if protocol == formatProtocol(ProtocolVersion, service) {
-			return false
-		}
-	}
-	return true
-}
+// limitedLanes are those whose dials need a permit. Liveness depends on the others.
+var limitedLanes = []Lane{laneGRPC, laneStream, LanePeer, LaneShortcut}
 
-// acquireDialSlot waits, in order of arrival, until a handshake may start.
-func (d *Dialer) acquireDialSlot(ctx context.Context) (release func(), err error) {
-	select {
-	case d.dialSlots <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// dialLane waits, in order of arrival, until a handshake may start, and then dials target.
+func (d *Dialer) dialLane(ctx context.Context, target Target, lane Lane) (*connection, error) {
+	if slices.Contains(limitedLanes, lane) {
+		if err := d.dialPermits.Acquire(ctx, 1); err != nil {
+			return nil, fmt.Errorf("wait to dial %s: %w", target.Address, err)
+		}
+		releasePermit := sync.OnceFunc(func() { d.dialPermits.Release(1) })
+		defer releasePermit()
+		dialTurnstile.waitForTurn()
+		defer time.AfterFunc(dialPermitTimeout, releasePermit).Stop()
 	}
-	dialTurnstile.waitForTurn()
-	free := sync.OnceFunc(func() { <-d.dialSlots })
-	timer := time.AfterFunc(dialSlotTimeout, free)
-	return func() {
-		timer.Stop()
-		free()
-	}, nil
+	return d.dialProtocol(ctx, target, formatProtocol(ProtocolVersion, lane))
 }

@@ -35,6 +35,6 @@ func TestPeerDialsArePaced(t *testing.T) {
 		}()
 	}
 	waitUntil(t, "every dial has started", func() bool { return startedCount.Load() == dialCount })
-	// Four rounds of 16, and each slot is freed after 500 ms.
+	// Four rounds of 16, and each permit is released after 500 ms.
 	require.GreaterOrEqual(t, time.Since(startTime), 1500*time.Millisecond)
 }

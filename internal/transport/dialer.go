@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"allstop/internal/identity"
@@ -34,10 +35,9 @@ func (t Target) checkIdentity(peer identity.Identity) error {
 
 // Dialer makes connections with one identity. It is safe for concurrent use.
 type Dialer struct {
-	credentials *identity.Credentials
-	connections *connectionSet
+	*connectionSet
 	dialSocket  func(ctx context.Context, network, address string) (net.Conn, error)
-	dialSlots   chan struct{}
+	dialPermits *semaphore.Weighted
 
 	mutex   sync.Mutex
 	clients map[Target]*grpc.ClientConn // Nil once closed.
@@ -46,17 +46,16 @@ type Dialer struct {
 // NewDialer returns a dialer that presents credentials.
 func NewDialer(credentials *identity.Credentials) *Dialer {
 	return &Dialer{
-		credentials: credentials,
-		connections: newConnectionSet(credentials),
-		dialSocket:  (&net.Dialer{Timeout: connectTimeout, KeepAliveConfig: tcpKeepAlive}).DialContext,
-		dialSlots:   make(chan struct{}, maxDialCount),
-		clients:     map[Target]*grpc.ClientConn{},
+		connectionSet: newConnectionSet(credentials),
+		dialSocket:    (&net.Dialer{Timeout: connectTimeout, KeepAliveConfig: tcpKeepAlive}).DialContext,
+		dialPermits:   semaphore.NewWeighted(maxDialCount),
+		clients:       map[Target]*grpc.ClientConn{},
 	}
 }
 
 // DialLink returns a link that target has admitted. ctx bounds only the dial.
 func (d *Dialer) DialLink(ctx context.Context, target Target, lane Lane) (*Link, error) {
-	c, err := d.dialProtocol(ctx, target, formatProtocol(ProtocolVersion, lane.String()))
+	c, err := d.dialLane(ctx, target, lane)
 	if err != nil {
 		return nil, err
 	}
@@ -65,30 +64,15 @@ func (d *Dialer) DialLink(ctx context.Context, target Target, lane Lane) (*Link,
 
 // DialStream returns an unframed stream that target has admitted. ctx bounds only the dial.
 func (d *Dialer) DialStream(ctx context.Context, target Target, lane Lane) (net.Conn, error) {
-	return d.dialService(ctx, target, lane.String())
-}
-
-func (d *Dialer) dialService(ctx context.Context, target Target, service string) (net.Conn, error) {
-	c, err := d.dialProtocol(ctx, target, formatProtocol(ProtocolVersion, service))
+	c, err := d.dialLane(ctx, target, lane)
 	if err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
+// dialProtocol returns a connection with the ALPN name protocol, once target has admitted it.
 func (d *Dialer) dialProtocol(ctx context.Context, target Target, protocol string) (*connection, error) {
-	if !isUrgent(protocol) {
-		release, err := d.acquireDialSlot(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("wait to dial %s: %w", target.Address, err)
-		}
-		defer release()
-	}
-	return d.dialUnlimited(ctx, target, protocol)
-}
-
-// dialUnlimited is dialProtocol without a dial slot.
-func (d *Dialer) dialUnlimited(ctx context.Context, target Target, protocol string) (*connection, error) {
 	socket, err := d.openSocket(ctx, target)
 	if err != nil {
 		return nil, err
@@ -104,7 +88,7 @@ func (d *Dialer) dialUnlimited(ctx context.Context, target Target, protocol stri
 		}
 		return nil
 	}
-	c := d.connections.addConnection(tls.Client(wrapSocket(socket), config))
+	c := d.addConnection(tls.Client(wrapSocket(socket), config))
 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -119,7 +103,7 @@ func (d *Dialer) dialUnlimited(ctx context.Context, target Target, protocol stri
 		c.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", target.Address, err)
 	}
-	d.connections.setPeer(c, peer)
+	d.setPeer(c, peer)
 	return c, nil
 }
 
@@ -135,7 +119,7 @@ func (d *Dialer) GetConnection(target Target) (*grpc.ClientConn, error) {
 		return client, nil
 	}
 	client, err := newGRPCClient(target.Address, func(ctx context.Context, _ string) (net.Conn, error) {
-		return d.dialService(ctx, target, grpcService)
+		return d.DialStream(ctx, target, laneGRPC)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", target.Address, err)
@@ -147,11 +131,6 @@ func (d *Dialer) GetConnection(target Target) (*grpc.ClientConn, error) {
 	return client, nil
 }
 
-// CloseRevoked closes the connections to peers that now fail the revocation check of the credentials.
-func (d *Dialer) CloseRevoked() {
-	d.connections.closeRevoked()
-}
-
 // Close closes every connection, link and stream of the dialer. Later dials fail.
 func (d *Dialer) Close() {
 	d.mutex.Lock()
@@ -161,5 +140,5 @@ func (d *Dialer) Close() {
 	for _, client := range clients {
 		client.Close()
 	}
-	d.connections.closeAll()
+	d.closeAll()
 }

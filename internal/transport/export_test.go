@@ -19,6 +19,6 @@ func (d *Dialer) WrapSockets(wrap func(address string, socket net.Conn) (net.Con
 
 // DialVersion attempts a control link with another protocol version.
 func (d *Dialer) DialVersion(ctx context.Context, target Target, version int) error {
-	_, err := d.dialProtocol(ctx, target, formatProtocol(version, LaneControl.String()))
+	_, err := d.dialProtocol(ctx, target, formatProtocol(version, LaneControl))
 	return err
 }

@@ -12,7 +12,8 @@ const (
 	// MaxFrameSize bounds a frame and a gRPC message.
 	MaxFrameSize = 80 << 20
 	// A frame is its size as a big-endian uint32, followed by that many bytes.
-	frameHeaderSize = 4
+	frameHeaderSize  = 4
+	maxTextFrameSize = 1024
 )
 
 // Message is the encoding interface of vtprotobuf.
@@ -43,12 +44,11 @@ func AppendMessage(buffer []byte, message Message) ([]byte, error) {
 	return buffer, err
 }
 
-// appendFrame appends one frame that consists of prefix and the encoding of message.
+// appendFrame appends one frame with the encoding of message.
 // After an error, the result has the content that buffer had.
-func appendFrame(buffer, prefix []byte, message Message) ([]byte, error) {
+func appendFrame(buffer []byte, message Message) ([]byte, error) {
 	start := len(buffer)
-	buffer = append(binary.BigEndian.AppendUint32(buffer, 0), prefix...)
-	buffer, err := AppendMessage(buffer, message)
+	buffer, err := AppendMessage(binary.BigEndian.AppendUint32(buffer, 0), message)
 	size := len(buffer) - start - frameHeaderSize
 	if err == nil && size > MaxFrameSize {
 		err = fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, MaxFrameSize)
@@ -96,4 +96,20 @@ func (d *frameDecoder) readFrame() ([]byte, error) {
 		return d.decompressFrame()
 	}
 	return *d.frame, nil
+}
+
+// writeTextFrame sends the first maxTextFrameSize bytes of text. An admission is such a frame, so its layout
+// is the same in every protocol version.
+func writeTextFrame(writer io.Writer, text string) error {
+	frame, err := appendFrame(nil, RawMessage(text[:min(len(text), maxTextFrameSize)]))
+	if err == nil {
+		_, err = writer.Write(frame)
+	}
+	return err
+}
+
+func readTextFrame(reader io.Reader) (string, error) {
+	decoder := frameDecoder{reader: reader, maxSize: maxTextFrameSize}
+	frame, err := decoder.readFrame()
+	return string(frame), err
 }

@@ -27,7 +27,7 @@ func FuzzFrameDecoder(f *testing.F) {
 				return
 			}
 			require.LessOrEqual(t, len(frame), maxSize)
-			encoded, err = appendFrame(encoded, nil, RawMessage(frame))
+			encoded, err = appendFrame(encoded, RawMessage(frame))
 			require.NoError(t, err)
 		}
 	})

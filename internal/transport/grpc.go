@@ -112,12 +112,7 @@ func (messageCodec) Marshal(value any) (mem.BufferSlice, error) {
 	if !isMessage {
 		return nil, fmt.Errorf("type %T has no vtprotobuf encoder", value)
 	}
-	size := message.SizeVT()
-	if mem.IsBelowBufferPoolingThreshold(size) {
-		encoded, err := AppendMessage(nil, message)
-		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
-	}
-	buffer := codecBuffers.Get(size)
+	buffer := codecBuffers.Get(message.SizeVT())
 	if _, err := message.MarshalToSizedBufferVT(*buffer); err != nil {
 		codecBuffers.Put(buffer)
 		return nil, err

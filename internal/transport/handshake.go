@@ -1,7 +1,7 @@
 // Package transport connects the members and users of a pool over mutually authenticated TLS 1.3.
 //
-// A member listens on one TCP port. The ALPN name "allstop/VERSION/SERVICE" selects gRPC or a lane
-// of framed links, and each is a separate TCP connection, so bulk data never queues ahead of
+// A member listens on one TCP port. The ALPN name "allstop/VERSION/LANE" selects a Lane, such as
+// gRPC or control frames, and each is a separate TCP connection, so bulk data never queues ahead of
 // control frames. After the TLS handshake the server sends an admission frame: empty if it admits the
 // client, otherwise the reason for refusal. No handler sees a connection before it is admitted.
 //
@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,12 +26,10 @@ const ProtocolVersion = 3
 
 const (
 	protocolPrefix = "allstop/"
-	grpcService    = "grpc"
 	// connectTimeout allows for one retransmission of a lost SYN.
 	connectTimeout = 2500 * time.Millisecond
 	// handshakeTimeout is long because a saturated machine may have hundreds of handshakes to finish.
 	handshakeTimeout = 10 * time.Second
-	maxRefusalSize   = 1024
 )
 
 // ErrRefused marks a connection that a retry cannot establish, because one end does not accept the
@@ -40,42 +39,43 @@ var ErrRefused = errors.New("connection not authorized")
 // tcpKeepAlive only reclaims the sockets of vanished peers; the layers above detect failures.
 var tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Minute, Interval: 15 * time.Second, Count: 4}
 
-// Lane is a class of traffic that has its own connections.
-type Lane uint8
+// Lane is a class of traffic that has its own connections. Its value ends their ALPN name.
+type Lane string
 
 const (
 	// LaneControl carries heartbeats and epoch frames between a node and a controller.
-	LaneControl Lane = iota
+	LaneControl Lane = "control"
 	// LaneBulk carries all other frames between a node and a controller.
-	LaneBulk
+	LaneBulk Lane = "bulk"
 	// LanePeer carries mesh frames between two nodes.
-	LanePeer
+	LanePeer Lane = "peer"
 	// LaneRaft carries the streams between controllers.
-	LaneRaft
+	LaneRaft Lane = "raft"
 	// LaneRouter carries mesh frames to and from a router.
-	LaneRouter
+	LaneRouter Lane = "router"
 	// LaneShortcut carries envelopes between two nodes that have agreed to a direct link.
-	LaneShortcut
+	LaneShortcut Lane = "shortcut"
 	// LaneTrunk carries mesh frames from one router to another.
-	LaneTrunk
+	LaneTrunk Lane = "trunk"
+
+	// These lanes carry gRPC, the calls of a Stream, and the two halves of a tunnel.
+	laneGRPC         Lane = "grpc"
+	laneStream       Lane = "stream"
+	laneTunnelCaller Lane = "tunnel-caller"
+	laneTunnelCallee Lane = "tunnel-callee"
 )
 
-// String returns the lane's service name in ALPN.
-func (l Lane) String() string {
-	return [...]string{LaneControl: "control", LaneBulk: "bulk", LanePeer: "peer", LaneRaft: "raft", LaneRouter: "router", LaneShortcut: "shortcut", LaneTrunk: "trunk"}[l]
+func formatProtocol(version int, lane Lane) string {
+	return fmt.Sprintf("%s%d/%s", protocolPrefix, version, lane)
 }
 
-func formatProtocol(version int, service string) string {
-	return fmt.Sprintf("%s%d/%s", protocolPrefix, version, service)
-}
-
-// parseProtocol returns the service that an ALPN name selects.
-func parseProtocol(protocol string) (string, error) {
-	version, service, _ := strings.Cut(strings.TrimPrefix(protocol, protocolPrefix), "/")
-	if protocol != formatProtocol(ProtocolVersion, service) {
+// parseProtocol returns the lane that an ALPN name selects.
+func parseProtocol(protocol string) (Lane, error) {
+	version, name, _ := strings.Cut(strings.TrimPrefix(protocol, protocolPrefix), "/")
+	if protocol != formatProtocol(ProtocolVersion, Lane(name)) {
 		return "", fmt.Errorf("client has protocol version %q, server has version %d: install the same allstop release on both", version, ProtocolVersion)
 	}
-	return service, nil
+	return Lane(name), nil
 }
 
 // newTLSConfig returns the configuration of either end. crypto/tls checks that the peer holds the
@@ -99,36 +99,27 @@ func newTLSConfig(credentials *identity.Credentials, protocol string) *tls.Confi
 	}
 }
 
-// newServerTLSConfig negotiates any version and service, so that the admission frame can explain a mismatch.
-func newServerTLSConfig(credentials *identity.Credentials) *tls.Config {
-	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		for _, protocol := range hello.SupportedProtos {
-			if strings.HasPrefix(protocol, protocolPrefix) {
-				return newTLSConfig(credentials, protocol), nil
-			}
-		}
+// chooseTLSConfig negotiates any version and lane, so that the admission frame can explain a mismatch.
+func (s *Server) chooseTLSConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	index := slices.IndexFunc(hello.SupportedProtos, func(protocol string) bool { return strings.HasPrefix(protocol, protocolPrefix) })
+	if index < 0 {
 		return nil, fmt.Errorf("client offers the protocols %q, expected one that starts with %q", hello.SupportedProtos, protocolPrefix)
-	}}
-}
-
-// writeAdmission sends one frame, which is empty for a nil refusal. Its layout is the same in every
-// protocol version.
-func writeAdmission(writer io.Writer, refusal error) error {
-	var reason RawMessage
-	if refusal != nil {
-		reason = RawMessage(refusal.Error())
 	}
-	frame, err := appendFrame(nil, nil, reason[:min(len(reason), maxRefusalSize)])
-	if err == nil {
-		_, err = writer.Write(frame)
+	config := newTLSConfig(s.credentials, hello.SupportedProtos[index])
+	if _, servesBulkData := s.services[laneStream]; servesBulkData {
+		// Both costly steps of the handshake yield to all other work.
+		handshakeTurnstile.waitForTurn()
+		config.VerifyConnection = func(tls.ConnectionState) error {
+			handshakeTurnstile.waitForTurn()
+			return nil
+		}
 	}
-	return err
+	return config, nil
 }
 
 func readAdmission(reader io.Reader) error {
-	decoder := frameDecoder{reader: reader, maxSize: maxRefusalSize}
-	reason, err := decoder.readFrame()
-	if err == nil && len(reason) > 0 {
+	reason, err := readTextFrame(reader)
+	if reason != "" {
 		return fmt.Errorf("%w: %s", ErrRefused, reason)
 	}
 	return err

@@ -107,7 +107,7 @@ func (l *Link) queueFrameLocked(message Message) {
 		l.backlog = acquireBuffer()
 	}
 	var err error
-	*l.backlog, err = appendFrame(*l.backlog, nil, message)
+	*l.backlog, err = appendFrame(*l.backlog, message)
 	if size := len(*l.backlog); size > maxBacklogSize {
 		err = fmt.Errorf("backlog of %d bytes exceeds the limit of %d bytes", size, maxBacklogSize)
 	}

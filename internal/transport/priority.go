@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/tls"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -48,22 +47,6 @@ func (t *turnstile) waitForTurn() {
 
 // YieldToControl precedes each unit of bulk work, such as hashing or encrypting one chunk of an artifact.
 func YieldToControl() { transferTurnstile.waitForTurn() }
-
-// rankHandshakesLast makes both costly steps of the server's handshakes yield to all other work.
-func (s *Server) rankHandshakesLast() {
-	getConfig := s.tlsConfig.GetConfigForClient
-	s.tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		handshakeTurnstile.waitForTurn()
-		config, err := getConfig(hello)
-		if err == nil {
-			config.VerifyConnection = func(tls.ConnectionState) error {
-				handshakeTurnstile.waitForTurn()
-				return nil
-			}
-		}
-		return config, err
-	}
-}
 
 // hasHandshakeBacklog reports whether connections arrive faster than the process can accept them.
 func hasHandshakeBacklog() bool { return handshakeTurnstile.waitingCount.Load() > maxDialCount }

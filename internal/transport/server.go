@@ -24,15 +24,13 @@ const (
 
 // Server accepts gRPC connections, links and streams on one TCP port.
 type Server struct {
+	*connectionSet
 	listener     net.Listener
-	credentials  *identity.Credentials
-	tlsConfig    *tls.Config
-	connections  *connectionSet
 	grpcServer   *grpc.Server
 	grpcListener net.Listener
 
 	// These fields are constant once ServeConnections has been called.
-	services        map[string]service
+	services        map[Lane]service
 	streamListeners []net.Listener
 }
 
@@ -50,15 +48,13 @@ func OpenServer(address string, credentials *identity.Credentials) (*Server, err
 		return nil, err
 	}
 	s := &Server{
-		listener:    listener,
-		credentials: credentials,
-		tlsConfig:   newServerTLSConfig(credentials),
-		connections: newConnectionSet(credentials),
-		grpcServer:  newGRPCServer(),
-		services:    map[string]service{},
+		connectionSet: newConnectionSet(credentials),
+		listener:      listener,
+		grpcServer:    newGRPCServer(),
+		services:      map[Lane]service{},
 	}
 	// Each gRPC handler narrows the roles with RequireRole.
-	s.grpcListener = s.listenService(grpcService, []identity.Role{
+	s.grpcListener = s.ListenStreams(laneGRPC, []identity.Role{
 		identity.RoleController, identity.RoleNode, identity.RoleUser, identity.RoleAdministrator,
 	})
 	return s, nil
@@ -77,18 +73,14 @@ func (s *Server) GetRegistrar() grpc.ServiceRegistrar {
 // HandleLinks admits links on lane from peers with one of roles. It must be called before ServeConnections.
 // accept runs in a goroutine of its own and owns the link, also after it returns.
 func (s *Server) HandleLinks(lane Lane, roles []identity.Role, accept func(*Link)) {
-	s.services[lane.String()] = service{roles: roles, accept: func(c *connection) { accept(newLink(c)) }}
+	s.services[lane] = service{roles: roles, accept: func(c *connection) { accept(newLink(c)) }}
 }
 
 // ListenStreams admits unframed streams on lane from peers with one of roles. It must be called
 // before ServeConnections.
 func (s *Server) ListenStreams(lane Lane, roles []identity.Role) net.Listener {
-	return s.listenService(lane.String(), roles)
-}
-
-func (s *Server) listenService(name string, roles []identity.Role) net.Listener {
 	listener := newStreamListener(s.listener.Addr())
-	s.services[name] = service{roles: roles, accept: listener.deliverConnection}
+	s.services[lane] = service{roles: roles, accept: listener.deliverConnection}
 	s.streamListeners = append(s.streamListeners, listener)
 	return listener
 }
@@ -103,28 +95,28 @@ func (s *Server) ServeConnections(ctx context.Context) error {
 	// grpcListener fails only when Close has closed it.
 	group.Go(func() { _ = s.grpcServer.Serve(s.grpcListener) })
 
-	handshakeSlots := make(chan struct{}, maxHandshakeCount)
+	handshakePermits := make(chan struct{}, maxHandshakeCount)
 	for {
-		handshakeSlots <- struct{}{}
+		handshakePermits <- struct{}{}
 		socket, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		}
 		if err != nil {
 			slog.Warn("accept failed", "address", s.GetAddress(), "error", err)
-			<-handshakeSlots
+			<-handshakePermits
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
 		group.Go(func() {
-			defer func() { <-handshakeSlots }()
+			defer func() { <-handshakePermits }()
 			s.serveSocket(socket)
 		})
 	}
 }
 
 func (s *Server) serveSocket(socket net.Conn) {
-	c := s.connections.addConnection(tls.Server(wrapSocket(socket), s.tlsConfig))
+	c := s.addConnection(tls.Server(wrapSocket(socket), &tls.Config{GetConfigForClient: s.chooseTLSConfig}))
 	timeout := time.AfterFunc(handshakeTimeout, func() { c.Close() })
 	defer timeout.Stop()
 	if err := c.Handshake(); err != nil {
@@ -136,8 +128,9 @@ func (s *Server) serveSocket(socket net.Conn) {
 	if refusal != nil {
 		refusedConnectionCount.Inc()
 		slog.Warn("connection refused", "remote_address", socket.RemoteAddr(), "error", refusal)
+		_ = writeTextFrame(c, refusal.Error()) // The connection closes in any case.
 	}
-	if err := writeAdmission(c, refusal); err != nil || refusal != nil {
+	if refusal != nil || writeTextFrame(c, "") != nil {
 		c.Close()
 		return
 	}
@@ -151,21 +144,16 @@ func (s *Server) admitClient(c *connection) (service, error) {
 	if err != nil {
 		return service{}, err
 	}
-	name, err := parseProtocol(state.NegotiatedProtocol)
+	lane, err := parseProtocol(state.NegotiatedProtocol)
 	if err != nil {
 		return service{}, err
 	}
-	selected := s.services[name]
+	selected := s.services[lane]
 	if !slices.Contains(selected.roles, peer.Role) {
-		return service{}, fmt.Errorf("%s may not use the service %q of %s", peer, name, s.credentials.GetIdentity())
+		return service{}, fmt.Errorf("%s may not use the service %q of %s", peer, lane, s.credentials.GetIdentity())
 	}
-	s.connections.setPeer(c, peer)
+	s.setPeer(c, peer)
 	return selected, nil
-}
-
-// CloseRevoked closes the accepted connections of peers that now fail the revocation check of the credentials.
-func (s *Server) CloseRevoked() {
-	s.connections.closeRevoked()
 }
 
 // Close releases the port and closes every accepted connection, whether or not ServeConnections was called.
@@ -174,6 +162,6 @@ func (s *Server) Close() {
 	for _, listener := range s.streamListeners {
 		listener.Close()
 	}
-	s.connections.closeAll()
+	s.closeAll()
 	s.grpcServer.Stop()
 }

@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	streamService = "stream"
 	// maxStreamMessageSize bounds a message of a Stream. Content of any size may follow it.
 	maxStreamMessageSize = 64 << 10
 	// tlsRecordSize is the most content that crypto/tls passes to one system call.
@@ -33,10 +32,9 @@ func newStream(c *connection) *Stream {
 
 // HandleStreams admits streams from peers with one of roles. It must be called before ServeConnections.
 // serveCall receives and answers one request. It is repeated until it fails, which closes the stream.
-// All of the server's connections then count as bulk traffic.
+// All handshakes of the server then yield to control work, as bulk data does.
 func (s *Server) HandleStreams(roles []identity.Role, serveCall func(*Stream) error) {
-	s.rankHandshakesLast()
-	s.services[streamService] = service{roles: roles, accept: func(c *connection) {
+	s.services[laneStream] = service{roles: roles, accept: func(c *connection) {
 		defer c.Close()
 		for stream := newStream(c); ; {
 			if err := serveCall(stream); err != nil {
@@ -50,7 +48,7 @@ func (s *Server) HandleStreams(roles []identity.Role, serveCall func(*Stream) er
 func (s *Stream) SendMessage(message Message, content []byte) (err error) {
 	record := acquireBuffer()
 	defer releaseBuffer(record)
-	if *record, err = appendFrame(*record, nil, message); err != nil {
+	if *record, err = appendFrame(*record, message); err != nil {
 		return err
 	}
 	headSize := min(len(content), max(0, tlsRecordSize-len(*record)))

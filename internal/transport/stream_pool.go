@@ -24,9 +24,9 @@ type StreamPool struct {
 
 type peerStreams struct {
 	idle chan *Stream // Oldest first.
-	// dialSlot admits one dial at a time, so that a slow peer causes no burst of handshakes.
-	dialSlot  chan struct{}
-	openCount atomic.Int32
+	// dialPermit admits one dial at a time, so that a slow peer causes no burst of handshakes.
+	dialPermit chan struct{}
+	openCount  atomic.Int32
 }
 
 // NewStreamPool returns a pool whose streams end when dialer is closed.
@@ -40,11 +40,11 @@ func NewStreamPool(dialer *Dialer) *StreamPool {
 func (p *StreamPool) CallPeer(ctx context.Context, target Target, request Message, receive func(*Stream) error) error {
 	found, isKnown := p.peers.Load(target)
 	if !isKnown {
-		found, _ = p.peers.LoadOrStore(target, &peerStreams{idle: make(chan *Stream, maxIdleStreamCount), dialSlot: make(chan struct{}, 1)})
+		found, _ = p.peers.LoadOrStore(target, &peerStreams{idle: make(chan *Stream, maxIdleStreamCount), dialPermit: make(chan struct{}, 1)})
 	}
 	peer := found.(*peerStreams)
 	for ctx.Err() == nil {
-		stream, err := peer.acquireStream(ctx, func() (*Stream, error) { return p.dialStream(target) })
+		stream, err := peer.acquireStream(ctx, p.dialer, target)
 		if err != nil {
 			return err
 		}
@@ -75,15 +75,16 @@ func (p *StreamPool) IsConnected(target Target) bool {
 }
 
 // dialStream outlives the call that caused it, so that a slow first contact serves the next call.
-func (p *StreamPool) dialStream(target Target) (*Stream, error) {
-	c, err := p.dialer.dialProtocol(context.Background(), target, formatProtocol(ProtocolVersion, streamService))
+func (p *peerStreams) dialStream(dialer *Dialer, target Target) (*Stream, error) {
+	c, err := dialer.dialLane(context.Background(), target, laneStream)
 	if err != nil {
 		return nil, err
 	}
+	p.openCount.Add(1)
 	return newStream(c), nil
 }
 
-func (p *peerStreams) acquireStream(ctx context.Context, dial func() (*Stream, error)) (*Stream, error) {
+func (p *peerStreams) acquireStream(ctx context.Context, dialer *Dialer, target Target) (*Stream, error) {
 	select {
 	case stream := <-p.idle:
 		stream.idleTimer.Stop()
@@ -98,21 +99,18 @@ func (p *peerStreams) acquireStream(ctx context.Context, dial func() (*Stream, e
 	defer close(abandoned)
 	dialTimer := time.NewTimer(time.Duration(p.openCount.Load()) * streamDialDelay)
 	defer dialTimer.Stop()
-	for dialSlot := chan struct{}(nil); ; {
+	for dialPermit := chan struct{}(nil); ; {
 		select {
 		case stream := <-p.idle:
 			stream.idleTimer.Stop()
 			return stream, nil
 		case <-dialTimer.C:
-			dialSlot = p.dialSlot
-		case dialSlot <- struct{}{}:
-			dialSlot = nil
+			dialPermit = p.dialPermit
+		case dialPermit <- struct{}{}:
+			dialPermit = nil
 			go func() {
-				defer func() { <-p.dialSlot }()
-				stream, err := dial()
-				if err == nil {
-					p.openCount.Add(1)
-				}
+				defer func() { <-p.dialPermit }()
+				stream, err := p.dialStream(dialer, target)
 				select {
 				case results <- dialResult{stream, err}:
 				case <-abandoned:

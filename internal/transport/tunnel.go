@@ -23,11 +23,6 @@ import (
 // names the node. The controller sends the node a token through its session, the node dials the controller
 // with that token, and the controller copies bytes between the two. Caller and node then run their usual TLS
 // handshake inside, so a tunnel reaches every node that can heartbeat, and grants no access of its own.
-const (
-	tunnelCallerService = "tunnel-caller"
-	tunnelCalleeService = "tunnel-callee"
-	maxTunnelFrameSize  = 1024
-)
 
 // errNoSession reports that the controller of a tunnel answered, and has no session with the node.
 var errNoSession = errors.New("controller has no session with the node")
@@ -40,8 +35,8 @@ var openTunnelCount = promauto.NewGauge(prometheus.GaugeOpts{
 // offerTunnel has node call AcceptTunnel with token, or returns false if the node has no session.
 func (s *Server) HandleTunnels(offerTunnel func(node, token string) bool) {
 	broker := &tunnelBroker{offerTunnel: offerTunnel}
-	s.services[tunnelCallerService] = service{roles: []identity.Role{identity.RoleNode, identity.RoleController}, accept: broker.serveCaller}
-	s.services[tunnelCalleeService] = service{roles: []identity.Role{identity.RoleNode}, accept: broker.serveCallee}
+	s.services[laneTunnelCaller] = service{roles: []identity.Role{identity.RoleNode, identity.RoleController}, accept: broker.serveCaller}
+	s.services[laneTunnelCallee] = service{roles: []identity.Role{identity.RoleNode}, accept: broker.serveCallee}
 }
 
 // AcceptTunnel dials the controller at address, and serves the caller that waits there under token.
@@ -50,7 +45,7 @@ func (s *Server) AcceptTunnel(ctx context.Context, dialer *Dialer, address, toke
 	if hasHandshakeBacklog() {
 		return
 	}
-	c, err := dialer.dialTunnelEnd(ctx, address, tunnelCalleeService, token)
+	c, err := dialer.dialTunnelEnd(ctx, address, laneTunnelCallee, token)
 	if err != nil {
 		slog.Debug("cannot accept a tunnel", "controller_address", address, "error", err)
 		return
@@ -63,7 +58,7 @@ func (d *Dialer) openSocket(ctx context.Context, target Target) (net.Conn, error
 	if target.TunnelAddress == "" {
 		return d.dialSocket(ctx, "tcp", target.Address)
 	}
-	c, err := d.dialTunnelEnd(ctx, target.TunnelAddress, tunnelCallerService, target.Name)
+	c, err := d.dialTunnelEnd(ctx, target.TunnelAddress, laneTunnelCaller, target.Name)
 	if err != nil {
 		return nil, fmt.Errorf("open a tunnel to %s through %s: %w", target.Name, target.TunnelAddress, err)
 	}
@@ -86,14 +81,14 @@ func (d *Dialer) closeAfterUse(target Target, client *grpc.ClientConn) {
 }
 
 // dialTunnelEnd sends argument to a controller, and returns the connection once the other end has arrived.
-func (d *Dialer) dialTunnelEnd(ctx context.Context, address, service, argument string) (net.Conn, error) {
-	c, err := d.dialUnlimited(ctx, Target{Address: address, Role: identity.RoleController}, formatProtocol(ProtocolVersion, service))
+func (d *Dialer) dialTunnelEnd(ctx context.Context, address string, lane Lane, argument string) (net.Conn, error) {
+	c, err := d.dialProtocol(ctx, Target{Address: address, Role: identity.RoleController}, formatProtocol(ProtocolVersion, lane))
 	if err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	var refusal string
-	if err = writeTunnelFrame(c, argument); err == nil {
+	if err = writeTextFrame(c, argument); err == nil {
 		refusal, err = readTunnelFrame(c)
 	}
 	if refusal != "" {
@@ -106,19 +101,9 @@ func (d *Dialer) dialTunnelEnd(ctx context.Context, address, service, argument s
 	return c, nil
 }
 
-func writeTunnelFrame(c *connection, text string) error {
-	frame, err := appendFrame(nil, nil, RawMessage(text))
-	if err == nil {
-		_, err = c.Write(frame)
-	}
-	return err
-}
-
 func readTunnelFrame(c *connection) (string, error) {
 	defer time.AfterFunc(handshakeTimeout, func() { c.Close() }).Stop()
-	decoder := frameDecoder{reader: c, maxSize: maxTunnelFrameSize}
-	frame, err := decoder.readFrame()
-	return string(frame), err
+	return readTextFrame(c)
 }
 
 type tunnelBroker struct {
@@ -137,7 +122,7 @@ func (b *tunnelBroker) serveCaller(caller *connection) {
 	if b.offerTunnel(node, token) {
 		time.Sleep(handshakeTimeout)
 	} else {
-		_ = writeTunnelFrame(caller, errNoSession.Error())
+		_ = writeTextFrame(caller, errNoSession.Error())
 	}
 	if _, isWaiting := b.callers.LoadAndDelete(token); isWaiting {
 		caller.Close()
@@ -159,7 +144,7 @@ func (b *tunnelBroker) serveCallee(callee *connection) {
 	defer openTunnelCount.Dec()
 	// The end of either direction closes both connections.
 	copyBytes := func(destination, source *connection) {
-		if writeTunnelFrame(destination, "") == nil {
+		if writeTextFrame(destination, "") == nil {
 			_, _ = io.Copy(destination, source)
 		}
 		destination.Close()
