@@ -133,7 +133,7 @@ func (s *debugService) GetSnapshot(ctx context.Context, request *pb.BuildRequest
 	if err != nil {
 		return nil, err
 	}
-	return access.server.GetSnapshot(ctx, access.user.Name, request)
+	return access.server.GetSnapshot(ctx)
 }
 
 func (s *debugService) Refresh(ctx context.Context, request *pb.BuildRequest) (*pb.Snapshot, error) {
@@ -141,7 +141,7 @@ func (s *debugService) Refresh(ctx context.Context, request *pb.BuildRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return access.server.Refresh(ctx, access.user.Name, request)
+	return access.server.Refresh(ctx)
 }
 
 func (s *debugService) ListMessages(request *pb.ListMessagesRequest, stream grpc.ServerStreamingServer[pb.MessageList]) error {

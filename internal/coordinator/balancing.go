@@ -67,7 +67,7 @@ func (c *Coordinator) balanceThreads() {
 			queue.maxPriority = 0
 			free.reservedCount, free.reservationTime = free.reservedCount+1, now
 			order := &pb.MoveOrder{FromShard: source.Id, ToShard: target.Id}
-			c.sendFrame(source.Current.Owner.Name, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Move{Move: order}})
+			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Move{Move: order}}, source.Current.Owner.Name)
 		}
 	}
 }

@@ -57,7 +57,7 @@ type Coordinator struct {
 	// record is the build as of the start of the term.
 	record           *pb.BuildRecord
 	pool             Pool
-	artifacts        *artifact.Remote
+	store            messageStore
 	recordStopExpiry func() error
 	loop             *eventloop.Loop
 
@@ -68,8 +68,9 @@ type Coordinator struct {
 	placementSignal, logSignal, traceSignal wakeup.Signal
 	// logFlushSignal makes the log saver skip its pause.
 	logFlushSignal wakeup.Signal
-	// endDecided closes when pendingEnd is set.
-	endDecided chan struct{}
+	// running ends when pendingEnd is set, or with done.
+	running     context.Context
+	stopRunning context.CancelFunc
 
 	// The event loop owns the following fields.
 	debug *debugserver.Server
@@ -104,9 +105,8 @@ type Coordinator struct {
 // New returns a coordinator that does nothing until RunBuild.
 func New(config Config) *Coordinator {
 	c := &Coordinator{
-		record: config.Record, pool: config.Pool, artifacts: config.Artifacts, recordStopExpiry: config.RecordStopExpiry, loop: eventloop.New(),
-		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), endDecided: make(chan struct{}),
-		logFlushSignal:   wakeup.NewSignal(),
+		record: config.Record, pool: config.Pool, store: messageStore{config.Artifacts, config.Record.Id}, recordStopExpiry: config.RecordStopExpiry, loop: eventloop.New(),
+		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), logFlushSignal: wakeup.NewSignal(),
 		members:          map[string]*member{},
 		awaitedShards:    map[ids.Shard]bool{},
 		readyGenerations: map[ids.Shard]uint32{},
@@ -119,6 +119,7 @@ func New(config Config) *Coordinator {
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	c.threads.PlaceThread(shard.NewMainInfo(), ids.MainShard)
 	c.done, c.stop = context.WithCancel(context.Background())
+	c.running, c.stopRunning = context.WithCancel(c.done)
 	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Loop: c.loop, Threads: c.threads, MaxStopDuration: config.MaxStopDuration})
 	return c
 }
@@ -140,16 +141,10 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 			c.stop()
 		}
 	})
-	running, stopRunning := context.WithCancel(c.done)
 	var workers sync.WaitGroup
-	workers.Go(func() { c.runPlacement(running) })
-	workers.Go(func() { c.runLogSaver(running) })
-	workers.Go(func() { c.runTraceSaver(running) })
-	select {
-	case <-c.endDecided:
-	case <-c.done.Done():
-	}
-	stopRunning()
+	workers.Go(func() { c.runPlacement(c.running) })
+	workers.Go(func() { c.runLogSaver(c.running) })
+	workers.Go(func() { c.runTraceSaver(c.running) })
 	workers.Wait()
 	if c.done.Err() == nil {
 		c.finishBuild()
@@ -162,11 +157,7 @@ func (c *Coordinator) GetDebugServer() *debugserver.Server { return c.debug }
 // HandleNodeChange notes that the health, incarnation or registration of some node has changed.
 func (c *Coordinator) HandleNodeChange() { c.placementSignal.NotifyReceiver() }
 
-func (c *Coordinator) sendFrame(node string, frame *pb.ControllerFrame) {
-	c.broadcastFrame([]string{node}, frame)
-}
-
-func (c *Coordinator) broadcastFrame(nodes []string, frame *pb.ControllerFrame) {
+func (c *Coordinator) sendFrame(frame *pb.ControllerFrame, nodes ...string) {
 	frame.Build, frame.Term = c.record.Id, c.record.Term
 	c.pool.SendFrame(frame, nodes...)
 }
@@ -181,17 +172,5 @@ func (c *Coordinator) updateBuild(ctx context.Context, update *pb.BuildUpdate) e
 	return err
 }
 
-func (c *Coordinator) isEnding() bool {
-	return wakeup.IsClosed(c.endDecided)
-}
-
-// waitForRound returns true at the next tick of ticker or notification of signal, and false when ctx ends.
-func waitForRound(ctx context.Context, ticker *time.Ticker, signal wakeup.Signal) bool {
-	select {
-	case <-ticker.C:
-	case <-signal:
-	case <-ctx.Done():
-		return false
-	}
-	return true
-}
+// isEnding reports whether the end of the build is decided, or the term is over.
+func (c *Coordinator) isEnding() bool { return c.running.Err() != nil }

@@ -3,13 +3,11 @@ package coordinator
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"allstop/internal/eventloop"
 	"allstop/internal/ids"
 	"allstop/internal/interpreter"
 	"allstop/internal/limits"
@@ -21,60 +19,25 @@ import (
 // of its threads. The coordinator only lists the parts, and whoever opens the cut merges them (package dump).
 
 const (
-	// cutTimeout bounds the wait for the parts of live nodes. Every cutCheckInterval, the wait drops the nodes that have fallen silent.
-	cutTimeout       = 6 * time.Second
-	cutCheckInterval = 250 * time.Millisecond
+	// cutTimeout bounds the wait for the parts of live nodes.
+	cutTimeout = 6 * time.Second
 	// failureSummarySize leaves room for the names of a thread and of its node.
 	failureSummarySize = 1 << 10
 )
 
-// requestFailureCut asks the nodes for their parts, if the build has failed.
-func (c *Coordinator) requestFailureCut() (hasFailed bool) {
-	c.loop.RunEvent(func() {
-		if hasFailed = c.pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED; hasFailed {
-			c.broadcastFrame(slices.Sorted(maps.Keys(c.members)), &pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}})
-		}
-	})
-	return hasFailed
-}
-
-// startCutWrite stores the cut with the parts that arrive by deadline. waitForCut returns nil if that fails.
-func (c *Coordinator) startCutWrite(deadline time.Time) (waitForCut func() *pb.ArtifactRef) {
-	result := make(chan *pb.ArtifactRef, 1)
-	go func() {
-		ctx, cancel := context.WithDeadline(c.done, deadline.Add(failedLogTimeout-cutTimeout))
-		defer cancel()
-		c.waitForCutParts(deadline)
-		nodes := newNodeIndex(c.pool.ListNodes())
-		var cut *pb.FailureCut
-		c.loop.RunEvent(func() { cut = c.describeCut(nodes) })
-		ref, err := writeMessage(ctx, c.artifacts, c.record.Id, cut)
-		if err != nil {
-			slog.Warn("the cut of a failed build was not saved", "build", c.record.Id, "error", err)
-		}
-		result <- ref
-	}()
-	return func() *pb.ArtifactRef { return <-result }
-}
-
-func (c *Coordinator) waitForCutParts(deadline time.Time) {
-	ctx, cancel := context.WithDeadline(c.done, deadline)
+// writeFailureCut stores the cut whose parts were requested at requestTime. It returns nil if that fails.
+func (c *Coordinator) writeFailureCut(requestTime time.Time) *pb.ArtifactRef {
+	ctx, cancel := context.WithDeadline(c.done, requestTime.Add(failedLogTimeout))
 	defer cancel()
-	for ctx.Err() == nil {
-		nodes := newNodeIndex(c.pool.ListNodes())
-		index := 0
-		err := c.loop.WaitUntil(ctx, eventloop.Condition{Timeout: cutCheckInterval, IsMet: func() bool {
-			for ; index < len(c.shards); index++ {
-				if owner := c.shards[index].Current.GetOwner(); !nodes.isSilent(owner) && c.members[owner.Name].cut == nil {
-					return false
-				}
-			}
-			return true
-		}})
-		if err == nil {
-			return
-		}
+	c.waitForOwners(cutTimeout-time.Since(requestTime), func(_ *pb.Shard, owner *member) bool { return owner.cut != nil })
+	nodes := newNodeIndex(c.pool.ListNodes())
+	var cut *pb.FailureCut
+	c.loop.RunEvent(func() { cut = c.describeCut(nodes) })
+	ref, err := c.store.writeMessage(ctx, cut)
+	if err != nil {
+		slog.Warn("the cut of a failed build was not saved", "build", c.record.Id, "error", err)
 	}
+	return ref
 }
 
 func (c *Coordinator) describeCut(nodes nodeIndex) *pb.FailureCut {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"allstop/internal/eventloop"
@@ -21,6 +22,8 @@ const (
 	failedLogTimeout = 8 * time.Second
 	// endTimeout bounds the wait for nodes to confirm that the build's commands are dead.
 	endTimeout = 3 * time.Second
+	// silenceCheckInterval is how often waitForOwners drops the nodes that have fallen silent.
+	silenceCheckInterval = 250 * time.Millisecond
 )
 
 // checkTermination ends the build if main has failed, if all threads have ended, or if the
@@ -52,12 +55,12 @@ func (c *Coordinator) checkTermination(isStopped bool) {
 func (c *Coordinator) decideEnd(pendingEnd *pb.BuildEnd) {
 	if c.pendingEnd == nil {
 		c.pendingEnd = pendingEnd
-		close(c.endDecided)
+		c.stopRunning()
 	}
 }
 
 // completeEnd adds to pendingEnd what needs the state of every shard. A successor can decide the end from the first
-// shard that it hears of, so this follows collectLastLines.
+// shard that it hears of, so this follows the answers to requestLastState.
 func (c *Coordinator) completeEnd() {
 	if c.pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
 		otherFailures := describeOtherFailures(c.pendingEnd.Error, c.termination.failures.results)
@@ -76,30 +79,36 @@ func (c *Coordinator) failBuild(reason string) {
 // finishBuild records pendingEnd in Raft before the nodes drop their state, since a successor would
 // otherwise find a build with neither an end nor shards.
 func (c *Coordinator) finishBuild() {
-	hasCut, cutDeadline := c.requestFailureCut(), time.Now().Add(cutTimeout)
-	c.collectLastLines()
-	c.loop.RunEvent(c.completeEnd)
-	waitForCut := func() *pb.ArtifactRef { return nil }
-	if hasCut {
-		waitForCut = c.startCutWrite(cutDeadline)
+	requestTime := time.Now()
+	c.loop.RunEvent(c.requestLastState)
+	if !c.waitForOwners(lastLinesTimeout, func(record *pb.Shard, _ *member) bool { return !c.awaitedShards[ids.Shard(record.Id)] }) {
+		slog.Warn("a build ends before all live nodes have sent their log lines", "build", c.record.Id)
 	}
-	waitForTraceUpdate := c.startLastTraceWrite()
 	logContext, abandonLog := context.WithCancel(c.done)
 	defer abandonLog()
 	var pendingEnd *pb.BuildEnd
-	c.loop.RunEvent(func() { pendingEnd, c.abandonLog = c.pendingEnd.CloneVT(), abandonLog })
+	c.loop.RunEvent(func() {
+		c.completeEnd()
+		pendingEnd, c.abandonLog = c.pendingEnd.CloneVT(), abandonLog
+	})
+
+	var writers sync.WaitGroup
+	var update *pb.BuildUpdate
+	writers.Go(func() { update = c.writeLastTraceSegment() })
+	if pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
+		writers.Go(func() { pendingEnd.FailureCut = c.writeFailureCut(requestTime) })
+	}
 	if pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
 		defer time.AfterFunc(failedLogTimeout, abandonLog).Stop()
 	}
 	if err := c.saveAllLines(logContext); err != nil {
 		slog.Warn("the last log lines of a build were not saved", "build", c.record.Id, "error", err)
 	}
+	writers.Wait()
 
-	update := waitForTraceUpdate()
-	pendingEnd.FailureCut = waitForCut()
 	pendingEnd.EndTimeUnixMs = time.Now().UnixMilli()
 	var err error
-	if update.End, err = storeOutcome(logContext, c.artifacts, c.record.Id, pendingEnd); err != nil {
+	if update.End, err = c.store.storeOutcome(logContext, pendingEnd); err != nil {
 		slog.Warn("the outcome of a build stays in its record, because no node has stored it", "build", c.record.Id, "error", err)
 		update.End = pendingEnd
 	}
@@ -116,25 +125,43 @@ func (c *Coordinator) finishBuild() {
 	})
 }
 
-// collectLastLines takes the lines that are still on their way when a build fails or is killed. A build
-// that succeeds has none, since each shard's passive state follows its lines.
-func (c *Coordinator) collectLastLines() {
-	nodes := newNodeIndex(c.pool.ListNodes())
-	c.loop.RunEvent(func() {
-		c.debug.EndBuild()
-		if c.pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
-			for _, record := range c.shards {
-				if owner := record.Current.GetOwner(); !nodes.isSilent(owner) && record.Current.Generation == record.Active.Generation {
-					c.awaitedShards[ids.Shard(record.Id)] = true
+// requestLastState asks the nodes for the log lines that are still on their way, and for their parts of a failure cut.
+// A build that succeeds has no such lines, since each shard's passive state follows its lines.
+func (c *Coordinator) requestLastState() {
+	c.debug.EndBuild()
+	if c.pendingEnd.State == pb.BuildState_BUILD_STATE_SUCCEEDED {
+		return
+	}
+	nodes := slices.Sorted(maps.Keys(c.members))
+	if c.pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, nodes...)
+	}
+	// A node answers an assignment that has the program with the whole state of its shards, unless it is still recovering them.
+	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Program: c.record.Program}}}, nodes...)
+	for _, record := range c.shards {
+		c.awaitedShards[ids.Shard(record.Id)] = record.Current.GetGeneration() == record.Active.GetGeneration()
+	}
+}
+
+// waitForOwners returns true once every shard satisfies hasAnswered or has a silent owner, and false after timeout.
+func (c *Coordinator) waitForOwners(timeout time.Duration, hasAnswered func(record *pb.Shard, owner *member) bool) bool {
+	ctx, cancel := context.WithTimeout(c.done, timeout)
+	defer cancel()
+	for index := 0; ctx.Err() == nil; {
+		nodes := newNodeIndex(c.pool.ListNodes())
+		haveAllAnswered := func() bool {
+			for ; index < len(c.shards); index++ {
+				if owner := c.shards[index].Current.GetOwner(); !nodes.isSilent(owner) && !hasAnswered(c.shards[index], c.members[owner.Name]) {
+					return false
 				}
 			}
-			// A node answers an assignment that has the program with the whole state of its shards.
-			c.broadcastFrame(slices.Sorted(maps.Keys(c.members)), &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Program: c.record.Program}}})
+			return true
 		}
-	})
-	if c.loop.WaitUntil(c.done, eventloop.Condition{IsMet: func() bool { return len(c.awaitedShards) == 0 }, Timeout: lastLinesTimeout}) != nil {
-		slog.Warn("a build ends before all live nodes have sent their log lines", "build", c.record.Id)
+		if c.loop.WaitUntil(ctx, eventloop.Condition{IsMet: haveAllAnswered, Timeout: silenceCheckInterval}) == nil {
+			return true
+		}
 	}
+	return false
 }
 
 // endMembers has the nodes kill the build's commands. A node that is out of contact does so when
@@ -144,7 +171,7 @@ func (c *Coordinator) endMembers() {
 	var pending []*member
 	c.loop.RunEvent(func() {
 		for name, m := range c.members {
-			c.sendFrame(name, &pb.ControllerFrame{Kind: &pb.ControllerFrame_End{End: true}})
+			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_End{End: true}}, name)
 			if nodes.byName[name].GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE {
 				pending = append(pending, m)
 			}

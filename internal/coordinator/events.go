@@ -65,7 +65,7 @@ func (c *Coordinator) HandleTimeout() { c.debug.HandleTimeout(time.Now()) }
 func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 	effects := c.debug.TakeEffects()
 	for _, broadcast := range effects.Directives {
-		c.broadcastFrame(broadcast.Nodes, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: broadcast.Directive}})
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Directive{Directive: broadcast.Directive}}, broadcast.Nodes...)
 	}
 	if len(effects.Directives) > 0 {
 		c.debug.HandleDirectivesSent(time.Now())
@@ -78,7 +78,7 @@ func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 		c.pool.PingNode(node, lane)
 	}
 	for _, outgoing := range effects.Frames {
-		c.sendFrame(outgoing.Node, outgoing.Frame)
+		c.sendFrame(outgoing.Frame, outgoing.Node)
 	}
 	c.appendLines(effects.Lines)
 	for _, event := range effects.Events {
@@ -111,7 +111,7 @@ func (c *Coordinator) expireStop(epoch uint64) {
 func (c *Coordinator) admitLeaseRequest(node string, request *pb.LeaseRequest) {
 	if liveCount, _ := c.threads.CountThreads(); liveCount >= limits.LiveThreadCount {
 		refusal := fmt.Sprintf("the build has %d threads that have not ended; the limit is %d", liveCount, limits.LiveThreadCount)
-		c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: &pb.Lease{Id: request.Id, Refusal: refusal}}})
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: &pb.Lease{Id: request.Id, Refusal: refusal}}}, node)
 		return
 	}
 	c.leaseRequests = append(c.leaseRequests, leaseRequest{node: node, LeaseRequest: request})
@@ -143,7 +143,7 @@ func (c *Coordinator) applyEvents(node string, m *member, events *pb.BuildEvents
 		c.debug.AdmitLogpointOutput(events.LogpointOutput)
 	}
 	for _, shardEvents := range events.Shards {
-		// A build that is ending takes only a whole state, which has all unsaved lines (collectLastLines).
+		// A build that is ending takes only a whole state, which has all unsaved lines (requestLastState).
 		if c.pendingEnd == nil || shardEvents.Full {
 			c.applyShardEvents(node, shardEvents)
 		}

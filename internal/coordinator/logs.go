@@ -30,14 +30,10 @@ const (
 	logSaveTimeout = 15 * time.Second
 )
 
-// buildLog is the build's log: segments that are saved as artifacts, followed by a tail. The start of the tail is saved in the
-// build's record. Watchers see only saved lines, so no failure takes back a line that they have had. Until a line is
-// saved, the event log of its shard keeps it.
+// buildLog is the build's log. The start of its tail is saved in the build's record. Watchers see only saved lines, so no
+// failure takes back a line that they have had. Until a line is saved, the event log of its shard keeps it.
 type buildLog struct {
-	segments []*pb.ArtifactRef
-	// lastSegment caches the lines of the last segment for watchers that are nearly up to date.
-	lastSegment []*pb.LogLine
-	tail        []*pb.LogLine
+	segmentedList[*pb.LogLine]
 	// savedTailCount is the number of lines of tail that the record holds.
 	savedTailCount int
 	tailSize       int
@@ -47,9 +43,8 @@ type buildLog struct {
 }
 
 func newBuildLog(record *pb.BuildRecord) buildLog {
-	log := buildLog{segments: slices.Clip(record.LogSegments), receivedCounts: map[uint32]uint64{}, savedCounts: map[uint32]uint64{}}
-	maps.Copy(log.receivedCounts, record.SavedLineCounts)
-	maps.Copy(log.savedCounts, record.SavedLineCounts)
+	log := buildLog{receivedCounts: maps.Collect(maps.All(record.SavedLineCounts)), savedCounts: maps.Collect(maps.All(record.SavedLineCounts))}
+	log.segments = slices.Clip(record.LogSegments)
 	for _, segment := range record.LogSegments {
 		log.totalSize += segment.Size
 	}
@@ -122,21 +117,12 @@ func (c *Coordinator) copyLog() (log buildLog) {
 }
 
 func (c *Coordinator) runLogSaver(ctx context.Context) {
-	for {
-		select {
-		case <-c.logSignal:
-		case <-ctx.Done():
-			return
-		}
+	for c.logSignal.WaitForNotification(ctx, nil) {
 		if _, err := c.saveLines(ctx, maxRecordTailSize); err != nil && ctx.Err() == nil {
 			slog.Warn("log lines were not saved and will be retried", "build", c.record.Id, "error", err)
 			c.logSignal.NotifyReceiver()
 		}
-		select {
-		case <-time.After(logSaveSpacing):
-		case <-c.logFlushSignal:
-		case <-ctx.Done():
-		}
+		c.logFlushSignal.WaitForNotification(ctx, time.After(logSaveSpacing))
 	}
 }
 
@@ -171,7 +157,7 @@ func (c *Coordinator) saveLines(ctx context.Context, maxTailSize int) (int, erro
 		for ; len(content.Lines) < len(log.tail) && segmentSize < maxSegmentSize; content.Lines = log.tail[:len(content.Lines)+1] {
 			segmentSize += shard.GetLineSize(log.tail[len(content.Lines)])
 		}
-		ref, err := writeMessage(ctx, c.artifacts, c.record.Id, content)
+		ref, err := c.store.writeMessage(ctx, content)
 		if err != nil {
 			return 0, err
 		}
@@ -216,7 +202,6 @@ func (c *Coordinator) noteSavedLines(update *pb.BuildUpdate, lines []*pb.LogLine
 func (c *Coordinator) acknowledgeLines(shardID ids.Shard) {
 	if count := c.log.savedCounts[uint32(shardID)]; count > 0 {
 		acknowledgement := &pb.LogAcknowledgement{Shard: uint32(shardID), SavedLineCount: count}
-		c.sendFrame(c.shards[shardID].Current.GetOwner().GetName(),
-			&pb.ControllerFrame{Kind: &pb.ControllerFrame_LogAcknowledgement{LogAcknowledgement: acknowledgement}})
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_LogAcknowledgement{LogAcknowledgement: acknowledgement}}, c.shards[shardID].Current.GetOwner().GetName())
 	}
 }

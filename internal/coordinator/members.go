@@ -35,10 +35,9 @@ func (c *Coordinator) resendState(node string) {
 	case m != nil:
 		// The sequences of a restarted node are lower if its wall clock was set back.
 		m.eventSequence, m.heldReport = 0, nil
-		c.sendFrame(node, newAssignmentEncoder(c.shards).newFrame(node, c.record.Program))
+		c.sendFrame(newAssignmentEncoder(c.shards).newFrame(node, c.record.Program), node)
 		c.refreshTopology(c.pool.ListNodes())
 		c.debug.HandleSessionStart(node, time.Now())
-		c.debug.RepeatRequests(node)
 	case len(c.shards) > 0:
 		c.revokeShards(node)
 	}
@@ -46,7 +45,7 @@ func (c *Coordinator) resendState(node string) {
 
 // revokeShards stops a node that was fenced while it was out of contact from running its old shards.
 func (c *Coordinator) revokeShards(node string) {
-	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{RevokeShards: true}}})
+	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{RevokeShards: true}}}, node)
 }
 
 func (c *Coordinator) revokeShardsOfOtherNodes() {
@@ -83,11 +82,11 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	for name := range formerOwners {
 		if c.members[name] == nil && !owners[name] {
 			// The node has left the build, but keeps the state of its shards until they are active elsewhere.
-			c.sendFrame(name, changes.newFrame(name, nil))
+			c.sendFrame(changes.newFrame(name, nil), name)
 		}
 	}
 	for name := range c.members {
-		c.sendFrame(name, changes.newFrame(name, nil))
+		c.sendFrame(changes.newFrame(name, nil), name)
 		if !owners[name] {
 			delete(c.members, name)
 		}
@@ -95,7 +94,7 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	for name := range owners {
 		if c.members[name] == nil {
 			c.members[name] = &member{}
-			c.sendFrame(name, table.newFrame(name, c.record.Program))
+			c.sendFrame(table.newFrame(name, c.record.Program), name)
 		}
 	}
 	c.topologyNodes = c.pool.ListNodes()

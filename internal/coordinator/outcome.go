@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"allstop/internal/artifact"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
@@ -15,12 +14,12 @@ const outcomeFormatVersion = 1
 // storeOutcome returns the form of end that goes into the build's record, which every controller keeps in
 // memory for the retention time. A result and error above limits.InlineOutcomeSize move to a synced
 // artifact; the record keeps the start of the error for listings.
-func storeOutcome(ctx context.Context, artifacts *artifact.Remote, build uint64, end *pb.BuildEnd) (*pb.BuildEnd, error) {
+func (s messageStore) storeOutcome(ctx context.Context, end *pb.BuildEnd) (*pb.BuildEnd, error) {
 	outcome := &pb.StoredOutcome{FormatVersion: outcomeFormatVersion, Result: end.Result, Error: end.Error}
 	if outcome.SizeVT() <= limits.InlineOutcomeSize {
 		return end, nil
 	}
-	ref, err := writeMessage(ctx, artifacts, build, outcome)
+	ref, err := s.writeMessage(ctx, outcome)
 	if err != nil {
 		return nil, err
 	}
@@ -33,12 +32,12 @@ func storeOutcome(ctx context.Context, artifacts *artifact.Remote, build uint64,
 }
 
 // loadOutcome is the inverse of storeOutcome.
-func loadOutcome(ctx context.Context, artifacts *artifact.Remote, build uint64, stored *pb.BuildEnd) (*pb.BuildEnd, error) {
+func (s messageStore) loadOutcome(ctx context.Context, stored *pb.BuildEnd) (*pb.BuildEnd, error) {
 	if stored.StoredOutcome == nil {
 		return stored, nil
 	}
 	outcome := &pb.StoredOutcome{}
-	if err := readMessage(ctx, artifacts, build, stored.StoredOutcome, outcome, "stored outcome", outcomeFormatVersion); err != nil {
+	if err := s.readMessage(ctx, stored.StoredOutcome, outcome, "stored outcome", outcomeFormatVersion); err != nil {
 		return nil, err
 	}
 	end := stored.CloneVT()

@@ -42,12 +42,8 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 		lastThreadID:  max(ids.Thread(c.record.ThreadIdLimit), ids.MainThread),
 		threadIDLimit: ids.Thread(c.record.ThreadIdLimit),
 	}
-	ticker := time.NewTicker(placementInterval)
-	defer ticker.Stop()
-	for p.runRound(ctx) == nil {
-		if !waitForRound(ctx, ticker, c.placementSignal) {
-			return
-		}
+	ticks := time.Tick(placementInterval)
+	for p.runRound(ctx) == nil && c.placementSignal.WaitForNotification(ctx, ticks) {
 	}
 }
 
@@ -93,7 +89,7 @@ func (p *placer) runRound(ctx context.Context) error {
 	}
 	c.loop.RunEvent(func() {
 		for index, request := range requests {
-			c.sendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: leases[index]}})
+			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: leases[index]}}, request.node)
 		}
 		c.waitingReason = plan.waitingReason
 	})

@@ -23,24 +23,28 @@ type storedMessage interface {
 	GetFormatVersion() uint32
 }
 
-// writeMessage returns once message is synced for build.
-func writeMessage(ctx context.Context, artifacts *artifact.Remote, build uint64, message storedMessage) (*pb.ArtifactRef, error) {
+// messageStore keeps the stored messages of one build on the pool's nodes.
+type messageStore struct {
+	artifacts *artifact.Remote
+	build     uint64
+}
+
+// writeMessage returns once message is synced.
+func (s messageStore) writeMessage(ctx context.Context, message storedMessage) (*pb.ArtifactRef, error) {
 	content, err := transport.AppendMessage(nil, message)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return artifacts.WriteArtifact(ctx, build, content)
+	return s.artifacts.WriteArtifact(ctx, s.build, content)
 }
 
 // readMessage decodes ref into message, and refuses a format version other than expectedVersion. formatName appears in that error.
-func readMessage(ctx context.Context, artifacts *artifact.Remote, build uint64, ref *pb.ArtifactRef,
-	message storedMessage, formatName string, expectedVersion uint32,
-) error {
+func (s messageStore) readMessage(ctx context.Context, ref *pb.ArtifactRef, message storedMessage, formatName string, expectedVersion uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	content, err := artifacts.ReadArtifact(ctx, build, ref)
+	content, err := s.artifacts.ReadArtifact(ctx, s.build, ref)
 	if err != nil {
 		return err
 	}

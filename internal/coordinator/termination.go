@@ -1,22 +1,19 @@
 package coordinator
 
 import (
+	"slices"
+
 	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // terminationDetector collects the results of threads, and detects when nothing can happen in the build any more.
 type terminationDetector struct {
-	shards     []*shardEntry
+	shards     []shardEntry
 	failures   failureList
 	mainResult *pb.ThreadResult
-
-	// The build is quiescent when every shard has reported a passive state and every shard has
-	// accepted as many envelopes as those states report as sent to it. The states may date from
-	// different moments: the first shard to wake after its report would have been woken by an
-	// envelope that is counted as sent but not as accepted (Mattern's vector counters).
-	unreportedCount, unbalancedCount int
-	balances                         []int64
+	// balances holds, for each shard, the envelopes that the passive states count as sent to it, less those that it has accepted.
+	balances []int64
 }
 
 type shardEntry struct {
@@ -30,10 +27,9 @@ func newTerminationDetector() terminationDetector {
 
 func (t *terminationDetector) getShard(id ids.Shard) *shardEntry {
 	for len(t.shards) <= int(id) {
-		t.shards = append(t.shards, &shardEntry{})
-		t.unreportedCount++
+		t.shards = append(t.shards, shardEntry{})
 	}
-	return t.shards[id]
+	return &t.shards[id]
 }
 
 // updateShard notes a new or changed entry of the shard table.
@@ -75,31 +71,25 @@ func (t *terminationDetector) countPassive(id ids.Shard, passive *pb.PassiveStat
 	if passive == nil {
 		return
 	}
-	t.unreportedCount -= int(sign)
-	t.adjustBalance(int(id), -sign*int64(passive.Accepted))
+	for len(t.balances) < max(len(passive.Sent), len(t.shards)) {
+		t.balances = append(t.balances, 0)
+	}
+	t.balances[id] -= sign * int64(passive.Accepted)
 	for receiver, count := range passive.Sent {
-		t.adjustBalance(receiver, sign*int64(count))
+		t.balances[receiver] += sign * int64(count)
 	}
 }
 
-func (t *terminationDetector) adjustBalance(id int, amount int64) {
-	if amount == 0 {
-		return
-	}
-	if missing := id + 1 - len(t.balances); missing > 0 {
-		t.balances = append(t.balances, make([]int64, missing)...)
-	}
-	if t.balances[id] == 0 {
-		t.unbalancedCount++
-	}
-	if t.balances[id] += amount; t.balances[id] == 0 {
-		t.unbalancedCount--
-	}
-}
-
-// isQuiescent reports whether nothing can happen in the build any more.
+// isQuiescent reports whether nothing can happen in the build any more: every shard has reported a passive state, and
+// has accepted as many envelopes as those states count as sent to it. The states may date from
+// different moments: the first shard to wake after its report would have been woken by an
+// envelope that is counted as sent but not as accepted (Mattern's vector counters).
 func (t *terminationDetector) isQuiescent() bool {
-	return len(t.shards) > 0 && t.unreportedCount == 0 && t.unbalancedCount == 0
+	return t.areAllShardsPassive() && !slices.ContainsFunc(t.balances, func(balance int64) bool { return balance != 0 })
+}
+
+func (t *terminationDetector) areAllShardsPassive() bool {
+	return len(t.shards) > 0 && !slices.ContainsFunc(t.shards, func(entry shardEntry) bool { return entry.passive == nil })
 }
 
 // countBlockedThreads returns the number of threads in a quiescent build.

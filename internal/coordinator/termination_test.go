@@ -60,7 +60,7 @@ func TestQuiescenceIsExact(t *testing.T) {
 				detector.updateShard(&pb.Shard{Id: id, Active: &pb.LogConfiguration{}})
 				s.events = []*pb.ShardEvents{{Shard: id, Full: true}}
 			}
-			if detector.unreportedCount == 0 && slices.ContainsFunc(shards, (*modelShard).hasWork) {
+			if detector.areAllShardsPassive() && slices.ContainsFunc(shards, (*modelShard).hasWork) {
 				allReportedCount++
 				require.False(t, detector.isQuiescent(), "seed %d", seed)
 			}

@@ -34,7 +34,7 @@ func (c *Coordinator) addSpans(node string, batch *pb.SpanBatch) {
 }
 
 func (c *Coordinator) acknowledgeSpans(node string, sequenceLimit uint64) {
-	c.sendFrame(node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_SavedSpanLimit{SavedSpanLimit: sequenceLimit}})
+	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_SavedSpanLimit{SavedSpanLimit: sequenceLimit}}, node)
 }
 
 func (c *Coordinator) getTraceContent() (segments []*pb.ArtifactRef, tail *pb.TraceSegment) {
@@ -42,13 +42,14 @@ func (c *Coordinator) getTraceContent() (segments []*pb.ArtifactRef, tail *pb.Tr
 	return segments, tail
 }
 
+func (c *Coordinator) copyTrace() segmentedList[*pb.SpanBatch] {
+	segments, tail := c.trace.GetContent()
+	return segmentedList[*pb.SpanBatch]{segments, c.trace.GetLastSegment(), tail.Batches}
+}
+
 func (c *Coordinator) runTraceSaver(ctx context.Context) {
-	ticker := time.NewTicker(traceSaveInterval)
-	defer ticker.Stop()
-	for waitForRound(ctx, ticker, c.traceSignal) {
-		if !wakeup.SleepFor(ctx, epochSaveDelay) {
-			return
-		}
+	ticks := time.Tick(traceSaveInterval)
+	for c.traceSignal.WaitForNotification(ctx, ticks) && wakeup.SleepFor(ctx, epochSaveDelay) {
 		if err := c.saveTraceSegment(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("trace records were not saved and will be retried", "build", c.record.Id, "error", err)
 		}
@@ -88,30 +89,26 @@ func (c *Coordinator) writeTraceTail(ctx context.Context) (*pb.TraceSegment, *pb
 		return tail, update, nil
 	}
 	var err error
-	update.TraceSegment, err = writeMessage(ctx, c.artifacts, c.record.Id, tail)
+	update.TraceSegment, err = c.store.writeMessage(ctx, tail)
 	return tail, update, err
 }
 
-// startLastTraceWrite returns a function that waits for the update which completes the trace. The
-// build's end joins that update, so the trace adds no write to Raft.
-func (c *Coordinator) startLastTraceWrite() (waitForUpdate func() *pb.BuildUpdate) {
-	updates := make(chan *pb.BuildUpdate, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(c.done, lastTraceTimeout)
-		defer cancel()
-		_, update, err := c.writeTraceTail(ctx)
-		if err != nil {
-			slog.Warn("the last trace records of a build were not saved", "build", c.record.Id, "error", err)
-		}
-		updates <- update
-	}()
-	return func() *pb.BuildUpdate { return <-updates }
+// writeLastTraceSegment returns the update that completes the trace. The build's end joins that update, so the trace
+// adds no write to Raft.
+func (c *Coordinator) writeLastTraceSegment() *pb.BuildUpdate {
+	ctx, cancel := context.WithTimeout(c.done, lastTraceTimeout)
+	defer cancel()
+	_, update, err := c.writeTraceTail(ctx)
+	if err != nil {
+		slog.Warn("the last trace records of a build were not saved", "build", c.record.Id, "error", err)
+	}
+	return update
 }
 
 // SendTrace serves BuildService.GetTrace.
 func (c *Coordinator) SendTrace(ctx context.Context, send func(*pb.TraceSegment) error) error {
 	segments, tail := c.getTraceContent()
-	if err := SendSavedTrace(ctx, c.record.Id, segments, c.artifacts, send); err != nil {
+	if err := SendSavedTrace(ctx, c.record.Id, segments, c.store.artifacts, send); err != nil {
 		return err
 	}
 	return send(tail)
@@ -120,8 +117,8 @@ func (c *Coordinator) SendTrace(ctx context.Context, send func(*pb.TraceSegment)
 // SendSavedTrace serves BuildService.GetTrace for a build that has no coordinator.
 func SendSavedTrace(ctx context.Context, build uint64, segments []*pb.ArtifactRef, artifacts *artifact.Remote, send func(*pb.TraceSegment) error) error {
 	for index, ref := range segments {
-		segment, err := readTraceSegment(ctx, artifacts, build, ref, storeTimeout)
-		if err != nil {
+		segment := &pb.TraceSegment{}
+		if err := (messageStore{artifacts, build}).readMessage(ctx, ref, segment, "trace segment", trace.FormatVersion); err != nil {
 			return status.Errorf(getReadErrorCode(err), "read part %d of the build's trace: %v", index+1, err)
 		}
 		if err := send(segment); err != nil {
@@ -129,14 +126,4 @@ func SendSavedTrace(ctx context.Context, build uint64, segments []*pb.ArtifactRe
 		}
 	}
 	return nil
-}
-
-func readTraceSegment(ctx context.Context, artifacts *artifact.Remote, build uint64, ref *pb.ArtifactRef, timeout time.Duration) (*pb.TraceSegment, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	content, err := artifacts.ReadArtifact(ctx, build, ref)
-	if err != nil {
-		return nil, err
-	}
-	return trace.DecodeSegment(content)
 }

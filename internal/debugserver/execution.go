@@ -83,7 +83,7 @@ func (s *Server) Resume(ctx context.Context, user string, request *pb.ResumeRequ
 }
 
 // GetSnapshot returns the published revision.
-func (s *Server) GetSnapshot(ctx context.Context, _ string, _ *pb.BuildRequest) (shown *pb.Snapshot, err error) {
+func (s *Server) GetSnapshot(ctx context.Context) (shown *pb.Snapshot, err error) {
 	err = s.runInStop(ctx, 0, func(revision *snapshot.Revision) error {
 		shown = revision.Snapshot
 		return nil
@@ -92,7 +92,7 @@ func (s *Server) GetSnapshot(ctx context.Context, _ string, _ *pb.BuildRequest) 
 }
 
 // Refresh admits the nodes that confirmed late, and returns the resulting revision.
-func (s *Server) Refresh(ctx context.Context, _ string, _ *pb.BuildRequest) (shown *pb.Snapshot, err error) {
+func (s *Server) Refresh(ctx context.Context) (shown *pb.Snapshot, err error) {
 	err = s.runInStop(ctx, 0, func(*snapshot.Revision) error {
 		s.RefreshStop()
 		shown = s.GetRevision().Snapshot

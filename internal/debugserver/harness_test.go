@@ -216,10 +216,7 @@ func (h *harness) applyTopology() {
 }
 
 func (h *harness) startNodeSession(node string) {
-	h.loop.RunEvent(func() {
-		h.server.HandleSessionStart(node, time.Now())
-		h.server.RepeatRequests(node)
-	})
+	h.loop.RunEvent(func() { h.server.HandleSessionStart(node, time.Now()) })
 	synctest.Wait()
 }
 

@@ -11,6 +11,7 @@ import (
 	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
+	"allstop/internal/transport"
 )
 
 // journal/controller-memory.md has the measurements behind these values. All are bytes of decoded messages.
@@ -50,19 +51,15 @@ func (s *Server) ListMessages(ctx context.Context, user string, request *pb.List
 	readers := map[uint32]snapshot.PageReader{}
 	for _, pager := range pagers {
 		readers[pager.nodeIndex] = func() ([]*pb.PendingMessage, error) { return pager.readPage(ctx) }
+		defer pager.reserveMemory(0)
 	}
-	defer func() {
-		for _, pager := range pagers {
-			pager.reserveMemory(0)
-		}
-	}()
 	if err != nil {
 		return err
 	}
 	batch, size := &pb.MessageList{}, 0
 	err = revision.MergeMessages(readers, request.Thread, func(message *pb.PendingMessage) error {
 		batch.Messages = append(batch.Messages, message)
-		if size += snapshot.EstimateMessageMemory(message); size < batchSize {
+		if size += snapshot.EstimateMessageMemory(message); size < transport.BatchSize {
 			return nil
 		}
 		full := batch

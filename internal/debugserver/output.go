@@ -4,14 +4,11 @@ import (
 	"slices"
 
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
-const (
-	// batchSize bounds the size of one message of a stream, unless it has a single element.
-	batchSize = 1 << 20
-	// maxHeldLogpointCount bounds the logpoint outputs that wait for a resume; later ones are dropped.
-	maxHeldLogpointCount = 1024
-)
+// maxHeldLogpointCount bounds the logpoint outputs that wait for a resume; later ones are dropped.
+const maxHeldLogpointCount = 1024
 
 // heldOutput holds log lines and logpoint outputs from the publication of a stop until its end.
 // The limit on a build's log bounds the held lines.
@@ -79,7 +76,7 @@ func (s *Server) SendLines(lines []*pb.LogLine) {
 	if len(s.sessions) == 0 {
 		return
 	}
-	for _, batch := range splitBatches(unsent) {
+	for _, batch := range transport.SplitBatches(unsent) {
 		event := &pb.DebugEvent{Kind: &pb.DebugEvent_Logs{Logs: &pb.LogSegment{Lines: batch}}}
 		for _, session := range s.sessions {
 			if session.stream != nil && session.stream.carriesLogs {
@@ -87,16 +84,4 @@ func (s *Server) SendLines(lines []*pb.LogLine) {
 			}
 		}
 	}
-}
-
-func splitBatches(lines []*pb.LogLine) (batches [][]*pb.LogLine) {
-	start, size := 0, 0
-	for index, line := range lines {
-		size += line.SizeVT()
-		if size >= batchSize || index == len(lines)-1 {
-			batches = append(batches, lines[start:index+1:index+1])
-			start, size = index+1, 0
-		}
-	}
-	return batches
 }

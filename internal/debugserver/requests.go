@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -120,8 +121,9 @@ func (s *Server) sendRequest(request *nodeRequest) {
 	s.sendFrame(request.node, &pb.ControllerFrame{Kind: &pb.ControllerFrame_Request{Request: request.request}})
 }
 
-// RepeatRequests sends the node its unanswered requests again, in a new node session.
-func (s *Server) RepeatRequests(node string) {
+// HandleSessionStart repeats the node's directive and its unanswered requests, since any frame may have been lost.
+func (s *Server) HandleSessionStart(node string, now time.Time) {
+	s.Coordinator.HandleSessionStart(node, now)
 	for _, id := range slices.Sorted(maps.Keys(s.requests.pending)) {
 		if request := s.requests.pending[id]; request.node == node {
 			s.sendRequest(request)

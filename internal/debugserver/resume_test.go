@@ -42,7 +42,7 @@ func TestResumeEndsAStopThatASuccessorHasRenumbered(t *testing.T) {
 				time.Sleep(time.Second)
 				change(h, request)
 				h.startNextTerm()
-				renumbered, err := h.server.GetSnapshot(t.Context(), "ada", &pb.BuildRequest{})
+				renumbered, err := h.server.GetSnapshot(t.Context())
 				require.NoError(t, err)
 				require.Greater(t, renumbered.Epoch, request.Epoch)
 				require.NoError(t, h.server.Resume(t.Context(), "ada", request))

@@ -70,12 +70,7 @@ func (s *Server) isSaved(version uint64) bool {
 
 // RunStateSaver saves the debug state with updateBuild, outside the event loop, until ctx ends or a write fails.
 func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Context, *pb.BuildUpdate) error) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.saver.wake:
-		}
+	for s.saver.wake.WaitForNotification(ctx, nil) {
 		var version, epochLimit uint64
 		var computeState func() *pb.DebugState
 		s.loop.RunEvent(func() {
@@ -96,6 +91,7 @@ func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Con
 			s.HandleReservation(epochLimit, time.Now())
 		})
 	}
+	return nil
 }
 
 // exportState returns a function that computes the present state outside the event loop.

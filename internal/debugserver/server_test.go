@@ -182,7 +182,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		}
 		_, err := h.setBreakpoints("unknown")
 		requireCode(t, codes.NotFound, err)
-		_, err = h.server.GetSnapshot(t.Context(), "ada", &pb.BuildRequest{})
+		_, err = h.server.GetSnapshot(t.Context())
 		requireCode(t, codes.FailedPrecondition, err)
 		_, err = h.server.QueryThread(t.Context(), "ada", &pb.QueryThreadRequest{})
 		requireCode(t, codes.InvalidArgument, err)
@@ -305,7 +305,7 @@ func TestStopSurvivesFailover(t *testing.T) {
 		require.NoError(t, err)
 		h.admitLines([]*pb.LogLine{{Sequence: 1}})
 		h.hitBuiltin(0)
-		before, err := h.server.GetSnapshot(t.Context(), "ada", &pb.BuildRequest{})
+		before, err := h.server.GetSnapshot(t.Context())
 		require.NoError(t, err)
 		time.Sleep(time.Second)
 
@@ -315,7 +315,7 @@ func TestStopSurvivesFailover(t *testing.T) {
 		h.admitLines([]*pb.LogLine{{Sequence: 1}, {Sequence: 2}})
 		require.Len(t, h.lines, 1, "the log is as it was at the stop")
 		require.Equal(t, []string{"stopped 1.1"}, h.attachSession("ada", "a").readEvents())
-		after, err := h.server.GetSnapshot(t.Context(), "ada", &pb.BuildRequest{})
+		after, err := h.server.GetSnapshot(t.Context())
 		require.NoError(t, err)
 		require.True(t, before.EqualVT(after), "before: %v\nafter: %v", before, after)
 

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// FormatVersion is that of a saved segment.
+	FormatVersion = 1
 	// segmentOverhead counts each segment against limits.TraceSize, which thereby bounds their number too.
 	segmentOverhead = 4 << 10
 	// fullSegmentSize is the size of unsaved records at which a segment is due.
@@ -120,7 +121,7 @@ func (c *Collector) IsSegmentFull() bool { return c.tailSize >= fullSegmentSize 
 
 // GetContent returns the saved segments and the tail. Neither changes afterwards.
 func (c *Collector) GetContent() ([]*pb.ArtifactRef, *pb.TraceSegment) {
-	return c.segments, &pb.TraceSegment{FormatVersion: formatVersion, Batches: c.tail}
+	return c.segments, &pb.TraceSegment{FormatVersion: FormatVersion, Batches: c.tail}
 }
 
 // NoteSaved replaces tail, which GetContent returned, by the artifact that holds it.
@@ -136,16 +137,4 @@ func (c *Collector) NoteSaved(tail *pb.TraceSegment, ref *pb.ArtifactRef) {
 // GetSequenceLimit returns the argument of Recorder.DiscardSpans that discards batch.
 func GetSequenceLimit(batch *pb.SpanBatch) uint64 {
 	return batch.FirstSequence + uint64(len(batch.Spans))
-}
-
-// DecodeSegment parses the content of a saved segment.
-func DecodeSegment(content []byte) (*pb.TraceSegment, error) {
-	segment := &pb.TraceSegment{}
-	if err := segment.UnmarshalVT(content); err != nil {
-		return nil, err
-	}
-	if segment.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("trace segment has format version %d, expected %d", segment.FormatVersion, formatVersion)
-	}
-	return segment, nil
 }

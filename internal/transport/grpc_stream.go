@@ -3,9 +3,25 @@ package transport
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"google.golang.org/grpc"
 )
+
+// BatchSize is the size at which a message of a gRPC stream takes no further element of a list.
+const BatchSize = 1 << 20
+
+// SplitBatches returns the parts of elements that successive messages of a gRPC stream should carry.
+func SplitBatches[Element Message](elements []Element) (batches [][]Element) {
+	startIndex, size := 0, 0
+	for index, element := range elements {
+		if size += element.SizeVT(); size >= BatchSize || index == len(elements)-1 {
+			batches = append(batches, slices.Clip(elements[startIndex:index+1]))
+			startIndex, size = index+1, 0
+		}
+	}
+	return batches
+}
 
 // ForwardStream passes the messages of a gRPC stream to send. It returns nil at the regular end of the stream.
 func ForwardStream[Message any](receive func() (Message, error), send func(Message) error) error {

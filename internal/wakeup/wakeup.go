@@ -21,6 +21,16 @@ func (s Signal) NotifyReceiver() {
 	}
 }
 
+// WaitForNotification returns true at the next notification or tick, and false when ctx ends. ticks may be nil.
+func (s Signal) WaitForNotification(ctx context.Context, ticks <-chan time.Time) bool {
+	select {
+	case <-s:
+	case <-ticks:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
 // IsClosed reports, without blocking, whether channel is closed. Nothing may send on channel.
 func IsClosed(channel <-chan struct{}) bool {
 	select {
