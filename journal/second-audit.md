@@ -68,6 +68,21 @@ are now put together after every live shard has sent its whole state, for which 
 
 Afterwards the audit's 17 checks of dumps, of kinds of failure and of the dead node passed, in one run.
 
+## The run on 4917f57
+
+Seeds 41 and 42 ran side by side with unchanged checks, confined to 12 cores, beside compilations and benchmarks, at a host load of up to 520. That was a mistake of method:
+it makes a timeout inconclusive. Of 21,856 checks, 11 failed. None was a check of a cut, of messages, of a Ninja build's outputs, of the cache or of the upgrade.
+
+| Check | Seeds | Observation |
+|---|---|---|
+| A failed command opens after the build | 41 (twice), 42 | One command timed out while still in the dynamic loader. The file of a crashed one was empty. |
+| The isolation case completes | 41 | A command with 1,500 subprocesses exceeded the checker's 90 s. |
+| The memory case completes | both | The build still progressed at the checker's timeout of 300 s. |
+| A dump shows each activity as the live stop | 41 | A node had not confirmed the stop. |
+| Three cases of a failed build after faults, and one storm, complete | 41 (two), 42 (two) | The checker raised an exception. |
+
+Load may explain these, but none was repeated on an idle host, so all are open. The seven aborted cases did not run their remaining checks.
+
 ## Wrong guesses
 
 - A suspended agent seemed never to return, three times. Each time, the shell that had started the checker had exited during the suspension, and the suspended processes had got
