@@ -49,15 +49,15 @@ func (p *plan) chooseSuccessor(record *pb.Shard, owner *pb.NodeStatus) *pb.NodeS
 		return cmp.Or(p.chooseOwner(record.Selector), owner)
 	}
 	kind := owner.Impairment.GetKind()
-	mayFollowShard := kind != pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK
-	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || mayFollowShard && p.evictionCounts[ids.Shard(record.Id)] >= maxEvictionCount {
+	mayBeCausedByShard := kind != pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK
+	if owner.Impairment == nil || kind == pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY || mayBeCausedByShard && p.evictionCounts[ids.Shard(record.Id)] >= maxEvictionCount {
 		return owner
 	}
 	successor := p.chooseOwner(record.Selector)
 	if successor == nil || successor.Impairment != nil {
 		return owner
 	}
-	if mayFollowShard {
+	if mayBeCausedByShard {
 		p.evictionCounts[ids.Shard(record.Id)]++
 	}
 	return successor

@@ -18,9 +18,9 @@ type member struct {
 	slots      slotState
 	// ended is set once the node has confirmed that the build's commands are dead.
 	ended bool
-	// survivors describes the exceptions to that.
+	// survivors describes the processes that the node could not kill.
 	survivors []string
-	// cut is the answer to take_cut.
+	// cut is the node's part of the failure cut; nil until it has answered.
 	cut *pb.StoredPart
 }
 

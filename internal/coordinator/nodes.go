@@ -20,9 +20,9 @@ type nodeIndex struct {
 	byName map[string]*pb.NodeStatus
 	// usable lists the nodes that may be given new shards and backups.
 	usable []*pb.NodeStatus
-	// unimpairedCount covers usable. The others are used only where these do not suffice.
+	// unimpairedCount is the number of usable nodes without an impairment. Impaired nodes are used only if these are too few.
 	unimpairedCount int
-	// getMedianInstability covers usable. Like listBackupKeys, it is computed on first use.
+	// getMedianInstability returns the median among the usable nodes. Like listBackupKeys, it is computed on first use.
 	getMedianInstability func() uint32
 	// listBackupKeys is parallel to usable. Most rounds choose no backup, so it is computed on first use.
 	listBackupKeys func() []backupKey

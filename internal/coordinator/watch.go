@@ -41,7 +41,7 @@ func (c *Coordinator) WatchBuild(ctx context.Context, request *pb.WatchBuildRequ
 		if isOver && current.End == nil {
 			return eventloop.ErrStopped
 		}
-		// saveErr follows the lines that are saved.
+		// If the last lines cannot be saved, the client gets the saved ones, and then saveErr.
 		var saveErr error
 		if request.Logs {
 			if current.End == nil && (!request.Follow || current.State == pb.BuildState_BUILD_STATE_STOPPED) {

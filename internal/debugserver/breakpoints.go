@@ -25,7 +25,7 @@ const (
 // activeBreakpoint is a breakpoint of a session.
 type activeBreakpoint struct {
 	session *session
-	// hitCondition is the zero value for a breakpoint without one, for which no node asks.
+	// hitCondition is zero for a breakpoint without one. Nodes send no hit count request for such a breakpoint.
 	hitCondition hitcondition.Condition
 	passCount    uint64
 }

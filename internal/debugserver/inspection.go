@@ -56,7 +56,7 @@ func (s *Server) QueryThread(ctx context.Context, user string, request *pb.Query
 
 // startQuery returns no request for a thread that is on no node yet.
 func (s *Server) startQuery(revision *snapshot.Revision, query *pb.Query) (*nodeRequest, error) {
-	thread := revision.FindThread(query.Thread)
+	thread := revision.FindThread(ids.Thread(query.Thread))
 	if thread == nil {
 		return nil, status.Errorf(codes.NotFound, "thread %d is not in epoch %d", query.Thread, revision.Snapshot.Epoch)
 	}

@@ -57,7 +57,7 @@ func (s *Server) ListMessages(ctx context.Context, user string, request *pb.List
 		return err
 	}
 	batch, size := &pb.MessageList{}, 0
-	err = revision.MergeMessages(readers, request.Thread, func(message *pb.PendingMessage) error {
+	err = revision.MergeMessages(readers, ids.Thread(request.Thread), func(message *pb.PendingMessage) error {
 		batch.Messages = append(batch.Messages, message)
 		if size += snapshot.EstimateMessageMemory(message); size < transport.BatchSize {
 			return nil

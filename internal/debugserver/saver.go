@@ -24,7 +24,7 @@ type saver struct {
 	// holdVersion is the version that records the present hold.
 	holdVersion uint64
 	epochLimit  uint64
-	// wake starts a write. dueTime, unless zero, is when it is signalled.
+	// wake starts a write. HandleTimeout signals it at dueTime, unless that is zero.
 	wake    wakeup.Signal
 	dueTime time.Time
 }

@@ -28,7 +28,7 @@ type session struct {
 	saved      *pb.DebugSession
 	stream     *eventStream
 	expiryTime time.Time
-	// resumeNotice follows the next event, which is the end of an epoch by another session.
+	// resumeNotice names the other user who has just ended the epoch. It is sent after the event for that end.
 	resumeNotice *pb.DebugEvent
 	// savedVersion is the version of the debug state that first holds the session.
 	savedVersion uint64

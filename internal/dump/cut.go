@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/replay"
 	"allstop/internal/snapshot"
@@ -90,7 +91,7 @@ func mergeReports(content *pb.Dump, cut *pb.FailureCut, parts []*pb.NodeDump) er
 		if reports[shard.Node] == nil {
 			continue
 		}
-		if report := reports[shard.Node].FindShard(uint32(id)); report != nil && report.Generation == shard.Generation {
+		if report := reports[shard.Node].FindShard(ids.Shard(id)); report != nil && report.Generation == shard.Generation {
 			shards[id].Report = report
 		} else if shard.Generation > 1 {
 			shards[id].State = pb.ThreadState_THREAD_STATE_LOST

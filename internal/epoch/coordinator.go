@@ -107,7 +107,7 @@ type Coordinator struct {
 	unlistedShards  map[ids.Shard]bool
 	listingDeadline time.Time
 	// consumedHits outlives membership, since a node keeps its hits if it leaves and returns.
-	consumedHits map[nodeRun]uint64
+	consumedHits map[nodeIncarnation]uint64
 	sequence     uint64
 	breakpoints  *pb.BreakpointSet
 
@@ -131,7 +131,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	state := config.State
 	c := &Coordinator{
 		config: config, phase: PhaseRunning, breakpoints: config.Breakpoints,
-		consumedHits:   map[nodeRun]uint64{},
+		consumedHits:   map[nodeIncarnation]uint64{},
 		unlistedShards: map[ids.Shard]bool{}, listingDeadline: now.Add(ListingTimeout),
 		started: state.Started, heldBy: state.HeldBy,
 		nextEpoch: config.EpochLimit + 1, epochLimit: config.EpochLimit,
@@ -234,6 +234,7 @@ func (c *Coordinator) StartBuild(now time.Time) {
 // EndBuild makes the coordinator ignore all later events. The nodes stay as they are.
 func (c *Coordinator) EndBuild() {
 	c.phase, c.takeover, c.stop, c.step = PhaseEnded, nil, nil, nil
+	c.members, c.membersByName = nil, nil
 }
 
 // isDebugged reports whether the build has a session or a holder. Without either, no user would resume a stop.

@@ -10,17 +10,19 @@ import (
 	"allstop/internal/snapshot"
 )
 
-// nodeRun identifies one run of a node agent.
-type nodeRun struct {
+// nodeIncarnation identifies a node agent from its start to its exit.
+type nodeIncarnation struct {
 	name        string
 	incarnation uint64
 }
 
-func getNodeRun(peer *pb.Peer) nodeRun { return nodeRun{peer.GetName(), peer.GetIncarnation()} }
+func getNodeIncarnation(peer *pb.Peer) nodeIncarnation {
+	return nodeIncarnation{peer.GetName(), peer.GetIncarnation()}
+}
 
 // member is a node of the build. A restarted node is another member.
 type member struct {
-	nodeRun
+	nodeIncarnation
 	labels map[string]string
 	health pb.NodeHealth
 
@@ -63,11 +65,11 @@ func (m *member) getSilentState() pb.ThreadState {
 // shardOwnership is an unbroken series of generations of a shard with one owner. A new generation
 // that only replaces a backup continues it.
 type shardOwnership struct {
-	owner           nodeRun
+	owner           nodeIncarnation
 	firstGeneration uint32
 }
 
-// shardEntry is the coordinator's knowledge of a shard.
+// shardEntry is a shard's present ownership and generation.
 type shardEntry struct {
 	shardOwnership
 	generation uint32
@@ -94,7 +96,7 @@ func (c *Coordinator) SetTopology(shards []*pb.Shard, nodes []*pb.NodeStatus, no
 
 // HandleSessionStart repeats the node's directive, since any frame may have been lost.
 func (c *Coordinator) HandleSessionStart(node string, now time.Time) {
-	if m := c.findMember(node); m != nil {
+	if m := c.membersByName[node]; m != nil {
 		m.invalidateBreakpoints()
 		c.directMembers([]*member{m}, now)
 	}
@@ -102,7 +104,7 @@ func (c *Coordinator) HandleSessionStart(node string, now time.Time) {
 
 // GetIncarnation returns 0 unless node is a member that is in contact.
 func (c *Coordinator) GetIncarnation(node string) uint64 {
-	if m := c.findMember(node); m != nil && m.isAlive() {
+	if m := c.membersByName[node]; m != nil && m.isAlive() {
 		return m.incarnation
 	}
 	return 0
@@ -116,20 +118,13 @@ func (c *Coordinator) FindOwner(shard ids.Shard) (node string, found bool) {
 	return "", false
 }
 
-func (c *Coordinator) findMember(node string) *member {
-	if c.phase == PhaseEnded {
-		return nil
-	}
-	return c.membersByName[node]
-}
-
 // findOwner returns nil if the shard has no owner or its owner has restarted.
 func (c *Coordinator) findOwner(shard ids.Shard) *member {
 	if int(shard) >= len(c.shards) {
 		return nil
 	}
 	owner := c.shards[shard].owner
-	if m := c.findMember(owner.name); m != nil && m.nodeRun == owner {
+	if m := c.membersByName[owner.name]; m != nil && m.nodeIncarnation == owner {
 		return m
 	}
 	return nil
@@ -138,10 +133,10 @@ func (c *Coordinator) findOwner(shard ids.Shard) *member {
 func (c *Coordinator) updateOwnership(shards []*pb.Shard) {
 	inherited := c.config.Term > 1 && len(c.shards) == 0
 	for index, shard := range shards {
-		ownership := shardOwnership{getNodeRun(shard.Current.GetOwner()), shard.Current.GetGeneration()}
+		ownership := shardOwnership{getNodeIncarnation(shard.Current.GetOwner()), shard.Current.GetGeneration()}
 		switch {
 		case index >= len(c.shards):
-			if shard.Active != nil && getNodeRun(shard.Active.Owner) == ownership.owner {
+			if shard.Active != nil && getNodeIncarnation(shard.Active.Owner) == ownership.owner {
 				ownership.firstGeneration = shard.Active.Generation
 			}
 			c.shards = append(c.shards, shardEntry{shardOwnership: ownership})
@@ -165,12 +160,12 @@ func (c *Coordinator) updateMembers(nodes []*pb.NodeStatus) (contacted []*member
 	c.members, c.membersByName = nil, make(map[string]*member, len(previousMembers))
 	for _, shard := range c.shards {
 		owner, status := shard.owner, statuses[shard.owner.name]
-		if status == nil || getNodeRun(status.Record.Peer) != owner || c.membersByName[owner.name] != nil {
+		if status == nil || getNodeIncarnation(status.Record.Peer) != owner || c.membersByName[owner.name] != nil {
 			continue
 		}
 		m := previousMembers[owner.name]
-		if m == nil || m.nodeRun != owner {
-			m = &member{nodeRun: owner, unprobed: c.phase == PhaseProbing}
+		if m == nil || m.nodeIncarnation != owner {
+			m = &member{nodeIncarnation: owner, unprobed: c.phase == PhaseProbing}
 		}
 		wasAlive := m.isAlive()
 		m.labels, m.health = status.Record.Labels, status.Health
@@ -188,7 +183,7 @@ func (c *Coordinator) updateMembers(nodes []*pb.NodeStatus) (contacted []*member
 // chooseMode returns the mode that the member must be in; unspecified while the build waits for Start.
 func (c *Coordinator) chooseMode(m *member) pb.Mode {
 	switch {
-	case c.phase == PhaseStepping && m.nodeRun == c.step.ownership.owner:
+	case c.phase == PhaseStepping && m.nodeIncarnation == c.step.ownership.owner:
 		return pb.Mode_MODE_STEP
 	case c.phase == PhaseStepping || c.stop != nil:
 		return pb.Mode_MODE_STOP
@@ -221,7 +216,7 @@ func (c *Coordinator) directMembers(members []*member, now time.Time) {
 	c.sequence++
 	broadcastIndexes := map[directiveVariant]int{}
 	for _, m := range members {
-		variant := directiveVariant{c.chooseMode(m), c.consumedHits[m.nodeRun], !m.hasBreakpoints}
+		variant := directiveVariant{c.chooseMode(m), c.consumedHits[m.nodeIncarnation], !m.hasBreakpoints}
 		if variant.mode == pb.Mode_MODE_UNSPECIFIED {
 			continue
 		}
@@ -274,7 +269,7 @@ func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.
 
 func (c *Coordinator) consumeHits(cursors []*pb.HitCursor) {
 	for _, cursor := range cursors {
-		node := nodeRun{cursor.Node, cursor.Incarnation}
+		node := nodeIncarnation{cursor.Node, cursor.Incarnation}
 		c.consumedHits[node] = max(c.consumedHits[node], cursor.HitId)
 	}
 }

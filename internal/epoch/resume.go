@@ -38,7 +38,7 @@ func (c *Coordinator) IsRenumbered(epoch uint64) bool {
 	if record := c.stop.record; record != nil {
 		return record.Epoch == epoch
 	}
-	return c.config.State.HeldBy != "" && len(c.stop.view.Snapshot.Hits) == 0
+	return c.config.State.HeldBy != "" && len(c.stop.revision.Snapshot.Hits) == 0
 }
 
 // StepThread ends the published epoch, as ResumeBuild does, for one thread. Only its node gets a directive;
@@ -47,18 +47,18 @@ func (c *Coordinator) StepThread(thread ids.Thread, kind pb.StepKind, now time.T
 	if err := c.CheckEpoch(0); err != nil {
 		return err
 	}
-	v := c.stop.view
-	if v.FindThread(uint32(thread)).GetState() != stateStopped {
-		return fmt.Errorf("thread %d is not stopped in epoch %d", thread, v.Snapshot.Epoch)
+	r := c.stop.revision
+	if r.FindThread(thread).GetState() != stateStopped {
+		return fmt.Errorf("thread %d is not stopped in epoch %d", thread, r.Snapshot.Epoch)
 	}
-	shard, found := v.FindReportingShard(thread)
+	shard, found := r.FindReportingShard(thread)
 	if !found || !c.started {
 		return fmt.Errorf("thread %d has not started: set a breakpoint in its function and continue", thread)
 	}
 	c.endEpoch()
 	c.sequence++
 	id := c.config.Term<<40 | c.sequence
-	c.phase, c.step = PhaseStepping, &step{request: &pb.Step{Id: id, Thread: uint32(thread), Kind: kind}, shard: shard, ownership: v.ownerships[shard]}
+	c.phase, c.step = PhaseStepping, &step{request: &pb.Step{Id: id, Thread: uint32(thread), Kind: kind}, shard: shard, ownership: r.ownerships[shard]}
 	c.directChangedMembers(now)
 	return nil
 }
@@ -77,7 +77,7 @@ func (c *Coordinator) CheckEpoch(epoch uint64) error {
 	if c.phase != PhaseStopped {
 		return errors.New("the build is not stopped")
 	}
-	if open := c.stop.view.Snapshot.Epoch; epoch != 0 && epoch != open {
+	if open := c.stop.revision.Snapshot.Epoch; epoch != 0 && epoch != open {
 		return fmt.Errorf("epoch %d is not open: the build is stopped in epoch %d", epoch, open)
 	}
 	return nil
@@ -101,9 +101,9 @@ func (c *Coordinator) ResumeBuild(now time.Time) {
 // endEpoch consumes the published hits.
 func (c *Coordinator) endEpoch() {
 	s := c.stop
-	c.consumeHits(s.view.hitCursors)
+	c.consumeHits(s.revision.hitCursors)
 	c.stop, c.heldBy, c.endedEpoch = nil, "", s.epoch
-	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Running{Running: s.view.Snapshot.Epoch}})
+	c.effects.Events = append(c.effects.Events, &pb.DebugEvent{Kind: &pb.DebugEvent_Running{Running: s.revision.Snapshot.Epoch}})
 }
 
 func (c *Coordinator) runAll(now time.Time) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"allstop/internal/epoch"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -45,7 +46,7 @@ func (s *simulation) checkThreadMayRun(node *simulatedNode, thread *simulatedThr
 	if s.history.promisedThreads[thread.info.Id] {
 		s.failTest("thread %d runs on %s after it was shown as stopped", thread.info.Id, node.peer.Name)
 	}
-	if revision := s.getCurrent().GetRevision(); revision != nil && revision.FindThread(thread.info.Id).GetState() == stateStopped {
+	if revision := s.getCurrent().GetRevision(); revision != nil && revision.FindThread(ids.Thread(thread.info.Id)).GetState() == stateStopped {
 		s.failTest("thread %d runs on %s while epoch %d shows it as stopped", thread.info.Id, node.peer.Name, revision.Snapshot.Epoch)
 	}
 }

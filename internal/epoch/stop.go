@@ -20,7 +20,7 @@ type stop struct {
 	// pingCount is the number of rounds of pings so far.
 	pingCount    int
 	nextPingTime time.Time
-	// extendedDeadline is zero unless the stop waits beyond that for thread lists or for its requester.
+	// extendedDeadline is zero unless the stop waits beyond deadline, for thread lists or for its requester.
 	extendedDeadline time.Time
 	// clock is a copy of the build clock that keeps running during the stop. advanceClock ignores reported clocks above it.
 	clock buildClock
@@ -42,7 +42,7 @@ type stop struct {
 
 	reportDurations []time.Duration
 	timing          *pb.StopTiming
-	view            *view // in PhaseStopped
+	revision        *revision // in PhaseStopped
 	// lateNoticeSent is set once the sessions know that a refresh would show more.
 	lateNoticeSent bool
 	// expired is set once the stop has reached MaxStopDuration.
@@ -51,7 +51,7 @@ type stop struct {
 
 // HandleStopRequest opens an epoch for the first request of a running node. It ignores the others, whose hits will be in the reports.
 func (c *Coordinator) HandleStopRequest(node string, request *pb.StopRequest, now time.Time) {
-	m := c.findMember(node)
+	m := c.membersByName[node]
 	// A node repeats its request after every directive to run, and gets one when it comes back into contact.
 	if m == nil || !m.isAlive() || !m.mayRun() || request.Sequence < m.modeSequence {
 		return
@@ -125,7 +125,7 @@ func (c *Coordinator) pingAwaitedMembers(now time.Time) {
 
 // HandleReport notes that the node has stopped.
 func (c *Coordinator) HandleReport(node string, report *snapshot.Report, now time.Time) {
-	m := c.findMember(node)
+	m := c.membersByName[node]
 	if m == nil || !m.isAlive() || m.mode != pb.Mode_MODE_STOP || report.Sequence < m.modeSequence {
 		return
 	}
@@ -152,7 +152,7 @@ func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time)
 // publishIfReady publishes the first revision, or abandons a stop whose hits are all stale, as when their breakpoints have been removed.
 func (c *Coordinator) publishIfReady(now time.Time) {
 	s := c.stop
-	// A new build has no shard until main is placed.
+	// Until the deadline, the stop waits for every report, and in a new build for the placement of main.
 	if c.phase != PhaseStopping || !s.overdue && (len(c.shards) == 0 || c.isAnyMemberAwaited()) {
 		return
 	}
@@ -162,10 +162,10 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		s.extendedDeadline = c.listingDeadline
 		return
 	}
-	v := c.buildView()
-	lacksCause := len(v.Snapshot.Hits) == 0 && !c.isStopRequired()
+	r := c.buildFirstRevision()
+	lacksCause := len(r.Snapshot.Hits) == 0 && !c.isStopRequired()
 	if m := s.requester; lacksCause && (m == nil || !m.awaited || c.membersByName[m.name] != m) {
-		c.abandonStop(v, now)
+		c.abandonStop(r, now)
 		return
 	}
 	// The requester's report, which has the hit, is still missing. After a resume, that hit would only cause this stop again.
@@ -177,30 +177,30 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 		// Raft has not reserved this number yet. HandleReservation tries again.
 		return
 	}
-	c.advanceClock(v, now)
-	c.describeStop(v.Snapshot)
+	c.advanceClock(r, now)
+	c.describeStop(r.Snapshot)
 	if s.record != nil {
-		restoreRevision(v, s.record)
+		restoreRevision(r, s.record)
 	}
 	c.nextEpoch++
-	c.phase, c.step = PhaseStopped, nil
-	shown := v.NewSummary()
+	c.phase, c.step, s.revision = PhaseStopped, nil, r
+	shown := r.NewSummary()
 	if shown == nil {
-		shown = v.ListThreads().Snapshot
+		shown = r.ListThreads().Snapshot
 	}
-	c.publishView(v, shown)
-	if v.Snapshot.StepCancelled {
+	c.emitStopped(shown)
+	if r.Snapshot.StepCancelled {
 		c.emitNotice("This stop cancelled the step in progress.")
 	}
 	if lacksCause {
 		c.emitNotice("A thread on %s caused this stop, but that node has not confirmed it within %v.", s.requester.name, RequesterTimeout)
 	}
-	if names := v.listUnlistedNodes(); len(names) > 0 {
+	if names := r.listUnlistedNodes(); len(names) > 0 {
 		c.emitNotice("The threads on %s may be missing from this stop until the new coordinator has learned of them.", formatNodeNames(names))
 	}
 }
 
-// isAnyMemberAwaited scans from the member that was directed last, which is the most likely to be.
+// isAnyMemberAwaited scans backwards, because the member that was directed last usually reports last.
 func (c *Coordinator) isAnyMemberAwaited() bool {
 	for _, m := range slices.Backward(c.members) {
 		if m.awaited {
@@ -215,9 +215,9 @@ func (c *Coordinator) isStopRequired() bool {
 }
 
 // abandonStop continues as before the stop. Its epoch number was not published, so the next stop takes it.
-func (c *Coordinator) abandonStop(v *view, now time.Time) {
-	c.advanceClock(v, now)
-	c.consumeHits(v.hitCursors)
+func (c *Coordinator) abandonStop(r *revision, now time.Time) {
+	c.advanceClock(r, now)
+	c.consumeHits(r.hitCursors)
 	c.stop = nil
 	switch {
 	case c.step != nil && !c.isStepReachable():
@@ -232,9 +232,9 @@ func (c *Coordinator) abandonStop(v *view, now time.Time) {
 
 // advanceClock moves to the highest reported clock. It ignores clocks above what the build's could
 // be, so that a node that once stopped late does not make the timeouts of all others fire.
-func (c *Coordinator) advanceClock(v *view, now time.Time) {
+func (c *Coordinator) advanceClock(r *revision, now time.Time) {
 	limitNs := c.stop.clock.readNs(now)
-	for _, node := range v.nodes {
+	for _, node := range r.nodes {
 		if node.report != nil && node.report.ClockNs <= limitNs {
 			c.clock.baseNs = max(c.clock.baseNs, node.report.ClockNs)
 		}

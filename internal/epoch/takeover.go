@@ -34,7 +34,7 @@ func (t *takeover) addStatus(status *pb.GateStatus, now time.Time) {
 
 // HandleGateStatus takes the answer to a probe, or the acknowledgement of breakpoints.
 func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now time.Time) {
-	m := c.findMember(node)
+	m := c.membersByName[node]
 	if m == nil {
 		return
 	}
@@ -146,7 +146,7 @@ func (c *Coordinator) ExportState() func() *pb.EpochState {
 		state.ClockUnixNs = c.clock.startTime.UnixNano()
 	}
 	for _, m := range c.members {
-		if hitID := c.consumedHits[m.nodeRun]; hitID != 0 {
+		if hitID := c.consumedHits[m.nodeIncarnation]; hitID != 0 {
 			state.ConsumedHits = append(state.ConsumedHits, &pb.HitCursor{Node: m.name, Incarnation: m.incarnation, HitId: hitID})
 		}
 	}
@@ -156,13 +156,13 @@ func (c *Coordinator) ExportState() func() *pb.EpochState {
 	case PhaseStopping:
 		state.Stop = c.stop.record
 	case PhaseStopped:
-		v, stepID := c.stop.view, c.stop.stepID
-		v.ListThreads() // The result may run concurrently with later events.
+		r, stepID := c.stop.revision, c.stop.stepID
+		r.ListThreads() // The result may run concurrently with later events.
 		return func() *pb.EpochState {
 			state.Stop = &pb.StopRecord{
-				Epoch: v.Snapshot.Epoch, Revision: v.Snapshot.Revision, Digest: v.computeDigest(), PublishedHits: v.hitCursors,
-				StepId: stepID, StepCancelled: v.Snapshot.StepCancelled, PausedBy: v.Snapshot.PausedBy,
-				ClockNs: v.Snapshot.ClockNs, Timing: v.Snapshot.Timing,
+				Epoch: r.Snapshot.Epoch, Revision: r.Snapshot.Revision, Digest: r.computeDigest(), PublishedHits: r.hitCursors,
+				StepId: stepID, StepCancelled: r.Snapshot.StepCancelled, PausedBy: r.Snapshot.PausedBy,
+				ClockNs: r.Snapshot.ClockNs, Timing: r.Snapshot.Timing,
 			}
 			return state
 		}
@@ -171,19 +171,19 @@ func (c *Coordinator) ExportState() func() *pb.EpochState {
 	return func() *pb.EpochState { return state }
 }
 
-// restoreRevision gives v the epoch and revision of record, if no node has run since and v shows the same.
-func restoreRevision(v *view, record *pb.StopRecord) {
-	if !bytes.Equal(v.computeDigest(), record.Digest) {
+// restoreRevision gives r the epoch and revision of record, if no node has run since and r shows the same.
+func restoreRevision(r *revision, record *pb.StopRecord) {
+	if !bytes.Equal(r.computeDigest(), record.Digest) {
 		return
 	}
-	restored := v.Snapshot
+	restored := r.Snapshot
 	restored.Epoch, restored.Revision, restored.PausedBy = record.Epoch, record.Revision, record.PausedBy
 	restored.ClockNs, restored.Timing, restored.StepCancelled = record.ClockNs, record.Timing, record.StepCancelled
 }
 
-func (v *view) computeDigest() []byte {
+func (r *revision) computeDigest() []byte {
 	hash := sha256.New()
-	shown := v.ListThreads().Snapshot
+	shown := r.ListThreads().Snapshot
 	content := &pb.Snapshot{
 		Complete: shown.Complete, Threads: shown.Threads, Stacks: shown.Stacks, Hits: shown.Hits,
 		InFlightCount: shown.InFlightCount, CutViolations: shown.CutViolations,
@@ -191,7 +191,7 @@ func (v *view) computeDigest() []byte {
 	// Without maps the encoding is deterministic, and it cannot fail.
 	encoded, _ := content.MarshalVT()
 	hash.Write(encoded)
-	for index, node := range v.nodes {
+	for index, node := range r.nodes {
 		hash.Write(fmt.Appendf(nil, "%q %d %d", node.name, node.incarnation, shown.Nodes[index].State))
 		if node.state == stateStopped {
 			hash.Write(fmt.Appendf(nil, " %d", node.report.RunCount))
@@ -202,10 +202,10 @@ func (v *view) computeDigest() []byte {
 
 // computeRunDigest lets a client recognize a stop that it was sent before Raft held its record. It is
 // on the path to the summary, so it covers no threads.
-func (v *view) computeRunDigest() []byte {
+func (r *revision) computeRunDigest() []byte {
 	const typicalEntrySize = 32
-	encoded := make([]byte, 0, typicalEntrySize*len(v.nodes))
-	for _, node := range v.nodes {
+	encoded := make([]byte, 0, typicalEntrySize*len(r.nodes))
+	for _, node := range r.nodes {
 		if node.state == stateStopped {
 			encoded = append(append(encoded, node.name...), 0)
 			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, node.incarnation), node.report.RunCount)

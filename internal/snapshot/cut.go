@@ -3,6 +3,7 @@ package snapshot
 import (
 	"fmt"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -11,7 +12,7 @@ const maxViolationCount = 100
 
 // Violation is a link on which the receiver has accepted more envelopes than the sender has sent.
 type Violation struct {
-	FromShard, ToShard uint32
+	FromShard, ToShard ids.Shard
 	Sent, Accepted     uint64
 }
 
@@ -52,9 +53,9 @@ func scanLinks(shards []Shard) []Violation {
 		}
 		counters := shards[to].Report.Accepted
 		for from, accepted := range counters[:min(len(counters), len(shards))] {
-			sent := getCounter(sentCounters[from], uint32(to))
+			sent := getCounter(sentCounters[from], ids.Shard(to))
 			if accepted > sent && shards[from].State == stateStopped {
-				violations = append(violations, Violation{uint32(from), uint32(to), sent, accepted})
+				violations = append(violations, Violation{ids.Shard(from), ids.Shard(to), sent, accepted})
 			}
 		}
 	}
@@ -63,23 +64,23 @@ func scanLinks(shards []Shard) []Violation {
 
 func computeLinkBalance(shard *pb.ShardReport) (balance uint64) {
 	for to, sent := range shard.Sent {
-		balance += sent * computeLinkWeight(shard.Shard, uint32(to))
+		balance += sent * computeLinkWeight(ids.Shard(shard.Shard), ids.Shard(to))
 	}
 	for from, accepted := range shard.Accepted {
-		balance -= accepted * computeLinkWeight(uint32(from), shard.Shard)
+		balance -= accepted * computeLinkWeight(ids.Shard(from), ids.Shard(shard.Shard))
 	}
 	return balance
 }
 
 // computeLinkWeight applies the SplitMix64 finalizer. The weight is odd, so an error on one link never sums to 0.
-func computeLinkWeight(from, to uint32) uint64 {
+func computeLinkWeight(from, to ids.Shard) uint64 {
 	weight := (uint64(from)<<32 | uint64(to)) + 0x9e3779b97f4a7c15
 	weight = (weight ^ weight>>30) * 0xbf58476d1ce4e5b9
 	weight = (weight ^ weight>>27) * 0x94d049bb133111eb
 	return weight ^ weight>>31 | 1
 }
 
-func getCounter(counters []uint64, shard uint32) uint64 {
+func getCounter(counters []uint64, shard ids.Shard) uint64 {
 	if int(shard) < len(counters) {
 		return counters[shard]
 	}

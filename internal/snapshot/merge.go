@@ -46,7 +46,7 @@ type Revision struct {
 	inFlight []inFlightEnvelope
 	isListed bool
 	// threadIDs and sources are parallel to Snapshot.Threads.
-	threadIDs []uint32
+	threadIDs []ids.Thread
 	sources   []threadSource
 	// holdsMessages records for each shard whether it holds a pending message.
 	holdsMessages []bool
@@ -78,7 +78,7 @@ func (r *Revision) ListThreads() *Revision {
 }
 
 // FindThread returns nil if the revision does not list the thread.
-func (r *Revision) FindThread(id uint32) *pb.SnapshotThread {
+func (r *Revision) FindThread(id ids.Thread) *pb.SnapshotThread {
 	if index, found := slices.BinarySearch(r.ListThreads().threadIDs, id); found {
 		return r.Snapshot.Threads[index]
 	}
@@ -87,15 +87,15 @@ func (r *Revision) FindThread(id uint32) *pb.SnapshotThread {
 
 // FindReportingShard returns the shard whose report lists the thread. There is none for a spawn in flight.
 func (r *Revision) FindReportingShard(id ids.Thread) (shard ids.Shard, found bool) {
-	index, found := slices.BinarySearch(r.ListThreads().threadIDs, uint32(id))
+	index, found := slices.BinarySearch(r.ListThreads().threadIDs, id)
 	if !found || !r.sources[index].reported {
 		return 0, false
 	}
-	return ids.Shard(r.sources[index].shard), true
+	return r.sources[index].shard, true
 }
 
 // isInFlight reports whether the receiver, as far as is known, has not accepted the envelope.
-func (r *Revision) isInFlight(fromShard, toShard uint32, linkSequence uint64) bool {
+func (r *Revision) isInFlight(fromShard, toShard ids.Shard, linkSequence uint64) bool {
 	if int(toShard) >= len(r.Shards) {
 		return false
 	}
@@ -106,7 +106,7 @@ func (r *Revision) isInFlight(fromShard, toShard uint32, linkSequence uint64) bo
 // inFlightEnvelope is an envelope that its receiver has not accepted.
 type inFlightEnvelope struct {
 	*reportedEnvelope
-	fromShard uint32
+	fromShard ids.Shard
 }
 
 func (r *Revision) listInFlight() (inFlight []inFlightEnvelope) {
@@ -116,8 +116,8 @@ func (r *Revision) listInFlight() (inFlight []inFlightEnvelope) {
 			continue
 		}
 		for index := range report.envelopes {
-			if envelope := &report.envelopes[index]; r.isInFlight(uint32(from), envelope.toShard, envelope.linkSequence) {
-				inFlight = append(inFlight, inFlightEnvelope{envelope, uint32(from)})
+			if envelope := &report.envelopes[index]; r.isInFlight(ids.Shard(from), envelope.toShard, envelope.linkSequence) {
+				inFlight = append(inFlight, inFlightEnvelope{envelope, ids.Shard(from)})
 			}
 		}
 	}
@@ -151,29 +151,29 @@ func (r *Revision) countPendingInFlight() {
 func hasEndedThread(hit *pb.Hit) bool { return hit.Reason == pb.HitReason_HIT_REASON_STEP_ENDED }
 
 func (r *Revision) markHits() {
-	r.Snapshot.Hits = slices.DeleteFunc(r.Snapshot.Hits, func(hit *pb.Hit) bool { return !hasEndedThread(hit) && r.FindThread(hit.Thread) == nil })
+	r.Snapshot.Hits = slices.DeleteFunc(r.Snapshot.Hits, func(hit *pb.Hit) bool { return !hasEndedThread(hit) && r.FindThread(ids.Thread(hit.Thread)) == nil })
 	for _, hit := range r.Snapshot.Hits {
 		if !hasEndedThread(hit) {
-			r.FindThread(hit.Thread).Hit = true
+			r.FindThread(ids.Thread(hit.Thread)).Hit = true
 		}
 	}
 }
 
 func (r *Revision) chooseFocus() {
 	snapshot := r.Snapshot
-	snapshot.FocusThread = chooseFocusAmongHits(snapshot.Hits, func(id uint32) bool { return r.FindThread(id).GetState() == stateStopped })
+	snapshot.FocusThread = chooseFocusAmongHits(snapshot.Hits, func(id ids.Thread) bool { return r.FindThread(id).GetState() == stateStopped })
 	if snapshot.FocusThread != 0 {
 		return
 	}
 	if index := slices.IndexFunc(snapshot.Threads, func(thread *pb.SnapshotThread) bool { return thread.State == stateStopped }); index >= 0 {
-		snapshot.FocusThread = r.threadIDs[index]
+		snapshot.FocusThread = uint32(r.threadIDs[index])
 	}
 }
 
 // chooseFocusAmongHits returns the stopped thread that has completed a step, else the first that hit, else 0.
-func chooseFocusAmongHits(hits []*pb.Hit, isStopped func(thread uint32) bool) (focus uint32) {
+func chooseFocusAmongHits(hits []*pb.Hit, isStopped func(ids.Thread) bool) (focus uint32) {
 	for _, hit := range hits {
-		if (focus == 0 || hit.StepId != 0) && isStopped(hit.Thread) {
+		if (focus == 0 || hit.StepId != 0) && isStopped(ids.Thread(hit.Thread)) {
 			focus = hit.Thread
 		}
 	}

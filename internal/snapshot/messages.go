@@ -49,7 +49,7 @@ type messageCursor struct {
 
 // MergeMessages emits, in order, the pending ones among the messages that each holder gives for the filter
 // thread. It holds one page of each holder at a time. At the end it fails if they contradict the pending counts.
-func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread uint32, emit func(*pb.PendingMessage) error) error {
+func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread ids.Thread, emit func(*pb.PendingMessage) error) error {
 	// cursors is sorted by first message, the least last.
 	var cursors []messageCursor
 	insertCursor := func(cursor messageCursor) (err error) {
@@ -67,12 +67,12 @@ func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread uint32, e
 			return err
 		}
 	}
-	counts := map[uint32]uint32{}
+	counts := map[ids.Thread]uint32{}
 	for len(cursors) > 0 {
 		least := cursors[len(cursors)-1]
 		cursors = cursors[:len(cursors)-1]
 		if message := least.page[0]; r.isPending(least.node, message) {
-			counts[message.To]++
+			counts[ids.Thread(message.To)]++
 			if err := emit(message); err != nil {
 				return err
 			}
@@ -91,13 +91,13 @@ func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread uint32, e
 
 func (r *Revision) isPending(node uint32, message *pb.PendingMessage) bool {
 	if message.InFlight {
-		return r.isFrozenOn(node, message.FromShard) && r.FindThread(message.To) != nil &&
-			r.isInFlight(message.FromShard, message.ToShard, message.LinkSequence)
+		return r.isFrozenOn(node, ids.Shard(message.FromShard)) && r.FindThread(ids.Thread(message.To)) != nil &&
+			r.isInFlight(ids.Shard(message.FromShard), ids.Shard(message.ToShard), message.LinkSequence)
 	}
 	shard, found := r.FindReportingShard(ids.Thread(message.To))
-	return found && r.isFrozenOn(node, uint32(shard))
+	return found && r.isFrozenOn(node, shard)
 }
 
-func (r *Revision) isFrozenOn(node, shard uint32) bool {
+func (r *Revision) isFrozenOn(node uint32, shard ids.Shard) bool {
 	return int(shard) < len(r.Shards) && r.Shards[shard].isFrozen() && r.Shards[shard].Node == node
 }

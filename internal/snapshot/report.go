@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -31,7 +32,7 @@ type Report struct {
 type ShardReport struct {
 	*pb.ShardReport
 	threads   []reportedThread
-	threadIDs []uint32
+	threadIDs []ids.Thread
 	envelopes []reportedEnvelope
 	// stacks holds the distinct stacks.
 	stacks []keyedStack
@@ -68,9 +69,11 @@ func (t *threadInfo) copyTo(info *pb.ThreadInfo) *pb.ThreadInfo {
 
 // reportedEnvelope is an unacknowledged envelope that carries messageCount messages to the thread receiverID.
 type reportedEnvelope struct {
-	spawn                             *pb.ThreadInfo
-	linkSequence                      uint64
-	toShard, receiverID, messageCount uint32
+	spawn        *pb.ThreadInfo
+	linkSequence uint64
+	toShard      ids.Shard
+	receiverID   ids.Thread
+	messageCount uint32
 }
 
 type keyedStack struct {
@@ -93,9 +96,9 @@ func PrepareReport(report *pb.Report) *Report {
 }
 
 // FindShard returns nil if the report does not cover the shard.
-func (r *Report) FindShard(shard uint32) *ShardReport {
+func (r *Report) FindShard(shard ids.Shard) *ShardReport {
 	for index := range r.shards {
-		if r.shards[index].Shard == shard {
+		if ids.Shard(r.shards[index].Shard) == shard {
 			return &r.shards[index]
 		}
 	}
@@ -103,7 +106,7 @@ func (r *Report) FindShard(shard uint32) *ShardReport {
 }
 
 // HasThread reports whether the report, which may be nil, lists the thread.
-func (r *ShardReport) HasThread(id uint32) bool {
+func (r *ShardReport) HasThread(id ids.Thread) bool {
 	return r != nil && slices.Contains(r.threadIDs, id)
 }
 
@@ -112,7 +115,7 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 		ShardReport: shard,
 		threads:     make([]reportedThread, len(shard.Threads)),
 		envelopes:   make([]reportedEnvelope, len(shard.Unacknowledged)),
-		threadIDs:   make([]uint32, len(shard.Threads)),
+		threadIDs:   make([]ids.Thread, len(shard.Threads)),
 		linkBalance: computeLinkBalance(shard),
 	}
 	indexesByKey := map[string]uint32{}
@@ -135,18 +138,18 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 			indexesByKey[stack.key] = stackIndex
 			prepared.stacks = append(prepared.stacks, stack)
 		}
-		prepared.threadIDs[index] = thread.Info.GetId()
+		prepared.threadIDs[index] = ids.Thread(thread.Info.GetId())
 		prepared.threads[index] = reportedThread{
 			info: newThreadInfo(thread.Info), waitsFor: thread.WaitsFor, attempt: thread.Attempt, mailboxCount: thread.MailboxCount,
 			stack: stackIndex, state: thread.State, activity: thread.Activity, blocked: thread.Blocked, waitsForSlot: thread.WaitsForSlot,
 		}
 	}
 	for index, header := range shard.Unacknowledged {
-		envelope := reportedEnvelope{spawn: header.Spawn, linkSequence: header.LinkSequence, toShard: header.ToShard}
+		envelope := reportedEnvelope{spawn: header.Spawn, linkSequence: header.LinkSequence, toShard: ids.Shard(header.ToShard)}
 		if header.Spawn != nil {
-			envelope.receiverID, envelope.messageCount = header.Spawn.Id, header.MailboxCount
+			envelope.receiverID, envelope.messageCount = ids.Thread(header.Spawn.Id), header.MailboxCount
 		} else if header.MessageSequence != 0 {
-			envelope.receiverID, envelope.messageCount = header.ToThread, 1
+			envelope.receiverID, envelope.messageCount = ids.Thread(header.ToThread), 1
 		}
 		prepared.envelopes[index] = envelope
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -18,7 +19,7 @@ func newThread(id, mailboxCount uint32, frames ...uint32) *pb.ThreadReport {
 // newStoppedShard puts each shard on the node with the same index.
 func newStoppedShard(report *pb.ShardReport) Shard {
 	prepared := PrepareReport(&pb.Report{Shards: []*pb.ShardReport{report}})
-	return Shard{Node: report.Shard, State: stateStopped, Report: prepared.FindShard(report.Shard)}
+	return Shard{Node: report.Shard, State: stateStopped, Report: prepared.FindShard(ids.Shard(report.Shard))}
 }
 
 // newTestShards returns a sender, a receiver that has accepted 2 of its 6 envelopes, and a silent shard.
@@ -155,7 +156,7 @@ func TestCutCheckFindsEveryViolation(t *testing.T) {
 				accepted := sent + rapid.SampledFrom([]uint64{0, 0, 0, 1, ^uint64(0)}).Draw(t, "excess")
 				reports[from].Sent[to], reports[to].Accepted[from] = sent, accepted
 				if accepted > sent {
-					expected = append(expected, Violation{from, to, sent, accepted})
+					expected = append(expected, Violation{ids.Shard(from), ids.Shard(to), sent, accepted})
 				} else if accepted < sent && rapid.Bool().Draw(t, "hasHeader") {
 					reports[from].Unacknowledged = append(reports[from].Unacknowledged, &pb.EnvelopeHeader{ToShard: to, LinkSequence: sent})
 				}
@@ -173,7 +174,7 @@ func TestSortByIDIsStable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var sources []threadSource
 		for index, id := range rapid.SliceOf(rapid.Uint32()).Draw(t, "ids") {
-			sources = append(sources, threadSource{id: id, index: uint32(index)})
+			sources = append(sources, threadSource{id: ids.Thread(id), index: uint32(index)})
 		}
 		expected := slices.Clone(sources)
 		slices.SortStableFunc(expected, func(a, b threadSource) int { return cmp.Compare(a.id, b.id) })

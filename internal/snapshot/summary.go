@@ -16,9 +16,9 @@ func (r *Revision) NewSummary() *pb.Snapshot {
 		slices.ContainsFunc(r.Shards, func(shard Shard) bool { return !shard.isFrozen() }) {
 		return nil
 	}
-	focus := chooseFocusAmongHits(full.Hits, func(uint32) bool { return true })
+	focus := chooseFocusAmongHits(full.Hits, func(ids.Thread) bool { return true })
 	if focus == 0 {
-		if focus = uint32(ids.MainThread); len(r.Shards) == 0 || !slices.Contains(r.Shards[ids.MainShard].Report.threadIDs, focus) {
+		if focus = uint32(ids.MainThread); len(r.Shards) == 0 || !r.Shards[ids.MainShard].Report.HasThread(ids.MainThread) {
 			return nil
 		}
 	}

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"strings"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
 // threadSource locates one description of a thread.
 type threadSource struct {
-	id, shard uint32
+	id    ids.Thread
+	shard ids.Shard
 	// index is into the threads of the shard's report if reported is set, else into the unreported threads.
 	index    uint32
 	reported bool
@@ -26,7 +28,7 @@ type listedThread struct {
 func (r *Revision) mergeThreads() {
 	unreported, stackIndexes := r.collectSources(), r.internStacks()
 	snapshot, storage := r.Snapshot, make([]listedThread, len(r.sources))
-	snapshot.Threads, r.threadIDs = make([]*pb.SnapshotThread, len(storage)), make([]uint32, len(storage))
+	snapshot.Threads, r.threadIDs = make([]*pb.SnapshotThread, len(storage)), make([]ids.Thread, len(storage))
 	for index, source := range r.sources {
 		thread, shard := &storage[index].thread, &r.Shards[source.shard]
 		snapshot.Threads[index], r.threadIDs[index] = thread, source.id
@@ -70,12 +72,12 @@ func (r *Revision) collectSources() (unreported []*pb.ThreadInfo) {
 	for id, shard := range r.Shards {
 		if shard.Report != nil {
 			for index, threadID := range shard.Report.threadIDs {
-				sources = append(sources, threadSource{threadID, uint32(id), uint32(index), true})
+				sources = append(sources, threadSource{threadID, ids.Shard(id), uint32(index), true})
 			}
 		}
 	}
-	addUnreported := func(info *pb.ThreadInfo, shard uint32) {
-		sources, unreported = append(sources, threadSource{info.Id, shard, uint32(len(unreported)), false}), append(unreported, info)
+	addUnreported := func(info *pb.ThreadInfo, shard ids.Shard) {
+		sources, unreported = append(sources, threadSource{ids.Thread(info.Id), shard, uint32(len(unreported)), false}), append(unreported, info)
 	}
 	for _, envelope := range r.inFlight {
 		if envelope.spawn != nil {
@@ -85,7 +87,7 @@ func (r *Revision) collectSources() (unreported []*pb.ThreadInfo) {
 	for id, shard := range r.Shards {
 		if shard.Report == nil {
 			for _, info := range shard.KnownThreads {
-				addUnreported(info, uint32(id))
+				addUnreported(info, ids.Shard(id))
 			}
 		}
 	}
@@ -130,7 +132,7 @@ func (r *Revision) internStacks() [][]uint32 {
 func sortByID(sources []threadSource) []threadSource {
 	const digitBits = 11
 	const digitMask = 1<<digitBits - 1
-	var usedBits uint32
+	var usedBits ids.Thread
 	for _, source := range sources {
 		usedBits |= source.id
 	}

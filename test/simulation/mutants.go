@@ -20,7 +20,7 @@ func listMutants() map[string][]patch {
 	mutants := map[string][]patch{
 		"stop-before-main-is-placed": {replaceText(epoch, "c.phase == PhaseStopping && len(c.shards) > 0", "c.phase == PhaseStopping")},
 		"stop-before-shard-state":    {replaceText(epoch, "len(c.unlistedShards) > 0 && ", "false && ")},
-		"refresh-beside-added-shard": {replaceText(epoch, " && !v.usesAddedShard(m.report)", "")},
+		"refresh-beside-added-shard": {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
 		"clock-runs-during-stop":     {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
 		"main-listed-in-first-term": {
 			replaceMatches("allstop/internal/coordinator", `c.threads.PlaceThread\(shard.NewMainInfo.*`, "if c.record.Term == 1 { ${0} }"),
