@@ -14,9 +14,9 @@ import (
 const (
 	// smallReadSize is the largest read that waits behind no larger one.
 	smallReadSize = 64 << 10
-	// transferSlotCount bounds the larger reads that a node serves at once. The others wait in order of arrival.
-	transferSlotCount = 8
-	// transferLease is how long a transfer keeps its slot, so that a huge artifact or a stalled reader blocks no other.
+	// transferPermitCount bounds the larger reads that a node serves at once. The others wait in order of arrival.
+	transferPermitCount = 8
+	// transferLease is how long a transfer keeps its permit, so that a huge artifact or a stalled reader blocks no other.
 	transferLease = time.Second
 	// queueNoticeInterval is how often a waiting reader is told that it still waits.
 	queueNoticeInterval = 2 * time.Second
@@ -32,25 +32,25 @@ const (
 
 var errRouteFailed = errors.New("route failed while the read waited for it")
 
-// acquireTransferSlot returns once the caller may send, which it may until release, or for transferLease.
-func (s *readServer) acquireTransferSlot(stream *transport.Stream) (release func(), err error) {
-	if !s.transferSlots.TryAcquire(1) {
-		if err := s.waitForTransferSlot(stream); err != nil {
+// acquireTransferPermit returns once the caller may send, which it may until release, or for transferLease.
+func (s *readServer) acquireTransferPermit(stream *transport.Stream) (release func(), err error) {
+	if !s.transferPermits.TryAcquire(1) {
+		if err := s.waitForTransferPermit(stream); err != nil {
 			return nil, err
 		}
 	}
-	free := sync.OnceFunc(func() { s.transferSlots.Release(1) })
+	free := sync.OnceFunc(func() { s.transferPermits.Release(1) })
 	lease := time.AfterFunc(transferLease, free)
 	return func() { lease.Stop(); free() }, nil
 }
 
-func (s *readServer) waitForTransferSlot(stream *transport.Stream) error {
+func (s *readServer) waitForTransferPermit(stream *transport.Stream) error {
 	queuedReads.Inc()
 	defer queuedReads.Dec()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	result := make(chan error, 1)
-	go func() { result <- s.transferSlots.Acquire(ctx, 1) }()
+	go func() { result <- s.transferPermits.Acquire(ctx, 1) }()
 	for delay := keepaliveInterval; ; delay = queueNoticeInterval {
 		select {
 		case err := <-result:
@@ -59,53 +59,53 @@ func (s *readServer) waitForTransferSlot(stream *transport.Stream) error {
 		}
 		if err := stream.SendMessage(&pb.ReadArtifactResponse{QueueDepth: 1}, nil); err != nil {
 			if cancel(); <-result == nil {
-				s.transferSlots.Release(1)
+				s.transferPermits.Release(1)
 			}
 			return err
 		}
 	}
 }
 
-// readClass names the reads that share slots.
+// readClass names the reads that share permits.
 type readClass struct {
 	target  transport.Target
 	isSmall bool
 }
 
-type readSlots struct {
-	slots        chan struct{}
+type readPermits struct {
+	permits      chan struct{}
 	failureCount atomic.Uint64
 }
 
-// acquireReadSlot bounds this node's reads, and so its streams, on path: a slow source must not attract
-// more connections. A redirected read may wait for another fetch, and a controller's for a user, so they take no slot.
-func (r *Remote) acquireReadSlot(ctx context.Context, path route, request *pb.ReadArtifactRequest) (release func(hasFailed bool), err error) {
+// acquireReadPermit bounds this node's reads, and so its streams, on path: a slow source must not attract
+// more connections. A redirected read may wait for another fetch, and a controller's for a user, so they take no permit.
+func (r *Remote) acquireReadPermit(ctx context.Context, path route, request *pb.ReadArtifactRequest) (release func(hasFailed bool), err error) {
 	if r.local == nil || request.GetIsRedirected() {
 		return func(bool) {}, nil
 	}
 	class := readClass{path.getTarget(), request.GetSize() <= smallReadSize}
-	found, isKnown := r.readSlots.Load(class)
+	found, isKnown := r.readPermits.Load(class)
 	if !isKnown {
 		count := min(max(poolReadCount/max(len(r.getView().members), 1), minReadCount), maxReadCount)
-		found, _ = r.readSlots.LoadOrStore(class, &readSlots{slots: make(chan struct{}, count)})
+		found, _ = r.readPermits.LoadOrStore(class, &readPermits{permits: make(chan struct{}, count)})
 	}
-	state := found.(*readSlots)
+	state := found.(*readPermits)
 	failureCount := state.failureCount.Load()
 	select {
-	case state.slots <- struct{}{}:
+	case state.permits <- struct{}{}:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	// One timeout stands for all the reads that waited behind it.
 	if state.failureCount.Load() != failureCount {
-		<-state.slots
+		<-state.permits
 		return nil, errRouteFailed
 	}
 	return func(hasFailed bool) {
 		if hasFailed {
 			state.failureCount.Add(1)
 		}
-		<-state.slots
+		<-state.permits
 	}, nil
 }
 

@@ -12,10 +12,10 @@ import (
 	"allstop/internal/pb"
 )
 
-// occupyTransferSlots makes n queue all larger reads until release is called.
-func (n *testNode) occupyTransferSlots() (release func()) {
-	require.NoError(n.cluster.t, n.reads.transferSlots.Acquire(n.cluster.ctx, transferSlotCount))
-	return func() { n.reads.transferSlots.Release(transferSlotCount) }
+// occupyTransferPermits makes n queue all larger reads until release is called.
+func (n *testNode) occupyTransferPermits() (release func()) {
+	require.NoError(n.cluster.t, n.reads.transferPermits.Acquire(n.cluster.ctx, transferPermitCount))
+	return func() { n.reads.transferPermits.Release(transferPermitCount) }
 }
 
 // The test is not parallel, because a keepalive that is late counts as silence.
@@ -23,7 +23,7 @@ func TestReadersOfBusyHolderWaitInTheirTreeAndAskNobodyElse(t *testing.T) {
 	c := startCluster(t, 3+fanOut)
 	holder := c.nodes[0]
 	large, small := holder.putContent(generateContent(1, 1<<20)), holder.putContent([]byte("small"))
-	release := holder.occupyTransferSlots()
+	release := holder.occupyTransferPermits()
 	result := requireBlocked(t, followTimeout+initialStallTimeout, func() error {
 		var group errgroup.Group
 		for _, n := range c.nodes[1:] {
@@ -49,7 +49,7 @@ func TestStalledReadersDoNotBlockHolder(t *testing.T) {
 	c := startCluster(t, 2)
 	ref, remote := c.nodes[0].putContent(generateContent(1, 16<<20)), c.newRemote()
 	var started sync.WaitGroup
-	for range transferSlotCount {
+	for range transferPermitCount {
 		started.Add(1)
 		go func() {
 			request := &pb.ReadArtifactRequest{Digest: ref.GetDigest(), Size: ref.GetSize()}
@@ -72,11 +72,11 @@ func TestReadsOfOneSourceAreBoundedAndShareOneTimeout(t *testing.T) {
 	var release func(hasFailed bool)
 	for range maxReadCount {
 		var err error
-		release, err = remote.acquireReadSlot(context.Background(), path, request)
+		release, err = remote.acquireReadPermit(context.Background(), path, request)
 		require.NoError(t, err)
 	}
 	result := requireBlocked(t, 500*time.Millisecond, func() error {
-		_, err := remote.acquireReadSlot(c.ctx, path, request)
+		_, err := remote.acquireReadPermit(c.ctx, path, request)
 		return err
 	})
 	release(true)

@@ -25,7 +25,7 @@ const (
 	lossGracePeriod = 10 * time.Second
 )
 
-var searchCallSlots = semaphore.NewWeighted(maxSearchCallCount)
+var searchCallPermits = semaphore.NewWeighted(maxSearchCallCount)
 
 // holder is a node that has an acceptable copy.
 type holder struct {
@@ -106,7 +106,7 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 		for _, m := range s.silent {
 			queries[m] = indexes
 		}
-		for _, m := range s.queryMembers(ctx, queries, locateTimeout, searchCallSlots) {
+		for _, m := range s.queryMembers(ctx, queries, locateTimeout, searchCallPermits) {
 			answered[computeFingerprint(m)], answerTime = true, time.Now()
 			hasStaleVerdict = hasStaleVerdict || m.isDead()
 			wait.recordProgress()
@@ -132,9 +132,9 @@ func (s *search) isAbsenceUncertain(view *poolView) bool {
 }
 
 // queryMembers asks each member about the digests with the given indexes, until the search is
-// complete. It returns the members that answered. Each call holds one of slots, unless that is nil,
+// complete. It returns the members that answered. Each call holds one of permits, unless that is nil,
 // and has timeout from then on.
-func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, timeout time.Duration, slots *semaphore.Weighted) (answered []*member) {
+func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, timeout time.Duration, permits *semaphore.Weighted) (answered []*member) {
 	type answer struct {
 		source   *member
 		response *pb.LocateResponse
@@ -145,12 +145,12 @@ func (s *search) queryMembers(ctx context.Context, queries map[*member][]int, ti
 	answers := make(chan answer, len(queries))
 	for m, indexes := range queries {
 		go func() {
-			if slots != nil {
-				if err := slots.Acquire(ctx, 1); err != nil {
+			if permits != nil {
+				if err := permits.Acquire(ctx, 1); err != nil {
 					answers <- answer{err: err}
 					return
 				}
-				defer slots.Release(1)
+				defer permits.Release(1)
 			}
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()

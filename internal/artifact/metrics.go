@@ -9,7 +9,7 @@ var (
 	storedBytes       = newGauge("stored_bytes", "Size of the artifacts on this node's disk.")
 	storedFiles       = newGauge("stored_files", "Number of artifacts on this node's disk.")
 	pendingRepairs    = newGauge("pending_repairs", "Artifacts of this node whose replicas are not confirmed.")
-	queuedReads       = newGauge("queued_reads", "Reads of other members that wait for a transfer slot.")
+	queuedReads       = newGauge("queued_reads", "Reads of other members that wait for a transfer permit.")
 	stalledOperations = newCounter("stalls_total", "Reads, searches and syncs that made no progress for 5 s.")
 	collectedBytes    = newCounter("collected_bytes_total", "Bytes deleted by garbage collection.")
 	reclaimedBytes    = newCounter("reclaimed_bytes_total", "Bytes of unsynced copies deleted because the disk was nearly full.")

@@ -148,7 +148,7 @@ func (c *contentRead) streamContent(ctx context.Context, path route, request *pb
 	request.Digest, request.Size, request.Offset = c.id.digest[:], c.id.size, c.offset
 	defer c.publishQueueDepth(0)
 	c.publishQueueDepth(1)
-	release, err := c.remote.acquireReadSlot(ctx, path, request)
+	release, err := c.remote.acquireReadPermit(ctx, path, request)
 	if err != nil {
 		return "", false
 	}

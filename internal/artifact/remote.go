@@ -32,7 +32,7 @@ type Remote struct {
 	failedTunnels  expiringSet[transport.Target]
 	workingTunnels sync.Map // node name -> controller address
 	pings          singleflight.Group
-	readSlots      sync.Map // readClass -> *readSlots
+	readPermits    sync.Map // readClass -> *readPermits
 }
 
 // NewRemote returns a Remote that reaches the nodes of pool through dialer.

@@ -22,13 +22,13 @@ const (
 
 // readServer answers the ReadArtifactRequests of other nodes and of controllers.
 type readServer struct {
-	service       *Service
-	readers       readerTable
-	transferSlots *semaphore.Weighted
+	service         *Service
+	readers         readerTable
+	transferPermits *semaphore.Weighted
 }
 
 func newReadServer(service *Service) *readServer {
-	return &readServer{service: service, transferSlots: semaphore.NewWeighted(transferSlotCount)}
+	return &readServer{service: service, transferPermits: semaphore.NewWeighted(transferPermitCount)}
 }
 
 // serveCall returns an error only if stream is unusable.
@@ -102,12 +102,12 @@ func newKeepaliveWriter(stream *transport.Stream) io.Writer {
 	})
 }
 
-// sendRange holds a buffer only while it sends, and a transfer slot unless the range is small.
+// sendRange holds a buffer only while it sends, and a transfer permit unless the range is small.
 func (s *readServer) sendRange(file io.ReaderAt, offset, endOffset int64, stream *transport.Stream) (err error) {
 	for offset < endOffset && err == nil {
 		release := func() {}
 		if endOffset-offset > smallReadSize {
-			if release, err = s.acquireTransferSlot(stream); err != nil {
+			if release, err = s.acquireTransferPermit(stream); err != nil {
 				return err
 			}
 		}

@@ -43,8 +43,8 @@ type Program struct {
 	mainIndex uint32
 	// topLevelNumbers is as in pb.Program.
 	topLevelNumbers []float64
-	// operationSlots keeps the long operations of one build from taking all processors.
-	operationSlots guard.OperationSlots
+	// operationPermits keeps the long operations of one build from taking all processors.
+	operationPermits guard.OperationPermits
 
 	isStopRequested atomic.Bool
 	// siteBreakpoints has one element for each site: nil, or the breakpoints that arm it.
@@ -109,15 +109,15 @@ func LoadProgram(ctx context.Context, program *pb.Program, workspace Workspace) 
 		return nil, fmt.Errorf("the program lists %d functions, but its source has %d", targets.firstFunction, len(index.Functions))
 	}
 	p := &Program{
-		params:          program.GetParams(),
-		workspace:       workspace,
-		index:           index,
-		targets:         targets,
-		topLevelNumbers: program.GetTopLevelNumbers(),
-		modules:         map[string]*module{},
-		functions:       functionTable{map[*starlark.Function]uint32{}, map[uint32]starlark.Value{}},
-		operationSlots:  guard.NewOperationSlots(),
-		siteBreakpoints: make([]atomic.Pointer[[]*breakpoint], len(index.Sites)),
+		params:           program.GetParams(),
+		workspace:        workspace,
+		index:            index,
+		targets:          targets,
+		topLevelNumbers:  program.GetTopLevelNumbers(),
+		modules:          map[string]*module{},
+		functions:        functionTable{map[*starlark.Function]uint32{}, map[uint32]starlark.Value{}},
+		operationPermits: guard.NewOperationPermits(),
+		siteBreakpoints:  make([]atomic.Pointer[[]*breakpoint], len(index.Sites)),
 	}
 	l := &loader{program: p, ctx: ctx}
 	l.meter = guard.NewMeter(l)

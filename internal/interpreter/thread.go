@@ -100,7 +100,7 @@ type Thread struct {
 func (p *Program) NewThread(self *pb.ThreadRef, entry *pb.Entry, host Host) *Thread {
 	t := &Thread{program: p, self: value.NewThread(self), entry: entry, host: host, target: -1}
 	t.meter = guard.NewMeter(threadObserver{t})
-	t.meter.OperationSlots = p.operationSlots
+	t.meter.OperationPermits = p.operationPermits
 	return t
 }
 

@@ -68,19 +68,19 @@ func TestThreadYieldsAndAnswersQueriesDuringALongOperation(t *testing.T) {
 		"len(text.upper() + text)": "8000002",
 	} {
 		f := newFixture(t, "text = '[' + '123456789,' * 399999 + '123456789]'\ndef main():\n    data = [0] * 400000\n    return "+expression)
-		// The operation cannot start while the test holds every slot, so these yields come from the wait for it.
-		slots := f.program.operationSlots
+		// The operation cannot start while the test holds every permit, so these yields come from the wait for it.
+		permits := f.program.operationPermits
 		const expectedYieldCount = 500
 		yieldCount, heldCount := 0, 0
 		f.onYield = func() {
 			if f.listFrames()[0] != "main:4" {
 				return
 			}
-			for ; yieldCount == 0 && heldCount < cap(slots); heldCount++ {
-				slots <- struct{}{}
+			for ; yieldCount == 0 && heldCount < cap(permits); heldCount++ {
+				permits <- struct{}{}
 			}
 			for yieldCount++; yieldCount == expectedYieldCount && heldCount > 0; heldCount-- {
-				<-slots
+				<-permits
 			}
 			require.Equal(t, "0", f.evaluateExpression("[x for x in data[:1]][0] + max(zip(data, [0]))[0]"))
 		}

@@ -337,7 +337,7 @@ type ReadArtifactResponse struct {
 	Error    string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The error is that the node has no copy.
 	IsAbsent bool `protobuf:"varint,5,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
-	// In a keepalive: 1 if the read waits for a transfer slot, and otherwise one more than the fetch that it follows.
+	// In a keepalive: 1 if the read waits for a transfer permit, and otherwise one more than the fetch that it follows.
 	QueueDepth    uint32 `protobuf:"varint,6,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -25,7 +25,7 @@ func executeSource(text string, m *Meter) (string, error) {
 	}
 	thread, predeclared := new(starlark.Thread), starlark.StringDict{"json": json.Module}
 	if m != nil {
-		thread, predeclared, m.OperationSlots = &m.Thread, NewBuiltins(), NewOperationSlots()
+		thread, predeclared, m.OperationPermits = &m.Thread, NewBuiltins(), NewOperationPermits()
 		predeclared[MeterName] = m
 		RewriteFile(file)
 	}

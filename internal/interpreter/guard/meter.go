@@ -51,9 +51,9 @@ type Observer interface {
 type Meter struct {
 	hidden
 	Thread starlark.Thread
-	// OperationSlots is nil if long operations are to run on the thread's goroutine.
-	OperationSlots OperationSlots
-	// RunsOperationsInline keeps long operations on the thread's goroutine, and yet counts steps as OperationSlots implies.
+	// OperationPermits is nil if long operations are to run on the thread's goroutine.
+	OperationPermits OperationPermits
+	// RunsOperationsInline keeps long operations on the thread's goroutine, and yet counts steps as OperationPermits implies.
 	RunsOperationsInline bool
 	// NotifyPressure is nil if the execution is to fail when the heap of the process is over its limit.
 	NotifyPressure func()

@@ -24,15 +24,15 @@ const (
 	waitPollInterval = time.Millisecond
 )
 
-// OperationSlots is a semaphore for the long operations of the threads that share it.
-type OperationSlots chan struct{}
+// OperationPermits is a semaphore for the long operations of the threads that share it.
+type OperationPermits chan struct{}
 
 // GetCPUCount returns the number of CPUs that the process may use. That is GOMAXPROCS at the first call, before a node raises it.
 var GetCPUCount = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
-// NewOperationSlots returns a semaphore that admits operations to half of the CPUs.
-func NewOperationSlots() OperationSlots {
-	return make(OperationSlots, max(GetCPUCount()/2, 1))
+// NewOperationPermits returns a semaphore that admits operations to half of the CPUs.
+func NewOperationPermits() OperationPermits {
+	return make(OperationPermits, max(GetCPUCount()/2, 1))
 }
 
 // beginOperation precedes the checks of an operation, whose charges estimate its duration.
@@ -41,7 +41,7 @@ func (m *Meter) beginOperation() { m.operationStart, m.operationSize = m.getWork
 func (m *Meter) getWorkSize() uint64 { return m.Thread.Steps*stepSize + uint64(m.chargedSize) }
 
 func (m *Meter) isOperationLong() bool {
-	return m.OperationSlots != nil && m.getWorkSize()-m.operationStart >= longOperationSize
+	return m.OperationPermits != nil && m.getWorkSize()-m.operationStart >= longOperationSize
 }
 
 // chargeProduct charges for count passes over size bytes, or refuses them.
@@ -102,7 +102,7 @@ func (m *Meter) runLongOperation(operation func() (starlark.Value, error)) (star
 
 // awaitOperation calls onStart on the thread's goroutine when operation starts.
 func (m *Meter) awaitOperation(onStart func(), operation func() (starlark.Value, error)) (starlark.Value, error) {
-	if m.OperationSlots == nil {
+	if m.OperationPermits == nil {
 		return operation()
 	}
 	if m.RunsOperationsInline {
@@ -112,28 +112,28 @@ func (m *Meter) awaitOperation(onStart func(), operation func() (starlark.Value,
 	}
 	var result starlark.Value
 	var operationErr error
-	slots, done := m.OperationSlots, make(chan struct{})
+	permits, done := m.OperationPermits, make(chan struct{})
 	ticker := time.NewTicker(waitPollInterval)
 	defer ticker.Stop()
-	// Other operations may have filled the heap while this one waited for its slot.
+	// Other operations may have filled the heap while this one waited for its permit.
 	size := 0
 	if m.NotifyPressure != nil && isLargeAllocation(m.operationSize) {
 		size = m.operationSize
 	}
 	defer m.requestedSize.Store(0)
-	// The slot belongs to the new goroutine, so a stopped thread holds none for long.
-	for acquire, hasStarted := slots, false; ; {
+	// The permit belongs to the new goroutine, so a stopped thread holds none for long.
+	for acquire, hasStarted := permits, false; ; {
 		select {
 		case acquire <- struct{}{}:
 			if acquire = nil; size > 0 && !m.claimHeap(size) {
-				<-slots
+				<-permits
 				continue
 			}
 			hasStarted, m.operationDone = true, done
 			onStart()
 			go func() {
 				defer close(done)
-				defer func() { <-slots }()
+				defer func() { <-permits }()
 				defer claimedSize.Add(-int64(size))
 				result, operationErr = callWithRecovery(operation)
 			}()
@@ -145,7 +145,7 @@ func (m *Meter) awaitOperation(onStart func(), operation func() (starlark.Value,
 				return nil, err
 			}
 			if !hasStarted {
-				acquire = slots
+				acquire = permits
 			}
 		}
 	}

@@ -106,7 +106,7 @@ func (m *Meter) endDictComprehension() *starlark.Dict {
 // prepareKeys replaces the arguments of a builtin that adds up to addedCount keys to a table of length
 // entries. If that may rehash, it checks all keys now, so that the builtin can be a long operation.
 func (m *Meter) prepareKeys(arguments starlark.Tuple, length, addedCount int) error {
-	isLong := m.OperationSlots != nil && mayRehash(length, addedCount)
+	isLong := m.OperationPermits != nil && mayRehash(length, addedCount)
 	for index, argument := range arguments {
 		arguments[index] = m.wrapKeys(argument)
 		if keys, isMetered := arguments[index].(meteredIterable); isMetered && isLong && keys.Len() >= 0 && keys.Len() <= maximumKeyCount {

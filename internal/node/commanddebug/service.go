@@ -68,14 +68,14 @@ type Service struct {
 	pb.UnsafeNativeServiceServer
 	Config
 	// subjects maps a threadKey to its *Subject.
-	subjects                    sync.Map
-	unwinderSlots, sessionSlots *semaphore.Weighted
-	retention                   retention
+	subjects                        sync.Map
+	unwinderPermits, sessionPermits *semaphore.Weighted
+	retention                       retention
 }
 
 // NewService returns a service without subjects.
 func NewService(config Config) *Service {
-	return &Service{Config: config, unwinderSlots: semaphore.NewWeighted(maxUnwinderCount), sessionSlots: semaphore.NewWeighted(limits.CommandSessionCount)}
+	return &Service{Config: config, unwinderPermits: semaphore.NewWeighted(maxUnwinderCount), sessionPermits: semaphore.NewWeighted(limits.CommandSessionCount)}
 }
 
 // AddSubject replaces any earlier command of the subject's thread.
@@ -133,8 +133,8 @@ func (s *Service) InspectThreads(ctx context.Context, build uint64, threads []ui
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	// If ctx ends first, so does each use of the unwinder.
-	if detail >= pb.NativeDetail_NATIVE_DETAIL_STACKS && s.unwinderSlots.Acquire(ctx, 1) == nil {
-		defer s.unwinderSlots.Release(1)
+	if detail >= pb.NativeDetail_NATIVE_DETAIL_STACKS && s.unwinderPermits.Acquire(ctx, 1) == nil {
+		defer s.unwinderPermits.Release(1)
 	}
 	unwinder := subjects[0].Command.GetRunner().NewUnwinder(ctx)
 	defer unwinder.Close()

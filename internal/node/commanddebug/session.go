@@ -46,10 +46,10 @@ func (s *Service) RunSession(stream grpc.BidiStreamingServer[pb.SessionInput, pb
 	if current.subject == nil {
 		return convertError(thread, command.ErrKilled)
 	}
-	if !s.sessionSlots.TryAcquire(1) {
+	if !s.sessionPermits.TryAcquire(1) {
 		return status.Errorf(codes.ResourceExhausted, "node %s has %d shells, GDB sessions and exports, which is the limit", s.NodeName, limits.CommandSessionCount)
 	}
-	defer s.sessionSlots.Release(1)
+	defer s.sessionPermits.Release(1)
 	var exitCode int
 	if first.Start.Kind == pb.SessionKind_SESSION_KIND_EXPORT {
 		err = current.sendExport(stream.Context(), s.TemporaryDirectory)
