@@ -36,14 +36,14 @@ func (s *administrationService) DrainNode(ctx context.Context, request *pb.Drain
 		return nil, err
 	}
 	if node := s.findNode(request.Node); node == nil || node.Record.Draining != request.Draining {
-		if _, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_DrainNode{DrainNode: request}}); err != nil {
-			return nil, err
-		}
 		action := "drain"
 		if !request.Draining {
 			action = "undrain"
 		}
-		c.audit.addRecord(user, action, 0, request.Node)
+		command := &pb.PoolCommand{Kind: &pb.PoolCommand_DrainNode{DrainNode: request}}
+		if _, err := c.applyAuditedCommand(ctx, newAuditRecord(user, action, 0, request.Node), command); err != nil {
+			return nil, err
+		}
 	}
 	node, builds := s.findNode(request.Node), c.state.ListBuildsOnNode(request.Node)
 	hasNoArtifacts := node.GetLoad().GetArtifactsDrained() || node.GetHealth() == pb.NodeHealth_NODE_HEALTH_DEAD
@@ -67,11 +67,9 @@ func (s *administrationService) RemoveNode(ctx context.Context, request *pb.Remo
 	if c.registry.HasSession(request.Node) {
 		return nil, status.Errorf(codes.FailedPrecondition, "node %q is connected and would register again; drain it, then stop its agent", request.Node)
 	}
-	if _, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_RemoveNode{RemoveNode: request}}); err != nil {
-		return nil, err
-	}
-	c.audit.addRecord(user, "remove node", 0, request.Node)
-	return &pb.Empty{}, nil
+	auditRecord := newAuditRecord(user, "remove node", 0, request.Node)
+	_, err = c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_RemoveNode{RemoveNode: request}})
+	return &pb.Empty{}, err
 }
 
 func (s *administrationService) RevokeCredential(ctx context.Context, request *pb.Revocation) (*pb.Empty, error) {
@@ -93,11 +91,9 @@ func (s *administrationService) RevokeCredential(ctx context.Context, request *p
 	if _, isMember := raftStatus.FindMember(request.Name); isMember && request.Role == string(identity.RoleController) && request.Serial == "" {
 		return nil, status.Errorf(codes.FailedPrecondition, "controller %s is a member of the pool; remove it first, or revoke one serial number", request.Name)
 	}
-	if _, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_Revoke{Revoke: request}}); err != nil {
-		return nil, err
-	}
-	c.audit.addRecord(user, "revoke", 0, strings.TrimSpace(request.Role+" "+request.Name+" "+request.Serial))
-	return &pb.Empty{}, nil
+	auditRecord := newAuditRecord(user, "revoke", 0, strings.TrimSpace(request.Role+" "+request.Name+" "+request.Serial))
+	_, err = c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_Revoke{Revoke: request}})
+	return &pb.Empty{}, err
 }
 
 func (s *administrationService) AddController(ctx context.Context, request *pb.AddControllerRequest) (*pb.ControllerList, error) {
@@ -109,7 +105,9 @@ func (s *administrationService) AddController(ctx context.Context, request *pb.A
 	if err := errors.Join(identity.ValidateSubject(identity.RoleController, request.Name), transport.CheckDialAddress(request.Address)); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	c.audit.addRecord(user, "add controller", 0, request.Name+" "+request.Address)
+	if err := c.saveAuditRecord(ctx, newAuditRecord(user, "add controller", 0, request.Name+" "+request.Address)); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
 	defer cancel()
 	err = c.raft.AddMember(ctx, request.Name, request.Address)
@@ -126,13 +124,11 @@ func (s *administrationService) RemoveController(ctx context.Context, request *p
 	if err != nil {
 		return nil, err
 	}
-	c.audit.addRecord(user, "remove controller", 0, request.Name)
+	if err := c.saveAuditRecord(ctx, newAuditRecord(user, "remove controller", 0, request.Name)); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	// This controller may be the one to go, and could not save the record afterwards.
-	if err := c.audit.saveRecords(ctx); err != nil {
-		return nil, c.convertError(err)
-	}
 	if err := c.raft.RemoveMember(ctx, request.Name); err != nil {
 		return nil, c.convertError(err)
 	}

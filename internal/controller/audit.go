@@ -4,115 +4,77 @@ import (
 	"context"
 	"log/slog"
 	"strings"
-	"sync"
 	"time"
 
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
-	"allstop/internal/wakeup"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
-const (
-	// auditSaveInterval limits the Raft writes that a fast stepping session causes.
-	auditSaveInterval = 250 * time.Millisecond
-	// maxUnsavedRecordCount bounds the records that wait for a quorum. Further ones are only logged.
-	maxUnsavedRecordCount = 10_000
-	maxAuditDetailLength  = 256
-)
+// No action precedes its audit record. A change of the pool's state shares one Raft entry with its record, and
+// any other action waits for an entry that holds only the record.
 
-// auditLog writes who did what to the structured log, and saves it in Raft in the background. A crash
-// loses the records that Raft does not have yet: those of the last auditSaveInterval, or more if its writes are slow.
-type auditLog struct {
-	applyCommand func(context.Context, *pb.PoolCommand) (poolstate.Result, error)
-	// unlogged keeps a slow log output off the path of a stop.
-	unlogged chan *pb.AuditRecord
-	added    wakeup.Signal
-	// saving has a buffer of one, and holds a value during saveRecords.
-	saving chan struct{}
+const maxAuditDetailLength = 256
 
-	mu      sync.Mutex
-	unsaved []*pb.AuditRecord
-}
-
-func newAuditLog(applyCommand func(context.Context, *pb.PoolCommand) (poolstate.Result, error)) *auditLog {
-	return &auditLog{
-		applyCommand: applyCommand,
-		unlogged:     make(chan *pb.AuditRecord, maxUnsavedRecordCount),
-		added:        wakeup.NewSignal(),
-		saving:       make(chan struct{}, 1),
-	}
-}
-
-// addRecord waits for neither Raft nor the log output, unless that is maxUnsavedRecordCount records behind.
-func (a *auditLog) addRecord(user identity.Identity, action string, build uint64, detail string) {
+func newAuditRecord(user identity.Identity, action string, build uint64, detail string) *pb.AuditRecord {
 	detail = strings.ToValidUTF8(detail[:min(len(detail), maxAuditDetailLength)], "")
-	record := &pb.AuditRecord{TimeUnixMs: time.Now().UnixMilli(), User: user.Name, Action: action, Build: build, Detail: detail}
-	select {
-	case a.unlogged <- record:
-	default:
+	return &pb.AuditRecord{TimeUnixMs: time.Now().UnixMilli(), User: user.Name, Action: action, Build: build, Detail: detail}
+}
+
+// applyAuditedCommand is applyClientCommand, and keeps record if command succeeds.
+func (c *controller) applyAuditedCommand(ctx context.Context, record *pb.AuditRecord, command *pb.PoolCommand) (poolstate.Result, error) {
+	command.AuditRecord = record
+	// A command outlives a client that cancels, so its record must still reach the log.
+	result, err := c.applyClientCommand(context.WithoutCancel(ctx), command)
+	if err == nil {
+		record.Build = result.Record.GetId()
 		logAuditRecord(record)
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if len(a.unsaved) < maxUnsavedRecordCount {
-		a.unsaved = append(a.unsaved, record)
-	}
-	a.added.NotifyReceiver()
+	return result, err
 }
 
-// runSaver logs and saves records until ctx ends.
-func (a *auditLog) runSaver(ctx context.Context) {
-	var group sync.WaitGroup
-	defer group.Wait()
-	group.Go(func() { a.logRecords(ctx) })
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-a.added:
-		}
-		if err := a.saveRecords(ctx); err != nil {
-			return // Only shutdown fails a save that has no timeout.
-		}
-		wakeup.SleepFor(ctx, auditSaveInterval)
+// saveAuditRecord returns once the log and a majority of the controllers have record.
+func (c *controller) saveAuditRecord(ctx context.Context, record *pb.AuditRecord) error {
+	err := c.replicateAuditRecord(ctx, record)
+	if err == nil {
+		logAuditRecord(record)
 	}
+	return err
 }
 
-func (a *auditLog) logRecords(ctx context.Context) {
-	for ctx.Err() == nil || len(a.unlogged) > 0 {
-		select {
-		case <-ctx.Done():
-		case record := <-a.unlogged:
-			logAuditRecord(record)
-		}
+func (c *controller) replicateAuditRecord(ctx context.Context, record *pb.AuditRecord) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	_, err := c.applyCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_Audit{Audit: &pb.AuditRecordList{Records: []*pb.AuditRecord{record}}}})
+	return c.convertError(err)
+}
+
+// auditAccess is saveAuditRecord for an action on a build.
+func (c *controller) auditAccess(ctx context.Context, access buildAccess, action, detail string) error {
+	return c.saveAuditRecord(ctx, newAuditRecord(access.user, action, access.record.Id, detail))
+}
+
+// auditCall is auditAccess followed by call, but withdraws the record if call is refused. A call that was
+// interrupted may have taken effect, so its record stays.
+func (c *controller) auditCall(ctx context.Context, access buildAccess, action, detail string, call func() error) error {
+	record := newAuditRecord(access.user, action, access.record.Id, detail)
+	if err := c.replicateAuditRecord(ctx, record); err != nil {
+		return err
 	}
+	err := call()
+	switch status.Code(err) {
+	case codes.OK, codes.Canceled, codes.DeadlineExceeded, codes.Unavailable:
+		logAuditRecord(record)
+	default:
+		// After an error, the record of a request without an effect remains.
+		_, _ = c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_WithdrawAuditRecord{WithdrawAuditRecord: record}})
+	}
+	return err
 }
 
 func logAuditRecord(record *pb.AuditRecord) {
 	slog.Info("audit", "user", record.User, "action", record.Action, "build", record.Build, "detail", record.Detail)
-}
-
-// saveRecords returns once Raft has all records that were added before the call. If ctx ends first, the
-// records stay unsaved, and may later be saved twice.
-func (a *auditLog) saveRecords(ctx context.Context) error {
-	select {
-	case a.saving <- struct{}{}:
-		defer func() { <-a.saving }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	a.mu.Lock()
-	records := a.unsaved
-	a.mu.Unlock()
-	if len(records) == 0 {
-		return nil
-	}
-	if _, err := a.applyCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_Audit{Audit: &pb.AuditRecordList{Records: records}}}); err != nil {
-		return err
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.unsaved = a.unsaved[len(records):]
-	return nil
 }

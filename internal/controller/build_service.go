@@ -60,8 +60,9 @@ func (s *buildService) KillBuild(ctx context.Context, request *pb.BuildRequest) 
 		return nil, err
 	}
 	if access.record.End == nil {
-		// Before the call, whose effect outlives a client that cancels.
-		c.audit.addRecord(access.user, "kill", request.Build, "")
+		if err := c.auditAccess(ctx, access, "kill", ""); err != nil {
+			return nil, err
+		}
 	}
 	if access.record.Queued {
 		cancellation := &pb.QueuedBuildCancellation{Build: request.Build, User: access.user.Name}

@@ -69,7 +69,6 @@ type controller struct {
 	registry  *membership.Registry
 	router    *mesh.Router
 	artifacts *artifact.Remote
-	audit     *auditLog
 	// coordinators is updated only under reconcileMu.
 	coordinators      *coordinatorSet
 	maintenanceNeeded wakeup.Signal
@@ -116,7 +115,7 @@ func serveRequests(ctx context.Context, config Config, credentials *identity.Cre
 	group.Go(func() error {
 		return metrics.ServeMetrics(ctx, config.MetricsAddress, c.checkReady, metrics.NewExpiryGauge(credentials.GetExpiryTime))
 	})
-	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.audit.runSaver, c.runGauges} {
+	for _, run := range []func(context.Context){c.registry.MonitorNodes, c.runReconciliation, c.runMaintenance, c.runGauges} {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -175,7 +174,6 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	})
 	c.router = mesh.NewRouter(server, dialer, name, cmp.Or(config.PacketBudget, mesh.DefaultPacketBudget*runtime.NumCPU()))
 	c.artifacts = artifact.NewRemote(dialer, c)
-	c.audit = newAuditLog(c.applyCommand)
 
 	artifact.RegisterGateway(server, c.artifacts, c)
 	pb.RegisterPoolServiceServer(server.GetRegistrar(), &poolService{controller: c})

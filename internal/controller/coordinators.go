@@ -55,9 +55,7 @@ func (c *controller) newCoordinator(record *pb.BuildRecord) *coordinator.Coordin
 		Record: record, Pool: c, Artifacts: c.artifacts, MaxStopDuration: c.config.MaxStopDuration,
 		RecordStopExpiry: func() error {
 			detail := fmt.Sprintf("automatic, at the maximum stop duration of %v", c.config.MaxStopDuration)
-			c.audit.addRecord(identity.Identity{Role: identity.RoleController, Name: c.name}, "resume", record.Id, detail)
-			// A save that the end of the term cancelled could write the record twice.
-			return c.audit.saveRecords(c.coordinators.ctx)
+			return c.saveAuditRecord(c.coordinators.ctx, newAuditRecord(identity.Identity{Name: c.name}, "resume", record.Id, detail))
 		},
 	})
 }

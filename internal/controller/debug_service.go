@@ -56,16 +56,6 @@ func (s *debugService) routeInspection(ctx context.Context, build uint64) (debug
 	return s.routeRequest(ctx, build)
 }
 
-// auditCall records an action unless err is a refusal, and returns err. A call that was interrupted may
-// have taken effect, so it is recorded.
-func (s *debugService) auditCall(access debugAccess, action, detail string, err error) error {
-	switch status.Code(err) {
-	case codes.OK, codes.Canceled, codes.DeadlineExceeded:
-		s.controller.audit.addRecord(access.user, action, access.record.Id, detail)
-	}
-	return err
-}
-
 func (s *debugService) Attach(request *pb.AttachRequest, stream grpc.ServerStreamingServer[pb.DebugEvent]) error {
 	ctx := stream.Context()
 	if _, err := s.controller.routeAdmittedBuild(ctx, request.Build); err != nil {
@@ -75,7 +65,9 @@ func (s *debugService) Attach(request *pb.AttachRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
-	s.controller.audit.addRecord(access.user, "attach", request.Build, "")
+	if err := s.controller.auditAccess(ctx, access.buildAccess, "attach", ""); err != nil {
+		return err
+	}
 	return access.server.Attach(ctx, access.user.Name, request, authorizeStream(s.controller, access.buildAccess, stream.Send))
 }
 
@@ -84,7 +76,9 @@ func (s *debugService) Detach(ctx context.Context, request *pb.DetachRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, s.auditCall(access, "detach", "", access.server.Detach(ctx, access.user.Name, request))
+	return &pb.Empty{}, s.controller.auditCall(ctx, access.buildAccess, "detach", "", func() error {
+		return access.server.Detach(ctx, access.user.Name, request)
+	})
 }
 
 func (s *debugService) SetBreakpoints(ctx context.Context, request *pb.SetBreakpointsRequest) (*pb.SetBreakpointsResponse, error) {
@@ -92,8 +86,12 @@ func (s *debugService) SetBreakpoints(ctx context.Context, request *pb.SetBreakp
 	if err != nil {
 		return nil, err
 	}
-	response, err := access.server.SetBreakpoints(ctx, access.user.Name, request)
-	return response, s.auditCall(access, "set breakpoints", fmt.Sprintf("count %d", len(request.Breakpoints)), err)
+	var response *pb.SetBreakpointsResponse
+	err = s.controller.auditCall(ctx, access.buildAccess, "set breakpoints", fmt.Sprintf("count %d", len(request.Breakpoints)), func() (err error) {
+		response, err = access.server.SetBreakpoints(ctx, access.user.Name, request)
+		return err
+	})
+	return response, err
 }
 
 func (s *debugService) Start(ctx context.Context, request *pb.SessionRequest) (*pb.Empty, error) {
@@ -109,11 +107,15 @@ func (s *debugService) Pause(ctx context.Context, request *pb.SessionRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := access.server.Pause(ctx, access.user.Name, request)
+	var snapshot *pb.Snapshot
+	err = s.controller.auditCall(ctx, access.buildAccess, "pause", "", func() (err error) {
+		snapshot, err = access.server.Pause(ctx, access.user.Name, request)
+		return err
+	})
 	if request.Session != "" {
 		snapshot = &pb.Snapshot{} // The session gets the stop as an event.
 	}
-	return snapshot, s.auditCall(access, "pause", "", err)
+	return snapshot, err
 }
 
 func (s *debugService) Resume(ctx context.Context, request *pb.ResumeRequest) (*pb.Empty, error) {
@@ -125,7 +127,9 @@ func (s *debugService) Resume(ctx context.Context, request *pb.ResumeRequest) (*
 	if request.StepThread != 0 {
 		action, detail = "step", fmt.Sprintf("thread %d", request.StepThread)
 	}
-	return &pb.Empty{}, s.auditCall(access, action, detail, access.server.Resume(ctx, access.user.Name, request))
+	return &pb.Empty{}, s.controller.auditCall(ctx, access.buildAccess, action, detail, func() error {
+		return access.server.Resume(ctx, access.user.Name, request)
+	})
 }
 
 func (s *debugService) GetSnapshot(ctx context.Context, request *pb.BuildRequest) (*pb.Snapshot, error) {
@@ -165,8 +169,9 @@ func (s *debugService) RestartThread(ctx context.Context, request *pb.RestartThr
 	if err != nil {
 		return nil, err
 	}
-	err = access.server.RestartThread(ctx, access.user.Name, request)
-	return &pb.Empty{}, s.auditCall(access, "restart", fmt.Sprintf("thread %d", request.Thread), err)
+	return &pb.Empty{}, s.controller.auditCall(ctx, access.buildAccess, "restart", fmt.Sprintf("thread %d", request.Thread), func() error {
+		return access.server.RestartThread(ctx, access.user.Name, request)
+	})
 }
 
 func (s *debugService) ListThreads(ctx context.Context, request *pb.BuildRequest) (*pb.ThreadList, error) {

@@ -37,7 +37,9 @@ func (s *dumpService) GetFailureCut(ctx context.Context, request *pb.BuildReques
 		return nil, status.Errorf(codes.FailedPrecondition,
 			"build b-%d has ended in the state failed without a cut of its threads: the pool could not store one, or had an earlier version", request.Build)
 	default:
-		s.controller.audit.addRecord(access.user, "open failure", request.Build, "")
+		if err := s.controller.auditAccess(ctx, access, "open failure", ""); err != nil {
+			return nil, err
+		}
 		return end.FailureCut, nil
 	}
 }

@@ -183,9 +183,8 @@ func (g *nativeGateway) RunSession(client grpc.BidiStreamingServer[pb.SessionInp
 		return err
 	}
 	detail := fmt.Sprintf("thread %d on %s %s", start.Target.Thread, start.Target.Node, strings.Join(start.Argv, " "))
-	c.audit.addRecord(access.user, sessionActions[start.Kind], start.Build, strings.TrimSpace(detail))
-	if err := c.audit.saveRecords(ctx); err != nil {
-		return c.convertError(err)
+	if err := c.auditAccess(ctx, access, sessionActions[start.Kind], strings.TrimSpace(detail)); err != nil {
+		return err
 	}
 	node, err := pb.NewNativeServiceClient(connection).RunSession(ctx)
 	if err == nil {

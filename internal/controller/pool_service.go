@@ -11,6 +11,7 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
+	"allstop/internal/poolstate"
 )
 
 // poolService serves the requests of users that need no coordinator.
@@ -31,7 +32,8 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 	}
 	request.Program.Owner = user.Name
 	raftStatus, _ := c.raft.GetStatus()
-	result, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_SubmitBuild{SubmitBuild: &pb.BuildSubmission{
+	auditRecord := newAuditRecord(user, "submit", 0, poolstate.FormatBuildName(request.Program))
+	result, err := c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_SubmitBuild{SubmitBuild: &pb.BuildSubmission{
 		Owner:            user.Name,
 		Request:          request,
 		Controllers:      c.listCoordinatorCandidates(raftStatus),
@@ -40,7 +42,6 @@ func (s *poolService) SubmitBuild(ctx context.Context, request *pb.SubmitBuildRe
 	if err != nil {
 		return nil, err
 	}
-	c.audit.addRecord(user, "submit", result.Record.Id, result.Record.Name)
 	return c.describeBuild(result.Record), nil
 }
 
@@ -146,11 +147,11 @@ func (s *poolService) ShareBuild(ctx context.Context, request *pb.ShareBuildRequ
 			return nil, err
 		}
 	}
-	result, err := c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_ShareBuild{ShareBuild: request}})
+	auditRecord := newAuditRecord(access.user, "share", request.Build, fmt.Sprintf("added %v, removed %v", request.AddedUsers, request.RemovedUsers))
+	result, err := c.applyAuditedCommand(ctx, auditRecord, &pb.PoolCommand{Kind: &pb.PoolCommand_ShareBuild{ShareBuild: request}})
 	if err != nil {
 		return nil, err
 	}
-	c.audit.addRecord(access.user, "share", request.Build, fmt.Sprintf("added %v, removed %v", request.AddedUsers, request.RemovedUsers))
 	return &pb.ShareBuildResponse{SharedWith: result.Record.SharedWith}, nil
 }
 
@@ -164,9 +165,6 @@ func (s *poolService) ListAuditRecords(ctx context.Context, request *pb.BuildReq
 	}
 	if err != nil {
 		return nil, err
-	}
-	if err := c.audit.saveRecords(ctx); err != nil {
-		return nil, c.convertError(err)
 	}
 	return &pb.AuditRecordList{Records: c.state.ListAuditRecords(request.Build)}, nil
 }

@@ -43,7 +43,9 @@ func (g *profileGateway) ProfileMember(request *pb.MemberProfileRequest, stream 
 	if err != nil {
 		return err
 	}
-	g.controller.audit.addRecord(user, "profile", 0, fmt.Sprintf("%s %s %s", target.Role, target.Name, request.Profile.Kind))
+	if err := g.controller.saveAuditRecord(stream.Context(), newAuditRecord(user, "profile", 0, fmt.Sprintf("%s %s %s", target.Role, target.Name, request.Profile.Kind))); err != nil {
+		return err
+	}
 	if err = g.forwardProfile(target, request.Profile, stream); err == nil {
 		return nil
 	}

@@ -43,7 +43,10 @@ type PoolCommand struct {
 	//	*PoolCommand_ExpireBuilds
 	//	*PoolCommand_Revoke
 	//	*PoolCommand_Audit
-	Kind          isPoolCommand_Kind `protobuf_oneof:"kind"`
+	//	*PoolCommand_WithdrawAuditRecord
+	Kind isPoolCommand_Kind `protobuf_oneof:"kind"`
+	// Kept if the command succeeds. The state machine sets its build.
+	AuditRecord   *AuditRecord `protobuf:"bytes,14,opt,name=audit_record,json=auditRecord,proto3" json:"audit_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +203,22 @@ func (x *PoolCommand) GetAudit() *AuditRecordList {
 	return nil
 }
 
+func (x *PoolCommand) GetWithdrawAuditRecord() *AuditRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*PoolCommand_WithdrawAuditRecord); ok {
+			return x.WithdrawAuditRecord
+		}
+	}
+	return nil
+}
+
+func (x *PoolCommand) GetAuditRecord() *AuditRecord {
+	if x != nil {
+		return x.AuditRecord
+	}
+	return nil
+}
+
 type isPoolCommand_Kind interface {
 	isPoolCommand_Kind()
 }
@@ -253,6 +272,11 @@ type PoolCommand_Audit struct {
 	Audit *AuditRecordList `protobuf:"bytes,13,opt,name=audit,proto3,oneof"`
 }
 
+type PoolCommand_WithdrawAuditRecord struct {
+	// The record of a request that was refused after the record had been saved.
+	WithdrawAuditRecord *AuditRecord `protobuf:"bytes,15,opt,name=withdraw_audit_record,json=withdrawAuditRecord,proto3,oneof"`
+}
+
 func (*PoolCommand_RegisterNode) isPoolCommand_Kind() {}
 
 func (*PoolCommand_DrainNode) isPoolCommand_Kind() {}
@@ -276,6 +300,8 @@ func (*PoolCommand_ExpireBuilds) isPoolCommand_Kind() {}
 func (*PoolCommand_Revoke) isPoolCommand_Kind() {}
 
 func (*PoolCommand_Audit) isPoolCommand_Kind() {}
+
+func (*PoolCommand_WithdrawAuditRecord) isPoolCommand_Kind() {}
 
 // BuildReservation ties a build id to an upload, so that artifacts can be pinned before the submission.
 type BuildReservation struct {
@@ -698,7 +724,7 @@ var File_allstop_v1_pool_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/pool_state.proto\x12\n" +
-	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xd0\x06\n" +
+	"allstop.v1\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\x1a\x19allstop/v1/pool_api.proto\"\xdb\a\n" +
 	"\vPoolCommand\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12=\n" +
@@ -717,7 +743,9 @@ const file_allstop_v1_pool_state_proto_rawDesc = "" +
 	"shareBuild\x12>\n" +
 	"\rexpire_builds\x18\v \x01(\v2\x17.allstop.v1.BuildExpiryH\x00R\fexpireBuilds\x120\n" +
 	"\x06revoke\x18\f \x01(\v2\x16.allstop.v1.RevocationH\x00R\x06revoke\x123\n" +
-	"\x05audit\x18\r \x01(\v2\x1b.allstop.v1.AuditRecordListH\x00R\x05auditB\x06\n" +
+	"\x05audit\x18\r \x01(\v2\x1b.allstop.v1.AuditRecordListH\x00R\x05audit\x12M\n" +
+	"\x15withdraw_audit_record\x18\x0f \x01(\v2\x17.allstop.v1.AuditRecordH\x00R\x13withdrawAuditRecord\x12:\n" +
+	"\faudit_record\x18\x0e \x01(\v2\x17.allstop.v1.AuditRecordR\vauditRecordB\x06\n" +
 	"\x04kind\"}\n" +
 	"\x10BuildReservation\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
@@ -781,9 +809,9 @@ var file_allstop_v1_pool_state_proto_goTypes = []any{
 	(*ShareBuildRequest)(nil),       // 11: allstop.v1.ShareBuildRequest
 	(*Revocation)(nil),              // 12: allstop.v1.Revocation
 	(*AuditRecordList)(nil),         // 13: allstop.v1.AuditRecordList
-	(*SubmitBuildRequest)(nil),      // 14: allstop.v1.SubmitBuildRequest
-	(*BuildRecord)(nil),             // 15: allstop.v1.BuildRecord
-	(*AuditRecord)(nil),             // 16: allstop.v1.AuditRecord
+	(*AuditRecord)(nil),             // 14: allstop.v1.AuditRecord
+	(*SubmitBuildRequest)(nil),      // 15: allstop.v1.SubmitBuildRequest
+	(*BuildRecord)(nil),             // 16: allstop.v1.BuildRecord
 }
 var file_allstop_v1_pool_state_proto_depIdxs = []int32{
 	7,  // 0: allstop.v1.PoolCommand.register_node:type_name -> allstop.v1.NodeRecord
@@ -798,17 +826,19 @@ var file_allstop_v1_pool_state_proto_depIdxs = []int32{
 	5,  // 9: allstop.v1.PoolCommand.expire_builds:type_name -> allstop.v1.BuildExpiry
 	12, // 10: allstop.v1.PoolCommand.revoke:type_name -> allstop.v1.Revocation
 	13, // 11: allstop.v1.PoolCommand.audit:type_name -> allstop.v1.AuditRecordList
-	14, // 12: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
-	7,  // 13: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
-	1,  // 14: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
-	15, // 15: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
-	12, // 16: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
-	16, // 17: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 12: allstop.v1.PoolCommand.withdraw_audit_record:type_name -> allstop.v1.AuditRecord
+	14, // 13: allstop.v1.PoolCommand.audit_record:type_name -> allstop.v1.AuditRecord
+	15, // 14: allstop.v1.BuildSubmission.request:type_name -> allstop.v1.SubmitBuildRequest
+	7,  // 15: allstop.v1.PoolSnapshot.nodes:type_name -> allstop.v1.NodeRecord
+	1,  // 16: allstop.v1.PoolSnapshot.reservations:type_name -> allstop.v1.BuildReservation
+	16, // 17: allstop.v1.PoolSnapshot.builds:type_name -> allstop.v1.BuildRecord
+	12, // 18: allstop.v1.PoolSnapshot.revocations:type_name -> allstop.v1.Revocation
+	14, // 19: allstop.v1.PoolSnapshot.audit_records:type_name -> allstop.v1.AuditRecord
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_state_proto_init() }
@@ -832,6 +862,7 @@ func file_allstop_v1_pool_state_proto_init() {
 		(*PoolCommand_ExpireBuilds)(nil),
 		(*PoolCommand_Revoke)(nil),
 		(*PoolCommand_Audit)(nil),
+		(*PoolCommand_WithdrawAuditRecord)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

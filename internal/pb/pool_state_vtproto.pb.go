@@ -25,6 +25,7 @@ func (m *PoolCommand) CloneVT() *PoolCommand {
 	}
 	r := new(PoolCommand)
 	r.TimeUnixMs = m.TimeUnixMs
+	r.AuditRecord = m.AuditRecord.CloneVT()
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isPoolCommand_Kind }).CloneVT()
 	}
@@ -144,6 +145,15 @@ func (m *PoolCommand_Audit) CloneVT() isPoolCommand_Kind {
 	}
 	r := new(PoolCommand_Audit)
 	r.Audit = m.Audit.CloneVT()
+	return r
+}
+
+func (m *PoolCommand_WithdrawAuditRecord) CloneVT() isPoolCommand_Kind {
+	if m == nil {
+		return (*PoolCommand_WithdrawAuditRecord)(nil)
+	}
+	r := new(PoolCommand_WithdrawAuditRecord)
+	r.WithdrawAuditRecord = m.WithdrawAuditRecord.CloneVT()
 	return r
 }
 
@@ -322,6 +332,9 @@ func (this *PoolCommand) EqualVT(that *PoolCommand) bool {
 		}
 	}
 	if this.TimeUnixMs != that.TimeUnixMs {
+		return false
+	}
+	if !this.AuditRecord.EqualVT(that.AuditRecord) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -634,6 +647,31 @@ func (this *PoolCommand_Audit) EqualVT(thatIface isPoolCommand_Kind) bool {
 	return true
 }
 
+func (this *PoolCommand_WithdrawAuditRecord) EqualVT(thatIface isPoolCommand_Kind) bool {
+	that, ok := thatIface.(*PoolCommand_WithdrawAuditRecord)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.WithdrawAuditRecord, that.WithdrawAuditRecord; p != q {
+		if p == nil {
+			p = &AuditRecord{}
+		}
+		if q == nil {
+			q = &AuditRecord{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *BuildReservation) EqualVT(that *BuildReservation) bool {
 	if this == that {
 		return true
@@ -923,6 +961,16 @@ func (m *PoolCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AuditRecord != nil {
+		size, err := m.AuditRecord.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.TimeUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUnixMs))
 		i--
@@ -1156,6 +1204,25 @@ func (m *PoolCommand_Audit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x6a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *PoolCommand_WithdrawAuditRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PoolCommand_WithdrawAuditRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WithdrawAuditRecord != nil {
+		size, err := m.WithdrawAuditRecord.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	return len(dAtA) - i, nil
 }
@@ -1545,6 +1612,10 @@ func (m *PoolCommand) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.AuditRecord != nil {
+		l = m.AuditRecord.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1689,6 +1760,18 @@ func (m *PoolCommand_Audit) SizeVT() (n int) {
 	_ = l
 	if m.Audit != nil {
 		l = m.Audit.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *PoolCommand_WithdrawAuditRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WithdrawAuditRecord != nil {
+		l = m.WithdrawAuditRecord.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2389,6 +2472,83 @@ func (m *PoolCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &PoolCommand_Audit{Audit: v}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditRecord", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AuditRecord == nil {
+				m.AuditRecord = &AuditRecord{}
+			}
+			if err := m.AuditRecord.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawAuditRecord", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*PoolCommand_WithdrawAuditRecord); ok {
+				if err := oneof.WithdrawAuditRecord.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AuditRecord{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &PoolCommand_WithdrawAuditRecord{WithdrawAuditRecord: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -84,7 +84,7 @@ func (s *State) submitBuild(submission *pb.BuildSubmission, timeUnixMs int64) (*
 	s.storeBuild(&pb.BuildRecord{
 		Id:               build,
 		Owner:            submission.Owner,
-		Name:             formatBuildName(request.Program),
+		Name:             FormatBuildName(request.Program),
 		Program:          request.Program,
 		Options:          request.Options,
 		SubmitTimeUnixMs: timeUnixMs,
@@ -252,8 +252,8 @@ func (s *State) shareBuild(request *pb.ShareBuildRequest) (*pb.BuildRecord, erro
 	return record, nil
 }
 
-// formatBuildName gives the directory of a Ninja build, by which a client finds it after the program has been discarded.
-func formatBuildName(program *pb.Program) string {
+// FormatBuildName gives the directory of a Ninja build, by which a client finds it after the program has been discarded.
+func FormatBuildName(program *pb.Program) string {
 	if targets := program.GetTargetMap(); targets != nil {
 		return "ninja -C " + targets.Directory
 	}

@@ -115,8 +115,10 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 		result.Record, result.Err = s.shareBuild(kind.ShareBuild)
 		changesView = false
 	case *pb.PoolCommand_Audit:
-		s.auditRecords = append(s.auditRecords, kind.Audit.Records...)
-		s.auditRecords = s.auditRecords[max(0, len(s.auditRecords)-limits.AuditRecordCount):]
+		s.addAuditRecords(kind.Audit.Records...)
+		changesView = false
+	case *pb.PoolCommand_WithdrawAuditRecord:
+		s.withdrawAuditRecord(kind.WithdrawAuditRecord)
 		changesView = false
 	default:
 		return nil, errors.New("unknown pool command; a newer version of allstop has written it")
@@ -124,7 +126,25 @@ func (s *State) ApplyCommand(index uint64, data []byte) (any, error) {
 	if changesView && result.Err == nil {
 		s.viewIndex = index
 	}
+	if record := command.AuditRecord; record != nil && result.Err == nil {
+		record.Build = result.Record.GetId()
+		s.addAuditRecords(record)
+	}
 	return result, nil
+}
+
+func (s *State) addAuditRecords(records ...*pb.AuditRecord) {
+	s.auditRecords = append(s.auditRecords, records...)
+	s.auditRecords = s.auditRecords[max(0, len(s.auditRecords)-limits.AuditRecordCount):]
+}
+
+func (s *State) withdrawAuditRecord(withdrawn *pb.AuditRecord) {
+	for index, record := range slices.Backward(s.auditRecords) {
+		if record.EqualVT(withdrawn) {
+			s.auditRecords = slices.Delete(s.auditRecords, index, index+1)
+			return
+		}
+	}
 }
 
 // GetViewIndex returns the index that GetView would have.
