@@ -63,8 +63,34 @@ for the NUL byte, the others were invalid Starlark or JSON and were refused with
 - Nine new fuzz tests ran for 5 s each, 4,000 to 30,000 inputs on the loaded host, and found nothing.
   That is a smoke test, not a campaign.
 
-## The record of an automatic resume
+## Audit records before their actions
 
-With disks that stalled for seconds, a test killed a coordinator 500 ms after a resume at `--max-stop-duration`, and the list never showed that resume. Records are saved in the background, so the
-documented loss of 250 ms held only for a fast disk. Nobody waits for an automatic resume, so it now waits for its record. The price is a record without a resume if a user or a failover comes in between.
-A user's actions are still recorded in the background, because a step must not wait for a disk; the documentation now states that limit.
+At 575ed13 records were saved in the background, four times a second. A crash lost the last ones, and with stalled disks a test lost one that was 500 ms old.
+So a user could resume, kill or share a build and leave no record.
+
+| Option | Verdict |
+|---|---|
+| Sync a local file first | Not built. It costs a disk write too, and goes with that controller's disk. |
+| Wait only for the first resume or step of a session | Not built. It keeps the old latency, but a crash still loses the later records. |
+| **One Raft entry for a change of the pool and its record; for any other action, an entry before it** | Chosen |
+
+A submission or a share costs nothing more. A pause, resume or step waits for one Raft write, and a breakpoint hit for none. Whether the debug server refuses
+a request is known only afterwards, so a second entry then withdraws the record.
+
+Three alternating runs of `bench storms --nodes 6 --threads 80 --storm-threads 4 --rate 400 --compilers 0 --storms 150 --storm-interval-ms 20 --steps 300`, on three cores
+of a host whose disk and other cores were busy (load average 70). Each cell is p50 / p99 in ms.
+
+| | In the background | Before the action |
+|---|---|---|
+| Hit to `stopped` | 4.1 / 4.9, 4.2 / 5.6, 3.8 / 5.6 | 4.2 / 5.5, 4.3 / 7.3, 4.2 / 6.2 |
+| Step to `stopped` | 1.5 / 4.2, 1.7 / 4.5, 1.2 / 3.1 | 2.6 / 5.9, 3.4 / 6.0, 4.1 / 6.9 |
+| `continue` to `stopped` | 5.2 / 7.7, 5.8 / 8.0, 4.6 / 6.5 | 7.7 / 15.1, 8.1 / 37.6, 7.9 / 10.7 |
+
+The last row now has the tail of the controllers' disks, so it is a looser bound on a stop than it was.
+
+## Who may be a router
+
+Any node could declare itself a dedicated router. All nodes then prefer it, and frames from a router name their own origin. One node's key thus gave the
+messages of every build, and the means to forge them. The permission is now a URI in the certificate, which controllers check when a node announces itself.
+A fifth role was rejected, because every check of the role `node` would have needed it. A list of names in Raft would have needed a command and a stored field.
+Older certificates lack the URI, and stay valid for all that they could do at 575ed13.

@@ -46,12 +46,12 @@ func (f *issuerFlags) registerFlags(command *cobra.Command) {
 	command.Flags().DurationVar(&f.validity, "validity", defaultValidity, "time until the certificate expires")
 }
 
-func (f *issuerFlags) issueBundle(role identity.Role, name string) ([]byte, error) {
+func (f *issuerFlags) issueBundle(holder identity.Identity) ([]byte, error) {
 	authority, err := identity.OpenAuthority(f.authorityDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return authority.IssueBundle(role, name, f.validity)
+	return authority.IssueBundleFor(holder, f.validity)
 }
 
 func (app *application) newCreateAuthorityCommand() *cobra.Command {
@@ -80,6 +80,7 @@ func (app *application) newIssueCommand() *cobra.Command {
 	var flags issuerFlags
 	var outputPath string
 	var controllers []string
+	var mayRoute bool
 	command := &cobra.Command{
 		Use:   "issue ROLE NAME --authority DIR --output FILE",
 		Short: "Issue credentials for a node, controller, user or administrator",
@@ -92,7 +93,7 @@ configuration, which needs --controllers.`,
 		ValidArgs: roleNames,
 		RunE: app.wrapLocalRun(func(arguments []string) error {
 			role := identity.Role(arguments[0])
-			bundle, err := flags.issueBundle(role, arguments[1])
+			bundle, err := flags.issueBundle(identity.Identity{Role: role, Name: arguments[1], MayRoute: mayRoute})
 			if err != nil {
 				return err
 			}
@@ -111,6 +112,7 @@ configuration, which needs --controllers.`,
 	flags.registerFlags(command)
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "`FILE` to create")
 	command.Flags().StringSliceVar(&controllers, "controllers", nil, "the controllers, as `HOST:PORT,...`")
+	command.Flags().BoolVar(&mayRoute, "router", false, "let the node start with --router, and so carry the messages of all builds")
 	markRequired(command, "output")
 	app.addJSONFlag(command)
 	return command
@@ -134,7 +136,7 @@ stays valid until it expires or its serial number is revoked. Expired credential
 			if err != nil {
 				return err
 			}
-			if file.bundle, err = flags.issueBundle(credentials.GetIdentity().Role, credentials.GetIdentity().Name); err != nil {
+			if file.bundle, err = flags.issueBundle(credentials.GetIdentity()); err != nil {
 				return err
 			}
 			renewed, err := identity.ParseCredentials(file.bundle)
@@ -231,7 +233,10 @@ func (app *application) printCredentials(bundle []byte) error {
 	}
 	holder, expiryTime := credentials.GetIdentity(), credentials.GetExpiryTime().UTC().Format(time.RFC3339)
 	if app.json {
-		return writeJSON(app.Stdout, map[string]any{"role": holder.Role, "name": holder.Name, "serial": holder.Serial, "expiry_time": expiryTime})
+		return writeJSON(app.Stdout, map[string]any{"role": holder.Role, "name": holder.Name, "serial": holder.Serial, "expiry_time": expiryTime, "router": holder.MayRoute})
+	}
+	if holder.MayRoute {
+		holder.Name += " (router)"
 	}
 	return writeText(app.Stdout, fmt.Sprintf("%s %s, serial %s, expires %s", holder.Role, holder.Name, holder.Serial, expiryTime))
 }

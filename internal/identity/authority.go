@@ -63,14 +63,28 @@ func OpenAuthority(directory string) (*Authority, error) {
 
 // IssueBundle returns a PEM bundle of a new private key, its certificate and the authority's certificate.
 func (a *Authority) IssueBundle(role Role, name string, validity time.Duration) ([]byte, error) {
+	return a.IssueBundleFor(Identity{Role: role, Name: name}, validity)
+}
+
+// IssueBundleFor is IssueBundle for all that holder states, except its serial number.
+func (a *Authority) IssueBundleFor(holder Identity, validity time.Duration) ([]byte, error) {
+	role, name := holder.Role, holder.Name
 	if err := ValidateSubject(role, name); err != nil {
 		return nil, err
+	}
+	var permissions []*url.URL
+	if holder.MayRoute {
+		if role != RoleNode {
+			return nil, fmt.Errorf("a router has the role %s, not %s", RoleNode, role)
+		}
+		permissions = append(permissions, &routingURI)
 	}
 	if validity <= 0 {
 		return nil, fmt.Errorf("validity %v is invalid: expected a positive duration", validity)
 	}
 	bundle, err := createBundle(&x509.Certificate{
 		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
+		URIs:        permissions,
 		NotAfter:    time.Now().Add(validity),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
@@ -91,7 +105,7 @@ func createBundle(template *x509.Certificate, issuer *tls.Certificate) ([]byte, 
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	template.NotBefore = time.Now().Add(-clockSkew)
-	template.URIs = []*url.URL{newFormatURI()}
+	template.URIs = append(template.URIs, newFormatURI())
 	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return nil, err

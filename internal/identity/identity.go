@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -31,6 +32,8 @@ type Identity struct {
 	Name string
 	// Serial is the certificate's serial number in lowercase hexadecimal. Renewal changes it.
 	Serial string
+	// MayRoute lets a node be a dedicated router, which reads the messages of all builds and names their senders.
+	MayRoute bool
 }
 
 // String returns the role and the quoted name.
@@ -41,6 +44,9 @@ func (i Identity) String() string {
 // formatVersion is the version of the certificate layout. Every certificate, the authority's
 // included, carries it in the URI allstop://format/VERSION.
 const formatVersion = 1
+
+// routingURI is in the certificates of identities with MayRoute.
+var routingURI = url.URL{Scheme: "allstop", Host: "permission", Path: "/route"}
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._@+-]{0,63}$`)
 
@@ -83,5 +89,6 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("certificate %q has %d roles, expected 1", subject.CommonName, len(subject.OrganizationalUnit))
 	}
 	holder := Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName, Serial: certificate.SerialNumber.Text(16)}
+	holder.MayRoute = slices.ContainsFunc(certificate.URIs, func(uri *url.URL) bool { return *uri == routingURI })
 	return holder, ValidateSubject(holder.Role, holder.Name)
 }

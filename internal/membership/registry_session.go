@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"allstop/internal/identity"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -63,7 +64,7 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 		return
 	}
 	hello := frame.GetHello()
-	if err := checkRecord(name, hello.GetRecord()); err != nil {
+	if err := checkRecord(link.GetPeer(), hello.GetRecord()); err != nil {
 		slog.Warn("refused node session", "node", name, "error", err)
 		return
 	}
@@ -85,10 +86,13 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 	}
 }
 
-func checkRecord(credentialName string, record *pb.NodeRecord) error {
+func checkRecord(holder identity.Identity, record *pb.NodeRecord) error {
 	peer := record.GetPeer()
-	if peer.GetName() != credentialName {
-		return fmt.Errorf("node name %q differs from %q, the name in its credentials", peer.GetName(), credentialName)
+	if peer.GetName() != holder.Name {
+		return fmt.Errorf("node name %q differs from %q, the name in its credentials", peer.GetName(), holder.Name)
+	}
+	if record.GetRouter() && !holder.MayRoute {
+		return fmt.Errorf("the credentials of node %q do not permit it to be a router", holder.Name)
 	}
 	if peer.GetAddress() == "" || record.SizeVT() > limits.NodeRecordSize {
 		return fmt.Errorf("node record has address %q and %d bytes; expected an address and at most %d bytes",

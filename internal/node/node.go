@@ -101,6 +101,9 @@ func RunDaemon(ctx context.Context, config Config) error {
 	if self.Role != identity.RoleNode {
 		return fmt.Errorf("credentials %s have role %s, expected %s", config.CredentialsFile, self.Role, identity.RoleNode)
 	}
+	if config.IsRouter && !self.MayRoute {
+		return fmt.Errorf("credentials %s do not permit --router; issue them with `allstop credentials issue --router`", config.CredentialsFile)
+	}
 	unlock, err := lockDataDirectory(config.DataDirectory)
 	if err != nil {
 		return err

@@ -195,9 +195,10 @@ func (p *Pool) newDaemon(role, name string, flags []string) *Daemon {
 		d.networkHost = p.addHost(name)
 		d.host = d.networkHost.Address
 	}
+	permissions := slices.DeleteFunc(slices.Clone(flags), func(flag string) bool { return flag != "--router" })
 	d.arguments = append([]string{
 		role, "--listen", d.host + daemonPort, "--metrics", d.host + metricsPort,
-		"--credentials", p.issueCredentials(role, name), "--data-directory", d.DataDirectory,
+		"--credentials", p.issueCredentials(role, name, permissions...), "--data-directory", d.DataDirectory,
 	}, flags...)
 	p.t.Cleanup(d.KillProcess)
 	return d
