@@ -89,7 +89,7 @@ func (x *Dependency) GetState() []byte {
 // CacheEntry is one successful run of a command.
 type CacheEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order of their first use.
+	// Parents come before their children.
 	Dependencies []*Dependency `protobuf:"bytes,1,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
 	// Its node holds the outputs.
 	Result        *CommandResult `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`

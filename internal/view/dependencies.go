@@ -91,7 +91,7 @@ func (s *Session) ListDependencies() (dependencies []*pb.Dependency, obstacle st
 	if s.sideEffect != "" {
 		return nil, s.sideEffect
 	}
-	for _, e := range s.entries {
+	for _, e := range s.listEntries() {
 		name := cmp.Or(e.path, "/")
 		dependency := &pb.Dependency{Path: []byte(name), HasContent: e.hasContent, State: []byte(e.hostState)}
 		if dependencies = append(dependencies, dependency); e.zone == zoneTree {
@@ -114,7 +114,7 @@ func (s *Session) ListAccesses() *pb.AccessList {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	accesses, fingerprints := &pb.AccessList{}, map[string]uint64{}
-	for _, e := range s.entries {
+	for _, e := range s.listEntries() {
 		if e.zone == zoneHost && !e.isWritten && !e.isRelinked {
 			fingerprints[e.path] = s.store.computeFingerprint(e, e.hasContent)
 		}
@@ -131,13 +131,17 @@ func (s *Session) ListAccesses() *pb.AccessList {
 			accesses.AbsentTargets = append(accesses.AbsentTargets, name)
 		}
 	}
-	slices.Sort(accesses.Found)
-	slices.Sort(accesses.Listed)
-	slices.Sort(accesses.Missing)
 	for _, name := range slices.Concat(accesses.Found, accesses.Listed, accesses.Missing, accesses.NonDirectories) {
 		accesses.HostFingerprints = append(accesses.HostFingerprints, fingerprints[name])
 	}
 	return accesses
+}
+
+// listEntries returns all that the command has used so far, in an order that does not depend on the predictions of a lookup table.
+func (s *Session) listEntries() []*entry {
+	s.closeLookupTable()
+	slices.SortFunc(s.entries, func(a, b *entry) int { return strings.Compare(a.path, b.path) })
+	return s.entries
 }
 
 // isOnlyNonDirectory reports whether e has done no more than make the lookup of a path below it fail.

@@ -33,11 +33,13 @@ type Session struct {
 
 	mutex sync.Mutex
 	top   *entry
-	// entries lists all that the command has used, in the order of their first use.
+	// entries lists all that the command has used.
 	entries   []*entry
 	pathCount int
 	// groupUseCounts counts the files of the tree that the command has looked up.
 	groupUseCounts map[siblingGroup]int
+	// lookupTable is nil unless a compiler has started since the command last changed a path.
+	lookupTable *intercept.LookupTable
 	// failure is why the command was killed.
 	failure error
 	// sideEffect describes the first thing that the command did which its dependencies and outputs do not cover.
@@ -117,6 +119,8 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 	_, err := s.usePath(tid, name, effect)
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
+	} else if s.lookupTable != nil && effect&^intercept.Reads == intercept.FollowsLink {
+		s.prepareLookup(name, 0)
 	}
 	return err
 }
@@ -147,11 +151,12 @@ func (s *Session) failCommand(err error) {
 	s.killProcesses()
 }
 
-// EndTransfers must follow the end of the command. It returns why the session has killed it, if it has.
+// EndTransfers must follow the end of the command, and completes the record of its accesses. It returns why the session has killed it, if it has.
 func (s *Session) EndTransfers() error {
 	s.cancel()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.closeLookupTable()
 	return s.failure
 }
 
