@@ -24,6 +24,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [session-load](session-load.md) | Why 40 sessions slow another build on one host |
 | [fan-out](fan-out.md) | Flat against tree fan-out |
 | [wakeups](wakeups.md) | The cost of a mostly idle node |
+| [local-scheduling](local-scheduling.md) | Why the members of a local cluster share one session |
 | [packets](packets.md) | The cost of a message on a busy node |
 | [pool-traffic](pool-traffic.md) | The traffic of `bench pool`, overload under CPU quotas, and profiles of daemons |
 | [overload](overload.md) | The collapse on 600 machines |

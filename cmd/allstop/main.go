@@ -8,9 +8,11 @@ import (
 
 	"allstop/internal/cli"
 	"allstop/internal/command"
+	"allstop/internal/localcluster"
 )
 
 func main() {
 	command.RunHelperIfRequested()
+	localcluster.RunLauncherIfRequested()
 	os.Exit(cli.ExecuteCommand(context.Background(), os.Args[1:], cli.Streams{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
 }

@@ -20,6 +20,7 @@ import (
 
 // TestMain lets the test binary stand in for the daemons, and for a process that owns a temporary cluster.
 func TestMain(m *testing.M) {
+	RunLauncherIfRequested()
 	var err error
 	switch role := append(os.Args, "")[1]; role {
 	case "controller", "node":

@@ -86,6 +86,19 @@ func TestStartStatusAndStop(t *testing.T) {
 	}
 }
 
+func TestMembersShareASessionOfTheirOwn(t *testing.T) {
+	sessions := map[int]bool{}
+	for _, member := range getMembers(t, startTestCluster(t, Options{NodeCount: 3})) {
+		stat, err := readProcessStat(member.PID)
+		require.NoError(t, err)
+		sessions[stat.session] = true
+	}
+	self, err := readProcessStat(os.Getpid())
+	require.NoError(t, err)
+	require.Len(t, sessions, 1)
+	require.NotContains(t, sessions, self.session)
+}
+
 func TestStartRestartsOnlyMembersThatAreDown(t *testing.T) {
 	directory := startTestCluster(t, Options{NodeCount: 3})
 	before := getMembers(t, directory)

@@ -26,3 +26,6 @@ func StartTemporary(context.Context, int, func(string)) (configPath string, stop
 
 // RemoveTemporary fails on this system.
 func RemoveTemporary(context.Context, string) error { return errUnsupported }
+
+// RunLauncherIfRequested returns at once: only Linux has a launcher.
+func RunLauncherIfRequested() {}

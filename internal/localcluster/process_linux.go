@@ -148,8 +148,8 @@ func (m *member) saveProcess(pid int) error {
 	return os.Rename(m.getProcessPath()+".new", m.getProcessPath())
 }
 
-// startProcess starts the member in a session of its own, and calls handleExit when it has exited.
-func (m *member) startProcess(options Options, handleExit func(*os.ProcessState)) error {
+// startProcess starts the member in a process group of its own, and calls handleExit when it has exited.
+func (m *member) startProcess(options Options, processes *sync.WaitGroup, handleExit func(*os.ProcessState)) error {
 	logFile, err := os.OpenFile(m.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -158,9 +158,9 @@ func (m *member) startProcess(options Options, handleExit func(*os.ProcessState)
 	daemon := exec.Command(options.Executable, m.buildArguments()...)
 	daemon.Dir, daemon.Env = "/", m.buildEnvironment()
 	daemon.Stdout, daemon.Stderr = logFile, logFile
-	daemon.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	daemon.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	started := make(chan error)
-	go func() {
+	processes.Go(func() {
 		if options.Temporary {
 			// The kernel sends this signal when the forking thread exits, so that thread must stay.
 			runtime.LockOSThread()
@@ -179,6 +179,6 @@ func (m *member) startProcess(options Options, handleExit func(*os.ProcessState)
 		started <- err
 		_ = daemon.Wait() // ProcessState holds the result.
 		handleExit(daemon.ProcessState)
-	}()
+	})
 	return <-started
 }

@@ -8,12 +8,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/durablefile"
-	"allstop/internal/identity"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
 )
@@ -36,10 +36,10 @@ func StartCluster(ctx context.Context, options Options) error {
 		return err
 	}
 	defer lock.Close()
-	return startLocked(ctx, options)
+	return startLocked(ctx, options, lock)
 }
 
-func startLocked(ctx context.Context, options Options) (err error) {
+func startLocked(ctx context.Context, options Options, lock *os.File) (err error) {
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return err
 	}
@@ -52,15 +52,11 @@ func startLocked(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	credentials, err := c.issueCredentials()
-	if err != nil {
-		return err
-	}
 	aliveProcesses, err := c.listAliveProcesses()
 	if err != nil {
 		return err
 	}
-	if err = runStartup(ctx, c, options, credentials); err != nil && len(aliveProcesses) == 0 {
+	if err = launchMembers(ctx, options, lock); err != nil && len(aliveProcesses) == 0 {
 		err = errors.Join(err, c.stopMembers(context.WithoutCancel(ctx), 0))
 	}
 	return err
@@ -84,6 +80,8 @@ type startup struct {
 	dialer  *transport.Dialer
 	// abort ends the startup with an error.
 	abort context.CancelCauseFunc
+	// processes counts the processes that this run has started, until they exit.
+	processes *sync.WaitGroup
 	// started holds the names of the members that this run has started.
 	started map[string]bool
 	// listening holds the names of the controllers that have accepted a connection.
@@ -92,13 +90,22 @@ type startup struct {
 	staleIncarnations map[uint64]bool
 }
 
-func runStartup(ctx context.Context, c *cluster, options Options, credentials *identity.Credentials) error {
+// runStartup runs in the launcher.
+func runStartup(ctx context.Context, options Options, processes *sync.WaitGroup) error {
+	c, err := loadCluster(options.Directory)
+	if err != nil {
+		return err
+	}
+	credentials, err := c.issueCredentials()
+	if err != nil {
+		return err
+	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	dialer := transport.NewDialer(credentials)
 	defer dialer.Close()
 	s := &startup{
-		cluster: c, options: options, dialer: dialer, abort: abort,
+		cluster: c, options: options, dialer: dialer, abort: abort, processes: processes,
 		started: map[string]bool{}, listening: map[string]bool{}, staleIncarnations: map[uint64]bool{},
 	}
 	for startTime := time.Now(); ; {
@@ -181,7 +188,7 @@ func (s *startup) startMembers(members map[processState][]*member) (*blocker, er
 		}
 		s.started[m.name] = true
 		starts.Go(func() error {
-			err := m.startProcess(s.options, func(state *os.ProcessState) {
+			err := m.startProcess(s.options, s.processes, func(state *os.ProcessState) {
 				s.abort(fmt.Errorf("%s ended during its start (%s); %s", m.name, state, m.describeLog()))
 			})
 			if err != nil {

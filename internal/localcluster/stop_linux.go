@@ -55,18 +55,24 @@ func (c *cluster) stopMembers(ctx context.Context, gracePeriod time.Duration) er
 	if err != nil {
 		return err
 	}
+	sessions := map[int]bool{}
+	for _, process := range processes {
+		if stat, err := readProcessStat(process.PID); err == nil && stat.startTime == process.StartTime {
+			sessions[stat.session] = true
+		}
+	}
 	if gracePeriod > 0 {
 		if err := errors.Join(signalProcesses(processes, syscall.SIGTERM), signalProcesses(processes, syscall.SIGCONT)); err != nil {
 			return err
 		}
-		if waitForSessions(ctx, processes, gracePeriod) == nil {
+		if waitForSessions(ctx, sessions, gracePeriod) == nil {
 			return nil
 		}
 	}
 	if err := signalProcesses(processes, syscall.SIGKILL); err != nil {
 		return err
 	}
-	return waitForSessions(ctx, processes, killTimeout)
+	return waitForSessions(ctx, sessions, killTimeout)
 }
 
 func signalProcesses(processes []process, signal syscall.Signal) (err error) {
@@ -76,13 +82,9 @@ func signalProcesses(processes []process, signal syscall.Signal) (err error) {
 	return err
 }
 
-// waitForSessions waits until the sessions of leaders are empty. A node's session holds the supervisors
+// waitForSessions waits until sessions are empty. A node's session holds the supervisors
 // of its commands, and each of those exits only after the whole process tree of its command.
-func waitForSessions(ctx context.Context, leaders []process, timeout time.Duration) error {
-	sessions := map[int]bool{}
-	for _, leader := range leaders {
-		sessions[leader.PID] = true
-	}
+func waitForSessions(ctx context.Context, sessions map[int]bool, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %v", timeout))
 	defer cancel()
 	for {

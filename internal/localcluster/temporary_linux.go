@@ -35,7 +35,7 @@ func StartTemporary(ctx context.Context, nodeCount int, recordDirectory func(str
 		defer lock.Close()
 		removeCluster(directory)
 	})
-	if err := startLocked(ctx, Options{Directory: directory, NodeCount: nodeCount, ControllerCount: 1, Temporary: true}); err != nil {
+	if err := startLocked(ctx, Options{Directory: directory, NodeCount: nodeCount, ControllerCount: 1, Temporary: true}, lock); err != nil {
 		stop()
 		return "", nil, err
 	}
