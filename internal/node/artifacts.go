@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/artifact"
 	"allstop/internal/identity"
 	"allstop/internal/ids"
+	"allstop/internal/node/executor"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -29,72 +29,57 @@ func (t *threadRun) getProducer() *pb.ThreadRef {
 }
 
 // writeArtifact keeps the thread active while it writes, so that no file appears during a stop.
-func (t *threadRun) writeArtifact(content []byte) *pb.Outcome {
+func (t *threadRun) writeArtifact(content []byte) (*pb.ArtifactRef, error) {
 	b := t.build
-	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) || !t.acquireWritePermit() {
-		return nil
+	if err := t.acquireWritePermit(); err != nil {
+		return nil, err
 	}
 	t.releasePermit()
 	b.Unlock()
 	ref, err := b.node.artifacts.PutContent(b.id, bytes.NewReader(content), false)
-	<-b.writePermits
+	b.writePermits.Release(1)
 	b.Lock()
-	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) {
-		return nil
-	}
 	if err != nil {
 		// Like any operation, this one lets the thread move away from a full disk before it fails.
-		return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(context.Context) *pb.Outcome { return t.newErrorOutcome(err) })
+		return nil, t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(context.Context) error { return err })
 	}
-	ref.Producer = t.getProducer()
-	if len(content) > maxInlineSize {
-		if outcome := t.syncArtifacts([]*pb.ArtifactRef{ref}); outcome == nil || outcome.Error != "" {
-			return outcome
-		}
+	if ref.Producer = t.getProducer(); len(content) > maxInlineSize {
+		return ref, t.syncArtifacts(ref)
 	}
-	return &pb.Outcome{Artifact: ref}
+	return ref, t.passGate(pb.Activity_ACTIVITY_ARTIFACT)
 }
 
-// acquireWritePermit waits at a safe point. It returns false, without a permit, if the thread is interrupted.
-func (t *threadRun) acquireWritePermit() bool {
-	permits := t.build.writePermits
-	select {
-	case permits <- struct{}{}:
-		return true
-	default:
+// acquireWritePermit waits at a safe point, and passes the gate.
+func (t *threadRun) acquireWritePermit() error {
+	permits, hasPermit := t.build.writePermits, false
+	if err := t.passGate(pb.Activity_ACTIVITY_ARTIFACT); err != nil || permits.TryAcquire(1) {
+		return err
 	}
-	hasPermit := false
-	outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
-		select {
-		case permits <- struct{}{}:
-			hasPermit = true
-		case <-ctx.Done():
-		}
-		return &pb.Outcome{}
-	})
-	if outcome == nil && hasPermit {
-		<-permits
-	}
-	return outcome != nil
-}
-
-func (t *threadRun) readArtifact(ref *pb.ArtifactRef) *pb.Outcome {
-	b := t.build
-	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) || !t.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, int(ref.Size)) {
+	err := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) error {
+		hasPermit = permits.Acquire(ctx, 1) == nil
 		return nil
+	})
+	if err != nil && hasPermit {
+		permits.Release(1)
+	}
+	return err
+}
+
+// useArtifacts is executor.UseArtifacts as an operation of the thread.
+func (t *threadRun) useArtifacts(use executor.ArtifactOperation, refs ...*pb.ArtifactRef) error {
+	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) error { return t.build.executor.UseArtifacts(ctx, use, refs...) })
+}
+
+func (t *threadRun) readArtifact(ref *pb.ArtifactRef) (*pb.Outcome, error) {
+	if t.passGate(pb.Activity_ACTIVITY_ARTIFACT) != nil || t.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, int(ref.Size)) != nil {
+		return nil, errInterrupted
 	}
 	defer func() { t.loadedSize = 0 }()
-	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
-		outcome := &pb.Outcome{}
-		err := b.executor.UseArtifacts(ctx, func(ctx context.Context, _ uint64, ref *pb.ArtifactRef) (err error) {
-			outcome.Content, err = t.loadArtifact(ctx, ref)
-			return err
-		}, ref)
-		if err != nil {
-			return t.newErrorOutcome(err)
-		}
-		return outcome
-	})
+	outcome := &pb.Outcome{}
+	return outcome, t.useArtifacts(func(ctx context.Context, _ uint64, ref *pb.ArtifactRef) (err error) {
+		outcome.Content, err = t.loadArtifact(ctx, ref)
+		return err
+	}, ref)
 }
 
 // loadArtifact is called without the lock. For large content it first does all that may wait for other nodes.
@@ -118,25 +103,11 @@ func (t *threadRun) loadArtifact(ctx context.Context, ref *pb.ArtifactRef) (cont
 	return content, err
 }
 
-func (t *threadRun) syncArtifacts(refs []*pb.ArtifactRef) *pb.Outcome {
-	b := t.build
-	if !t.passGate(pb.Activity_ACTIVITY_ARTIFACT) {
-		return nil
+func (t *threadRun) syncArtifacts(refs ...*pb.ArtifactRef) error {
+	if err := t.passGate(pb.Activity_ACTIVITY_ARTIFACT); err != nil || len(refs) == 0 {
+		return err
 	}
-	if len(refs) == 0 {
-		return &pb.Outcome{}
-	}
-	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
-		if err := b.executor.UseArtifacts(ctx, b.node.artifacts.SyncArtifact, refs...); err != nil {
-			return t.newErrorOutcome(err)
-		}
-		return &pb.Outcome{}
-	})
-}
-
-func (t *threadRun) newErrorOutcome(err error) *pb.Outcome {
-	t.noteLoss(err)
-	return &pb.Outcome{Error: err.Error(), Lost: errors.Is(err, artifact.ErrLost)}
+	return t.useArtifacts(t.build.node.artifacts.SyncArtifact, refs...)
 }
 
 // Regenerate implements pb.RegenerationServiceServer.

@@ -26,9 +26,8 @@ type balancer struct {
 	executor *executor.Executor
 
 	// waiting lists the threads that could move when they began their command, in the order of their jobs.
-	waiting     []waitingThread
-	timer       *time.Timer
-	isScheduled bool
+	waiting        []waitingThread
+	scheduleStatus func()
 	// sent is the last status that the coordinator received.
 	sent *pb.SlotStatus
 }
@@ -40,7 +39,7 @@ type waitingThread struct {
 
 func newBalancer(link *coordinatorLink, runner *command.Runner, jobExecutor *executor.Executor, lock *buildLock) *balancer {
 	b := &balancer{link: link, runner: runner, executor: jobExecutor}
-	b.timer = lock.newTimer(b.sendStatus)
+	b.scheduleStatus = lock.newDelayedCall(slotStatusDelay, b.sendStatus)
 	return b
 }
 
@@ -64,20 +63,12 @@ func (w waitingThread) isStale() bool {
 	return t.job != w.job || w.job.GetCommand() != nil || t.isInterrupted() || t.build.stepper == t
 }
 
-func (b *balancer) scheduleStatus() {
-	if !b.isScheduled {
-		b.isScheduled = true
-		b.timer.Reset(slotStatusDelay)
-	}
-}
-
 func (b *balancer) resendStatus() {
 	b.sent = nil
 	b.scheduleStatus()
 }
 
 func (b *balancer) sendStatus() {
-	b.isScheduled = false
 	b.waiting = slices.DeleteFunc(b.waiting, waitingThread.isStale)
 	freeCount := b.runner.GetFreeSlots()
 	status := &pb.SlotStatus{FreeSlots: uint32(max(freeCount-b.executor.CountStagingJobs(), 0)), MovableCounts: map[uint32]uint32{}}

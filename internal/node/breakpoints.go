@@ -16,13 +16,13 @@ func (t *threadRun) CountHit(breakpointID uint32) bool {
 		t.wakeIfRunnable()
 	})
 	defer delete(b.link.requests, request.Id)
-	return t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: func() bool { return response != nil }}) && response.Satisfied
+	return t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: func() bool { return response != nil }}) == nil && response.Satisfied
 }
 
 func (t *threadRun) WriteLogpoint(breakpointID uint32, text string) {
 	t.build.Lock()
 	defer t.build.Unlock()
-	if t.passGate(pb.Activity_ACTIVITY_CODE) {
+	if t.passGate(pb.Activity_ACTIVITY_CODE) == nil {
 		output := &pb.LogpointOutput{BreakpointId: breakpointID, Thread: t.image.Info.Id, Text: text}
 		t.host.releaseOutput(func() { t.build.link.sendEvents(&pb.BuildEvents{LogpointOutput: output}) })
 	}

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"allstop/internal/command"
 	"allstop/internal/epoch"
 	"allstop/internal/ids"
@@ -38,11 +40,22 @@ func (l *buildLock) runLocked(function func()) {
 	}
 }
 
-// newTimer returns a stopped timer that calls fire with the lock held.
-func (l *buildLock) newTimer(fire func()) *time.Timer {
-	timer := wakeup.NewStoppedTimer(func() { l.runLocked(fire) })
+// newDelayedCall returns a function that has fire called after delay, with the lock held. Its further calls until then do nothing.
+func (l *buildLock) newDelayedCall(delay time.Duration, fire func()) (schedule func()) {
+	isScheduled := false
+	timer := wakeup.NewStoppedTimer(func() {
+		l.runLocked(func() {
+			isScheduled = false
+			fire()
+		})
+	})
 	l.timers = append(l.timers, timer)
-	return timer
+	return func() {
+		if !isScheduled {
+			isScheduled = true
+			timer.Reset(delay)
+		}
+	}
 }
 
 // build connects the parts of one build on this node, and passes each frame of the coordinator to one of them.
@@ -56,7 +69,7 @@ type build struct {
 	executor *executor.Executor
 	segments segmentStore
 	// writePermits is a semaphore for write_artifact.
-	writePermits chan struct{}
+	writePermits *semaphore.Weighted
 	threadCount  atomic.Int64
 
 	// buildLock guards the following fields, and the threads.
@@ -90,14 +103,14 @@ func newBuild(n *node, id uint64) *build {
 		node:         n,
 		id:           id,
 		commands:     n.runner.NewGroup(fmt.Sprintf("b-%d", id)),
-		writePermits: make(chan struct{}, maxWriteCount),
+		writePermits: semaphore.NewWeighted(maxWriteCount),
 		participant:  epoch.NewParticipant(firstSequence),
 		threads:      map[ids.Thread]*thread{},
 		leases:       map[string]*lease{},
 	}
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
 	b.executor = executor.New(executor.Config{Build: id, Node: n.record, Artifacts: n.artifacts, Commands: b.commands, Host: b, Shared: n.shared})
-	b.segments = segmentStore{ctx: b.ctx, build: id, artifacts: n.artifacts, readPermits: make(chan struct{}, maxChunkReadCount)}
+	b.segments = segmentStore{ctx: b.ctx, build: id, artifacts: n.artifacts, readPermits: semaphore.NewWeighted(maxChunkReadCount)}
 	b.link = newCoordinatorLink(id, n.record.Peer.Name, firstSequence, &b.buildLock)
 	b.clock = buildclock.New(b.runLocked)
 	b.scheduler = scheduler.New(&b.Mutex, n.interpreterPool, getMemoryBudget())
@@ -107,7 +120,7 @@ func newBuild(n *node, id uint64) *build {
 	})
 	b.shards = newShardSet(shardServices{
 		ctx: b.ctx, build: id, self: n.record.Peer, lock: &b.buildLock, link: b.link, mesh: n.mesh, logs: n.logs, segments: b.segments,
-		clock: b.clock, isStopOrdered: b.participant.IsStopOrdered, newThread: b.newThread, notifyCommit: b.gate.AdvanceStop, memory: n.memory,
+		clock: b.clock, isStopOrdered: b.participant.IsStopOrdered, startThread: b.startThread, notifyCommit: b.gate.AdvanceStop, memory: n.memory,
 	})
 	b.balancer = newBalancer(b.link, n.runner, b.executor, &b.buildLock)
 	return b

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/membership"
+	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -27,23 +28,17 @@ type emptyLog struct{ logWriter }
 
 func (emptyLog) GetBacklogSize() int { return 0 }
 
-type wakeCounter struct {
-	hostedThread
-	count int
-}
-
-func (c *wakeCounter) wakeIfRunnable() { c.count++ }
-
 // The backlog ends with the previous log, and no commit of the new one may follow.
 func TestNewGenerationWakesThreadsThatWaitedForThePreviousLog(t *testing.T) {
-	lock, waiter := &buildLock{}, &wakeCounter{}
+	lock, retryCount := &buildLock{}, 0
+	waiter := scheduler.New(lock, scheduler.NewPool(1), 0).NewTask(nil, func() { retryCount++ })
 	set := newShardSet(shardServices{memory: newSharedMemory(), lock: lock, link: newCoordinatorLink(1, "node-1", 0, lock), notifyCommit: func() {}})
 	host := &shardHost{
 		set: set, id: 1, configuration: &pb.LogConfiguration{Generation: 2}, writer: emptyLog{},
-		isRunning: true, congestionWaiters: waitList{waiter},
+		isRunning: true, congestionWaiters: scheduler.WaitList{waiter},
 	}
 	host.shard = shard.New(host.id, host.appendRecord)
 
 	host.activateLog()
-	require.Equal(t, 1, waiter.count)
+	require.Equal(t, 1, retryCount)
 }

@@ -2,8 +2,10 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
+	"allstop/internal/artifact"
 	"allstop/internal/limits"
 	"allstop/internal/node/buildclock"
 	"allstop/internal/pb"
@@ -13,9 +15,7 @@ import (
 // maxUnsavedLogSize is the size of log lines, not yet saved by the coordinator, at which print waits.
 const maxUnsavedLogSize = 2 << 20
 
-// interruptedOutcome answers a call of a thread whose interpreter has been aborted. Nothing records it.
-var interruptedOutcome = &pb.Outcome{Error: errInterrupted.Error()}
-
+// CallBuiltin implements interpreter.Host. It answers request from the thread's history while that lasts.
 func (t *threadRun) CallBuiltin(request *pb.Request) *pb.Outcome {
 	t.build.Lock()
 	defer t.build.Unlock()
@@ -23,45 +23,54 @@ func (t *threadRun) CallBuiltin(request *pb.Request) *pb.Outcome {
 	if waitAny := request.GetWaitAny(); waitAny != nil {
 		t.updateWaitSet(waitAny)
 	}
-	outcome, replayed := t.replayCall(request)
-	if !replayed {
-		outcome = t.performCall(request)
+	answerCall := t.performCall
+	if t.replay.offset < t.replay.end {
+		answerCall = t.replayCall
 	}
+	outcome, err := answerCall(request)
 	if _, isTimeReading := request.Kind.(*pb.Request_GetTime); !isTimeReading {
 		t.timeReadingNs = 0
 	}
-	if outcome == nil {
-		return interruptedOutcome
+	if err != nil {
+		return newErrorOutcome(err)
 	}
 	return outcome
 }
 
-// performCall executes a builtin and records it. It returns nil if the thread is interrupted or rewound.
-func (t *threadRun) performCall(request *pb.Request) *pb.Outcome {
-	if !preservesFailedJob(request) && !t.releaseFailedJob(false) {
-		return nil
+func newErrorOutcome(err error) *pb.Outcome {
+	return &pb.Outcome{Error: err.Error(), Lost: errors.Is(err, artifact.ErrLost)}
+}
+
+// performCall executes a builtin and records it. The failure of the builtin is an outcome like any other.
+func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
+	t.replay.pastHit = false
+	if !preservesFailedJob(request) && t.releaseFailedJob(false) != nil {
+		return nil, errInterrupted
 	}
-	h, operation := t.host, shard.GetOperation(request)
-	if redo, isRead := t.findRedoStep(operation); !isRead {
-		return nil
+	h, call := t.host, &pb.CallRecord{Operation: shard.GetOperation(request)}
+	if redo, err := t.findRedoStep(call.Operation); err != nil {
+		return nil, err
 	} else if redo != nil {
 		return t.redoCall(request, redo)
 	}
-	call := &pb.CallRecord{Operation: operation}
-	if !t.verifyOutputs(shard.ListSentArtifacts(request)) || !t.prepareCall(request, call) || t.rewindToLostOutput() {
-		return nil
+	if err := t.verifyOutputs(shard.ListSentArtifacts(request)); err != nil {
+		return nil, err
+	}
+	if err := t.rewindToLostOutput(t.prepareCall(request, call)); errors.Is(err, errInterrupted) {
+		return nil, err
+	} else if err != nil {
+		call = &pb.CallRecord{Operation: call.Operation, Outcome: newErrorOutcome(err)}
 	}
 	if content := call.Outcome.GetContent(); len(content) > maxInlineSize {
 		call.Outcome = nil
 		h.applyEffects(h.shard.RecordCall(t.id, call))
-		return &pb.Outcome{Content: content}
+		return &pb.Outcome{Content: content}, nil
 	}
-	return h.applyEffects(h.shard.RecordCall(t.id, call))
+	return h.applyEffects(h.shard.RecordCall(t.id, call)), nil
 }
 
-// prepareCall waits until request can complete and the thread has passed the gate, and fills in
-// call. It returns false if the thread is interrupted.
-func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
+// prepareCall waits until request can complete and the thread has passed the gate, and fills in call.
+func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err error) {
 	b := t.build
 	switch kind := request.Kind.(type) {
 	case *pb.Request_Send:
@@ -77,66 +86,60 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) bool {
 		call.Request = request
 		return t.waitToJoin(kind.Join.Thread, call)
 	case *pb.Request_WaitAny:
-		call.Outcome = &pb.Outcome{Thread: t.waitForAny(t.waitSet)}
-		return call.Outcome.Thread != nil
-	case *pb.Request_Cancel:
-		call.Request = request
-		return t.passGate(pb.Activity_ACTIVITY_CODE)
+		call.Outcome = &pb.Outcome{}
+		call.Outcome.Thread, err = t.waitForAny(t.waitSet)
+		return err
 	case *pb.Request_SleepNs:
 		return t.sleepUntil(buildclock.AddDelayNs(cmp.Or(t.timeReadingNs, b.clock.ReadNs()), kind.SleepNs))
 	case *pb.Request_SleepUntilNs:
 		return t.sleepUntil(kind.SleepUntilNs)
 	case *pb.Request_Print:
 		return t.printLine(request, call)
-	case *pb.Request_GetTime:
-		passed := t.passGate(pb.Activity_ACTIVITY_CODE)
-		t.timeReadingNs = b.clock.ReadNs()
-		call.Outcome = &pb.Outcome{Number: uint64(t.timeReadingNs)}
-		return passed
-	case *pb.Request_GetNode:
-		call.Outcome = &pb.Outcome{NodeName: b.node.record.Peer.Name, NodeLabels: b.node.record.Labels}
-		return t.passGate(pb.Activity_ACTIVITY_CODE)
-	case *pb.Request_RecordNumber:
-		call.Outcome = &pb.Outcome{Number: kind.RecordNumber}
-		return t.passGate(pb.Activity_ACTIVITY_CODE)
-	case *pb.Request_FlushArtifact:
-		// A stored artifact is readable by every thread that has its handle.
-		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	case *pb.Request_Command:
-		call.Request, call.Outcome = request, t.runCommand(kind.Command)
-		if len(call.Outcome.GetCommand().GetOutputs()) == 0 {
-			call.Request = nil
-		}
-	case *pb.Request_WriteArtifact:
-		if call.Outcome = t.writeArtifact(kind.WriteArtifact); len(kind.WriteArtifact) <= maxInlineSize {
+		result, err := t.runCommand(kind.Command)
+		if call.Outcome = (&pb.Outcome{Command: result}); len(result.GetOutputs()) > 0 {
 			call.Request = request
 		}
+		return err
+	case *pb.Request_WriteArtifact:
+		ref, err := t.writeArtifact(kind.WriteArtifact)
+		if call.Outcome = (&pb.Outcome{Artifact: ref}); len(kind.WriteArtifact) <= maxInlineSize {
+			call.Request = request
+		}
+		return err
 	case *pb.Request_ReadArtifact:
-		call.Outcome = t.readArtifact(kind.ReadArtifact)
+		call.Outcome, err = t.readArtifact(kind.ReadArtifact)
+		return err
 	case *pb.Request_SyncArtifact:
-		call.Request, call.Outcome = request, t.syncArtifacts([]*pb.ArtifactRef{kind.SyncArtifact})
+		call.Request = request
+		return t.syncArtifacts(kind.SyncArtifact)
 	case *pb.Request_SaveCheckpoint, *pb.Request_ContinueAs:
 		artifacts, err := shard.ListArtifactsSinceCheckpoint(t.image, threadStore{t.thread})
-		if t.checkStoreError(err) {
-			call.Request, call.Outcome = request, t.syncArtifacts(artifacts)
-			call.SyncedDigests = t.host.shard.ListRecipeDigests(artifacts)
+		if err != nil {
+			return t.checkStoreError(err)
 		}
+		err = t.syncArtifacts(artifacts...)
+		call.Request, call.SyncedDigests = request, t.host.shard.ListRecipeDigests(artifacts)
+		return err
 	}
-	return call.Outcome != nil
+
+	// The other builtins wait only for the gate. flush_artifact does no more, since any thread can read a stored artifact.
+	err = t.passGate(pb.Activity_ACTIVITY_CODE)
+	switch kind := request.Kind.(type) {
+	case *pb.Request_Cancel:
+		call.Request = request
+	case *pb.Request_GetTime:
+		t.timeReadingNs = b.clock.ReadNs()
+		call.Outcome = &pb.Outcome{Number: uint64(t.timeReadingNs)}
+	case *pb.Request_GetNode:
+		call.Outcome = &pb.Outcome{NodeName: b.node.record.Peer.Name, NodeLabels: b.node.record.Labels}
+	case *pb.Request_RecordNumber:
+		call.Outcome = &pb.Outcome{Number: kind.RecordNumber}
+	}
+	return err
 }
 
-// waitForSavedLines waits until isMet, which only the saving of the shard's log lines can make true.
-func (t *threadRun) waitForSavedLines(activity pb.Activity, needsBuild bool, isMet func() bool) bool {
-	return t.waitUntil(activity, condition{needsBuild: needsBuild, isMet: func() bool {
-		if isMet() {
-			return true
-		}
-		t.host.lineWaiters = append(t.host.lineWaiters, t.thread)
-		return false
-	}})
-}
-
-func (t *threadRun) sleepUntil(deadlineNs int64) bool {
+func (t *threadRun) sleepUntil(deadlineNs int64) error {
 	if deadlineNs <= t.build.clock.ReadNs() {
 		return t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
@@ -145,18 +148,16 @@ func (t *threadRun) sleepUntil(deadlineNs int64) bool {
 	return t.waitUntil(pb.Activity_ACTIVITY_SLEEP, condition{isMet: timeout.HasFired, needsBuild: true})
 }
 
-func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord) bool {
+func (t *threadRun) printLine(request *pb.Request, call *pb.CallRecord) error {
 	hasCapacity := func() bool { return t.host.shard.GetUnsavedLogSize() < maxUnsavedLogSize }
-	if !t.waitForSavedLines(pb.Activity_ACTIVITY_CODE, false, hasCapacity) {
-		return false
+	if err := t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: hasCapacity, waiters: &t.host.lineWaiters}); err != nil {
+		return err
 	}
-	line := &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: request.GetPrint(), Attachment: request.Attachment}
-	if size := t.image.LogSize + uint64(shard.GetLineSize(line)); size > limits.ThreadLogSize {
-		call.Outcome = &pb.Outcome{Error: fmt.Sprintf("the thread's log would have %d bytes; the limit is %d", size, limits.ThreadLogSize)}
-		return true
+	call.Line = &pb.LogLine{Node: t.build.node.record.Peer.Name, ClockNs: t.build.clock.ReadNs(), Text: request.GetPrint(), Attachment: request.Attachment}
+	if size := t.image.LogSize + uint64(shard.GetLineSize(call.Line)); size > limits.ThreadLogSize {
+		return fmt.Errorf("the thread's log would have %d bytes; the limit is %d", size, limits.ThreadLogSize)
 	}
-	call.Line = line
-	return true
+	return nil
 }
 
 // YieldProcessor implements interpreter.Host.
@@ -166,7 +167,7 @@ func (t *threadRun) YieldProcessor() {
 	t.timeReadingNs = 0
 	if t.hasWholeSlice {
 		t.waker = waker{}
-		t.task.EndTimeSlice()
+		t.task.SetFresh(false)
 		t.build.gate.AdvanceStop()
 	}
 	defer func() { t.hasWholeSlice = true }()
@@ -176,7 +177,7 @@ func (t *threadRun) YieldProcessor() {
 		t.awaitResumption()
 		return
 	}
-	if t.reserveMemory(pb.Activity_ACTIVITY_CODE, t.interpreter.GetAnnouncedSize()) {
-		t.passGate(pb.Activity_ACTIVITY_CODE)
+	if t.reserveMemory(pb.Activity_ACTIVITY_CODE, t.interpreter.GetAnnouncedSize()) == nil {
+		_ = t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
 }

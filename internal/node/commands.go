@@ -14,14 +14,13 @@ import (
 	"allstop/internal/trace"
 )
 
-// runCommand executes run_command. It returns nil if the thread is interrupted.
-func (t *threadRun) runCommand(request *pb.CommandRequest) *pb.Outcome {
+func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandResult, err error) {
 	b := t.build
-	if !t.passGate(pb.Activity_ACTIVITY_CODE) {
-		return nil
+	if err := t.passGate(pb.Activity_ACTIVITY_CODE); err != nil {
+		return nil, err
 	}
 	if !executor.FitsNode(b.node.record, request) {
-		return t.moveToLargerNode(request)
+		return nil, t.moveToLargerNode(request)
 	}
 	t.recordWakeup()
 	t.commandRunCount = math.MaxUint64
@@ -45,19 +44,20 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) *pb.Outcome {
 	if t.fitsEveryCandidate(request) {
 		b.balancer.addThread(t.thread)
 	}
-	outcome := t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) *pb.Outcome {
-		result, err := b.executor.RunJob(ctx, job)
-		if err != nil {
-			t.noteLoss(err)
-			return &pb.Outcome{Error: err.Error()}
+	err = t.runOperation(pb.Activity_ACTIVITY_COMMAND, func(ctx context.Context) (err error) {
+		if result, err = b.executor.RunJob(ctx, job); err == nil && result.ExitCode != 0 {
+			b.waitForEviction(ctx)
 		}
-		return &pb.Outcome{Command: result}
+		return err
 	})
+	if err != nil {
+		result = nil
+	}
 	if t.job = nil; job.NeedsRelease() {
 		t.failedJob = job
 	}
-	t.recordCommandEnd(span, request, outcome.GetCommand())
-	return outcome
+	t.recordCommandEnd(span, request, result)
+	return result, err
 }
 
 // noteCommandStart hides a start behind a closed gate until the gate has opened, because a report must stay true until then.
@@ -113,8 +113,8 @@ func (t *threadRun) fitsEveryCandidate(request *pb.CommandRequest) bool {
 		!slices.ContainsFunc(t.listCandidateNodes(), func(node *pb.NodeRecord) bool { return !executor.FitsNode(node, request) })
 }
 
-// moveToLargerNode handles a command that is too large for this node. It returns nil if t is interrupted, as it is by the move.
-func (t *threadRun) moveToLargerNode(request *pb.CommandRequest) *pb.Outcome {
+// moveToLargerNode handles a command that is too large for this node. It returns errInterrupted if t moves, and otherwise why it cannot.
+func (t *threadRun) moveToLargerNode(request *pb.CommandRequest) error {
 	self := t.build.node.record
 	problem := fmt.Sprintf("cpus is %d, but node %s has %d CPU slots", request.Cpus, self.Peer.Name, self.Slots)
 	if request.Cpus <= self.Slots {
@@ -123,23 +123,24 @@ func (t *threadRun) moveToLargerNode(request *pb.CommandRequest) *pb.Outcome {
 	candidates := t.listCandidateNodes()
 	index := slices.IndexFunc(candidates, func(node *pb.NodeRecord) bool { return executor.FitsNode(node, request) })
 	if index < 0 {
-		return &pb.Outcome{Error: problem + ", and no other node with the thread's labels is large enough"}
+		return fmt.Errorf("%s, and no other node with the thread's labels is large enough", problem)
 	}
 	if t.isPinned || !t.host.shard.CanMoveAfterLogSave(t.image) {
-		return &pb.Outcome{Error: fmt.Sprintf("%s; %s is large enough, but the thread cannot move there, because it is main, has "+
-			"exchanged messages, has called get_node or has moved before; run the command in a new thread", problem, candidates[index].Peer.Name)}
+		return fmt.Errorf("%s; %s is large enough, but the thread cannot move there, because it is main, has "+
+			"exchanged messages, has called get_node or has moved before; run the command in a new thread", problem, candidates[index].Peer.Name)
 	}
-	target, refusal, hasAnswer := t.takePlacement(shard.RequireResources(t.getSelector(), request))
-	if !hasAnswer {
-		return nil
+	target, err := t.takePlacement(shard.RequireResources(t.getSelector(), request))
+	if err != nil {
+		return fmt.Errorf("%s; %w", problem, err)
 	}
-	if reason := refusal + target.err; reason != "" {
-		return &pb.Outcome{Error: problem + "; " + reason}
+	if target.StartError != "" {
+		return fmt.Errorf("%s; %s", problem, target.StartError)
 	}
-	if t.waitForSavedLines(pb.Activity_ACTIVITY_COMMAND, true, func() bool { return t.host.shard.CanMove(t.image) }) {
-		t.move = &pb.MoveOrder{FromShard: uint32(t.host.id), ToShard: uint32(target.shard)}
-		// This aborts the interpreter, as for any interruption.
-		t.passGate(pb.Activity_ACTIVITY_COMMAND)
+	canMove := func() bool { return t.host.shard.CanMove(t.image) }
+	if err := t.waitUntil(pb.Activity_ACTIVITY_COMMAND, condition{isMet: canMove, waiters: &t.host.lineWaiters, needsBuild: true}); err != nil {
+		return err
 	}
-	return nil
+	t.move = &pb.MoveOrder{FromShard: uint32(t.host.id), ToShard: target.Info.Shard}
+	// This aborts the interpreter, as for any interruption.
+	return t.passGate(pb.Activity_ACTIVITY_COMMAND)
 }

@@ -19,26 +19,25 @@ func preservesFailedJob(request *pb.Request) bool {
 	return false
 }
 
-// releaseFailedJob returns false if the thread is interrupted.
-func (t *thread) releaseFailedJob(hasThreadFailed bool) bool {
+// releaseFailedJob returns nil or errInterrupted.
+func (t *thread) releaseFailedJob(hasThreadFailed bool) error {
 	job, executor := t.failedJob, t.build.executor
 	if job == nil {
-		return true
+		return nil
 	}
 	if t.failedJob = nil; hasThreadFailed {
 		t.fatalJob = job
 	}
-	release := func(ctx context.Context) *pb.Outcome {
+	release := func(ctx context.Context) error {
 		executor.ReleaseJob(ctx, job, hasThreadFailed)
-		return &pb.Outcome{}
+		return nil
 	}
 	switch {
 	case !job.HasProcesses():
-		release(t.build.ctx)
+		return release(t.build.ctx)
 	case t.isClosed:
-		go release(t.build.ctx)
-	default:
-		return t.runOperation(pb.Activity_ACTIVITY_COMMAND, release) != nil
+		go executor.ReleaseJob(t.build.ctx, job, hasThreadFailed)
+		return nil
 	}
-	return true
+	return t.runOperation(pb.Activity_ACTIVITY_COMMAND, release)
 }

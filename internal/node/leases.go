@@ -1,7 +1,10 @@
 package node
 
 import (
-	"allstop/internal/ids"
+	"cmp"
+	"errors"
+
+	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -16,95 +19,66 @@ const (
 
 // lease holds the thread ids and shards that the coordinator has granted for one label selector.
 type lease struct {
-	link       *coordinatorLink
-	selector   map[string]string
-	placements []placement
-	nextSize   uint32
+	// unused is what remains of the coordinator's last answer.
+	unused   *pb.Lease
+	nextSize uint32
 	// isRequested is set while a request is outstanding, which waiters wait for.
 	isRequested bool
-	waiters     waitList
-	// refused is the last answer that had a refusal, or nil.
-	refused *pb.Lease
+	waiters     scheduler.WaitList
 }
 
-type placement struct {
-	thread ids.Thread
-	shard  ids.Shard
-	// err is the reason why the thread cannot be placed.
-	err string
+// hasPlacement is also true for the id of a thread that no node can run, and that fails with unused.Error.
+func (l *lease) hasPlacement() bool {
+	return len(l.unused.GetShards()) > 0 || l.unused.GetError() != ""
 }
 
-// takePlacement waits for a thread id and a shard that matches selector, or for the coordinator's refusal of more threads.
-// hasAnswer is false if t is interrupted.
-func (t *threadRun) takePlacement(selector map[string]string) (next placement, refusal string, hasAnswer bool) {
-	b := t.build
-	key := shard.FormatLabels(selector)
+func (l *lease) requestPlacements(link *coordinatorLink, selector map[string]string) {
+	request := &pb.LeaseRequest{Selector: selector, Count: l.nextSize}
+	l.isRequested, l.nextSize = true, min(l.nextSize*leaseGrowth, maxLeaseSize)
+	link.sendRequest(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: request}}, &request.Id, func(frame *pb.ControllerFrame) {
+		l.unused, l.isRequested = frame.GetLease(), false
+		l.waiters.RetryTasks()
+	})
+}
+
+// takePlacement waits for a thread id and a shard that matches selector. It fails if the coordinator refuses more threads.
+func (t *threadRun) takePlacement(selector map[string]string) (*pb.ThreadImage, error) {
+	b, key := t.build, shard.FormatLabels(selector)
 	l := b.leases[key]
 	if l == nil {
-		l = &lease{link: b.link, selector: selector, nextSize: firstLeaseSize}
+		l = &lease{nextSize: firstLeaseSize}
 		b.leases[key] = l
 	}
-	previouslyRefused := l.refused
-	isAnswered := func() bool {
-		if len(l.placements) > 0 || l.refused != previouslyRefused {
-			return true
+	earlierAnswer := l.unused
+	err := t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{waiters: &l.waiters, isMet: func() bool {
+		isAnswered := l.hasPlacement() || l.unused != earlierAnswer && l.unused.Refusal != ""
+		if !isAnswered && !l.isRequested {
+			l.requestPlacements(b.link, selector)
 		}
-		l.waiters = append(l.waiters, t.thread)
-		l.requestPlacements()
-		return false
+		return isAnswered
+	}})
+	if err != nil || !l.hasPlacement() {
+		return nil, cmp.Or(err, errors.New(l.unused.GetRefusal()))
 	}
-	if !t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: isAnswered}) {
-		return next, "", false
+	placement := &pb.ThreadImage{Info: &pb.ThreadInfo{Id: l.unused.FirstThreadId, Shard: uint32(t.host.id)}}
+	if l.unused.FirstThreadId++; l.unused.Error != "" {
+		placement.StartError, l.unused.Error = l.unused.Error, ""
+	} else {
+		placement.Info.Shard, l.unused.Shards = l.unused.Shards[0], l.unused.Shards[1:]
 	}
-	if len(l.placements) == 0 {
-		return next, l.refused.Refusal, true
-	}
-	next, l.placements = l.placements[0], l.placements[1:]
-	return next, "", true
+	return placement, nil
 }
 
-// placeChild gives a new thread its id and shard, or fails the call if the coordinator refuses more threads.
-func (t *threadRun) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) bool {
-	next, refusal, hasAnswer := t.takePlacement(request.Labels)
-	if !hasAnswer {
-		return false
+// placeChild gives a new thread its id and shard.
+func (t *threadRun) placeChild(request *pb.SpawnRequest, call *pb.CallRecord) error {
+	child, err := t.takePlacement(request.Labels)
+	if err != nil {
+		return err
 	}
-	if refusal != "" {
-		call.Outcome = &pb.Outcome{Error: refusal}
-		return true
-	}
-	if next.err != "" {
-		next.shard = t.host.id
-	}
-	info := &pb.ThreadInfo{Id: uint32(next.thread), Shard: uint32(next.shard), Name: request.Name, Parent: t.image.Info.Id}
+	child.Info.Name, child.Info.Parent, child.EntryStepId = request.Name, t.image.Info.Id, t.passStepToChild()
 	if frames := t.interpreter.AppendFrames(t.frames); len(frames) > 0 {
-		info.SpawnFunction, info.SpawnLine = frames[0], frames[1]
+		child.Info.SpawnFunction, child.Info.SpawnLine = frames[0], frames[1]
 	}
-	call.Child = &pb.ThreadImage{Info: info, StartError: next.err, EntryStepId: t.passStepToChild()}
-	call.Outcome = &pb.Outcome{Thread: shard.GetAddress(call.Child)}
-	return true
-}
-
-func (l *lease) requestPlacements() {
-	if !l.isRequested {
-		request := &pb.LeaseRequest{Selector: l.selector, Count: l.nextSize}
-		l.isRequested, l.nextSize = true, min(l.nextSize*leaseGrowth, maxLeaseSize)
-		l.link.sendRequest(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: request}}, &request.Id, l.handleResponse)
-	}
-}
-
-func (l *lease) handleResponse(frame *pb.ControllerFrame) {
-	granted := frame.GetLease()
-	firstThread := ids.Thread(granted.FirstThreadId)
-	l.isRequested = false
-	if granted.Refusal != "" {
-		l.refused = granted
-	}
-	if granted.Error != "" {
-		l.placements = append(l.placements, placement{thread: firstThread, err: granted.Error})
-	}
-	for index, shardID := range granted.Shards {
-		l.placements = append(l.placements, placement{thread: firstThread + ids.Thread(index), shard: ids.Shard(shardID)})
-	}
-	l.waiters.wakeThreads()
+	call.Child, call.Outcome = child, &pb.Outcome{Thread: shard.GetAddress(child)}
+	return nil
 }

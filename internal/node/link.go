@@ -44,8 +44,7 @@ type pendingRequest struct {
 
 func newCoordinatorLink(build uint64, nodeName string, firstSequence uint64, lock *buildLock) *coordinatorLink {
 	l := &coordinatorLink{build: build, nodeName: nodeName, eventSequence: firstSequence, requests: map[uint64]pendingRequest{}}
-	timer := lock.newTimer(l.sendNewSpans)
-	l.trace = trace.NewRecorder(firstSequence, func() { timer.Reset(spanSendDelay) })
+	l.trace = trace.NewRecorder(firstSequence, lock.newDelayedCall(spanSendDelay, l.sendNewSpans))
 	return l
 }
 

@@ -18,12 +18,12 @@ import (
 const maxEarlyBatchSize = 32 << 20
 
 // waitToSend waits for credit and for the gate. performCall then records the call, which sends the message.
-func (t *threadRun) waitToSend(request *pb.SendRequest) bool {
+func (t *threadRun) waitToSend(request *pb.SendRequest) error {
 	sentMessageCount.Inc()
 	if t.build.gate.AdmitsEnvelopes() {
 		// A stop that waits for this node's marker lets a loop of sends finish.
 		t.hasWholeSlice = false
-		t.task.RenewTimeSlice()
+		t.task.SetFresh(true)
 	}
 	receiver := ids.Thread(request.To.Id)
 	if shard.HasCredit(t.image, receiver) {
@@ -85,22 +85,22 @@ func (s *shardSet) receiveEarlyBatches() {
 
 // waitToReceive waits for a message or for timeoutNs, and for the gate. performCall then records
 // the call, which takes the message from the mailbox.
-func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) bool {
+func (t *threadRun) waitToReceive(timeoutNs int64, call *pb.CallRecord) error {
 	var timeout *buildclock.Alarm
 	if timeoutNs > 0 && len(t.image.Mailbox) == 0 {
 		timeout = t.build.clock.SetAlarm(timeoutNs, t.wakeIfRunnable)
 		defer t.build.clock.CancelAlarm(timeout)
 	}
 	mustWait := len(t.image.Mailbox) == 0
-	passed := t.waitUntil(pb.Activity_ACTIVITY_RECEIVE, condition{
+	err := t.waitUntil(pb.Activity_ACTIVITY_RECEIVE, condition{
 		isMet:      func() bool { return len(t.image.Mailbox) > 0 || timeoutNs == 0 || timeout != nil && timeout.HasFired() },
 		needsBuild: true, blocks: timeoutNs < 0,
 	})
-	if call.TakesMessage = len(t.image.Mailbox) > 0; passed && call.TakesMessage {
+	if call.TakesMessage = len(t.image.Mailbox) > 0; err == nil && call.TakesMessage {
 		receivedMessageCount.Inc()
 		if mustWait {
 			t.noteWakeup(t.image.Mailbox[0].From.GetId())
 		}
 	}
-	return passed
+	return err
 }

@@ -6,9 +6,6 @@ import (
 )
 
 var (
-	liveThreadCount = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "allstop_node_threads", Help: "Threads on this node that have not ended.",
-	})
 	sentMessageCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_messages_sent_total", Help: "Calls of send_message.",
 	})
@@ -33,6 +30,7 @@ func (n *node) listGauges() []prometheus.Collector {
 	}
 	return []prometheus.Collector{
 		newGauge("allstop_node_slots_free", "CPU slots that no command holds.", n.runner.GetFreeSlots),
+		newGauge("allstop_node_threads", "Threads on this node that have not ended.", func() int { return int(n.getLoad().ThreadCount) }),
 		newGauge("allstop_node_messages_pending", "Messages in the mailboxes of this node's threads.", func() int {
 			return n.sumShards(func(host *shardHost) (count int) {
 				for image := range host.shard.IterateThreads() {

@@ -42,42 +42,28 @@ func (t *thread) isReplayingPast() bool {
 	return t.replay.offset < t.replay.end && !t.isRecovering && !t.isInterrupted()
 }
 
-// replayCall answers request from the history. replayed is false if the call is a new one.
-// Otherwise a nil outcome means that the thread is interrupted.
-func (t *threadRun) replayCall(request *pb.Request) (outcome *pb.Outcome, replayed bool) {
-	r := &t.replay
-	if r.offset == r.end {
-		r.pastHit = false
-		return nil, false
-	}
-	step := &pb.HistoryStep{}
+// replayCall answers request from the next step of the history.
+func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
+	r, step := &t.replay, &pb.HistoryStep{}
 	nextOffset, err := r.reader.ReadEntry(r.offset, step)
-	if !t.checkStoreError(err) {
-		return nil, true
+	if err != nil {
+		return nil, t.checkStoreError(err)
 	}
 	if operation := shard.GetOperation(request); operation != step.Operation {
-		return &pb.Outcome{Error: fmt.Sprintf("replay diverged: the thread called %s where its history has %s",
-			getBuiltinName(operation), getBuiltinName(step.Operation))}, true
+		return nil, fmt.Errorf("replay diverged: the thread called %s where its history has %s", getBuiltinName(operation), getBuiltinName(step.Operation))
 	}
-	outcome = shard.GetOutcome(step)
+	outcome := shard.GetOutcome(step)
 	if ref := request.GetReadArtifact(); ref.GetSize() > maxInlineSize && outcome.Error == "" {
-		outcome = t.readArtifact(ref)
+		outcome, err = t.readArtifact(ref)
 	}
 	if t.isRecovering && r.offset >= max(t.image.EffectOffset, t.image.CheckpointOffset) && len(outcome.GetCommand().GetOutputs()) > 0 {
 		// No other thread has seen these outputs. If they are lost, running the command again is
 		// right even if it then produces different ones.
-		availability := t.checkOutputs(outcome.Command.Outputs)
-		if availability == nil {
-			return nil, true
-		}
-		if availability.Lost {
-			rewind := t.planRewind(r.offset)
-			if rewind == nil {
-				return nil, true
-			}
-			t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
+		if err := t.checkOutputs(outcome.Command.Outputs); errors.Is(err, artifact.ErrLost) && t.rewindHistory(&pb.RewindRecord{Offset: r.offset}) == nil {
 			t.replay, t.isRecovering = replay{}, false
-			return nil, false
+			return t.performCall(request)
+		} else if err != nil {
+			return nil, errInterrupted
 		}
 	}
 	if t.isRecovering && r.offset >= t.image.CheckpointOffset {
@@ -86,15 +72,15 @@ func (t *threadRun) replayCall(request *pb.Request) (outcome *pb.Outcome, replay
 	if r.offset = nextOffset; r.offset == r.end {
 		t.isRecovering, r.reader = false, nil
 	}
-	return outcome, true
+	return outcome, err
 }
 
-// findRedoStep is shard.FindRedoStep. isRead is false if the thread is interrupted.
-func (t *threadRun) findRedoStep(operation pb.Operation) (redo *pb.RedoRecord, isRead bool) {
+// findRedoStep is shard.FindRedoStep.
+func (t *threadRun) findRedoStep(operation pb.Operation) (*pb.RedoRecord, error) {
 	r := &t.replay
 	if t.image.Redo == nil {
 		r.redoReader = nil
-		return nil, true
+		return nil, nil
 	}
 	if r.redoReader == nil {
 		r.redoReader = tieredlog.NewReader(t.image.Redo.Steps, threadStore{t.thread})
@@ -104,27 +90,28 @@ func (t *threadRun) findRedoStep(operation pb.Operation) (redo *pb.RedoRecord, i
 }
 
 // redoCall answers request as in an earlier attempt, or fails it if it differs from that attempt's call.
-func (t *threadRun) redoCall(request *pb.Request, redo *pb.RedoRecord) *pb.Outcome {
-	if !t.passGate(pb.Activity_ACTIVITY_CODE) {
-		return nil
+func (t *threadRun) redoCall(request *pb.Request, redo *pb.RedoRecord) (*pb.Outcome, error) {
+	if err := t.passGate(pb.Activity_ACTIVITY_CODE); err != nil {
+		return nil, err
 	}
-	if shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.members[ids.Thread(redo.Step.Outcome.Thread.Id)] != nil) {
-		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, redo))
+	if shard.IsRepetition(request, redo.Step) && (request.GetWaitAny() == nil || t.waitSet.HasMember(ids.Thread(redo.Step.Outcome.Thread.Id))) {
+		return t.host.applyEffects(t.host.shard.RecordRedo(t.id, redo)), nil
 	}
 	operation := shard.GetOperation(request)
 	divergence := t.describeDivergence(redo.Step, t.describeCall(operation, request))
-	return t.host.applyEffects(t.host.shard.RecordCall(t.id, &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}}))
+	return t.host.applyEffects(t.host.shard.RecordCall(t.id, &pb.CallRecord{Operation: operation, Outcome: &pb.Outcome{Error: divergence}})), nil
 }
 
-func (t *threadRun) checkOutputs(outputs []*pb.CommandFile) *pb.Outcome {
+// checkOutputs returns nil, artifact.ErrLost or errInterrupted.
+func (t *threadRun) checkOutputs(outputs []*pb.CommandFile) error {
 	b := t.build
-	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
+	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) error {
 		for _, output := range outputs {
 			if err := b.node.artifacts.FetchArtifact(ctx, b.id, output.Artifact); errors.Is(err, artifact.ErrLost) {
-				return &pb.Outcome{Lost: true}
+				return err
 			}
 		}
-		return &pb.Outcome{}
+		return nil
 	})
 }
 

@@ -50,16 +50,18 @@ func (m *sharedMemory) runLoad(ctx context.Context, size int, load func() error)
 }
 
 // reserveMemory precedes the creation or loading of size bytes. If it must wait, it passes the gate afterwards.
-// The reservation lasts until the thread blocks, runs a command, hits or ends. It returns false if the thread is interrupted.
-func (t *thread) reserveMemory(activity pb.Activity, size int) bool {
+// The reservation lasts until the thread blocks, runs a command, hits or ends.
+func (t *thread) reserveMemory(activity pb.Activity, size int) error {
 	// During a step, and while a stop waits for a replay, no other thread would release its reservation.
 	if size < minReservationSize || t.isReplayingPast() || t.build.gate.IsStepping(t.id) {
-		return true
+		return nil
 	}
-	t.task.ReserveMemory(size)
-	if t.task.HasReservedMemory() || t.waitUntil(activity, condition{isMet: t.task.HasReservedMemory, needsBuild: true}) {
-		return true
+	if t.task.ReserveMemory(size); t.task.HasReservedMemory() {
+		return nil
 	}
-	t.task.ReleaseMemory()
-	return false
+	err := t.waitUntil(activity, condition{isMet: t.task.HasReservedMemory, needsBuild: true})
+	if err != nil {
+		t.task.ReleaseMemory()
+	}
+	return err
 }

@@ -2,8 +2,7 @@ package node
 
 import (
 	"cmp"
-	"context"
-	"slices"
+	"errors"
 
 	"allstop/internal/node/executor"
 	"allstop/internal/pb"
@@ -23,11 +22,6 @@ type outputState struct {
 	rewindCounts map[uint64]int
 }
 
-// noteLoss records the artifact that err reports as permanently lost, if any.
-func (t *threadRun) noteLoss(err error) {
-	t.lostArtifact = cmp.Or(executor.FindLostArtifact(err), t.lostArtifact)
-}
-
 // noteRecoveredStep tracks the outputs that may have been lost with the thread's previous node.
 func (o *outputState) noteRecoveredStep(step *pb.HistoryStep) {
 	for _, output := range step.Outcome.GetCommand().GetOutputs() {
@@ -41,60 +35,46 @@ func (o *outputState) noteRecoveredStep(step *pb.HistoryStep) {
 	}
 }
 
-// verifyOutputs checks refs before they leave the thread, after which it could not replace them. It
-// returns false if the thread is interrupted or has been rewound.
-func (t *threadRun) verifyOutputs(refs []*pb.ArtifactRef) bool {
-	b, o := t.build, &t.outputs
-	if len(o.unverified) == 0 {
-		return true
-	}
-	refs = slices.DeleteFunc(slices.Clone(refs), func(ref *pb.ArtifactRef) bool { return !o.unverified[string(ref.Digest)] })
+// verifyOutputs checks refs before they leave the thread, after which it could not replace them. Its only error is errInterrupted.
+func (t *threadRun) verifyOutputs(refs []*pb.ArtifactRef) error {
 	for _, ref := range refs {
-		delete(o.unverified, string(ref.Digest))
-		outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
+		if t.outputs.unverified[string(ref.Digest)] {
+			delete(t.outputs.unverified, string(ref.Digest))
 			// Any other error is for the thread that uses the artifact to report.
-			t.noteLoss(b.executor.UseArtifacts(ctx, b.node.artifacts.FetchArtifact, ref))
-			return &pb.Outcome{}
-		})
-		if outcome == nil || t.rewindToLostOutput() {
-			return false
+			if err := t.rewindToLostOutput(t.useArtifacts(t.build.node.artifacts.FetchArtifact, ref)); errors.Is(err, errInterrupted) {
+				return err
+			}
 		}
 	}
-	return true
+	return nil
 }
 
-// rewindToLostOutput aborts the interpreter and truncates the history before the command whose output
-// the present call found lost. It returns false if there is no such command, or the output has left the thread.
-// It also returns true if the thread is interrupted.
-func (t *threadRun) rewindToLostOutput() bool {
-	o := &t.outputs
-	lost := t.lostArtifact
-	if t.lostArtifact = nil; lost == nil {
-		return false
+// rewindToLostOutput returns cause, unless that reports the loss of an output that has not left the thread. It then
+// truncates the history before the command of that output, aborts the interpreter and returns errInterrupted.
+func (t *threadRun) rewindToLostOutput(cause error) error {
+	o, lost := &t.outputs, executor.FindLostArtifact(cause)
+	if lost == nil {
+		return cause
 	}
 	offset, found, err := shard.FindPrivateOutput(t.image, lost, threadStore{t.thread})
-	if !t.checkStoreError(err) {
-		return true
-	}
 	if !found || o.rewindCounts[offset] == maxRewindCount {
-		return false
+		return cmp.Or(t.checkStoreError(err), cause)
 	}
 	if o.rewindCounts == nil {
 		o.rewindCounts = map[uint64]int{}
 	}
 	o.rewindCounts[offset]++
-	if rewind := t.planRewind(offset); rewind != nil {
-		t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
+	if t.rewindHistory(&pb.RewindRecord{Offset: offset}) == nil {
 		t.interpreter.AbortExecution()
 	}
-	return true
+	return errInterrupted
 }
 
-// planRewind is shard.PlanRewind. It returns nil if the thread is interrupted.
-func (t *thread) planRewind(offset uint64) *pb.RewindRecord {
-	rewind, err := shard.PlanRewind(t.image, offset, threadStore{t})
-	if !t.checkStoreError(err) {
-		return nil
+// rewindHistory truncates the history at rewind.Offset. Its only error is errInterrupted.
+func (t *thread) rewindHistory(rewind *pb.RewindRecord) error {
+	if err := shard.PlanRewind(t.image, rewind, threadStore{t}); err != nil {
+		return t.checkStoreError(err)
 	}
-	return rewind
+	t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
+	return nil
 }

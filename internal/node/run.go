@@ -1,6 +1,9 @@
 package node
 
 import (
+	"errors"
+	"fmt"
+
 	"allstop/internal/ids"
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
@@ -15,9 +18,7 @@ type threadRun struct {
 	// from it, so sleep_ms(deadline - get_time_ms()) ends on time although the process was descheduled between the calls.
 	timeReadingNs int64
 	// waitSet is nil until the run calls wait_any_thread.
-	waitSet *waitSet
-	// lostArtifact is the one that the present call could neither find nor regenerate.
-	lostArtifact *pb.ArtifactRef
+	waitSet *shard.WaitSet
 }
 
 func (t *threadRun) runInterpreter() interpreter.Exit {
@@ -31,27 +32,32 @@ func (t *threadRun) runInterpreter() interpreter.Exit {
 	b.Unlock()
 	exit := t.interpreter.RunEntry()
 	b.Lock()
-	t.waitSet.close()
+	t.waitSet.Close()
 	t.frames, t.replay, t.memoryError = t.frames[:0], replay{}, nil
 	if t.isClosed || exit.Aborted || exit.Continued || exit.Error != "" {
 		return exit
 	}
-	if redo, isRead := t.findRedoStep(pb.Operation_OPERATION_UNSPECIFIED); !isRead {
+	if err := t.prepareResult(exit.Value); errors.Is(err, errInterrupted) {
 		return interpreter.Exit{Aborted: true}
-	} else if redo != nil {
-		return interpreter.Exit{Error: t.describeDivergence(redo.Step, "ended")}
-	}
-	artifacts := exit.Value.GetArtifacts()
-	if !t.verifyOutputs(artifacts) {
-		return interpreter.Exit{Aborted: true}
-	}
-	if t.id == ids.MainThread && len(artifacts) > 0 {
-		if outcome := t.syncArtifacts(artifacts); outcome.GetError() != "" {
-			if t.rewindToLostOutput() {
-				return interpreter.Exit{Aborted: true}
-			}
-			return interpreter.Exit{Error: "sync the build's result: " + outcome.Error}
-		}
+	} else if err != nil {
+		return interpreter.Exit{Error: err.Error()}
 	}
 	return exit
+}
+
+// prepareResult does for the thread's return what performCall does for a call.
+func (t *threadRun) prepareResult(result *pb.Value) error {
+	if redo, err := t.findRedoStep(pb.Operation_OPERATION_UNSPECIFIED); err != nil {
+		return err
+	} else if redo != nil {
+		return errors.New(t.describeDivergence(redo.Step, "ended"))
+	}
+	artifacts := result.GetArtifacts()
+	if err := t.verifyOutputs(artifacts); err != nil || t.id != ids.MainThread || len(artifacts) == 0 {
+		return err
+	}
+	if err := t.rewindToLostOutput(t.syncArtifacts(artifacts...)); err != nil {
+		return fmt.Errorf("sync the build's result: %w", err)
+	}
+	return nil
 }

@@ -5,19 +5,11 @@ import (
 	"fmt"
 
 	"allstop/internal/ids"
+	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/transport"
 )
-
-// hostedThread is a thread, as its shard host sees it.
-type hostedThread interface {
-	// wakeIfRunnable lets the thread check again what it waits for. A spurious call is harmless.
-	wakeIfRunnable()
-	newReport() *pb.ThreadReport
-	// close ends the thread without any further effect, and removes it from the host.
-	close()
-}
 
 // logWriter is one generation of a shard's event log, as eventlog.Writer implements it.
 type logWriter interface {
@@ -52,26 +44,13 @@ type shardHost struct {
 	// lastOutputIndex is the last record that the text of a hit or logpoint may depend on.
 	lastOutputIndex uint64
 
-	threads map[ids.Thread]hostedThread
+	threads map[ids.Thread]*thread
 	// waker is set while envelopes wake threads.
 	waker waker
 	// blockedCount is the number of threads that only another thread can wake.
 	blockedCount int
-	// joiners maps a thread to the sets that wait for its result.
-	joiners map[ids.Thread][]*waitSet
 	// congestionWaiters wait until isCongested is false, and lineWaiters until the coordinator has saved log lines.
-	congestionWaiters, lineWaiters waitList
-}
-
-// waitList holds threads that are to be woken together. It may hold a thread more than once.
-type waitList []hostedThread
-
-func (l *waitList) wakeThreads() {
-	waiters := *l
-	*l = nil
-	for _, t := range waiters {
-		t.wakeIfRunnable()
-	}
+	congestionWaiters, lineWaiters scheduler.WaitList
 }
 
 // applyEffects must get the result of every method that changes the shard. It returns effects.Outcome.
@@ -85,17 +64,11 @@ func (h *shardHost) applyEffectsFrom(sender ids.Shard, effects shard.Effects) *p
 		h.writer.FlushEntries()
 	}
 	for _, image := range effects.Started {
-		h.startThread(image, false)
+		h.set.startThread(h, image, false)
 	}
 	h.waker = waker{shard: sender, isSet: true}
 	for _, id := range effects.Woken {
 		h.threads[id].wakeIfRunnable()
-	}
-	for _, id := range effects.Resolved {
-		for _, set := range h.joiners[id] {
-			set.handleResult(id)
-		}
-		delete(h.joiners, id)
 	}
 	h.waker = waker{}
 	for _, events := range effects.Events {
@@ -107,7 +80,7 @@ func (h *shardHost) applyEffectsFrom(sender ids.Shard, effects shard.Effects) *p
 		go h.runSpill(h.shard.PlanSpill())
 	}
 	if len(h.congestionWaiters) > 0 && !h.isCongested() {
-		h.congestionWaiters.wakeThreads()
+		h.congestionWaiters.RetryTasks()
 	}
 	h.requestTick()
 	// Batches come last, because another shard of this node may answer one at once, and so change this shard.
@@ -118,12 +91,6 @@ func (h *shardHost) applyEffectsFrom(sender ids.Shard, effects shard.Effects) *p
 		h.set.routeBatch(batch, h.set.mesh.SendLazily)
 	}
 	return effects.Outcome
-}
-
-func (h *shardHost) startThread(image *pb.ThreadImage, isRecovered bool) {
-	t := h.set.newThread(h, image, isRecovered)
-	h.threads[shard.GetThreadID(image)] = t
-	t.wakeIfRunnable()
 }
 
 func (h *shardHost) sendEvents(events *pb.ShardEvents) {
@@ -157,7 +124,7 @@ func (h *shardHost) isCongested() bool {
 
 func (h *shardHost) discardLines(savedCount uint64) {
 	h.applyEffects(h.shard.DiscardLines(savedCount))
-	h.lineWaiters.wakeThreads()
+	h.lineWaiters.RetryTasks()
 }
 
 func (h *shardHost) runSpill(spill *shard.Spill) {

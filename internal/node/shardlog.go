@@ -92,7 +92,7 @@ func (h *shardHost) activateLog() {
 	if !h.isRunning {
 		h.isRunning = true
 		for image := range h.shard.IterateThreads() {
-			h.startThread(image, true)
+			h.set.startThread(h, image, true)
 		}
 		if h.id == ids.MainShard {
 			h.applyEffects(h.shard.StartMain())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
 	"allstop/internal/eventlog"
 	"allstop/internal/ids"
@@ -27,8 +26,8 @@ type shardServices struct {
 	segments tieredlog.Store
 	clock    *buildclock.Clock
 	memory   *sharedMemory
-	// newThread returns the parked thread for an image of host. isRecovered is set if the image comes from an event log.
-	newThread func(host *shardHost, image *pb.ThreadImage, isRecovered bool) hostedThread
+	// startThread runs the thread for an image of host. isRecovered is set if the image comes from an event log.
+	startThread func(host *shardHost, image *pb.ThreadImage, isRecovered bool)
 	// isStopOrdered reports whether the coordinator's last directive was to stop.
 	isStopOrdered func() bool
 	// notifyCommit is called after a shard has committed records and released their effects.
@@ -51,9 +50,8 @@ type shardSet struct {
 	// earlyBatches are for shards that do not run yet.
 	earlyBatches   []*pb.EnvelopeBatch
 	earlyBatchSize int
-
-	tickTimer       *time.Timer
-	isTickScheduled bool
+	// scheduleTick arms one timer for all shards, so that their delayed acknowledgements share packets.
+	scheduleTick func()
 }
 
 // retainedImage is the state of a shard that this node has lost. It holds every released effect until a
@@ -68,7 +66,7 @@ func newShardSet(services shardServices) *shardSet {
 		shardServices: services,
 		table:         map[ids.Shard]*pb.Shard{}, hasOpened: map[ids.Shard]bool{}, retainedImages: map[ids.Shard]retainedImage{},
 	}
-	s.tickTimer = s.lock.newTimer(s.handleTick)
+	s.scheduleTick = s.lock.newDelayedCall(shard.TickInterval, s.handleTick)
 	return s
 }
 
@@ -141,10 +139,7 @@ func (s *shardSet) applyRecord(record *pb.Shard) {
 
 // openShard starts a shard empty, from its retained image, or from the event log of its previous owner.
 func (s *shardSet) openShard(id ids.Shard, record *pb.Shard) *shardHost {
-	host := &shardHost{
-		set: s, id: id, configuration: record.Current,
-		threads: map[ids.Thread]hostedThread{}, joiners: map[ids.Thread][]*waitSet{},
-	}
+	host := &shardHost{set: s, id: id, configuration: record.Current, threads: map[ids.Thread]*thread{}}
 	host.ctx, host.cancel = context.WithCancel(s.ctx)
 	s.hosts = append(s.hosts, host)
 	wasLastOwner, hasOpened := s.self.EqualVT(record.Active.Owner), s.hasOpened[id]
@@ -202,16 +197,7 @@ func (s *shardSet) resendState() {
 	}
 }
 
-// scheduleTick arms one timer for all shards, so that their delayed acknowledgements share packets.
-func (s *shardSet) scheduleTick() {
-	if !s.isTickScheduled {
-		s.isTickScheduled = true
-		s.tickTimer.Reset(shard.TickInterval)
-	}
-}
-
 func (s *shardSet) handleTick() {
-	s.isTickScheduled = false
 	for host := range s.iterateRunningHosts {
 		host.applyEffects(host.shard.HandleTick(host.isPassive()))
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/semaphore"
+
 	"allstop/internal/artifact"
 	"allstop/internal/pb"
 	"allstop/internal/tieredlog"
@@ -16,16 +18,12 @@ import (
 // maxChunkReadCount bounds the concurrent reads of a build, each of which may hold a whole segment.
 const maxChunkReadCount = 4
 
-// errInterrupted ends a read or write of a thread that has been interrupted.
-var errInterrupted = errors.New("the thread was interrupted")
-
 // segmentStore is the tieredlog.Store of a goroutine that does not hold the build's lock.
 type segmentStore struct {
-	ctx       context.Context
-	build     uint64
-	artifacts *artifact.Service
-	// readPermits is a semaphore for ReadChunk.
-	readPermits chan struct{}
+	ctx         context.Context
+	build       uint64
+	artifacts   *artifact.Service
+	readPermits *semaphore.Weighted
 }
 
 func (s segmentStore) WriteSegment(content []byte) (*pb.ArtifactRef, error) {
@@ -34,12 +32,10 @@ func (s segmentStore) WriteSegment(content []byte) (*pb.ArtifactRef, error) {
 }
 
 func (s segmentStore) ReadChunk(chunk *pb.LogChunk) ([]byte, error) {
-	select {
-	case s.readPermits <- struct{}{}:
-		defer func() { <-s.readPermits }()
-	case <-s.ctx.Done():
-		return nil, s.ctx.Err()
+	if err := s.readPermits.Acquire(s.ctx, 1); err != nil {
+		return nil, err
 	}
+	defer s.readPermits.Release(1)
 	return s.artifacts.ReadChunk(s.ctx, s.build, chunk)
 }
 
@@ -55,21 +51,21 @@ func (s threadStore) WriteSegment(content []byte) (ref *pb.ArtifactRef, err erro
 }
 
 func (s threadStore) ReadChunk(chunk *pb.LogChunk) (content []byte, err error) {
-	if !s.thread.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, int(chunk.Size)) {
-		return nil, errInterrupted
+	if err := s.thread.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, int(chunk.Size)); err != nil {
+		return nil, err
 	}
 	err = s.thread.useSegments(func(store segmentStore) (err error) {
 		content, err = store.ReadChunk(chunk)
 		return err
 	})
-	if err == nil && !s.thread.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, tieredlog.GetDecodedSize(content)) {
-		return nil, errInterrupted
+	if err != nil {
+		return nil, err
 	}
-	return content, err
+	return content, s.thread.reserveMemory(pb.Activity_ACTIVITY_ARTIFACT, tieredlog.GetDecodedSize(content))
 }
 
 // useSegments calls use at a safe point, and passes the gate afterwards.
-func (t *thread) useSegments(use func(segmentStore) error) (err error) {
+func (t *thread) useSegments(use func(segmentStore) error) error {
 	b := t.build
 	if t.isReplayingPast() {
 		t.releasePermit()
@@ -77,26 +73,21 @@ func (t *thread) useSegments(use func(segmentStore) error) (err error) {
 		defer b.Lock()
 		return use(b.segments)
 	}
-	outcome := t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) *pb.Outcome {
+	return t.runOperation(pb.Activity_ACTIVITY_ARTIFACT, func(ctx context.Context) error {
 		store := b.segments
 		store.ctx = ctx
-		err = use(store)
-		return &pb.Outcome{}
+		return use(store)
 	})
-	if outcome == nil {
-		return errInterrupted
-	}
-	return err
 }
 
-// checkStoreError returns true if err is nil. Otherwise it returns false once the thread is interrupted.
-// A thread cannot go on without its history, so any other error fails the build.
-func (t *thread) checkStoreError(err error) bool {
-	if err != nil && !errors.Is(err, errInterrupted) {
-		if t.build.ctx.Err() == nil {
-			t.build.link.failBuild(fmt.Errorf("use the stored history of thread %d: %w", t.id, err))
-		}
-		t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{isMet: func() bool { return false }})
+// checkStoreError returns nil or errInterrupted. A thread cannot go on without its history, so any other err
+// fails the build, and the thread waits for that.
+func (t *thread) checkStoreError(err error) error {
+	if err == nil || errors.Is(err, errInterrupted) {
+		return err
 	}
-	return err == nil
+	if t.build.ctx.Err() == nil {
+		t.build.link.failBuild(fmt.Errorf("use the stored history of thread %d: %w", t.id, err))
+	}
+	return t.waitUntil(pb.Activity_ACTIVITY_ARTIFACT, condition{isMet: func() bool { return false }})
 }

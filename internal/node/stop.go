@@ -40,7 +40,7 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 		// A debugger asks for this thread's variables first, and the answer waits for the commit.
 		t.host.writer.FlushEntries()
 	}
-	t.passGate(activity)
+	_ = t.passGate(activity)
 }
 
 // addHit begins a stop for a hit of t.

@@ -80,7 +80,7 @@ type thread struct {
 	lastWakeup tracedWakeup
 }
 
-func (b *build) newThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) hostedThread {
+func (b *build) startThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) {
 	t := &thread{
 		build: b, host: host, id: shard.GetThreadID(image), image: image,
 		isRecovering: isRecovered, isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
@@ -88,10 +88,9 @@ func (b *build) newThread(host *shardHost, image *pb.ThreadImage, isRecovered bo
 	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)
 	t.span = b.link.trace.StartThreadSpan(image.Info)
 	b.executor.BeginArrival(t.id)
-	b.threads[t.id] = t
+	b.threads[t.id], host.threads[t.id] = t, t
 	b.threadCount.Add(1)
-	liveThreadCount.Inc()
-	return t
+	t.wakeIfRunnable()
 }
 
 func (t *thread) getEntry() *pb.Entry {
@@ -109,7 +108,6 @@ func (t *thread) close() {
 	delete(t.host.threads, t.id)
 	delete(t.build.threads, t.id)
 	t.build.threadCount.Add(-1)
-	liveThreadCount.Dec()
 	t.recordWakeup()
 	t.build.link.trace.EndSpan(t.span, trace.DepartureDetail)
 	if t.task.HasStarted() {
@@ -124,7 +122,7 @@ func (t *thread) runGoroutine() {
 	defer b.Unlock()
 	defer t.enterSafePoint(scheduler.Ended)
 	defer t.task.ReleaseMemory()
-	t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
+	_ = t.waitUntil(pb.Activity_ACTIVITY_QUEUED, condition{isMet: func() bool { return b.program != nil }})
 	for !t.isClosed {
 		if result := t.runAttempt(); result != nil {
 			t.endWithResult(result)
@@ -145,7 +143,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 		return t.failWithoutRunning(fmt.Sprintf("%d nodes in a row failed while they ran this thread at the same point", image.CrashCount))
 	default:
 		exit = (&threadRun{thread: t}).runInterpreter()
-		t.releaseFailedJob(exit.Error != "" && image.RetriesLeft == 0 && !t.isInterrupted())
+		_ = t.releaseFailedJob(exit.Error != "" && image.RetriesLeft == 0 && !t.isInterrupted())
 	}
 	switch {
 	case t.isClosed:
@@ -177,7 +175,7 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 		t.isRecovering = false
 		t.hit = &pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason}
 		t.addHit(t.hit)
-		if !t.passGate(pb.Activity_ACTIVITY_FAILED) {
+		if t.passGate(pb.Activity_ACTIVITY_FAILED) != nil {
 			return nil
 		}
 	}
@@ -186,14 +184,9 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 
 func (t *thread) restartAttempt(usesRetry bool) {
 	t.isRestartRequested, t.move = false, nil
-	rewind := t.planRewind(t.image.CheckpointOffset)
-	if rewind == nil {
-		return
-	}
-	rewind.NewAttempt, rewind.UsesRetry = true, usesRetry
-	t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
-	if !t.task.HasPermit() {
-		t.passGate(pb.Activity_ACTIVITY_CODE)
+	err := t.rewindHistory(&pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: usesRetry})
+	if err == nil && !t.task.HasPermit() {
+		_ = t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
 }
 

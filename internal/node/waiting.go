@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"allstop/internal/ids"
@@ -11,10 +13,16 @@ import (
 
 // This file is how a thread waits: for a condition, for the gate, for its shard and for a permit.
 
+// errInterrupted ends each wait of a thread that is closed, cancelled, restarted, moved or out of memory. It also follows
+// a rewind. The interpreter has been aborted in all these cases, so the caller returns it without any further effect.
+var errInterrupted = errors.New("the thread was interrupted")
+
 // condition is what a thread waits for. The zero value is always met.
 type condition struct {
 	// isMet is called with the build's lock held.
 	isMet func() bool
+	// waiters, unless it is nil, gets the thread whenever isMet is false.
+	waiters *scheduler.WaitList
 	// needsBuild is set if the condition cannot become true while the rest of the build is stopped.
 	needsBuild bool
 	// blocks is set if only another thread can make it true. listAwaited returns those that can; it is nil if any can.
@@ -27,7 +35,11 @@ func (t *thread) isInterrupted() bool {
 }
 
 func (t *thread) hasReasonToRun() bool {
-	return t.condition.isMet == nil || t.isInterrupted() || t.condition.isMet()
+	hasReason := t.condition.isMet == nil || t.isInterrupted() || t.condition.isMet()
+	if !hasReason && t.condition.waiters != nil {
+		t.condition.waiters.AddTask(t.task)
+	}
+	return hasReason
 }
 
 // mayRun is the gate, as one thread sees it.
@@ -83,11 +95,11 @@ func toCount(flag bool) int {
 	return 0
 }
 
-// waitUntil is the one way through the gate. It returns true, with the lock held throughout from
+// waitUntil is the one way through the gate. It returns nil, with the lock held throughout from
 // the last check, once awaited is met, the gate lets the thread run, its shard is not congested, and it has a permit.
 // The thread then runs to its next statement, so a stop never falls between an effect and the
-// assignment of its result. It returns false if the thread is interrupted.
-func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
+// assignment of its result. Its only error is errInterrupted.
+func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 	t.activity, t.condition = activity, awaited
 	defer func() { t.condition = condition{} }()
 	for {
@@ -109,23 +121,23 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) bool {
 		case t.isInterrupted():
 			t.beginStep()
 			t.interruptExecution()
-			return false
+			return errInterrupted
 		case !t.task.HasPermit():
 			t.task.AcquirePermit()
 		case t.host.isCongested():
 			t.noteWait(t.host.shard.IsOutboxFull())
-			t.host.congestionWaiters = append(t.host.congestionWaiters, t)
+			t.host.congestionWaiters.AddTask(t.task)
 			t.parkGoroutine()
 		default:
 			t.beginStep()
 			t.frames = t.frames[:0]
-			return true
+			return nil
 		}
 	}
 }
 
 // passGate is waitUntil without a condition.
-func (t *thread) passGate(activity pb.Activity) bool { return t.waitUntil(activity, condition{}) }
+func (t *thread) passGate(activity pb.Activity) error { return t.waitUntil(activity, condition{}) }
 
 func (t *thread) interruptExecution() {
 	err := t.memoryError
@@ -156,8 +168,8 @@ func (t *thread) parkGoroutine() {
 }
 
 // runOperation runs operation without the lock, with the thread at a safe point, and passes the
-// gate afterwards. It returns nil if the thread is interrupted, which also cancels the context.
-func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.Context) *pb.Outcome) *pb.Outcome {
+// gate afterwards. An interruption cancels ctx.
+func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.Context) error) error {
 	b := t.build
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
@@ -169,18 +181,15 @@ func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.C
 	t.enterSafePoint(scheduler.InOperation)
 	t.wakeIfRunnable()
 	b.Unlock()
-	outcome := operation(ctx)
-	if outcome.GetError() != "" || outcome.GetCommand().GetExitCode() != 0 {
+	err := operation(ctx)
+	if err != nil {
 		b.waitForEviction(ctx)
 	}
 	b.Lock()
 	t.needsBuild = false
 	t.task.LeaveSafePoint(b.gate.AdmitsEnvelopes())
 	// While the node shuts down, its operations fail for reasons that are not the thread's.
-	if !t.waitUntil(activity, condition{isMet: func() bool { return b.ctx.Err() == nil }}) {
-		return nil
-	}
-	return outcome
+	return cmp.Or(t.waitUntil(activity, condition{isMet: func() bool { return b.ctx.Err() == nil }}), err)
 }
 
 func (t *thread) releasePermit() {

@@ -23,10 +23,10 @@ func (s *state) getResultRef(thread ids.Thread) *pb.LogEntryRef {
 	return tieredlog.NewEntryRef(s.results, s.resultOffsets[s.resultIndexes[thread]])
 }
 
-// GetResultIndex returns the number of results that became known in this shard before that of thread.
-func (s *Shard) GetResultIndex(thread ids.Thread) (index uint32, known bool) {
-	index, known = s.state.resultIndexes[thread]
-	return index, known
+// HasResult reports whether the result of thread is known in this shard.
+func (s *Shard) HasResult(thread ids.Thread) bool {
+	_, known := s.state.resultIndexes[thread]
+	return known
 }
 
 // GetResultSize returns the size of the result of thread, which must be known, or of this shard's reference to it.
@@ -36,14 +36,6 @@ func (s *Shard) GetResultSize(thread ids.Thread) int {
 		return int(offsets[1] - offsets[0])
 	}
 	return int(tieredlog.GetSize(s.state.results) - offsets[0])
-}
-
-// WatchThread makes sure that the result of thread will become known in this shard.
-func (s *Shard) WatchThread(thread *pb.ThreadRef) Effects {
-	if _, known := s.GetResultIndex(ids.Thread(thread.Id)); !known && !s.state.watched[ids.Thread(thread.Id)] && s.state.threads[ids.Thread(thread.Id)] == nil {
-		return s.executeRecord(&pb.Record{Kind: &pb.Record_Watch{Watch: thread}})
-	}
-	return Effects{}
 }
 
 // PrepareJoin fills in call with the result of thread, which must be known.

@@ -7,12 +7,12 @@ import (
 	"allstop/internal/tieredlog"
 )
 
-// PlanRewind returns the record that truncates the history of thread at offset, so that it runs that
+// PlanRewind completes rewind, which truncates the history of thread at rewind.Offset, so that it runs that
 // part again. Other threads have seen its effects, so the inputs up to the last effect, and the effects,
 // become redo steps. Later messages return to the mailbox. Commands and artifact operations simply run again.
-func PlanRewind(thread *pb.ThreadImage, offset uint64, store tieredlog.Store) (*pb.RewindRecord, error) {
-	rewind, redo := &pb.RewindRecord{Offset: offset}, &pb.Redo{Steps: &pb.TieredLog{}}
-	err := visitAllAttempts(thread, offset, store, func(step *pb.HistoryStep, _ uint64) error {
+func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog.Store) error {
+	redo := &pb.Redo{Steps: &pb.TieredLog{}}
+	err := visitAllAttempts(thread, rewind.Offset, store, func(step *pb.HistoryStep, _ uint64) error {
 		switch {
 		case step.Outcome.GetError() != "":
 		case step.Operation == pb.Operation_OPERATION_PRINT:
@@ -23,7 +23,7 @@ func PlanRewind(thread *pb.ThreadImage, offset uint64, store tieredlog.Store) (*
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// The messages that were spilled stay where they are, since the mailbox is in memory.
 	end := max(redo.EffectOffset, redo.Steps.TailOffset)
@@ -38,7 +38,7 @@ func PlanRewind(thread *pb.ThreadImage, offset uint64, store tieredlog.Store) (*
 	if redo.Steps = tieredlog.TruncateLog(redo.Steps, end); !isRedoComplete(redo) {
 		rewind.Redo = redo
 	}
-	return rewind, err
+	return err
 }
 
 func appendRedoStep(redo *pb.Redo, step *pb.HistoryStep, store tieredlog.Store) error {

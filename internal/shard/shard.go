@@ -10,7 +10,7 @@ import (
 )
 
 // Effects is what the caller must do after a method that changes the shard. The shard calls nothing but the
-// function that appends to its event log. Started, Woken and Resolved are valid until the shard's next change.
+// function that appends to its event log. Started and Woken are valid until the shard's next change.
 type Effects struct {
 	// Outcome is the result of the builtin, from RecordCall and RecordRedo.
 	Outcome *pb.Outcome
@@ -18,10 +18,8 @@ type Effects struct {
 	NeedsFlush bool
 	// Started lists the threads that have arrived, and are to be run.
 	Started []*pb.ThreadImage
-	// Woken lists the threads that got a message, credit or their cancellation.
+	// Woken lists the threads that got a message, credit, a result in their WaitSet or their cancellation.
 	Woken []ids.Thread
-	// Resolved lists the threads whose results have become known.
-	Resolved []ids.Thread
 	// Events are for the coordinator, in order.
 	Events []*pb.ShardEvents
 	// Batches are for other shards, on a best-effort basis. LazyBatches are acknowledgements that may wait for a few ticks.
@@ -37,6 +35,8 @@ type Shard struct {
 	effects Effects
 	// bufferSize is 0 until SetBufferSize.
 	bufferSize int
+	// joiners maps a thread to the sets that wait for its result.
+	joiners map[ids.Thread][]*WaitSet
 
 	// open is the gate. A closed shard accepts, acknowledges and releases no envelope.
 	open bool
@@ -63,7 +63,7 @@ type Shard struct {
 
 // New returns an empty shard that is closed and inactive.
 func New(id ids.Shard, appendToLog func(*pb.Record)) *Shard {
-	return &Shard{appendToLog: appendToLog, state: newState(id)}
+	return &Shard{appendToLog: appendToLog, state: newState(id), joiners: map[ids.Thread][]*WaitSet{}}
 }
 
 // RestoreShard returns the shard that an event log describes, closed and inactive. The caller starts its threads.
@@ -72,7 +72,7 @@ func RestoreShard(id ids.Shard, appendToLog func(*pb.Record), encodedImage []byt
 	if err != nil {
 		return nil, err
 	}
-	s := &Shard{appendToLog: appendToLog, state: restored}
+	s := &Shard{appendToLog: appendToLog, state: restored, joiners: map[ids.Thread][]*WaitSet{}}
 	for peerID, link := range restored.links {
 		peer := s.getPeer(ids.Shard(peerID))
 		peer.transmitted, peer.released = link.Acknowledged, getSentCount(link)
@@ -190,7 +190,7 @@ func (s *Shard) takeEffects() Effects {
 	}
 	taken := s.effects
 	// Reusing Started would keep the images of ended threads, with their histories, reachable.
-	s.effects = Effects{Woken: taken.Woken[:0], Resolved: taken.Resolved[:0]}
+	s.effects = Effects{Woken: taken.Woken[:0]}
 	return taken
 }
 
@@ -222,7 +222,7 @@ func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
 		s.effects.Woken = append(s.effects.Woken, changes.woken)
 	}
 	if changes.resolved != 0 {
-		s.effects.Resolved = append(s.effects.Resolved, changes.resolved)
+		s.wakeJoiners(changes.resolved)
 	}
 	return changes.outcome
 }

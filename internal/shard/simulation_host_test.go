@@ -52,6 +52,7 @@ type instance struct {
 	isActive, isRunning, isCrashed bool
 	runnable                       []uint32
 	blocked                        map[uint32]*pb.Request
+	waitSets                       map[uint32]*WaitSet
 }
 
 type packet struct {
@@ -60,7 +61,7 @@ type packet struct {
 }
 
 func (w *simulation) addInstance(id uint32) *instance {
-	i := &instance{simulation: w, id: id, routes: slices.Clone(w.owners), blocked: map[uint32]*pb.Request{}}
+	i := &instance{simulation: w, id: id, routes: slices.Clone(w.owners), blocked: map[uint32]*pb.Request{}, waitSets: map[uint32]*WaitSet{}}
 	w.owners[id], w.instances = i, append(w.instances, i)
 	return i
 }
@@ -79,9 +80,6 @@ func (i *instance) applyEffects(effects Effects) {
 	}
 	for _, id := range effects.Woken {
 		i.wakeThread(uint32(id))
-	}
-	for _, id := range effects.Resolved {
-		i.wakeJoiners(uint32(id))
 	}
 	for _, events := range effects.Events {
 		i.events = append(i.events, events.CloneVT())

@@ -142,9 +142,9 @@ func (i *instance) moveThread(thread *pb.ThreadImage) {
 }
 
 func (i *instance) restartThread(thread *pb.ThreadImage) {
-	rewind, err := PlanRewind(thread, thread.CheckpointOffset, i.simulation)
+	rewind := &pb.RewindRecord{Offset: thread.CheckpointOffset, NewAttempt: true}
+	err := PlanRewind(thread, rewind, i.simulation)
 	assertf(err == nil, "plan the restart of thread %d: %v", thread.Info.Id, err)
-	rewind.NewAttempt = true
 	i.applyEffects(i.shard.RewindThread(GetThreadID(thread), rewind))
 }
 

@@ -168,9 +168,11 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 		}
 	case *pb.Request_Join:
 		joined := kind.Join.Thread
-		if _, known := i.shard.GetResultIndex(ids.Thread(joined.Id)); !known {
+		if !i.shard.HasResult(ids.Thread(joined.Id)) {
 			i.blockThread(id, request)
-			i.applyEffects(i.shard.WatchThread(joined))
+			i.waitSets[id] = i.shard.NewWaitSet(ids.Thread(id))
+			i.waitSets[id].AddMember(joined)
+			i.applyEffects(i.waitSets[id].WatchMembers())
 			return
 		}
 		err := i.shard.PrepareJoin(call, ids.Thread(joined.Id), w)
@@ -208,21 +210,15 @@ func (i *instance) blockThread(id uint32, request *pb.Request) {
 }
 
 func (i *instance) removeThread(id uint32) {
+	i.waitSets[id].Close()
+	delete(i.waitSets, id)
 	delete(i.blocked, id)
 	i.runnable = slices.DeleteFunc(i.runnable, func(other uint32) bool { return other == id })
 }
 
 func (i *instance) wakeThread(id uint32) {
 	if i.blocked[id] != nil {
-		delete(i.blocked, id)
+		i.removeThread(id)
 		i.runnable = append(i.runnable, id)
-	}
-}
-
-func (i *instance) wakeJoiners(id uint32) {
-	for _, joiner := range slices.Sorted(maps.Keys(i.blocked)) {
-		if i.blocked[joiner].GetJoin().GetThread().GetId() == id {
-			i.wakeThread(joiner)
-		}
 	}
 }

@@ -2,7 +2,11 @@
 // counts those that are not at a safe point, which a stop must wait for. Its caller decides whether a thread may run.
 package scheduler
 
-import "sync"
+import (
+	"sync"
+
+	"allstop/internal/wakeup"
+)
 
 // Scheduler holds the tasks of one build. The build's lock must be held for all its methods and those of its tasks.
 type Scheduler struct {
@@ -15,7 +19,7 @@ type Scheduler struct {
 	stopping, halted latch
 
 	activeCount, freshCount int
-	deferred                []*Task
+	deferred                WaitList
 
 	memoryBudget, reservedSize int
 	pendingReservations        []*reservation
@@ -41,12 +45,25 @@ func (s *Scheduler) CountActiveTasks() int { return s.activeCount }
 // CountFreshTasks returns the number of active tasks that have not had a whole time slice since they were woken.
 func (s *Scheduler) CountFreshTasks() int { return s.freshCount }
 
-// RetryDeferredTasks calls the retry function of each task that has called DeferWakeup.
-func (s *Scheduler) RetryDeferredTasks() {
-	deferred := s.deferred
-	s.deferred = nil
-	for _, t := range deferred {
-		t.isDeferred = false
+// RetryDeferredTasks retries each task that has called DeferWakeup.
+func (s *Scheduler) RetryDeferredTasks() { s.deferred.RetryTasks() }
+
+// WaitList holds tasks that wait for the same event.
+type WaitList []*Task
+
+// AddTask does nothing if t is in the list, and has been added to no other since.
+func (l *WaitList) AddTask(t *Task) {
+	if t.lastList != l {
+		*l, t.lastList = append(*l, t), l
+	}
+}
+
+// RetryTasks empties the list, and calls the retry function of each task.
+func (l *WaitList) RetryTasks() {
+	tasks := *l
+	*l = nil
+	for _, t := range tasks {
+		t.lastList = nil
 		t.retry()
 	}
 }
@@ -72,9 +89,10 @@ type Task struct {
 
 	status Status
 	// wakeup is nil until the goroutine exists.
-	wakeup                         chan struct{}
-	isFresh, isDeferred, hasPermit bool
-	grant                          permitGrant
+	wakeup             chan struct{}
+	isFresh, hasPermit bool
+	lastList           *WaitList
+	grant              permitGrant
 	// reservation is nil unless the task holds or waits for one.
 	reservation *reservation
 }
@@ -108,12 +126,7 @@ func (t *Task) WakeGoroutine(isFresh bool) {
 }
 
 // DeferWakeup notes that the task has a reason to run, but may not do so yet.
-func (t *Task) DeferWakeup() {
-	if !t.isDeferred {
-		t.isDeferred = true
-		t.scheduler.deferred = append(t.scheduler.deferred, t)
-	}
-}
+func (t *Task) DeferWakeup() { t.scheduler.deferred.AddTask(t) }
 
 // AwaitWakeup blocks the goroutine of a task that has entered Parked, without the lock.
 func (t *Task) AwaitWakeup() {
@@ -124,32 +137,25 @@ func (t *Task) AwaitWakeup() {
 
 // LeaveSafePoint makes the task active.
 func (t *Task) LeaveSafePoint(isFresh bool) {
-	t.status, t.isFresh = Active, isFresh
-	if t.scheduler.activeCount++; isFresh {
-		t.scheduler.freshCount++
-	}
+	t.status = Active
+	t.scheduler.activeCount++
+	t.SetFresh(isFresh)
 }
 
 // EnterSafePoint gives an active task without a permit another status.
 func (t *Task) EnterSafePoint(next Status) {
 	t.status = next
 	t.scheduler.activeCount--
-	t.EndTimeSlice()
+	t.SetFresh(false)
 }
 
-// RenewTimeSlice makes an active task fresh.
-func (t *Task) RenewTimeSlice() {
-	if !t.isFresh {
-		t.isFresh = true
-		t.scheduler.freshCount++
-	}
-}
-
-// EndTimeSlice notes that the task is no longer fresh.
-func (t *Task) EndTimeSlice() {
+// SetFresh begins a new time slice of an active task, or ends the present one.
+func (t *Task) SetFresh(isFresh bool) {
 	if t.isFresh {
-		t.isFresh = false
 		t.scheduler.freshCount--
+	}
+	if t.isFresh = isFresh; isFresh {
+		t.scheduler.freshCount++
 	}
 }
 
@@ -200,14 +206,9 @@ func (t *Task) ReleasePermit() bool {
 type latch chan struct{}
 
 func (l *latch) setClosed(isClosed bool) {
-	select {
-	case <-*l:
-		if !isClosed {
-			*l = make(latch)
-		}
-	default:
-		if isClosed {
-			close(*l)
-		}
+	if wasClosed := wakeup.IsClosed(*l); isClosed && !wasClosed {
+		close(*l)
+	} else if wasClosed && !isClosed {
+		*l = make(latch)
 	}
 }
