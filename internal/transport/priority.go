@@ -7,22 +7,27 @@ import (
 )
 
 const (
-	// probeDuration is a sleep that ends on time unless the machine's CPUs are all busy.
+	// A probe is a timer of probeDuration. It fires within probeTimeout unless the machine's CPUs are all busy.
 	probeDuration = time.Millisecond
+	probeTimeout  = 2 * probeDuration
 	// A turnstile stays closed for pauseFactor times the lateness of a probe, and at most for maxPause.
 	pauseFactor = 2
 	maxPause    = 50 * time.Millisecond
+	// idlePassCount is more units of work than one CPU completes in probeDuration.
+	idlePassCount = 8
 )
 
 // turnstile keeps work from saturating the machine, although goroutines have no priorities, and much of
-// that work is the kernel's. Goroutines pass it one at a time, in order of arrival. After one for each CPU, it sleeps
-// briefly. If it wakes late, a heartbeat or a stop would too, so it stays closed for longer.
-// Nothing is held during the work, so that may block.
+// that work is the kernel's. Goroutines pass it in order of arrival, while a probe runs beside their work. If the probe
+// is late, a heartbeat or a stop would be too, so the turnstile closes, and then admits one goroutine for each CPU until
+// a probe is on time again. Nothing is held during the work, so that may block.
 type turnstile struct {
-	// passage guards passCount.
-	passCount    int
-	passage      chan struct{}
 	waitingCount atomic.Int32
+	// passage guards the following fields.
+	passage        chan struct{}
+	remainingCount int // passes until the next probe
+	probeStartTime time.Time
+	probeEndTime   chan time.Time // nil before the first probe
 }
 
 // Handshakes and dials have their own turnstiles, so that a burst of them does not stall the transfers in progress.
@@ -35,14 +40,26 @@ var (
 func (t *turnstile) waitForTurn() {
 	t.waitingCount.Add(1)
 	t.passage <- struct{}{}
-	runtime.Gosched()
-	if t.passCount++; t.passCount%runtime.NumCPU() == 0 {
-		startTime := time.Now()
-		time.Sleep(probeDuration)
-		time.Sleep(min(pauseFactor*(time.Since(startTime)-2*probeDuration), maxPause))
+	if t.remainingCount == 0 || time.Since(t.probeStartTime) > probeTimeout {
+		t.restartProbe()
 	}
+	t.remainingCount--
 	<-t.passage
 	t.waitingCount.Add(-1)
+}
+
+// restartProbe first waits for the previous probe, and for the pause that its lateness requires.
+func (t *turnstile) restartProbe() {
+	t.remainingCount = idlePassCount * runtime.NumCPU()
+	if t.probeEndTime == nil {
+		t.probeEndTime = make(chan time.Time, 1)
+	} else if endTime := <-t.probeEndTime; endTime.Sub(t.probeStartTime) > probeTimeout {
+		pause := min(pauseFactor*(endTime.Sub(t.probeStartTime)-probeTimeout), maxPause)
+		time.Sleep(pause - time.Since(endTime))
+		t.remainingCount = runtime.NumCPU()
+	}
+	t.probeStartTime = time.Now()
+	time.AfterFunc(probeDuration, func() { t.probeEndTime <- time.Now() })
 }
 
 // YieldToControl precedes each unit of bulk work, such as hashing or encrypting one chunk of an artifact.
