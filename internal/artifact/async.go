@@ -15,93 +15,82 @@ const (
 	maxQueuedChunkCount = 4
 )
 
-// isWorthParallelism reports whether a writer that has received size bytes should use goroutines.
-func isWorthParallelism(size int64) bool {
-	return size > serialSize && runtime.NumCPU() > 1
-}
-
-// newParallelWriter is io.MultiWriter, except that large content goes to both destinations at once.
-func newParallelWriter(first, second io.Writer) io.Writer {
-	if second == io.Discard {
-		return first
-	}
-	var size int64
-	result := make(chan error, 1)
-	return writerFunc(func(content []byte) error {
-		writeSecond := func() {
-			_, err := second.Write(content)
-			result <- err
-		}
-		if size += int64(len(content)); isWorthParallelism(size) {
-			go writeSecond()
-		} else {
-			writeSecond()
-		}
-		_, err := first.Write(content)
-		return cmp.Or(err, <-result)
-	})
-}
-
-// asyncWriter passes large content to destination on another processor, in order, while the caller
-// goes on. A later Write or flushChunks reports their errors. It needs no closing.
+// asyncWriter is io.MultiWriter, except that each destination receives large content on a processor of its own,
+// in order, while the caller goes on. A later Write or flushChunks reports their errors.
 type asyncWriter struct {
-	destination io.Writer
-	size        int64
-	queue       []*queuedChunk // oldest first
-	err         error
+	destinations []io.Writer
+	size         int64
+	queue        []queuedChunk // oldest first
+	err          error
 }
 
 type queuedChunk struct {
+	buffer *[chunkSize]byte
+	writes []queuedWrite // by the index of the destination
+}
+
+type queuedWrite struct {
 	done chan struct{}
-	err  error // of this chunk or an earlier one; valid once done is closed
+	err  error // of this write or an earlier one to its destination; valid once done is closed
 }
 
 func (w *asyncWriter) Write(content []byte) (int, error) {
+	if w.size += int64(len(content)); w.size <= serialSize || runtime.NumCPU() == 1 {
+		for _, destination := range w.destinations {
+			if w.err == nil {
+				_, w.err = destination.Write(content)
+			}
+		}
+	} else {
+		for chunk := range slices.Chunk(content, chunkSize) {
+			if w.waitForQueue(maxQueuedChunkCount-1) == nil {
+				w.queueChunk(chunk)
+			}
+		}
+	}
 	if w.err != nil {
 		return 0, w.err
-	}
-	if w.size += int64(len(content)); !isWorthParallelism(w.size) {
-		return w.destination.Write(content)
-	}
-	for chunk := range slices.Chunk(content, chunkSize) {
-		if err := w.waitForQueue(maxQueuedChunkCount - 1); err != nil {
-			return 0, err
-		}
-		w.queueChunk(chunk)
 	}
 	return len(content), nil
 }
 
 func (w *asyncWriter) queueChunk(chunk []byte) {
-	var previous *queuedChunk
+	var previous []queuedWrite
 	if len(w.queue) > 0 {
-		previous = w.queue[len(w.queue)-1]
+		previous = w.queue[len(w.queue)-1].writes
 	}
-	queued, buffer := &queuedChunk{done: make(chan struct{})}, bufferPool.Get().(*[chunkSize]byte)
-	size := copy(buffer[:], chunk)
+	queued := queuedChunk{bufferPool.Get().(*[chunkSize]byte), make([]queuedWrite, len(w.destinations))}
+	content := append(queued.buffer[:0], chunk...)
 	w.queue = append(w.queue, queued)
-	go func() {
-		defer close(queued.done)
-		defer bufferPool.Put(buffer)
-		if previous != nil {
-			<-previous.done
-			queued.err = previous.err
-		}
-		if queued.err == nil {
-			_, queued.err = w.destination.Write(buffer[:size])
-		}
-	}()
+	for index, destination := range w.destinations {
+		write := &queued.writes[index]
+		write.done = make(chan struct{})
+		go func() {
+			defer close(write.done)
+			if previous != nil {
+				<-previous[index].done
+				write.err = previous[index].err
+			}
+			if write.err == nil {
+				_, write.err = destination.Write(content)
+			}
+		}()
+	}
 }
 
 func (w *asyncWriter) waitForQueue(maxCount int) error {
 	for ; len(w.queue) > maxCount; w.queue = w.queue[1:] {
-		<-w.queue[0].done
-		w.err = w.queue[0].err
+		oldest := w.queue[0]
+		for index := range oldest.writes {
+			<-oldest.writes[index].done
+			w.err = cmp.Or(w.err, oldest.writes[index].err)
+		}
+		bufferPool.Put(oldest.buffer)
 	}
 	return w.err
 }
 
-// flushChunks returns once destination is no longer in use.
+// flushChunks returns once the destinations are no longer in use.
 func (w *asyncWriter) flushChunks() error {
 	return w.waitForQueue(0)
 }

@@ -3,6 +3,7 @@ package artifact
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"syscall"
 	"testing"
 
@@ -14,14 +15,14 @@ func TestAsyncWriterKeepsOrderAndStopsAtFirstError(t *testing.T) {
 	for _, failureOffset := range []int{0, serialSize, len(content) - 5, len(content)} {
 		var first, second bytes.Buffer
 		hasFailed := false
-		writer := &asyncWriter{destination: newParallelWriter(&first, writerFunc(func(chunk []byte) error {
+		writer := &asyncWriter{destinations: []io.Writer{&first, writerFunc(func(chunk []byte) error {
 			if second.Len() == failureOffset && !hasFailed {
 				hasFailed = true
 				return syscall.ENOSPC
 			}
 			second.Write(chunk)
 			return nil
-		}))}
+		})}}
 		err := cmp.Or(copyChunks(writer, bytes.NewReader(content)), writer.flushChunks())
 		require.True(t, bytes.Equal(content[:failureOffset], second.Bytes()), "content up to offset %d differs", failureOffset)
 		if failureOffset < len(content) {

@@ -77,8 +77,9 @@ func DownloadToWriter(ctx context.Context, connection grpc.ClientConnInterface, 
 		_, err := hashed.Write(chunk.GetContent())
 		return err
 	})
-	if actual := hashed.getID().digest; err == nil && actual != expected {
-		err = fmt.Errorf("%w: download has digest %s, expected %s", ErrCorrupt, actual, expected)
+	actual, writeError := hashed.finishContent()
+	if err = cmp.Or(err, writeError); err == nil && actual.digest != expected {
+		err = fmt.Errorf("%w: download has digest %s, expected %s", ErrCorrupt, actual.digest, expected)
 	}
 	return err
 }
@@ -216,8 +217,9 @@ func readSource(source Source, use func(content io.Reader) error) error {
 	content := io.TeeReader(file, hashed)
 	return use(readerFunc(func(buffer []byte) (int, error) {
 		size, err := content.Read(buffer)
-		if errors.Is(err, io.EOF) || hashed.size > id.size {
-			if mismatch := id.checkMatch(hashed.getID()); mismatch != nil {
+		if errors.Is(err, io.EOF) || hashed.output.size > id.size {
+			actual, _ := hashed.finishContent() // a hash does not fail
+			if mismatch := id.checkMatch(actual); mismatch != nil {
 				return 0, fmt.Errorf("%s changed during the upload: %w", source.Name, mismatch)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"hash"
 	"io"
+	"slices"
 	"sync"
 
 	"allstop/internal/limits"
@@ -37,25 +38,26 @@ func (write writerFunc) Write(content []byte) (int, error) {
 
 // hashingWriter computes the contentID of what passes through it. It is unusable after an error.
 type hashingWriter struct {
-	destination io.Writer
-	hash        hash.Hash
-	size        int64
+	output asyncWriter
+	hash   hash.Hash
 }
 
-func newHashingWriter(destination io.Writer) *hashingWriter {
+// newHashingWriter returns a writer that uses destinations until finishContent, also after an error.
+func newHashingWriter(destinations ...io.Writer) *hashingWriter {
 	w := &hashingWriter{hash: sha256.New()}
-	w.destination = newParallelWriter(w.hash, destination)
+	w.output.destinations = slices.DeleteFunc(append(destinations, w.hash), func(destination io.Writer) bool { return destination == io.Discard })
 	return w
 }
 
 func (w *hashingWriter) Write(content []byte) (int, error) {
-	w.size += int64(len(content))
-	if err := checkSize(w.size, limits.ArtifactSize); err != nil {
+	if err := checkSize(w.output.size+int64(len(content)), limits.ArtifactSize); err != nil {
 		return 0, err
 	}
-	return w.destination.Write(content)
+	return w.output.Write(content)
 }
 
-func (w *hashingWriter) getID() contentID {
-	return contentID{digest(w.hash.Sum(nil)), w.size}
+// finishContent returns once the destinations have all that was written.
+func (w *hashingWriter) finishContent() (contentID, error) {
+	err := w.output.flushChunks()
+	return contentID{digest(w.hash.Sum(nil)), w.output.size}, err
 }

@@ -10,8 +10,7 @@ import (
 // temporaryFile receives content before it has a name in the store. One goroutine writes; others
 // may follow its progress, to forward content that is still arriving.
 type temporaryFile struct {
-	asyncWriter
-	hashed    *hashingWriter
+	*hashingWriter
 	disk      *disk
 	file      *os.File
 	isRenamed bool
@@ -31,15 +30,8 @@ func (d *disk) createTemporary(mirror io.Writer) (*temporaryFile, error) {
 		return nil, err
 	}
 	t := &temporaryFile{disk: d, file: file}
-	t.hashed = newHashingWriter(newParallelWriter(writerFunc(t.appendContent), mirror))
-	t.destination = t.hashed
+	t.hashingWriter = newHashingWriter(writerFunc(t.appendContent), mirror)
 	return t, nil
-}
-
-// finishContent returns once the file and the mirror have all that was written.
-func (t *temporaryFile) finishContent() (contentID, error) {
-	err := t.flushChunks()
-	return t.hashed.getID(), err
 }
 
 func (t *temporaryFile) appendContent(content []byte) error {
@@ -80,7 +72,7 @@ func (t *temporaryFile) renameFile(path string) error {
 
 // close deletes the file unless it has been renamed.
 func (t *temporaryFile) close() {
-	_ = t.flushChunks()
+	_ = t.output.flushChunks()
 	t.publishProgress(0, true)
 	_ = t.file.Close()
 	if !t.isRenamed {

@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -51,11 +52,12 @@ func (c *openedCopy) verifyContent(destination io.Writer) error {
 		yieldBeforeChunk(size)
 		return size, readError
 	}))
-	if err != nil && !errors.Is(err, readError) {
+	actual, writeError := hashed.finishContent()
+	if err = cmp.Or(writeError, err); err != nil && !errors.Is(err, readError) {
 		return err
 	}
 	if err == nil {
-		err = c.id.checkMatch(hashed.getID())
+		err = c.id.checkMatch(actual)
 	}
 	if err != nil {
 		return c.store.discardIfDamaged(c.id, c.stored, err)
