@@ -5,6 +5,8 @@ import (
 	"io"
 	"runtime"
 	"slices"
+
+	"allstop/internal/limits"
 )
 
 const (
@@ -35,32 +37,57 @@ type queuedWrite struct {
 }
 
 func (w *asyncWriter) Write(content []byte) (int, error) {
-	if w.size += int64(len(content)); w.size <= serialSize || runtime.NumCPU() == 1 {
-		for _, destination := range w.destinations {
-			if w.err == nil {
-				_, w.err = destination.Write(content)
-			}
+	for chunk := range slices.Chunk(content, chunkSize) {
+		if !w.writeSerially(chunk) {
+			buffer := bufferPool.Get().(*[chunkSize]byte)
+			w.queueChunk(buffer, copy(buffer[:], chunk))
 		}
-	} else {
-		for chunk := range slices.Chunk(content, chunkSize) {
-			if w.waitForQueue(maxQueuedChunkCount-1) == nil {
-				w.queueChunk(chunk)
-			}
+		if w.err != nil {
+			return 0, w.err
 		}
-	}
-	if w.err != nil {
-		return 0, w.err
 	}
 	return len(content), nil
 }
 
-func (w *asyncWriter) queueChunk(chunk []byte) {
+// copyContent writes all of source as bulk work, and saves the copy that Write makes of each queued chunk.
+func (w *asyncWriter) copyContent(source io.Reader) (err error) {
+	for err == nil && w.err == nil {
+		var size int
+		buffer := bufferPool.Get().(*[chunkSize]byte)
+		size, err = source.Read(buffer[:])
+		if yieldBeforeChunk(size); size == 0 || w.writeSerially(buffer[:size]) {
+			bufferPool.Put(buffer)
+		} else {
+			w.queueChunk(buffer, size)
+		}
+	}
+	if w.err != nil || err == io.EOF { //nolint:errorlint // a wrapped io.EOF reports truncation
+		return w.err
+	}
+	return err
+}
+
+// writeSerially counts chunk, and returns false if the caller must queue it.
+func (w *asyncWriter) writeSerially(chunk []byte) bool {
+	w.size += int64(len(chunk))
+	if w.err = cmp.Or(w.err, checkSize(w.size, limits.ArtifactSize)); w.err == nil && w.size > serialSize && runtime.NumCPU() > 1 {
+		return false
+	}
+	for _, destination := range w.destinations {
+		if w.err == nil {
+			_, w.err = destination.Write(chunk)
+		}
+	}
+	return true
+}
+
+// queueChunk takes ownership of buffer.
+func (w *asyncWriter) queueChunk(buffer *[chunkSize]byte, size int) {
 	var previous []queuedWrite
 	if len(w.queue) > 0 {
 		previous = w.queue[len(w.queue)-1].writes
 	}
-	queued := queuedChunk{bufferPool.Get().(*[chunkSize]byte), make([]queuedWrite, len(w.destinations))}
-	content := append(queued.buffer[:0], chunk...)
+	queued := queuedChunk{buffer, make([]queuedWrite, len(w.destinations))}
 	w.queue = append(w.queue, queued)
 	for index, destination := range w.destinations {
 		write := &queued.writes[index]
@@ -72,13 +99,14 @@ func (w *asyncWriter) queueChunk(chunk []byte) {
 				write.err = previous[index].err
 			}
 			if write.err == nil {
-				_, write.err = destination.Write(content)
+				_, write.err = destination.Write(buffer[:size])
 			}
 		}()
 	}
+	w.waitForQueue(maxQueuedChunkCount - 1)
 }
 
-func (w *asyncWriter) waitForQueue(maxCount int) error {
+func (w *asyncWriter) waitForQueue(maxCount int) {
 	for ; len(w.queue) > maxCount; w.queue = w.queue[1:] {
 		oldest := w.queue[0]
 		for index := range oldest.writes {
@@ -87,10 +115,10 @@ func (w *asyncWriter) waitForQueue(maxCount int) error {
 		}
 		bufferPool.Put(oldest.buffer)
 	}
-	return w.err
 }
 
 // flushChunks returns once the destinations are no longer in use.
 func (w *asyncWriter) flushChunks() error {
-	return w.waitForQueue(0)
+	w.waitForQueue(0)
+	return w.err
 }

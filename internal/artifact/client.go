@@ -217,7 +217,7 @@ func readSource(source Source, use func(content io.Reader) error) error {
 	content := io.TeeReader(file, hashed)
 	return use(readerFunc(func(buffer []byte) (int, error) {
 		size, err := content.Read(buffer)
-		if errors.Is(err, io.EOF) || hashed.output.size > id.size {
+		if errors.Is(err, io.EOF) || hashed.size > id.size {
 			actual, _ := hashed.finishContent() // a hash does not fail
 			if mismatch := id.checkMatch(actual); mismatch != nil {
 				return 0, fmt.Errorf("%s changed during the upload: %w", source.Name, mismatch)

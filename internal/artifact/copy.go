@@ -6,8 +6,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-
-	"allstop/internal/limits"
 )
 
 var bufferPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
@@ -38,26 +36,19 @@ func (write writerFunc) Write(content []byte) (int, error) {
 
 // hashingWriter computes the contentID of what passes through it. It is unusable after an error.
 type hashingWriter struct {
-	output asyncWriter
-	hash   hash.Hash
+	asyncWriter
+	hash hash.Hash
 }
 
 // newHashingWriter returns a writer that uses destinations until finishContent, also after an error.
 func newHashingWriter(destinations ...io.Writer) *hashingWriter {
 	w := &hashingWriter{hash: sha256.New()}
-	w.output.destinations = slices.DeleteFunc(append(destinations, w.hash), func(destination io.Writer) bool { return destination == io.Discard })
+	w.destinations = slices.DeleteFunc(append(destinations, w.hash), func(destination io.Writer) bool { return destination == io.Discard })
 	return w
-}
-
-func (w *hashingWriter) Write(content []byte) (int, error) {
-	if err := checkSize(w.output.size+int64(len(content)), limits.ArtifactSize); err != nil {
-		return 0, err
-	}
-	return w.output.Write(content)
 }
 
 // finishContent returns once the destinations have all that was written.
 func (w *hashingWriter) finishContent() (contentID, error) {
-	err := w.output.flushChunks()
-	return contentID{digest(w.hash.Sum(nil)), w.output.size}, err
+	err := w.flushChunks()
+	return contentID{digest(w.hash.Sum(nil)), w.size}, err
 }

@@ -31,9 +31,9 @@ func (t *fetchTable) findTemporary(id contentID) *temporaryFile {
 }
 
 // fetchCopy transfers id to this node and pins it for build, or waits for another caller's
-// transfer. If isDelivered is true, destination has received the verified content too. Otherwise its
-// content is undefined, and unless there is an error, the caller must look for the copy again.
-func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint locationHint, destination io.Writer) (isDelivered bool, err error) {
+// transfer. Without an error, destination has received the verified content too. Otherwise its
+// content is undefined. errAbsent means that the caller must look for the local copy again.
+func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint locationHint, destination io.Writer) (err error) {
 	own := &fetch{done: make(chan struct{})}
 	for waitCount := 0; ; waitCount++ {
 		found, isShared := s.fetches.active.LoadOrStore(id, own)
@@ -44,11 +44,11 @@ func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hin
 		select {
 		case <-shared.done:
 		case <-ctx.Done():
-			return false, ctx.Err()
+			return ctx.Err()
 		}
 		// The first fetch began before this call, so the artifact may have been written since it searched.
-		if shared.err == nil || waitCount > 0 && errors.Is(shared.err, ErrLost) {
-			return false, shared.err
+		if shared.err == nil || errors.Is(shared.err, errAbsent) || waitCount > 0 && errors.Is(shared.err, ErrLost) {
+			return cmp.Or(shared.err, errAbsent)
 		}
 	}
 	defer func() {
@@ -57,18 +57,17 @@ func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hin
 		close(own.done)
 	}()
 	if s.store.findCopy(id) != nil {
-		return false, nil
+		return errAbsent
 	}
 	err = s.transferCopy(ctx, own, id, build, readOptions{hint: hint, reader: s.name}, destination)
-	isDelivered = err == nil
 	if errors.Is(err, ErrCorrupt) {
 		// Sources now verify, so that the one with the corrupt copy discards it.
-		err = s.transferCopy(ctx, own, id, build, readOptions{hint: hint, verifyFirst: true}, io.Discard)
+		err = cmp.Or(s.transferCopy(ctx, own, id, build, readOptions{hint: hint, verifyFirst: true}, io.Discard), errAbsent)
 	}
 	if err != nil && !errors.Is(err, ErrLost) {
 		err = fmt.Errorf("fetch artifact %s to %s: %w", id.digest, s.name, err)
 	}
-	return isDelivered, err
+	return err
 }
 
 func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, build uint64, options readOptions, destination io.Writer) error {

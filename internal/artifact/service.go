@@ -48,6 +48,7 @@ type Service struct {
 	referrals *referrals
 	groups    groupSequence
 	fetches   fetchTable
+	staged    stagedFiles
 	repairer  *repairer
 	reads     *readServer
 	// checkPoolHealth is NodePool.CheckHealth.
@@ -155,6 +156,9 @@ func (s *Service) CopyToFile(ctx context.Context, build uint64, ref *pb.Artifact
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
+	if s.store.pinCopy(id, pinKey{build: build}, pinFetched) == nil && s.staged.moveFile(stagedKey{id, ref.GetExecutable()}, path) {
+		return nil
+	}
 	return s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error {
 		return createFile(path, ref.GetExecutable(), write)
 	})
@@ -169,13 +173,7 @@ func (s *Service) useContent(ctx context.Context, id contentID, build uint64, hi
 	for {
 		write := func(destination io.Writer) error { return s.store.readCopy(id, destination) }
 		if err := s.store.pinCopy(id, pinKey{build: build}, pinFetched); errors.Is(err, errAbsent) {
-			write = func(destination io.Writer) error {
-				isDelivered, err := s.fetchCopy(ctx, id, build, hint, destination)
-				if err == nil && !isDelivered {
-					return errAbsent
-				}
-				return err
-			}
+			write = func(destination io.Writer) error { return s.fetchCopy(ctx, id, build, hint, destination) }
 		} else if err != nil {
 			return err
 		}

@@ -224,11 +224,7 @@ func (s *store) writeCopy(content io.Reader, kind pinKind, accept func(contentID
 		return contentID{}, err
 	}
 	defer temporary.close()
-	if err := copyChunks(writerFunc(func(chunk []byte) error {
-		yieldBeforeChunk(len(chunk))
-		_, err := temporary.Write(chunk)
-		return err
-	}), content); err != nil {
+	if err := temporary.copyContent(content); err != nil {
 		return contentID{}, err
 	}
 	id, err := temporary.finishContent()

@@ -72,7 +72,7 @@ func (t *temporaryFile) renameFile(path string) error {
 
 // close deletes the file unless it has been renamed.
 func (t *temporaryFile) close() {
-	_ = t.output.flushChunks()
+	_ = t.flushChunks()
 	t.publishProgress(0, true)
 	_ = t.file.Close()
 	if !t.isRenamed {

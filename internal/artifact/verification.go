@@ -1,7 +1,6 @@
 package artifact
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -45,16 +44,11 @@ func (s *store) openCopy(id contentID) (*openedCopy, error) {
 // verifyContent copies the content to destination. After an error, the content of destination is undefined.
 // The error is errAbsent if the copy was damaged and is now discarded.
 func (c *openedCopy) verifyContent(destination io.Writer) error {
-	var readError error
-	hashed, content := newHashingWriter(destination), io.NewSectionReader(c, 0, c.id.size)
-	err := copyChunks(hashed, readerFunc(func(buffer []byte) (size int, _ error) {
-		size, readError = content.Read(buffer)
-		yieldBeforeChunk(size)
-		return size, readError
-	}))
+	hashed := newHashingWriter(destination)
+	err := hashed.copyContent(io.NewSectionReader(c, 0, c.id.size))
 	actual, writeError := hashed.finishContent()
-	if err = cmp.Or(writeError, err); err != nil && !errors.Is(err, readError) {
-		return err
+	if writeError != nil {
+		return writeError
 	}
 	if err == nil {
 		err = c.id.checkMatch(actual)
