@@ -38,7 +38,7 @@ func DownloadFile(ctx context.Context, connection grpc.ClientConnInterface, ref 
 		return err
 	}
 	temporaryPath := filepath.Join(filepath.Dir(path), ".allstop-download-"+rand.Text())
-	err := createFile(temporaryPath, ref.GetExecutable(), func(file io.Writer) error { return DownloadToWriter(ctx, connection, ref, file) })
+	err := createFile(temporaryPath, ref.GetSize(), ref.GetExecutable(), func(file io.Writer) error { return DownloadToWriter(ctx, connection, ref, file) })
 	if err != nil {
 		return err
 	}

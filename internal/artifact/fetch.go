@@ -76,6 +76,7 @@ func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, bu
 		return err
 	}
 	defer temporary.close()
+	temporary.expectedSize = id.size
 	own.temporary.Store(temporary)
 	options.setQueueDepth = temporary.queueDepth.Store
 	source, err := s.remote.readContent(ctx, id, options, temporary)

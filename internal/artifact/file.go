@@ -4,11 +4,12 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync"
 )
 
-// createFile creates path with the content that write produces, and deletes it after an error.
+// createFile creates path with the size bytes that write produces, and deletes it after an error.
 // An executable file can be run as soon as createFile returns.
-func createFile(path string, executable bool, write contentWriter) error {
+func createFile(path string, size int64, executable bool, write contentWriter) error {
 	mode, closeFile := os.FileMode(0o644), (*os.File).Close
 	if executable {
 		mode, closeFile = 0o755, closeExecutable
@@ -17,7 +18,14 @@ func createFile(path string, executable bool, write contentWriter) error {
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
+	// A caller that only waits for another's fetch writes nothing, and must occupy no space.
+	reserveOnce := sync.OnceFunc(func() { reserveSpace(file, size) })
+	err = write(writerFunc(func(content []byte) error {
+		reserveOnce()
+		_, err := file.Write(content)
+		return err
+	}))
+	if err == nil {
 		err = closeFile(file)
 	} else {
 		_ = file.Close()

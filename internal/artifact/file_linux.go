@@ -40,6 +40,14 @@ func requestWriteback(path string) {
 	}
 }
 
+// reserveSpace allocates the blocks of a large file at once, which halves the CPU time of its writes on ext4.
+// It keeps the file's size, and leaves a lack of space for the writes to report.
+func reserveSpace(file *os.File, size int64) {
+	if size > serialSize {
+		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
+	}
+}
+
 // spreadSubdirectories asks ext4 to put each new subdirectory of path, and so its files, in block groups
 // of its own. Without a journal, ext4 examines every recently deleted inode of a group for each new file,
 // and commands delete files all the time. Other file systems refuse or ignore the hint.

@@ -71,7 +71,7 @@ func (s *Service) PrefetchArtifact(ctx context.Context, build uint64, ref *pb.Ar
 
 func (s *Service) stageFile(key stagedKey, write contentWriter) error {
 	path := filepath.Join(s.store.disk.temporaryDirectory, rand.Text())
-	err := createFile(path, key.isExecutable, write)
+	err := createFile(path, key.id.size, key.isExecutable, write)
 	if err == nil {
 		s.staged.addFile(key, path)
 	}

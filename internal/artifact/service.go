@@ -160,7 +160,7 @@ func (s *Service) CopyToFile(ctx context.Context, build uint64, ref *pb.Artifact
 		return nil
 	}
 	return s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error {
-		return createFile(path, ref.GetExecutable(), write)
+		return createFile(path, id.size, ref.GetExecutable(), write)
 	})
 }
 

@@ -14,6 +14,8 @@ type temporaryFile struct {
 	disk      *disk
 	file      *os.File
 	isRenamed bool
+	// expectedSize is 0 if it is unknown.
+	expectedSize int64
 	// queueDepth is as in pb.ReadArtifactResponse, for the fetch that writes the file.
 	queueDepth atomic.Uint32
 
@@ -35,6 +37,9 @@ func (d *disk) createTemporary(mirror io.Writer) (*temporaryFile, error) {
 }
 
 func (t *temporaryFile) appendContent(content []byte) error {
+	if t.writtenSize == 0 {
+		reserveSpace(t.file, t.expectedSize)
+	}
 	if _, err := t.disk.writeAt(t.file, content, t.writtenSize); err != nil {
 		return err
 	}
