@@ -74,8 +74,6 @@ type Coordinator struct {
 
 	// The event loop owns the following fields.
 	debug *debugserver.Server
-	// topologyNodes are those that the debug server was last given.
-	topologyNodes []*pb.NodeStatus
 	// shards is replaced, never modified.
 	shards  []*pb.Shard
 	members map[string]*member
@@ -84,7 +82,7 @@ type Coordinator struct {
 	readyGenerations map[ids.Shard]uint32
 	recoveryErrors   map[ids.Shard]recoveryError
 	waitingReason    string
-	// nodes is the pool as of the last placement round.
+	// nodes is the pool as of the last placement round or later. The debug server has the same verdicts.
 	nodes nodeIndex
 	// hasMovableThreads is false only if no member has one.
 	hasMovableThreads bool

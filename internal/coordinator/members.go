@@ -97,8 +97,8 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 			c.sendFrame(table.newFrame(name, c.record.Program), name)
 		}
 	}
-	c.topologyNodes = c.pool.ListNodes()
-	c.debug.SetTopology(shards, c.topologyNodes, time.Now())
+	c.nodes = newNodeIndex(c.pool.ListNodes())
+	c.debug.SetTopology(shards, c.nodes.all, time.Now())
 	// The lines of a shard that has left a node no longer hold its report.
 	for name, m := range c.members {
 		c.releaseReport(name, m)
@@ -107,10 +107,10 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 
 // refreshTopology gives the debug server the verdicts in nodes, unless it has them.
 func (c *Coordinator) refreshTopology(nodes []*pb.NodeStatus) {
-	if !slices.EqualFunc(c.topologyNodes, nodes, func(left, right *pb.NodeStatus) bool {
+	if !slices.EqualFunc(c.nodes.all, nodes, func(left, right *pb.NodeStatus) bool {
 		return left.Health == right.Health && left.Record.Peer.EqualVT(right.Record.Peer)
 	}) {
-		c.topologyNodes = nodes
+		c.nodes = newNodeIndex(nodes)
 		c.debug.SetTopology(c.shards, nodes, time.Now())
 	}
 }
