@@ -1,4 +1,4 @@
 package client
 
 // DescribeOmissions returns lines that name what the upload leaves out of the workspace, or "".
-func (b *PreparedBuild) DescribeOmissions() string { return b.snapshot.DescribeOmissions() }
+func (b *PreparedBuild) DescribeOmissions() string { return b.fileSet.DescribeOmissions() }

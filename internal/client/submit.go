@@ -26,7 +26,7 @@ type Submission struct {
 	Options *pb.BuildOptions
 }
 
-// PreparedBuild is a build program that compiles, with the snapshot of its workspace.
+// PreparedBuild is a build program that compiles, with the file set of its workspace.
 type PreparedBuild struct {
 	Program *pb.Program
 	// Workspace is an absolute path.
@@ -34,10 +34,10 @@ type PreparedBuild struct {
 	// Options may be changed until Submit.
 	Options *pb.BuildOptions
 
-	snapshot Upload
+	fileSet Upload
 }
 
-// Upload is the workspace of a build. *workspace.Snapshot implements it.
+// Upload is the workspace of a build. *workspace.FileSet implements it.
 type Upload interface {
 	UploadFiles(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (manifest *pb.ArtifactRef, err error)
 	DescribeOmissions() string
@@ -45,7 +45,7 @@ type Upload interface {
 
 // NewPreparedBuild returns the build of a generated program.
 func NewPreparedBuild(program *pb.Program, directory string, upload Upload) *PreparedBuild {
-	return &PreparedBuild{Program: program, Workspace: directory, Options: &pb.BuildOptions{}, snapshot: upload}
+	return &PreparedBuild{Program: program, Workspace: directory, Options: &pb.BuildOptions{}, fileSet: upload}
 }
 
 // PrepareBuild scans the workspace, compiles the program and runs its top level, all without a cluster.
@@ -66,16 +66,16 @@ func compileSubmission(ctx context.Context, submission Submission) (*PreparedBui
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := workspace.ScanDirectory(directory)
+	fileSet, err := workspace.ScanDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	program, err := interpreter.CompileProgram(mainFile, snapshot.ReadFile)
+	program, err := interpreter.CompileProgram(mainFile, fileSet.ReadFile)
 	if err != nil {
 		return nil, err
 	}
 	program.Params = submission.Params
-	loaded, err := interpreter.LoadProgram(ctx, program, snapshot.GetIndex())
+	loaded, err := interpreter.LoadProgram(ctx, program, fileSet.GetIndex())
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func compileSubmission(ctx context.Context, submission Submission) (*PreparedBui
 	if options == nil {
 		options = &pb.BuildOptions{}
 	}
-	return &PreparedBuild{Program: program, Workspace: directory, Options: options, snapshot: snapshot}, nil
+	return &PreparedBuild{Program: program, Workspace: directory, Options: options, fileSet: fileSet}, nil
 }
 
 // resolveMainFile returns the absolute workspace directory, and the path of file relative to it.
@@ -130,7 +130,7 @@ func resolveDirectory(directory string) (string, error) {
 func (c *Client) SubmitBuild(ctx context.Context, build *PreparedBuild) (*pb.BuildStatus, error) {
 	request := &pb.SubmitBuildRequest{UploadId: rand.Text(), Program: build.Program, Options: build.Options}
 	err := c.callTransfer(ctx, "the upload of the workspace", func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
-		build.Program.Workspace, err = build.snapshot.UploadFiles(ctx, connection, request.UploadId)
+		build.Program.Workspace, err = build.fileSet.UploadFiles(ctx, connection, request.UploadId)
 		return err
 	})
 	if err != nil {

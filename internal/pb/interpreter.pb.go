@@ -582,7 +582,7 @@ func (x *Function) GetLine() uint32 {
 	return 0
 }
 
-// WorkspaceManifest lists the files of a workspace snapshot.
+// WorkspaceManifest lists the files of a workspace.
 type WorkspaceManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`

@@ -42,16 +42,16 @@ func createCheckout(t *testing.T, contents map[string]string) string {
 }
 
 // requireSelection checks all files, given as one string, and all omissions.
-func requireSelection(t *testing.T, directory, expectedPaths string, expectedOmissions map[string]Reason) *Snapshot {
+func requireSelection(t *testing.T, directory, expectedPaths string, expectedOmissions map[string]Reason) *FileSet {
 	t.Helper()
-	snapshot, paths := scanPaths(t, directory)
+	fileSet, paths := scanPaths(t, directory)
 	require.Equal(t, expectedPaths, strings.Join(paths, " "))
 	omissions := map[string]Reason{}
-	for _, omission := range snapshot.ListOmissions() {
+	for _, omission := range fileSet.ListOmissions() {
 		omissions[omission.Path] = omission.Reason
 	}
 	require.Equal(t, expectedOmissions, omissions)
-	return snapshot
+	return fileSet
 }
 
 func TestTrackedFilesAreUploadedWhateverTheyLookLike(t *testing.T) {
@@ -132,9 +132,9 @@ func TestCheckoutThatGitCannotRead(t *testing.T) {
 	require.ErrorContains(t, err, "index")
 
 	t.Setenv("PATH", t.TempDir())
-	snapshot := requireSelection(t, filepath.Join(directory, "src"), "a.c",
+	fileSet := requireSelection(t, filepath.Join(directory, "src"), "a.c",
 		map[string]Reason{"secret": ReasonGitIgnore, "private": ReasonGitIgnore, "kept.o": ReasonGitIgnore})
-	require.Contains(t, snapshot.DescribeOmissions(), "git is not installed")
+	require.Contains(t, fileSet.DescribeOmissions(), "git is not installed")
 }
 
 func TestGitIgnoreThatGitCannotReadStillApplies(t *testing.T) {
@@ -150,6 +150,6 @@ func TestCheckoutOfAnotherUserIsNotTrusted(t *testing.T) {
 	isolateGit(t)
 	directory := createCheckout(t, map[string]string{".gitignore": "*.o\n", "kept.o": ""})
 	t.Setenv("GIT_TEST_ASSUME_DIFFERENT_OWNER", "1")
-	snapshot := requireSelection(t, directory, ".gitignore", map[string]Reason{"kept.o": ReasonGitIgnore})
-	require.Contains(t, snapshot.DescribeOmissions(), "safe.directory")
+	fileSet := requireSelection(t, directory, ".gitignore", map[string]Reason{"kept.o": ReasonGitIgnore})
+	require.Contains(t, fileSet.DescribeOmissions(), "safe.directory")
 }

@@ -17,7 +17,7 @@ import (
 // ManifestVersion is the format version of a pb.WorkspaceManifest.
 const ManifestVersion = 1
 
-// Index answers a build program's queries about the files of a snapshot.
+// Index answers a build program's queries about the files of a file set.
 // It is safe for concurrent use.
 type Index struct {
 	readManifest func() ([]byte, error)
@@ -32,7 +32,7 @@ func NewIndex(readManifest func() ([]byte, error)) *Index {
 }
 
 // GetSource returns the artifact of the file with a workspace-relative path. The caller must not
-// modify it. The error wraps fs.ErrNotExist if the snapshot has no such file.
+// modify it. The error wraps fs.ErrNotExist if the file set has no such file.
 func (i *Index) GetSource(sourcePath string) (*pb.ArtifactRef, error) {
 	cleaned, err := cleanPath(sourcePath)
 	if err != nil {

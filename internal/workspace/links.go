@@ -28,7 +28,7 @@ func resolveLinks(directory, path string) (string, error) {
 }
 
 // addLinks returns regularFiles and the paths that lead to them through links. A link adds only
-// what the snapshot already holds, so it exposes nothing that is excluded. A link to a directory
+// what the file set already holds, so it exposes nothing that is excluded. A link to a directory
 // is not followed from within another linked directory, which rules out cycles.
 func (s *scanner) addLinks(regularFiles []*pb.WorkspaceFile) ([]*pb.WorkspaceFile, error) {
 	files := slices.Clone(regularFiles)

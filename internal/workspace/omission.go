@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// Reason tells why a path is not in a snapshot. The surprising reasons come first.
+// Reason tells why a path is not in a file set. The surprising reasons come first.
 type Reason int
 
 // The reasons; reasonTexts explains each.
@@ -45,7 +45,7 @@ var reasonTexts = map[Reason]string{
 
 func (r Reason) String() string { return reasonTexts[r] }
 
-// Omission is a path that a snapshot leaves out. The path of a directory ends in a slash, and stands for all below it.
+// Omission is a path that a file set leaves out. The path of a directory ends in a slash, and stands for all below it.
 type Omission struct {
 	Path   string
 	Reason Reason
@@ -57,14 +57,14 @@ const (
 	namedIgnoredPathCount = 10
 )
 
-// ListOmissions returns all that the snapshot leaves out, sorted by path, except version control data and empty directories.
-func (s *Snapshot) ListOmissions() []Omission { return slices.Clone(s.omissions) }
+// ListOmissions returns all that the file set leaves out, sorted by path, except version control data and empty directories.
+func (s *FileSet) ListOmissions() []Omission { return slices.Clone(s.omissions) }
 
 // ListWarnings returns a sentence for each checkout or ignore file that could not be used.
-func (s *Snapshot) ListWarnings() []string { return slices.Clone(s.warnings) }
+func (s *FileSet) ListWarnings() []string { return slices.Clone(s.warnings) }
 
 // DescribeOmissions returns the warnings and a line for each reason, or "". Paths are quoted.
-func (s *Snapshot) DescribeOmissions() string {
+func (s *FileSet) DescribeOmissions() string {
 	pathsByReason := map[Reason][]string{}
 	for _, omission := range s.omissions {
 		pathsByReason[omission.Reason] = append(pathsByReason[omission.Reason], strconv.Quote(omission.Path))

@@ -24,14 +24,14 @@ func TestEveryOmissionIsNamed(t *testing.T) {
 		require.NoError(t, os.Symlink(target, filepath.Join(directory, link)))
 	}
 	require.NoError(t, syscall.Mkfifo(filepath.Join(directory, "pipe\x1b"), 0o600))
-	snapshot := requireSelection(t, directory,
+	fileSet := requireSelection(t, directory,
 		"alias/.gitignore alias/a.c deploy/cluster.json deploy/credentials/README deploy/data/a src/.gitignore src/a.c src/deploy/a", map[string]Reason{
 			"notes": ReasonAllstopIgnore, "key_test.go": ReasonCredential, ".ssh/": ReasonCredential, "pool/cluster.json": ReasonCluster, "pool/data/": ReasonCluster,
 			".allstopignore": ReasonOutsideLink, "vendor": ReasonOutsideLink, "broken": ReasonBrokenLink, "key": ReasonOmittedTarget,
 			"alias/deploy": ReasonNestedLink, "pipe\x1b": ReasonSpecialFile,
 		})
-	require.Contains(t, snapshot.DescribeOmissions(), `Not uploaded (socket, pipe or device): "pipe\x1b"`)
-	require.Contains(t, snapshot.DescribeOmissions(), `"src/.gitignore" is not a regular file`)
+	require.Contains(t, fileSet.DescribeOmissions(), `Not uploaded (socket, pipe or device): "pipe\x1b"`)
+	require.Contains(t, fileSet.DescribeOmissions(), `"src/.gitignore" is not a regular file`)
 
 	require.NoError(t, os.Remove(filepath.Join(outside, "rules")))
 	_, err := ScanDirectory(directory)
@@ -43,6 +43,6 @@ func TestManyIgnoredFilesTakeOneLine(t *testing.T) {
 	for index := range 25 {
 		contents[fmt.Sprintf("%02d.o", index)] = ""
 	}
-	snapshot, _ := scanPaths(t, writeFiles(t, t.TempDir(), contents))
-	require.Regexp(t, `^Not uploaded \(ignored by Git's rules\): "00.o", .* "09.o" and 15 more, [^\n]*$`, snapshot.DescribeOmissions())
+	fileSet, _ := scanPaths(t, writeFiles(t, t.TempDir(), contents))
+	require.Regexp(t, `^Not uploaded \(ignored by Git's rules\): "00.o", .* "09.o" and 15 more, [^\n]*$`, fileSet.DescribeOmissions())
 }

@@ -30,7 +30,7 @@ type scanLimits struct {
 	size      int64
 }
 
-// candidate is a regular file that is in the snapshot unless its content is a credential.
+// candidate is a regular file that is in the file set unless its content is a credential.
 type candidate struct {
 	path             string
 	admitsCredential bool
@@ -49,7 +49,7 @@ type scanner struct {
 	totalSize  int64
 }
 
-func scanDirectory(directory string, bounds scanLimits) (*Snapshot, error) {
+func scanDirectory(directory string, bounds scanLimits) (*FileSet, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
@@ -66,20 +66,20 @@ func scanDirectory(directory string, bounds scanLimits) (*Snapshot, error) {
 	if err := s.walkWorkspace(); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{directory: directory, manifest: &pb.WorkspaceManifest{FormatVersion: ManifestVersion}}
-	if snapshot.regularFiles, err = s.hashCandidates(); err != nil {
+	fileSet := &FileSet{directory: directory, manifest: &pb.WorkspaceManifest{FormatVersion: ManifestVersion}}
+	if fileSet.regularFiles, err = s.hashCandidates(); err != nil {
 		return nil, err
 	}
-	if snapshot.manifest.Files, err = s.addLinks(snapshot.regularFiles); err != nil {
+	if fileSet.manifest.Files, err = s.addLinks(fileSet.regularFiles); err != nil {
 		return nil, err
 	}
-	if size := snapshot.manifest.SizeVT(); size > limits.ReadSize {
+	if size := fileSet.manifest.SizeVT(); size > limits.ReadSize {
 		return nil, fmt.Errorf("the list of files has %d bytes, the limit is %d", size, limits.ReadSize)
 	}
 	slices.SortFunc(s.omissions, func(a, b Omission) int { return strings.Compare(a.Path, b.Path) })
-	snapshot.omissions, snapshot.warnings = s.omissions, s.warnings
-	snapshot.encodedManifest, err = snapshot.manifest.MarshalVT()
-	return snapshot, err
+	fileSet.omissions, fileSet.warnings = s.omissions, s.warnings
+	fileSet.encodedManifest, err = fileSet.manifest.MarshalVT()
+	return fileSet, err
 }
 
 // ignoreDeletion accepts that a file which was listed is gone, as editors' temporary files often are.

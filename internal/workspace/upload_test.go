@@ -63,13 +63,13 @@ func generateFiles(fileCount, generation int) map[string]string {
 	return contents
 }
 
-func TestUploadedSnapshotIsIndependentOfLaterEdits(t *testing.T) {
+func TestUploadedFileSetIsIndependentOfLaterEdits(t *testing.T) {
 	connection, remote := startPool(t)
 	contents := generateFiles(1100, 0)
 	contents["large"], contents["empty"] = strings.Repeat("x", 3<<20), ""
 	directory := writeFiles(t, t.TempDir(), contents)
-	snapshot, _ := scanPaths(t, directory)
-	manifest, err := snapshot.UploadFiles(t.Context(), connection, "1")
+	fileSet, _ := scanPaths(t, directory)
+	manifest, err := fileSet.UploadFiles(t.Context(), connection, "1")
 	require.NoError(t, err)
 	require.NoError(t, remote.CheckWorkspace(t.Context(), 1, manifest))
 
@@ -89,11 +89,11 @@ func TestFileThatChangesBeforeUploadIsAnError(t *testing.T) {
 	for _, size := range []int{10, 3 << 20} {
 		for _, changedSize := range []int{size - 1, size, size + 1} {
 			directory := writeFiles(t, t.TempDir(), map[string]string{"a.c": strings.Repeat("a", size)})
-			snapshot, _ := scanPaths(t, directory)
+			fileSet, _ := scanPaths(t, directory)
 			writeFiles(t, directory, map[string]string{"a.c": strings.Repeat("b", changedSize)})
-			_, err := snapshot.UploadFiles(t.Context(), connection, "1")
+			_, err := fileSet.UploadFiles(t.Context(), connection, "1")
 			require.ErrorContains(t, err, `workspace file "a.c" changed during the upload`)
-			_, err = snapshot.ReadFile("a.c")
+			_, err = fileSet.ReadFile("a.c")
 			require.ErrorContains(t, err, `workspace file "a.c" changed`)
 		}
 	}
@@ -113,12 +113,12 @@ func BenchmarkUpload(b *testing.B) {
 			}
 			for iteration := 0; b.Loop(); iteration++ {
 				writeFiles(b, directory, generateFiles(fileCount, iteration))
-				var snapshot *Snapshot
+				var fileSet *FileSet
 				var manifest *pb.ArtifactRef
-				measureStep("scan", func() (err error) { snapshot, err = ScanDirectory(directory); return err })
+				measureStep("scan", func() (err error) { fileSet, err = ScanDirectory(directory); return err })
 				for offset, name := range []string{"new", "unchanged"} {
 					measureStep(name, func() (err error) {
-						manifest, err = snapshot.UploadFiles(b.Context(), connection, strconv.Itoa(2*iteration+offset+1))
+						manifest, err = fileSet.UploadFiles(b.Context(), connection, strconv.Itoa(2*iteration+offset+1))
 						return err
 					})
 				}

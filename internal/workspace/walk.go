@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 )
 
-// selection decides which entries of one directory are in the snapshot.
+// selection decides which entries of one directory are in the file set.
 type selection struct {
 	// rules come from the ignore files of the directory and its ancestors.
 	rules []ignoreRule
@@ -136,7 +136,7 @@ func (s *scanner) omitPath(entryPath string, isDirectory bool, reason Reason) {
 
 // verdict is the decision about one entry.
 type verdict struct {
-	// reason is reasonNone for an entry that is in the snapshot, or a directory that the walk enters.
+	// reason is reasonNone for an entry that is in the file set, or a directory that the walk enters.
 	reason Reason
 	// admitsCredential is true if the user has chosen this very file, by tracking or by naming it.
 	admitsCredential bool

@@ -29,12 +29,12 @@ func writeFiles(t testing.TB, directory string, contents map[string]string) stri
 	return directory
 }
 
-func scanPaths(t *testing.T, directory string) (*Snapshot, []string) {
-	snapshot, err := ScanDirectory(directory)
+func scanPaths(t *testing.T, directory string) (*FileSet, []string) {
+	fileSet, err := ScanDirectory(directory)
 	require.NoError(t, err)
-	paths, err := snapshot.GetIndex().GlobSources([]string{"**"})
+	paths, err := fileSet.GetIndex().GlobSources([]string{"**"})
 	require.NoError(t, err)
-	return snapshot, paths
+	return fileSet, paths
 }
 
 func TestIgnoreRulesAgreeWithGit(t *testing.T) {
@@ -66,9 +66,9 @@ func TestAllstopIgnoreOverridesGitIgnore(t *testing.T) {
 		".gitignore": "generated.c\nlocal.star\n", ".allstopignore": "!generated.c\nvideos/\n.*\n",
 		"generated.c": "", "videos/a": "", "local.star": "x = 1",
 	})
-	snapshot, paths := scanPaths(t, directory)
+	fileSet, paths := scanPaths(t, directory)
 	require.Equal(t, []string{"generated.c"}, paths)
-	content, err := snapshot.ReadFile("local.star")
+	content, err := fileSet.ReadFile("local.star")
 	require.NoError(t, err)
 	require.Equal(t, "x = 1", string(content))
 }
@@ -108,15 +108,15 @@ func TestLinksCannotEscape(t *testing.T) {
 	checkout := filepath.Join(t.TempDir(), "checkout")
 	require.NoError(t, os.Symlink(directory, checkout))
 
-	snapshot, paths := scanPaths(t, checkout)
+	fileSet, paths := scanPaths(t, checkout)
 	require.Equal(t, []string{"absolute.c", "alias/a.c", "relative.c", "src/a.c", "src/self/a.c"}, paths)
 	for _, path := range paths {
-		content, err := snapshot.ReadFile(path)
+		content, err := fileSet.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, "a", string(content))
 	}
 	for _, path := range []string{"escape", filepath.Join(outside, "secret"), "../" + filepath.Base(outside) + "/secret", "parent/" + filepath.Base(outside) + "/secret"} {
-		_, err := snapshot.ReadFile(path)
+		_, err := fileSet.ReadFile(path)
 		require.ErrorContains(t, err, "outside the workspace")
 	}
 }
@@ -134,8 +134,8 @@ func TestIndexFindsSources(t *testing.T) {
 	large := strings.Repeat("x", 3*hashBufferSize+1)
 	directory := writeFiles(t, t.TempDir(), map[string]string{"a.c": "", "src/b.c": "", "src/b.h": "", "src-2/c.c": "", "src/é à/d.c": large})
 	require.NoError(t, os.Chmod(filepath.Join(directory, "src/é à/d.c"), 0o755))
-	snapshot, _ := scanPaths(t, directory)
-	index := snapshot.GetIndex()
+	fileSet, _ := scanPaths(t, directory)
+	index := fileSet.GetIndex()
 	for patterns, expected := range map[string][]string{
 		"*.c":             {"a.c"},
 		"**/*.c":          {"a.c", "src-2/c.c", "src/b.c", "src/é à/d.c"},
@@ -163,7 +163,7 @@ func TestIndexFindsSources(t *testing.T) {
 }
 
 func TestIndexRetriesFailedRead(t *testing.T) {
-	snapshot, _ := scanPaths(t, writeFiles(t, t.TempDir(), map[string]string{"a": ""}))
+	fileSet, _ := scanPaths(t, writeFiles(t, t.TempDir(), map[string]string{"a": ""}))
 	otherVersion, err := (&pb.WorkspaceManifest{FormatVersion: 2}).MarshalVT()
 	require.NoError(t, err)
 	readCount := 0
@@ -175,7 +175,7 @@ func TestIndexRetriesFailedRead(t *testing.T) {
 		case 2:
 			return otherVersion, nil
 		}
-		return snapshot.encodedManifest, nil
+		return fileSet.encodedManifest, nil
 	})
 	_, err = index.GetSource("a")
 	require.ErrorContains(t, err, "unavailable")
@@ -189,9 +189,9 @@ func TestIndexRetriesFailedRead(t *testing.T) {
 }
 
 func FuzzManifestListsOnlyFilesThatItFinds(f *testing.F) {
-	snapshot, err := ScanDirectory(writeFiles(f, f.TempDir(), map[string]string{"a": "", "b/c": ""}))
+	fileSet, err := ScanDirectory(writeFiles(f, f.TempDir(), map[string]string{"a": "", "b/c": ""}))
 	require.NoError(f, err)
-	f.Add(snapshot.encodedManifest, "**")
+	f.Add(fileSet.encodedManifest, "**")
 	f.Fuzz(func(t *testing.T, encoded []byte, pattern string) {
 		index := NewIndex(func() ([]byte, error) { return encoded, nil })
 		paths, _ := index.GlobSources([]string{pattern})

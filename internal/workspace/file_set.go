@@ -1,8 +1,8 @@
-// Package workspace snapshots the directory of a build program, uploads the snapshot, and answers
+// Package workspace scans the directory of a build program, uploads the resulting file set, and answers
 // get_source and glob_sources from its manifest.
 //
-// In a Git checkout, a snapshot holds the files that Git tracks or would add; elsewhere, those that no
-// .gitignore excludes. .allstopignore overrides both. A snapshot never holds anything outside the
+// In a Git checkout, a file set holds the files that Git tracks or would add; elsewhere, those that no
+// .gitignore excludes. .allstopignore overrides both. A file set never holds anything outside the
 // directory, and it holds a credential only if Git tracks that file or .allstopignore names it. It
 // records what it leaves out. Paths are relative, with forward slashes.
 package workspace
@@ -23,9 +23,9 @@ import (
 	"allstop/internal/pb"
 )
 
-// Snapshot lists the files of a workspace with their digests. The content stays on disk; an
-// operation that finds it changed fails. A Snapshot is immutable.
-type Snapshot struct {
+// FileSet lists the files of a workspace with their digests. The content stays on disk; an
+// operation that finds it changed fails. A FileSet is immutable.
+type FileSet struct {
 	directory       string // absolute, without symbolic links
 	manifest        *pb.WorkspaceManifest
 	encodedManifest []byte
@@ -35,16 +35,16 @@ type Snapshot struct {
 }
 
 // ScanDirectory lists and hashes the files below directory. It checks the limits before it hashes.
-func ScanDirectory(directory string) (*Snapshot, error) {
-	snapshot, err := scanDirectory(directory, scanLimits{limits.WorkspaceFileCount, limits.WorkspaceSize})
+func ScanDirectory(directory string) (*FileSet, error) {
+	fileSet, err := scanDirectory(directory, scanLimits{limits.WorkspaceFileCount, limits.WorkspaceSize})
 	if err != nil {
 		return nil, fmt.Errorf("scan workspace %s: %w", directory, err)
 	}
-	return snapshot, nil
+	return fileSet, nil
 }
 
-// ListPaths returns the sorted paths of the snapshot's files.
-func (s *Snapshot) ListPaths() []string {
+// ListPaths returns the sorted paths of the file set's files.
+func (s *FileSet) ListPaths() []string {
 	paths := make([]string, len(s.manifest.GetFiles()))
 	for index, file := range s.manifest.GetFiles() {
 		paths[index] = file.GetPath()
@@ -52,14 +52,14 @@ func (s *Snapshot) ListPaths() []string {
 	return paths
 }
 
-// GetIndex returns the index of the snapshot's files.
-func (s *Snapshot) GetIndex() *Index {
+// GetIndex returns the index of the file set's files.
+func (s *FileSet) GetIndex() *Index {
 	return &Index{manifest: s.manifest}
 }
 
 // ReadFile returns the content of a program file inside the workspace. The file may be an ignored
 // one, since program files travel with the program.
-func (s *Snapshot) ReadFile(path string) ([]byte, error) {
+func (s *FileSet) ReadFile(path string) ([]byte, error) {
 	cleaned, err := cleanPath(path)
 	if err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func (s *Snapshot) ReadFile(path string) ([]byte, error) {
 
 // UploadFiles syncs the files and the manifest for the build that uploadID reserves, and returns the
 // manifest's artifact. It sends only what the pool lacks, and may be repeated.
-func (s *Snapshot) UploadFiles(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (*pb.ArtifactRef, error) {
+func (s *FileSet) UploadFiles(ctx context.Context, connection grpc.ClientConnInterface, uploadID string) (*pb.ArtifactRef, error) {
 	root, err := os.OpenRoot(s.directory)
 	if err != nil {
 		return nil, err
