@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"allstop/internal/limits"
+	"allstop/internal/pb"
 )
 
 const (
@@ -51,4 +52,10 @@ func (p *pacer) noteFrame(build uint64, now time.Time) {
 		p.controlBudget.SetLimit(controlRate)
 		p.bulkBudget.SetLimit(bulkRate)
 	}
+}
+
+// isInteractive reports whether frame goes to one node, and a debugger or a thread waits for it. Such frames
+// limit their own rate, so they do not wait behind the programs and shard tables of builds that are starting.
+func isInteractive(frame *pb.ControllerFrame) bool {
+	return frame.GetRequest().GetQuery() != nil || frame.GetLease() != nil || frame.GetHitCountResponse() != nil
 }

@@ -213,29 +213,35 @@ func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
 		encoded, _ := transport.AppendMessage(nil, message) // The generated encoder has no failure path.
 		message = transport.RawMessage(encoded)
 	}
+	send := (*transport.Link).SendMessage
+	if isInteractive(frame) {
+		send = (*transport.Link).SendImmediately
+	}
 	for _, node := range nodes {
-		r.sendMessage(node, lane, message)
+		if link := r.findLink(node, lane); link != nil {
+			send(link, message)
+		}
 	}
 }
 
 // PingNode sends an empty frame on the node's link of that lane, which the node answers with one. The two packets
 // reveal the loss of an earlier one in either direction to TCP, which then retransmits it without its timeout.
 func (r *Registry) PingNode(node string, lane transport.Lane) {
-	r.sendMessage(node, lane, &pb.ControllerSessionFrame{})
+	if link := r.findLink(node, lane); link != nil {
+		link.SendMessage(&pb.ControllerSessionFrame{})
+	}
 }
 
-func (r *Registry) sendMessage(node string, lane transport.Lane, message transport.Message) {
-	var link *transport.Link
+func (r *Registry) findLink(node string, lane transport.Lane) *transport.Link {
 	r.mu.RLock()
-	if entry := r.nodes[node]; entry != nil && entry.session != nil && entry.session.bulk != nil {
-		link = entry.session.bulk
-		if lane == transport.LaneControl {
-			link = entry.session.control
-		}
-	}
-	r.mu.RUnlock()
-	if link != nil {
-		link.SendMessage(message)
+	defer r.mu.RUnlock()
+	switch entry := r.nodes[node]; {
+	case entry == nil || entry.session == nil || entry.session.bulk == nil:
+		return nil
+	case lane == transport.LaneControl:
+		return entry.session.control
+	default:
+		return entry.session.bulk
 	}
 }
 

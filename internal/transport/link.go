@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"allstop/internal/identity"
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -39,12 +40,14 @@ type Link struct {
 	closeCause error // Nil while open.
 	// packetBudget is nil unless the link shares one.
 	packetBudget *rate.Limiter
+	// immediateFrame ends a wait for packetBudget.
+	immediateFrame wakeup.Signal
 	// isHoldingLazy is set for lazyInterval after a write for lazy frames.
 	isHoldingLazy bool
 }
 
 func newLink(c *connection) *Link {
-	return &Link{connection: c, decoder: frameDecoder{reader: c.Conn, maxSize: MaxFrameSize, acceptsCompressed: true}}
+	return &Link{connection: c, immediateFrame: wakeup.NewSignal(), decoder: frameDecoder{reader: c.Conn, maxSize: MaxFrameSize, acceptsCompressed: true}}
 }
 
 // GetPeer returns the verified identity of the other end.
@@ -59,6 +62,12 @@ func (l *Link) SendMessage(message Message) {
 	defer l.mutex.Unlock()
 	l.queueFrameLocked(message)
 	l.flushFramesLocked()
+}
+
+// SendImmediately is SendMessage for a frame whose write counts against the packet budget, but does not wait for it.
+func (l *Link) SendImmediately(message Message) {
+	l.SendMessage(message)
+	l.immediateFrame.NotifyReceiver()
 }
 
 // SendLazily is SendMessage for a frame that may wait for other frames, for up to 250 ms. On an idle link it does not wait.
@@ -95,7 +104,10 @@ func (l *Link) waitForBudgetLocked() {
 	if delay := l.packetBudget.Reserve().Delay(); delay > 0 {
 		l.mutex.Unlock()
 		defer l.mutex.Lock()
-		time.Sleep(delay)
+		select {
+		case <-time.After(delay):
+		case <-l.immediateFrame:
+		}
 	}
 }
 

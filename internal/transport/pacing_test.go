@@ -3,6 +3,7 @@ package transport_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -40,4 +41,15 @@ func TestLazyPacedAndCompressedFramesArriveInOrder(t *testing.T) {
 	frame, err := peer.ReceiveFrame()
 	require.NoError(t, err)
 	require.Equal(t, "alone", string(frame))
+
+	exhausted := rate.NewLimiter(rate.Every(time.Hour), 1)
+	exhausted.Reserve()
+	link.SetPacketBudget(exhausted)
+	link.SendMessage(transport.RawMessage("paced"))
+	link.SendImmediately(transport.RawMessage("immediate"))
+	for _, expected := range []string{"paced", "immediate"} {
+		frame, err := peer.ReceiveFrame()
+		require.NoError(t, err)
+		require.Equal(t, expected, string(frame))
+	}
 }
