@@ -83,8 +83,7 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		t.recordWakeup()
 		return t.placeChild(kind.Spawn, call)
 	case *pb.Request_Join:
-		call.Request = request
-		return t.waitToJoin(kind.Join.Thread, call)
+		return t.waitToJoin(request, call)
 	case *pb.Request_WaitAny:
 		call.Outcome = &pb.Outcome{}
 		call.Outcome.Thread, err = t.waitForAny(t.waitSet)

@@ -36,8 +36,9 @@ func (t *threadRun) waitForAny(set *shard.WaitSet) (*pb.ThreadRef, error) {
 	return set.FindFirstEnded(), nil
 }
 
-// waitToJoin waits for the result of other, and puts it into call.
-func (t *threadRun) waitToJoin(other *pb.ThreadRef, call *pb.CallRecord) (err error) {
+// waitToJoin waits for the result that request asks for, and puts it into call.
+func (t *threadRun) waitToJoin(request *pb.Request, call *pb.CallRecord) (err error) {
+	other := request.GetJoin().Thread
 	s, id := t.host.shard, ids.Thread(other.Id)
 	if s.HasResult(id) {
 		err = t.passGate(pb.Activity_ACTIVITY_JOIN)
@@ -50,5 +51,5 @@ func (t *threadRun) waitToJoin(other *pb.ThreadRef, call *pb.CallRecord) (err er
 	if err != nil || t.reserveMemory(pb.Activity_ACTIVITY_JOIN, s.GetResultSize(id)) != nil {
 		return errInterrupted
 	}
-	return t.checkStoreError(s.PrepareJoin(call, id, threadStore{t.thread}))
+	return t.checkStoreError(s.PrepareJoin(call, request, threadStore{t.thread}))
 }

@@ -105,11 +105,8 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 
 // spawnThread sends a new thread to its shard. The parent's shard watches it from the start, so
 // that the usual join needs no round trip.
-func (s *state) spawnThread(placement *pb.ThreadImage, request *pb.SpawnRequest) {
-	child := &pb.ThreadImage{
-		Info: placement.Info, StartError: placement.StartError, EntryStepId: placement.EntryStepId,
-		Entry: request.Entry, RetriesLeft: request.Retries, Attempt: 1, Watchers: []uint32{uint32(s.id)},
-	}
+func (s *state) spawnThread(child *pb.ThreadImage, request *pb.SpawnRequest) {
+	child.Entry, child.RetriesLeft, child.Attempt, child.Watchers = request.Entry, request.Retries, 1, []uint32{uint32(s.id)}
 	s.watched[GetThreadID(child)] = true
 	s.enqueueEnvelope(ids.Shard(child.Info.Shard), &pb.Envelope{Kind: &pb.Envelope_Spawn{Spawn: child}})
 	s.getEvents().Spawned = []*pb.ThreadInfo{child.Info}

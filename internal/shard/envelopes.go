@@ -48,7 +48,7 @@ func (s *Shard) canAccept(envelope *pb.Envelope) bool {
 	}
 	id := ids.Thread(envelope.Thread)
 	_, forwarded := s.state.forwards[id]
-	return id == 0 || s.state.threads[id] != nil || s.state.ended[id] || forwarded
+	return id == 0 || s.state.threads[id] != nil || s.HasResult(id) || forwarded
 }
 
 func (s *state) applyAccept(accept *pb.AcceptRecord) {

@@ -21,7 +21,7 @@ func (s *Shard) ResendState() Effects {
 func (s *Shard) sendFullState() {
 	events := &pb.ShardEvents{
 		Full:      true,
-		Ended:     encodeSet(s.state.ended),
+		Ended:     slices.Clone(s.state.ended),
 		Collected: encodeSet(s.state.collected),
 		Results:   slices.Clone(s.state.reportedResults),
 		Lines:     slices.Clone(s.state.lines),

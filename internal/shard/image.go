@@ -61,7 +61,7 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	for index, thread := range s.resultThreads {
 		s.resultIndexes[ids.Thread(thread)] = uint32(index)
 	}
-	addToSet(s.ended, image.Ended)
+	s.ended = image.Ended
 	addToSet(s.watched, image.Watched)
 	addToSet(s.collected, image.Collected)
 	for thread, toShard := range image.Forwards {
@@ -90,7 +90,7 @@ func (s *state) buildImage() *pb.ShardImage {
 		ReportedResults:     s.reportedResults,
 		Recipes:             s.recipes,
 		Archive:             s.archive,
-		Ended:               encodeSet(s.ended),
+		Ended:               s.ended,
 		Watched:             encodeSet(s.watched),
 		Collected:           encodeSet(s.collected),
 		Forwards:            make(map[uint32]uint32, len(s.forwards)),

@@ -92,7 +92,7 @@ func (s *Shard) newBatch(id ids.Shard, envelopes []*pb.Envelope) *pb.EnvelopeBat
 	return batch
 }
 
-// ReceiveBatch takes a batch from another shard. Batches may be lost, repeated or reordered.
+// ReceiveBatch takes ownership of a batch from another shard. Batches may be lost, repeated or reordered.
 // A closed shard only buffers the envelopes, so that its report stays true.
 func (s *Shard) ReceiveBatch(batch *pb.EnvelopeBatch) Effects {
 	id := batch.FromShard

@@ -38,18 +38,21 @@ func (s *Shard) GetResultSize(thread ids.Thread) int {
 	return int(tieredlog.GetSize(s.state.results) - offsets[0])
 }
 
-// PrepareJoin fills in call with the result of thread, which must be known.
-func (s *Shard) PrepareJoin(call *pb.CallRecord, thread ids.Thread, store tieredlog.Store) error {
-	entry := &pb.ResultEntry{Ref: s.state.getResultRef(thread)}
-	for entry.Result == nil {
+// PrepareJoin fills in call with the result of the thread that request joins, which must be known.
+func (s *Shard) PrepareJoin(call *pb.CallRecord, request *pb.Request, store tieredlog.Store) error {
+	entry, index := &pb.ResultEntry{}, s.state.resultIndexes[ids.Thread(request.GetJoin().Thread.Id)]
+	_, err := tieredlog.NewReader(s.state.results, store).ReadEntry(s.state.resultOffsets[index], entry)
+	for err == nil && entry.Result == nil {
 		ref := entry.Ref
 		entry = &pb.ResultEntry{}
-		if err := tieredlog.ReadReferencedEntry(ref, store, entry); err != nil {
-			return err
-		}
+		err = tieredlog.ReadReferencedEntry(ref, store, entry)
 	}
-	call.Outcome = &pb.Outcome{Value: entry.Result.Value, ThreadError: entry.Result.Error}
-	call.CollectsFailure = isFailure(entry.Result)
+	if err != nil {
+		return err
+	}
+	if call.Outcome = (&pb.Outcome{Value: entry.Result.Value, ThreadError: entry.Result.Error}); isFailure(entry.Result) {
+		call.Request, call.CollectsFailure = request, true
+	}
 	return nil
 }
 

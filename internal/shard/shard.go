@@ -107,13 +107,13 @@ func NewMainInfo() *pb.ThreadInfo { return &pb.ThreadInfo{Id: uint32(ids.MainThr
 
 // StartMain creates the first thread of a build, unless the shard has done so before. Its entry is absent.
 func (s *Shard) StartMain() Effects {
-	if s.state.threads[ids.MainThread] != nil || s.state.ended[ids.MainThread] {
+	if s.state.threads[ids.MainThread] != nil || s.HasResult(ids.MainThread) {
 		return Effects{}
 	}
 	return s.executeRecord(&pb.Record{Kind: &pb.Record_Start{Start: &pb.ThreadImage{Info: NewMainInfo(), Attempt: 1}}})
 }
 
-// RecordCall completes a call of thread and returns its outcome.
+// RecordCall completes a call of thread and returns its outcome. call belongs to the shard afterwards.
 func (s *Shard) RecordCall(thread ids.Thread, call *pb.CallRecord) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Call{Call: call}})
 }

@@ -181,15 +181,15 @@ func (w *simulation) checkEndedBuild() {
 		assertf(len(state.threads) == 0, "shard %d is quiescent with the blocked threads %v", owner.id, len(owner.blocked))
 		owner.checkRestoredState()
 		consumedCount += state.droppedMessageCount
-		for id := range state.ended {
-			assertf(w.coordinator.ended[id], "the coordinator has not heard of the end of thread %d", id)
-			_, hasEndedElsewhere := logSizes[uint32(id)]
+		for _, id := range state.ended {
+			assertf(w.coordinator.ended[ids.Thread(id)], "the coordinator has not heard of the end of thread %d", id)
+			_, hasEndedElsewhere := logSizes[id]
 			assertf(!hasEndedElsewhere, "thread %d ended twice", id)
 			var v variables
 			call := &pb.CallRecord{}
-			err := owner.shard.PrepareJoin(call, id, w)
+			err := owner.shard.PrepareJoin(call, &pb.Request{Kind: &pb.Request_Join{Join: &pb.JoinRequest{Thread: &pb.ThreadRef{Id: id}}}}, w)
 			assertf(err == nil, "read the result of thread %d: %v", id, err)
-			v, logSizes[uint32(id)] = w.decodeResult(call.Outcome)
+			v, logSizes[id] = w.decodeResult(call.Outcome)
 			for _, count := range v.sentCounts {
 				sentCount += uint64(count)
 			}

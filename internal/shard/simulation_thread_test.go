@@ -175,7 +175,7 @@ func (i *instance) runThread(thread *pb.ThreadImage) {
 			i.applyEffects(i.waitSets[id].WatchMembers())
 			return
 		}
-		err := i.shard.PrepareJoin(call, ids.Thread(joined.Id), w)
+		err := i.shard.PrepareJoin(call, request, w)
 		assertf(err == nil && binary.BigEndian.Uint32(call.Outcome.Value.Data[12:]) == joined.Id, "the join of thread %d gave %v, %v", joined.Id, call.Outcome, err)
 	case *pb.Request_Receive:
 		call.TakesMessage = len(thread.Mailbox) > 0

@@ -32,8 +32,9 @@ type state struct {
 	reportedResults []*pb.ThreadResult
 	// reportedFailureSize is the size of the errors in reportedResults.
 	reportedFailureSize int
-	// ended, watched and collected are sets of thread ids; see pb.ShardImage.
-	ended, watched, collected map[ids.Thread]bool
+	// ended, watched and collected are as in pb.ShardImage.
+	ended              []uint32
+	watched, collected map[ids.Thread]bool
 	// forwards maps each thread that has moved away to its new shard.
 	forwards map[ids.Thread]ids.Shard
 	// links is indexed by the other shard's id.
@@ -75,7 +76,6 @@ func newState(id ids.Shard) *state {
 		threads:       map[ids.Thread]*pb.ThreadImage{},
 		results:       &pb.TieredLog{},
 		resultIndexes: map[ids.Thread]uint32{},
-		ended:         map[ids.Thread]bool{},
 		watched:       map[ids.Thread]bool{},
 		collected:     map[ids.Thread]bool{},
 		forwards:      map[ids.Thread]ids.Shard{},
@@ -125,9 +125,7 @@ func (s *state) applyRecord(record *pb.Record) {
 	}
 }
 
-func (s *state) startThread(image *pb.ThreadImage) {
-	// The original may still be in an outbox of this process.
-	thread := image.CloneVT()
+func (s *state) startThread(thread *pb.ThreadImage) {
 	s.threads[GetThreadID(thread)] = thread
 	s.countThreadLogs(thread, 1)
 	s.changes.started = thread
@@ -138,7 +136,7 @@ func (s *state) endThread(thread *pb.ThreadImage, result *pb.ThreadResult) {
 	id := GetThreadID(thread)
 	delete(s.threads, id)
 	s.countThreadLogs(thread, -1)
-	s.ended[id] = true
+	s.ended = append(s.ended, uint32(id))
 	entry := &pb.ResultEntry{Thread: uint32(id), Result: result}
 	s.addResult(entry)
 	for _, watcher := range thread.Watchers {
