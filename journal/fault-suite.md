@@ -202,6 +202,15 @@ lost shard in `isComplete`, was not built: it would also let a refresh call a pa
 
 One related case follows from the code and is in none of these violations. If such a node still holds an ended thread's message in flight, its failure
 lowers the receiver's `pending_count`, which also makes a revision without a newly unreachable or lost thread.
+`TestFailureOfNodeWithOnlyAMessageInFlightMakesARevision` reproduces it. Two rules conflict here: a snapshot leaves out the messages that only a failed node held,
+and a revision rises only for a thread. The behaviour stays, and the guarantees now state it. The checker is unchanged, and would still report it. These options were not built:
+
+| Option | Why not |
+|---|---|
+| Keep the revision | Its messages cannot be listed, so every request for the snapshot would fail until a refresh. |
+| Put the values into the report of a shard without threads | They can be megabytes, between the hit and `stopped`. With a size limit the case remains. |
+| Let the coordinator fetch them after `stopped` | It shortens the window and does not close it, and the controller's memory is bounded. |
+| End a thread only when its messages are acknowledged | Acknowledgements are delayed by 100 ms or more, which the join would wait for. |
 
 ## Not covered
 

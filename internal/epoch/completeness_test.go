@@ -109,3 +109,20 @@ func TestCompleteStopKeepsItsRevisionWhenNodeWithoutThreadsFails(t *testing.T) {
 		require.False(t, f.GetRevision().Snapshot.Complete)
 	}
 }
+
+// Only its sender's node has the value of a message in flight, so the first revision can no longer be shown.
+func TestFailureOfNodeWithOnlyAMessageInFlightMakesARevision(t *testing.T) {
+	f := newPausedFixture(t)
+	f.confirmSender(0, 0)
+	report := f.newReport(1)
+	report.Shards[0].Threads, report.Shards[0].Sent = nil, []uint64{1}
+	report.Shards[0].Unacknowledged = []*pb.EnvelopeHeader{{ToShard: 0, LinkSequence: 1, ToThread: 1, MessageSequence: 1}}
+	f.sendReport(1, report)
+	require.True(t, f.requireStop(1, 1, "s").Complete)
+	require.EqualValues(t, 1, f.GetRevision().FindThread(1).PendingCount)
+
+	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+	f.applyTopology()
+	require.False(t, f.requireStop(1, 2, "s").Complete)
+	require.Zero(t, f.GetRevision().FindThread(1).PendingCount)
+}
