@@ -53,11 +53,10 @@ func (b *build) HasUnsuspendedThreads() (found bool) {
 func (t *threadRun) awaitResumption() {
 	b := t.build
 	for b.suspension.resumed != nil {
-		resumed := b.suspension.resumed
 		t.isReplaySuspended = true
 		b.suspension.replayCount++
 		b.Unlock()
-		<-resumed
+		b.awaitCensus()
 		b.Lock()
 		t.isReplaySuspended = false
 		b.suspension.replayCount--

@@ -62,10 +62,10 @@ func (b *build) newNodeDump(selected ids.Thread) *pb.NodeDump {
 }
 
 // storeNodeDump encodes dump, and stores it without the lock. It then calls send with the lock held.
-func (b *build) storeNodeDump(dump *pb.NodeDump, maxInlineSize int, send func(*pb.StoredPart, error)) {
+func (b *build) storeNodeDump(dump *pb.NodeDump, maxInlineSize int, send func(*pb.NodeResponse)) {
 	// The build may have failed for its memory, so the check precedes any copy.
 	if size := dump.SizeVT(); size > limits.NodeDumpSize {
-		send(&pb.StoredPart{}, fmt.Errorf("the node's part of the dump has %d bytes, which exceeds the limit of %d", size, limits.NodeDumpSize))
+		send(&pb.NodeResponse{Error: fmt.Sprintf("the node's part of the dump has %d bytes, which exceeds the limit of %d", size, limits.NodeDumpSize)})
 		return
 	}
 	encoded, err := dump.MarshalVT()
@@ -81,7 +81,11 @@ func (b *build) storeNodeDump(dump *pb.NodeDump, maxInlineSize int, send func(*p
 		default:
 			part.Artifact, err = b.node.artifacts.WriteSegment(b.ctx, b.id, compressed)
 		}
-		b.runLocked(func() { send(part, err) })
+		response := &pb.NodeResponse{Dump: part}
+		if err != nil {
+			response.Error = err.Error()
+		}
+		b.runLocked(func() { send(response) })
 	}()
 }
 
@@ -92,15 +96,6 @@ func (b *build) appendCommands(encoded []byte) ([]byte, error) {
 	debugger := b.node.shared.Debugger
 	commands := debugger.InspectThreads(ctx, b.id, debugger.ListThreads(b.id), pb.NativeDetail_NATIVE_DETAIL_SOURCES)
 	return transport.AppendMessage(encoded, &pb.NodeDump{Commands: commands})
-}
-
-func (b *build) answerDumpRequest(request *pb.DumpRequest, response *pb.NodeResponse) {
-	b.storeNodeDump(b.newNodeDump(ids.Thread(request.Thread)), maxInlineDumpSize, func(part *pb.StoredPart, err error) {
-		if response.Dump = part; err != nil {
-			response.Error = err.Error()
-		}
-		b.sendResponse(response)
-	})
 }
 
 // stopForCut closes the gate of a failed build. sendGateFrame gets the report.
@@ -116,13 +111,13 @@ func (b *build) sendGateFrame(frame *pb.NodeFrame) {
 	}
 	dump, term := b.newNodeDump(0), b.participant.GetTerm()
 	dump.Report, dump.Messages = frame.GetReport(), b.listMessages()
-	b.storeNodeDump(dump, maxInlineCutSize, func(part *pb.StoredPart, err error) {
-		if err != nil {
-			slog.Warn("cannot store this node's part of the cut of a failed build", "build", b.id, "error", err)
+	b.storeNodeDump(dump, maxInlineCutSize, func(stored *pb.NodeResponse) {
+		if stored.Error != "" {
+			slog.Warn("cannot store this node's part of the cut of a failed build", "build", b.id, "error", stored.Error)
 		}
 		// A later coordinator may have let the build run since.
 		if term == b.participant.GetTerm() {
-			b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: part}})
+			b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Cut{Cut: cmp.Or(stored.Dump, &pb.StoredPart{})}})
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 
 	"allstop/internal/ids"
 	"allstop/internal/node/gate"
@@ -12,69 +11,40 @@ import (
 	"allstop/internal/snapshot"
 )
 
-// messagePageSize is the encoded size at which a page of messages ends, unless the coordinator asks for less.
-const messagePageSize = 256 << 10
-
 // answerRequest serves a debugger's request from the stopped state, once recovery would restore that state.
 func (b *build) answerRequest(request *pb.NodeRequest) {
-	if request.GetRestartThread() == 0 && b.checkStopped(request.RunCount) == "" {
-		for _, host := range b.shards.hosts {
-			if host.isReported && !host.isCommitted() {
-				host.runAfterCommit(func() { b.answerRequest(request) })
-				return
-			}
-		}
+	respond := func(response *pb.NodeResponse) {
+		response.Id = request.Id
+		b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
 	}
-	response := &pb.NodeResponse{Id: request.Id}
-	switch kind := request.Kind.(type) {
-	case *pb.NodeRequest_RestartThread:
-		if t := b.threads[ids.Thread(kind.RestartThread)]; t != nil {
-			t.isRestartRequested = true
-			t.wakeIfRunnable()
-			// This precedes the response on the same link, and therefore any resume that follows the restart.
-			t.host.applyEffects(t.host.shard.WithdrawPassive())
-		} else {
-			response.Error = fmt.Sprintf("thread %d has ended or has not started", kind.RestartThread)
-		}
-	case *pb.NodeRequest_Messages:
-		if response.Error = b.checkStopped(request.RunCount); response.Error == "" {
-			response.Messages, response.More = selectPage(b.listMessages(), kind.Messages)
-		}
-	case *pb.NodeRequest_Dump:
-		if response.Error = b.checkStopped(request.RunCount); response.Error == "" {
-			b.answerDumpRequest(kind.Dump, response)
-			return
-		}
-	case *pb.NodeRequest_Query:
-		t := b.threads[ids.Thread(kind.Query.Thread)]
-		switch response.Error = b.checkStopped(request.RunCount); {
-		case response.Error != "":
-		case t == nil || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED:
-			response.Error = fmt.Sprintf("thread %d is not stopped on %s", kind.Query.Thread, b.node.record.Peer.Name)
-		case kind.Query.GetCommand():
-			response.Query = b.executor.QueryJob(cmp.Or(t.job, t.failedJob), kind.Query)
-		case t.interpreter == nil:
-			response.Query = &pb.QueryResult{Error: fmt.Sprintf("thread %d has not started", t.id)}
-		default:
-			t.getFrames()
-			t.queryCount++
-			go t.answerQuery(kind.Query, response)
-			return
-		}
+	uncommittedIndex := slices.IndexFunc(b.shards.hosts, func(host *shardHost) bool { return host.isReported && !host.isCommitted() })
+	switch {
+	case request.GetRestartThread() != 0:
+		respond(b.restartThread(ids.Thread(request.GetRestartThread())))
+	case b.gate.GetPhase() != gate.Closed || b.participant.GetRunCount() != request.RunCount:
+		respond(&pb.NodeResponse{Error: fmt.Sprintf("%s has resumed since that stop", b.node.record.Peer.Name)})
+	case uncommittedIndex >= 0:
+		b.shards.hosts[uncommittedIndex].runAfterCommit(func() { b.answerRequest(request) })
+	case request.GetMessages() != nil:
+		page, hasMore := snapshot.SelectPage(b.listMessages(), request.GetMessages())
+		respond(&pb.NodeResponse{Messages: page, More: hasMore})
+	case request.GetDump() != nil:
+		b.storeNodeDump(b.newNodeDump(ids.Thread(request.GetDump().Thread)), maxInlineDumpSize, respond)
+	case request.GetQuery() != nil:
+		b.answerQuery(request.GetQuery(), respond)
 	}
-	b.sendResponse(response)
 }
 
-func (b *build) sendResponse(response *pb.NodeResponse) {
-	b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Response{Response: response}})
-}
-
-// checkStopped returns why the state is not the one of the report with runCount, or "".
-func (b *build) checkStopped(runCount uint64) string {
-	if b.gate.GetPhase() != gate.Closed || b.participant.GetRunCount() != runCount {
-		return fmt.Sprintf("%s has resumed since that stop", b.node.record.Peer.Name)
+func (b *build) restartThread(id ids.Thread) *pb.NodeResponse {
+	t := b.threads[id]
+	if t == nil {
+		return &pb.NodeResponse{Error: fmt.Sprintf("thread %d has ended or has not started", id)}
 	}
-	return ""
+	t.isRestartRequested = true
+	t.wakeIfRunnable()
+	// This precedes the response on the same link, and therefore any resume that follows the restart.
+	t.host.applyEffects(t.host.shard.WithdrawPassive())
+	return &pb.NodeResponse{}
 }
 
 // listMessages returns the messages of the shards in the last report, sorted once for all pages.
@@ -90,37 +60,30 @@ func (b *build) listMessages() []*pb.PendingMessage {
 	return b.sortedMessages
 }
 
-// selectPage never parts the two copies of a message that is in one shard's outbox and in another's
-// mailbox, since the next page starts after both.
-func selectPage(messages []*pb.PendingMessage, filter *pb.MessageFilter) (page []*pb.PendingMessage, hasMore bool) {
-	start := sort.Search(len(messages), func(index int) bool {
-		return filter.After == nil || snapshot.CompareMessages(messages[index], filter.After) > 0
-	})
-	size, memorySize := 0, 0
-	for _, message := range messages[start:] {
-		if filter.Thread != 0 && filter.Thread != message.To && filter.Thread != message.From {
-			continue
-		}
-		isFull := size >= messagePageSize || filter.PageMemorySize > 0 && memorySize >= int(filter.PageMemorySize)
-		if isFull && snapshot.CompareMessages(message, page[len(page)-1]) != 0 {
-			return page, true
-		}
-		page = append(page, message)
-		size += message.SizeVT()
-		memorySize += snapshot.EstimateMessageMemory(message)
+func (b *build) answerQuery(query *pb.Query, respond func(*pb.NodeResponse)) {
+	switch t := b.threads[ids.Thread(query.Thread)]; {
+	case t == nil || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED:
+		respond(&pb.NodeResponse{Error: fmt.Sprintf("thread %d is not stopped on %s", query.Thread, b.node.record.Peer.Name)})
+	case query.GetCommand():
+		respond(&pb.NodeResponse{Query: b.executor.QueryJob(cmp.Or(t.job, t.failedJob), query)})
+	case t.interpreter == nil:
+		respond(&pb.NodeResponse{Query: &pb.QueryResult{Error: fmt.Sprintf("thread %d has not started", t.id)}})
+	default:
+		t.getFrames()
+		t.queryCount++
+		go t.evaluateQuery(query, respond)
 	}
-	return page, false
 }
 
-// answerQuery evaluates without the lock, so that a slow expression holds up only its own thread.
-func (t *thread) answerQuery(query *pb.Query, response *pb.NodeResponse) {
+// evaluateQuery runs without the lock, so that a slow expression holds up only its own thread.
+func (t *thread) evaluateQuery(query *pb.Query, respond func(*pb.NodeResponse)) {
 	t.queryMutex.Lock()
-	response.Query = t.interpreter.AnswerQuery(query)
+	result := t.interpreter.AnswerQuery(query)
 	t.queryMutex.Unlock()
 
 	t.build.Lock()
 	defer t.build.Unlock()
-	t.build.sendResponse(response)
+	respond(&pb.NodeResponse{Query: result})
 	t.endQuery()
 }
 

@@ -2,9 +2,11 @@
 package buildclock
 
 import (
-	"container/heap"
+	"cmp"
 	"math"
 	"time"
+
+	"github.com/google/btree"
 
 	"allstop/internal/wakeup"
 )
@@ -13,13 +15,17 @@ import (
 // missed a stop, and following it would make every timeout fire.
 const maxClockSkew = 250 * time.Millisecond
 
+const treeDegree = 16
+
 // Clock is the build clock of one node. It stands still during an epoch and never runs backwards.
 // The build's lock guards it.
 type Clock struct {
 	// baseNs is the reading until startTime, which is zero while the clock is stopped.
 	baseNs    int64
 	startTime time.Time
-	alarms    alarmHeap
+	// alarms is in order of deadline, and then of Alarm.sequence.
+	alarms       *btree.BTreeG[*Alarm]
+	lastSequence uint64
 	// timer calls FireAlarms.
 	timer *time.Timer
 }
@@ -28,13 +34,13 @@ type Clock struct {
 type Alarm struct {
 	deadlineNs int64
 	fire       func()
-	// index is the position in the heap, or -1.
-	index int
+	sequence   uint64
+	hasFired   bool
 }
 
 // New returns a stopped clock. runLocked calls its argument with the build's lock held.
 func New(runLocked func(func())) *Clock {
-	c := &Clock{}
+	c := &Clock{alarms: btree.NewG(treeDegree, isEarlier)}
 	c.timer = wakeup.NewStoppedTimer(func() { runLocked(c.FireAlarms) })
 	return c
 }
@@ -90,9 +96,10 @@ func (c *Clock) SetAlarm(delayNs int64, fire func()) *Alarm {
 
 // SetAlarmAt calls fire at the reading deadlineNs.
 func (c *Clock) SetAlarmAt(deadlineNs int64, fire func()) *Alarm {
-	a := &Alarm{deadlineNs: deadlineNs, fire: fire}
-	heap.Push(&c.alarms, a)
-	if a.index == 0 && !c.startTime.IsZero() {
+	c.lastSequence++
+	a := &Alarm{deadlineNs: deadlineNs, sequence: c.lastSequence, fire: fire}
+	c.alarms.ReplaceOrInsert(a)
+	if first, _ := c.alarms.Min(); first == a && !c.startTime.IsZero() {
 		c.timer.Reset(time.Duration(deadlineNs - c.ReadNs()))
 	}
 	return a
@@ -100,13 +107,12 @@ func (c *Clock) SetAlarmAt(deadlineNs int64, fire func()) *Alarm {
 
 // CancelAlarm does nothing if a has fired.
 func (c *Clock) CancelAlarm(a *Alarm) {
-	if !a.HasFired() {
-		heap.Remove(&c.alarms, a.index)
-	}
+	c.alarms.Delete(a)
+	a.hasFired = true
 }
 
 // HasFired is also true once the alarm is cancelled.
-func (a *Alarm) HasFired() bool { return a.index < 0 }
+func (a *Alarm) HasFired() bool { return a.hasFired }
 
 // FireAlarms fires the alarms that are due, unless the clock is stopped.
 func (c *Clock) FireAlarms() {
@@ -114,34 +120,16 @@ func (c *Clock) FireAlarms() {
 		return
 	}
 	nowNs := c.ReadNs()
-	for len(c.alarms) > 0 && c.alarms[0].deadlineNs <= nowNs {
-		heap.Pop(&c.alarms).(*Alarm).fire()
+	for first, found := c.alarms.Min(); found; first, found = c.alarms.Min() {
+		if first.deadlineNs > nowNs {
+			c.timer.Reset(max(time.Duration(first.deadlineNs-nowNs), time.Until(c.startTime)))
+			return
+		}
+		c.CancelAlarm(first)
+		first.fire()
 	}
-	if len(c.alarms) > 0 {
-		c.timer.Reset(max(time.Duration(c.alarms[0].deadlineNs-nowNs), time.Until(c.startTime)))
-	}
 }
 
-type alarmHeap []*Alarm
-
-func (h alarmHeap) Len() int           { return len(h) }
-func (h alarmHeap) Less(i, j int) bool { return h[i].deadlineNs < h[j].deadlineNs }
-
-func (h alarmHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *alarmHeap) Push(element any) {
-	a := element.(*Alarm)
-	a.index = len(*h)
-	*h = append(*h, a)
-}
-
-func (h *alarmHeap) Pop() any {
-	last := len(*h) - 1
-	a := (*h)[last]
-	(*h)[last], a.index = nil, -1
-	*h = (*h)[:last]
-	return a
+func isEarlier(a, b *Alarm) bool {
+	return cmp.Or(cmp.Compare(a.deadlineNs, b.deadlineNs), cmp.Compare(a.sequence, b.sequence)) < 0
 }

@@ -117,6 +117,6 @@ func TestCancelledAndUnboundedAlarmsDoNotFire(t *testing.T) {
 		require.Equal(t, []string{"kept"}, c.fired)
 
 		c.clock.CancelAlarm(kept)
-		require.Len(t, c.clock.alarms, 1)
+		require.Equal(t, 1, c.clock.alarms.Len())
 	})
 }

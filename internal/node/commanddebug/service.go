@@ -7,6 +7,7 @@ package commanddebug
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -120,7 +121,7 @@ func (s *Service) InspectCommands(request *pb.InspectCommandsRequest, stream grp
 }
 
 // InspectThreads returns a report for each of threads that has a command with processes, or one that has ended.
-func (s *Service) InspectThreads(ctx context.Context, build uint64, threads []uint32, detail pb.NativeDetail) (reports []*pb.NativeCommand) {
+func (s *Service) InspectThreads(ctx context.Context, build uint64, threads []uint32, detail pb.NativeDetail) []*pb.NativeCommand {
 	var subjects []*Subject
 	for _, thread := range threads {
 		if subject := s.findSubject(build, thread); subject != nil {
@@ -138,21 +139,17 @@ func (s *Service) InspectThreads(ctx context.Context, build uint64, threads []ui
 	}
 	unwinder := subjects[0].Command.GetRunner().NewUnwinder(ctx)
 	defer unwinder.Close()
-	var mutex sync.Mutex
+	reports := make([]*pb.NativeCommand, len(subjects))
 	var captures errgroup.Group
 	captures.SetLimit(maxCaptureCount)
-	for _, subject := range subjects {
+	for index, subject := range subjects {
 		captures.Go(func() error {
-			if report := s.inspectSubject(ctx, subject, detail, unwinder); report != nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				reports = append(reports, report)
-			}
+			reports[index] = s.inspectSubject(ctx, subject, detail, unwinder)
 			return nil
 		})
 	}
 	_ = captures.Wait() // Each report holds its own error.
-	return reports
+	return slices.DeleteFunc(reports, func(report *pb.NativeCommand) bool { return report == nil })
 }
 
 // inspectSubject returns nil if the command has not started.

@@ -1,4 +1,4 @@
-package node
+package snapshot
 
 import (
 	"testing"
@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/pb"
-	"allstop/internal/snapshot"
 )
 
 func TestPagesCoverEveryCopyOfEverySelectedMessage(t *testing.T) {
@@ -23,7 +22,7 @@ func TestPagesCoverEveryCopyOfEverySelectedMessage(t *testing.T) {
 
 	var listed []*pb.PendingMessage
 	for filter := (&pb.MessageFilter{Thread: 3}); ; {
-		page, hasMore := selectPage(messages, filter)
+		page, hasMore := SelectPage(messages, filter)
 		require.LessOrEqual(t, len(page), 4)
 		if listed = append(listed, page...); !hasMore {
 			break
@@ -38,9 +37,9 @@ func TestPageEndsAtTheRequestedMemorySize(t *testing.T) {
 	for sequence := range uint64(100) {
 		messages = append(messages, &pb.PendingMessage{From: 2, To: 1, Sequence: sequence + 1})
 	}
-	messageSize := uint32(snapshot.EstimateMessageMemory(messages[0]))
+	messageSize := uint32(EstimateMessageMemory(messages[0]))
 	for memorySize, expectedCount := range map[uint32]int{0: 100, 1: 1, 10 * messageSize: 10} {
-		page, hasMore := selectPage(messages, &pb.MessageFilter{PageMemorySize: memorySize})
+		page, hasMore := SelectPage(messages, &pb.MessageFilter{PageMemorySize: memorySize})
 		require.Len(t, page, expectedCount)
 		require.Equal(t, expectedCount < len(messages), hasMore)
 	}
