@@ -9,21 +9,32 @@ import (
 
 // describeNodes returns the registered nodes for a user. A node that is silent towards this controller
 // is alive if another controller has a session with it: the fault is then in the path between the two.
+// If none has, their verdicts apply while this controller has none, as after it has started or regained its quorum.
 func (c *controller) describeNodes(ctx context.Context) []*pb.NodeStatus {
 	nodes := c.ListNodes()
-	if countNodes(nodes, isAlive) == len(nodes) {
+	if countNodes(nodes, isConnected) == len(nodes) {
 		return nodes
 	}
-	hasSession := map[string]bool{}
-	for _, sessions := range c.fetchPeerSessions(ctx) {
+	return mergeVerdicts(nodes, c.fetchPeerSessions(ctx))
+}
+
+func mergeVerdicts(nodes []*pb.NodeStatus, peerSessions map[string]*pb.NodeSessionList) []*pb.NodeStatus {
+	hasSession, verdicts := map[string]bool{}, map[string]pb.NodeHealth{}
+	for _, sessions := range peerSessions {
 		for _, name := range sessions.Nodes {
 			hasSession[name] = true
+		}
+		for name, verdict := range sessions.Verdicts {
+			verdicts[name] = max(verdicts[name], verdict)
 		}
 	}
 	nodes = slices.Clone(nodes)
 	for index, node := range nodes {
-		if !isAlive(node) && hasSession[node.Record.Peer.Name] {
+		name := node.Record.Peer.Name
+		if verdict, hasVerdict := verdicts[name]; !isAlive(node) && hasSession[name] {
 			nodes[index] = &pb.NodeStatus{Record: node.Record, Health: pb.NodeHealth_NODE_HEALTH_ALIVE}
+		} else if isAlive(node) && !isConnected(node) && !hasSession[name] && hasVerdict {
+			nodes[index] = &pb.NodeStatus{Record: node.Record, Health: verdict}
 		}
 	}
 	return nodes
@@ -37,6 +48,8 @@ func (c *controller) fetchPeerSessions(ctx context.Context) map[string]*pb.NodeS
 }
 
 func isAlive(node *pb.NodeStatus) bool { return node.Health == pb.NodeHealth_NODE_HEALTH_ALIVE }
+
+func isConnected(node *pb.NodeStatus) bool { return isAlive(node) && node.Load != nil }
 
 func countNodes(nodes []*pb.NodeStatus, matches func(*pb.NodeStatus) bool) int {
 	count := 0

@@ -26,7 +26,9 @@ const (
 type NodeSessionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes that have a session with the controller.
-	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The controller's verdicts on the nodes that it does not consider alive, by name.
+	Verdicts      map[string]NodeHealth `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=allstop.v1.NodeHealth"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (*NodeSessionList) Descriptor() ([]byte, []int) {
 func (x *NodeSessionList) GetNodes() []string {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *NodeSessionList) GetVerdicts() map[string]NodeHealth {
+	if x != nil {
+		return x.Verdicts
 	}
 	return nil
 }
@@ -926,9 +935,13 @@ var File_allstop_v1_pool_api_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/pool_api.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"'\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"\xc3\x01\n" +
 	"\x0fNodeSessionList\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"2\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12E\n" +
+	"\bverdicts\x18\x02 \x03(\v2).allstop.v1.NodeSessionList.VerdictsEntryR\bverdicts\x1aS\n" +
+	"\rVerdictsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x16.allstop.v1.NodeHealthR\x05value:\x028\x01\"2\n" +
 	"\x18CoordinatedBuildsRequest\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\"\x94\x01\n" +
 	"\x12SubmitBuildRequest\x12\x1b\n" +
@@ -1016,7 +1029,7 @@ func file_allstop_v1_pool_api_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_pool_api_proto_rawDescData
 }
 
-var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_allstop_v1_pool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*NodeSessionList)(nil),          // 0: allstop.v1.NodeSessionList
 	(*CoordinatedBuildsRequest)(nil), // 1: allstop.v1.CoordinatedBuildsRequest
@@ -1035,56 +1048,60 @@ var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*RemoveNodeRequest)(nil),        // 14: allstop.v1.RemoveNodeRequest
 	(*AddControllerRequest)(nil),     // 15: allstop.v1.AddControllerRequest
 	(*RemoveControllerRequest)(nil),  // 16: allstop.v1.RemoveControllerRequest
-	(*Program)(nil),                  // 17: allstop.v1.Program
-	(*BuildOptions)(nil),             // 18: allstop.v1.BuildOptions
-	(*BuildStatus)(nil),              // 19: allstop.v1.BuildStatus
-	(*NodeStatus)(nil),               // 20: allstop.v1.NodeStatus
-	(*BuildRequest)(nil),             // 21: allstop.v1.BuildRequest
-	(*Empty)(nil),                    // 22: allstop.v1.Empty
-	(*Revocation)(nil),               // 23: allstop.v1.Revocation
+	nil,                              // 17: allstop.v1.NodeSessionList.VerdictsEntry
+	(*Program)(nil),                  // 18: allstop.v1.Program
+	(*BuildOptions)(nil),             // 19: allstop.v1.BuildOptions
+	(*BuildStatus)(nil),              // 20: allstop.v1.BuildStatus
+	(*NodeStatus)(nil),               // 21: allstop.v1.NodeStatus
+	(NodeHealth)(0),                  // 22: allstop.v1.NodeHealth
+	(*BuildRequest)(nil),             // 23: allstop.v1.BuildRequest
+	(*Empty)(nil),                    // 24: allstop.v1.Empty
+	(*Revocation)(nil),               // 25: allstop.v1.Revocation
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
-	17, // 0: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
-	18, // 1: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
-	19, // 2: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
-	20, // 3: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
-	6,  // 4: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
-	10, // 5: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
-	2,  // 6: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
-	21, // 7: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
-	22, // 8: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
-	22, // 9: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
-	22, // 10: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
-	22, // 11: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
-	8,  // 12: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
-	21, // 13: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
-	12, // 14: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
-	14, // 15: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
-	23, // 16: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
-	15, // 17: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
-	16, // 18: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
-	1,  // 19: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	22, // 20: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	19, // 21: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	19, // 22: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	3,  // 23: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	4,  // 24: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	5,  // 25: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	7,  // 26: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	9,  // 27: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	11, // 28: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	13, // 29: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	22, // 30: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	22, // 31: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	5,  // 32: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	5,  // 33: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	3,  // 34: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	0,  // 35: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	21, // [21:36] is the sub-list for method output_type
-	6,  // [6:21] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	17, // 0: allstop.v1.NodeSessionList.verdicts:type_name -> allstop.v1.NodeSessionList.VerdictsEntry
+	18, // 1: allstop.v1.SubmitBuildRequest.program:type_name -> allstop.v1.Program
+	19, // 2: allstop.v1.SubmitBuildRequest.options:type_name -> allstop.v1.BuildOptions
+	20, // 3: allstop.v1.BuildList.builds:type_name -> allstop.v1.BuildStatus
+	21, // 4: allstop.v1.NodeList.nodes:type_name -> allstop.v1.NodeStatus
+	6,  // 5: allstop.v1.ControllerList.controllers:type_name -> allstop.v1.ControllerStatus
+	10, // 6: allstop.v1.AuditRecordList.records:type_name -> allstop.v1.AuditRecord
+	22, // 7: allstop.v1.NodeSessionList.VerdictsEntry.value:type_name -> allstop.v1.NodeHealth
+	2,  // 8: allstop.v1.PoolService.SubmitBuild:input_type -> allstop.v1.SubmitBuildRequest
+	23, // 9: allstop.v1.PoolService.GetBuild:input_type -> allstop.v1.BuildRequest
+	24, // 10: allstop.v1.PoolService.ListBuilds:input_type -> allstop.v1.Empty
+	24, // 11: allstop.v1.PoolService.ListNodes:input_type -> allstop.v1.Empty
+	24, // 12: allstop.v1.PoolService.ListControllers:input_type -> allstop.v1.Empty
+	24, // 13: allstop.v1.PoolService.WatchController:input_type -> allstop.v1.Empty
+	8,  // 14: allstop.v1.PoolService.ShareBuild:input_type -> allstop.v1.ShareBuildRequest
+	23, // 15: allstop.v1.PoolService.ListAuditRecords:input_type -> allstop.v1.BuildRequest
+	12, // 16: allstop.v1.AdministrationService.DrainNode:input_type -> allstop.v1.DrainNodeRequest
+	14, // 17: allstop.v1.AdministrationService.RemoveNode:input_type -> allstop.v1.RemoveNodeRequest
+	25, // 18: allstop.v1.AdministrationService.RevokeCredential:input_type -> allstop.v1.Revocation
+	15, // 19: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
+	16, // 20: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
+	1,  // 21: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
+	24, // 22: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	20, // 23: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	20, // 24: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	3,  // 25: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	4,  // 26: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	5,  // 27: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	7,  // 28: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	9,  // 29: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	11, // 30: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	13, // 31: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	24, // 32: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	24, // 33: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	5,  // 34: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	5,  // 35: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	3,  // 36: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	0,  // 37: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	23, // [23:38] is the sub-list for method output_type
+	8,  // [8:23] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_api_proto_init() }
@@ -1102,7 +1119,7 @@ func file_allstop_v1_pool_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_api_proto_rawDesc), len(file_allstop_v1_pool_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

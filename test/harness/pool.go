@@ -172,6 +172,11 @@ func (p *Pool) listControllerAddresses() string {
 	return strings.Join(addresses, ",")
 }
 
+// WriteControllerConfig returns the path of a user's client configuration that names only controller.
+func (p *Pool) WriteControllerConfig(controller *Daemon) string {
+	return p.issueCredentials("user", "user-of-"+controller.Name, "--controllers", controller.host+daemonPort)
+}
+
 func (p *Pool) issueCredentials(role, name string, flags ...string) (path string) {
 	path = filepath.Join(p.Client.Directory, name+".credentials")
 	arguments := []string{"credentials", "issue", role, name, "--authority", filepath.Join(p.Client.Directory, "authority"), "--output", path}

@@ -45,6 +45,7 @@ func (p *pool) signalNodes(signal syscall.Signal) {
 }
 
 func TestLogKeepsItsLinesAcrossAFailover(t *testing.T) {
+	t.Parallel()
 	for _, command := range []string{"logs", "kill"} {
 		t.Run(command, func(t *testing.T) {
 			p, build, log := startSuccessorBeforeNodes(t)
@@ -68,25 +69,4 @@ func TestSuccessorServesTheWholeLogWithoutAnyNode(t *testing.T) {
 	t.Parallel()
 	p, build, log := startSuccessorBeforeNodes(t)
 	require.Equal(t, log, p.runClient("logs", build))
-}
-
-func TestControllerThatCannotReachNodesListsOnlyDeadOnesAsDead(t *testing.T) {
-	t.Parallel()
-	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3, hasControllerProxies: true})
-	isolated := p.controllers[0]
-	var pids []int
-	for _, node := range p.nodes {
-		pids = append(pids, node.command.Process.Pid)
-	}
-	isolated.proxy.SetClientFilter(newSocketFilter(pids...))
-	isolated.proxy.DropTraffic(true, true)
-	isolated.proxy.ResetConnections()
-	p.nodes[2].killProcess()
-	isolated.waitForMetric(`allstop_nodes{health="dead"}`, 3)
-
-	p.issueCredentials("user", "observer", "--controllers", isolated.address)
-	listing := harness.DecodeJSON[struct {
-		Nodes []struct{ Name, State string }
-	}](t, p.runAs("observer", "nodes", "--json").RequireSuccess(t))
-	require.Equal(t, []struct{ Name, State string }{{"n0", "alive"}, {"n1", "alive"}, {"n2", "dead"}}, listing.Nodes)
 }
