@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"html/template"
 	"strings"
+	"sync"
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
@@ -22,14 +23,16 @@ import (
 //go:embed *.html page.css *.js
 var assets embed.FS
 
-var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
-	"line":       safetext.EscapeLine,
-	"lines":      safetext.EscapeLines,
-	"count":      debugger.FormatCount,
-	"number":     debugger.FormatNumber,
-	"json":       formatJSON,
-	"filterHelp": func() string { return debugger.FilterHelp },
-}).ParseFS(assets, "*.html"))
+var getPageTemplate = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("page.html").Funcs(template.FuncMap{
+		"line":       safetext.EscapeLine,
+		"lines":      safetext.EscapeLines,
+		"count":      debugger.FormatCount,
+		"number":     debugger.FormatNumber,
+		"json":       formatJSON,
+		"filterHelp": func() string { return debugger.FilterHelp },
+	}).ParseFS(assets, "*.html"))
+})
 
 // page is the data of page.html.
 type page struct {
@@ -113,7 +116,7 @@ func RenderPage(ctx context.Context, stop *debugger.Stop, earlierFailures []Fail
 	}
 	data.NodeCount = len(nodes)
 	var document bytes.Buffer
-	if err := pageTemplate.Execute(&document, data); err != nil {
+	if err := getPageTemplate().Execute(&document, data); err != nil {
 		return nil, fmt.Errorf("render the report of build %s: %w", data.Build, err)
 	}
 	return document.Bytes(), ctx.Err()

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.starlark.net/starlark"
 
@@ -51,7 +52,7 @@ func (t *Thread) findRootInFrames(query *pb.Query, frames []guard.Frame) (value.
 	case *pb.Query_Expression:
 		result, err := t.evaluateText(root.Expression, frame)
 		expression := strings.TrimSpace(root.Expression)
-		if !selectorPattern.MatchString(expression) {
+		if !getSelectorPattern().MatchString(expression) {
 			expression = "(" + expression + ")"
 		}
 		return value.Variable{Name: root.Expression, Expression: expression, Value: result}, err
@@ -128,15 +129,17 @@ func (t *Thread) listArtifacts(frames []guard.Frame) []value.Variable {
 const selectorSyntax = `[\pL_][\pL\d_]*(?:\.[\pL_][\pL\d_]*|\[[^\[\]]*\])*`
 
 var (
-	// selectorPattern matches a variable followed by attributes and subscripts.
-	selectorPattern = regexp.MustCompile(`^` + selectorSyntax + `$`)
-	// completionPattern captures the receiver, if there is one, and the prefix of the last name.
-	completionPattern = regexp.MustCompile(`(?:(` + selectorSyntax + `)\.)?([\pL_][\pL\d_]*)?$`)
+	// The pattern of getSelectorPattern matches a variable followed by attributes and subscripts.
+	getSelectorPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^` + selectorSyntax + `$`) })
+	// The pattern of getCompletionPattern captures the receiver, if there is one, and the prefix of the last name.
+	getCompletionPattern = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`(?:(` + selectorSyntax + `)\.)?([\pL_][\pL\d_]*)?$`)
+	})
 )
 
 // listCompletions returns the names that can replace the unfinished name at the end of text.
 func (t *Thread) listCompletions(text string, frame guard.Frame) []value.Variable {
-	match := completionPattern.FindStringSubmatch(text)
+	match := getCompletionPattern().FindStringSubmatch(text)
 	receiverText, prefix := match[1], match[2]
 	candidates := starlark.StringDict{}
 	if receiverText != "" {
