@@ -43,6 +43,7 @@ func TestFailedBuildsAndSessionsFailTheRun(t *testing.T) {
 }
 
 func TestPoolNamesDeadNodeAndKillsUnfinishedBuilds(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, 4)
 	flags := flag.NewFlagSet("pool", flag.ContinueOnError)
 	env, run := defineEnvironment(flags), newPoolRun(flags)

@@ -20,6 +20,7 @@ import (
 	"allstop/internal/proxytest"
 	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
+	"allstop/test/harness/parallel"
 )
 
 const (
@@ -29,6 +30,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	parallel.RaiseLimit(10)
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	m.Run()
 }

@@ -21,9 +21,11 @@ import (
 	"allstop/internal/proxytest"
 	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
+	"allstop/test/harness/parallel"
 )
 
 func TestMain(m *testing.M) {
+	parallel.RaiseLimit(10)
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	m.Run()
 }

@@ -17,6 +17,7 @@ import (
 	"allstop/internal/proxytest"
 	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
+	"allstop/test/harness/parallel"
 )
 
 const (
@@ -26,6 +27,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	parallel.RaiseLimit(10)
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	m.Run()
 }

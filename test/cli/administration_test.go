@@ -63,6 +63,7 @@ func reserveAddress(t *testing.T) string {
 }
 
 func TestOperatorSetsUpAndAdministersAPool(t *testing.T) {
+	t.Parallel()
 	pool := manualPool{t, harness.CreateSearchableDirectory(t)}
 	harness.RunAllstop(t, "credentials", "create-authority", "--authority", pool.getPath("authority")).RequireSuccess(t)
 	requireFailure(t, harness.RunAllstop(t, "credentials", "create-authority", "--authority", pool.getPath("authority")), 2, "already holds")

@@ -42,6 +42,7 @@ func runScript(t *testing.T, command *exec.Cmd, script ...string) harness.Result
 }
 
 func TestDebuggerScripts(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, 3)
 	program := harness.WriteProgram(t, steppingProgram)
 

@@ -22,6 +22,7 @@ import (
 )
 
 func TestRunSeparatesResultsFromLogs(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, 3)
 	directory := filepath.Join(t.TempDir(), "out")
 	program := harness.WriteProgram(t, `
@@ -66,6 +67,7 @@ func readFile(t *testing.T, path string) string {
 }
 
 func TestReportOnFailureShowsTheRootCause(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, 3)
 	program := harness.WriteProgram(t, `
 def divide(label, divisor):
@@ -152,6 +154,7 @@ func getBuildListing(t *testing.T, cluster *harness.Cluster) buildListing {
 }
 
 func TestLogsFollowAFailover(t *testing.T) {
+	t.Parallel()
 	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "silent": syscall.SIGSTOP} {
 		t.Run(name, func(t *testing.T) {
 			cluster := harness.StartCluster(t, 3, "--controllers", "3")

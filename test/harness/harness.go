@@ -34,11 +34,22 @@ import (
 	"testing"
 	"time"
 
+	"allstop/test/harness/parallel"
+
 	"github.com/stretchr/testify/require"
 )
 
 // Timeout bounds every wait. It only turns a hang into a failure, so it is generous.
 const Timeout = 3 * time.Minute
+
+// parallelTestCount is how many clusters keep two cores busy without starving their daemons.
+const parallelTestCount = 4
+
+// Most conditions of WaitUntil start a process or fetch metrics, so a long wait polls less often.
+const (
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = 160 * time.Millisecond
+)
 
 // binaryVariable names an existing binary to test, such as one built with -race.
 const binaryVariable = "ALLSTOP_TEST_BINARY"
@@ -53,6 +64,7 @@ var cacheDirectory string
 
 // RunTests builds the binary and runs the tests.
 func RunTests(m *testing.M) {
+	parallel.RaiseLimit(parallelTestCount)
 	// Children inherit an ignored signal, as under nohup, but not a handler.
 	for _, ignored := range []os.Signal{syscall.SIGHUP, syscall.SIGINT} {
 		if signal.Ignored(ignored) {
@@ -66,7 +78,8 @@ func RunTests(m *testing.M) {
 	cacheDirectory = filepath.Join(directory, "cache")
 	if binary = os.Getenv(binaryVariable); binary == "" && err == nil {
 		binary = filepath.Join(directory, "allstop")
-		build := exec.Command("go", "build", "-ldflags=-w", "-o", binary, "allstop/cmd/allstop")
+		// Unlike go build, go run keeps the linked binary in Go's cache, so all packages share one link.
+		build := exec.Command("go", "run", "-exec", "cp", "allstop/cmd/allstop", binary)
 		build.Stderr = os.Stderr
 		err = build.Run()
 	}
@@ -163,8 +176,10 @@ func WriteProgram(t testing.TB, source string) string {
 // WaitUntil polls condition until it is true, and fails the test after Timeout.
 func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	for startTime := time.Now(); !condition(); {
+		elapsed := time.Since(startTime)
+		require.True(t, elapsed < Timeout, "timed out waiting until %s", description)
+		time.Sleep(min(max(elapsed/4, minPollInterval), maxPollInterval))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 )
 
 func TestCompletionOffersCommandsAndBuilds(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 2})
 	build := p.submitProgram("def main(): pass")
 	require.Contains(t, harness.RunAllstop(t, "__complete", "tr").RequireSuccess(t), "trace\t")

@@ -35,6 +35,7 @@ func TestEveryNodeIsDrainedAndReplacedUnderLoad(t *testing.T) {
 }
 
 func TestDrainWaitsForAStoppedBuild(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 4})
 	load := p.startLoad()
 	p.runClient("pause", load.build)
@@ -99,6 +100,7 @@ func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
 }
 
 func TestControllerWithAnEmptyDiskRejoins(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3})
 	load := p.startLoad()
 	coordinator := p.getCoordinator(load.build)
@@ -111,6 +113,7 @@ func TestControllerWithAnEmptyDiskRejoins(t *testing.T) {
 }
 
 func TestStopEndsAtTheMaximumDuration(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 3, controllerFlags: []string{"--max-stop-duration", "1s"}})
 	load := p.startLoad()
 	p.runClient("pause", load.build)
@@ -120,6 +123,7 @@ func TestStopEndsAtTheMaximumDuration(t *testing.T) {
 }
 
 func TestBuildsQueuePastTheRunningLimit(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 3, controllerFlags: []string{"--max-running-builds", "1"}})
 	running := p.submitProgram("def main():\n    print('started')\n    wait_for_release()\n")
 	p.waitForLog(running, "started")
@@ -134,6 +138,7 @@ func TestBuildsQueuePastTheRunningLimit(t *testing.T) {
 }
 
 func TestSubmissionReportsThatItWaitsForNodes(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 1})
 	command := harness.NewCommand(harness.NewContext(t), "run", harness.WriteProgram(t, "def main(): pass"), "--config", p.getPath("operator.credentials"))
 	stderr, err := command.StderrPipe()

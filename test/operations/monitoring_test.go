@@ -26,6 +26,7 @@ func listMatches(pattern, text string) (values []string) {
 }
 
 func TestMetricsAndLogsDescribeThePool(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 4})
 	controller := p.controllers[0]
 	build := p.submitProgram(`
@@ -94,6 +95,7 @@ def main():
 }
 
 func TestHealthChecksFollowTheQuorum(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 1})
 	p.controllers[1].stopProcess()
 	p.controllers[2].stopProcess()

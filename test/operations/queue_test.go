@@ -17,6 +17,7 @@ import (
 )
 
 func TestDebuggersSayThatTheirBuildIsQueued(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 3, controllerFlags: []string{"--max-running-builds", "1"}})
 	p.waitForLog(p.submitProgram("def main():\n    print('started')\n    wait_for_release()\n"), "started")
 	ctx, program, config := harness.NewContext(t), harness.WriteProgram(t, "def main(): return 1"), p.getPath("operator.credentials")

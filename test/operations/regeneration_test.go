@@ -10,6 +10,7 @@ import (
 )
 
 func TestRegenerationBypassesABrokenLink(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 3, hasProxies: true})
 	consumer, producer := p.nodes[0], p.nodes[1]
 	build := p.submitProgram(`

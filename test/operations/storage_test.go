@@ -33,6 +33,7 @@ func (p *pool) downloadArtifact(content string) harness.Result {
 }
 
 func TestCollectionSparesWhatAStoppedBuildCanReach(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 3, controllerFlags: []string{"--retention", "1s"}})
 	stopped := p.submitProgram(`
 def produce(receiver):
@@ -105,6 +106,7 @@ def main(): return join_thread(spawn_thread(write, labels = {"name": "n2"}))
 }
 
 func TestTimeoutLeavesNoOrphanForTheRetry(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 2})
 	// The first attempt leaves a writer in a session of its own. The second fails if that still runs.
 	build := p.submitProgram(`

@@ -60,6 +60,7 @@ def main():
 `
 
 func TestTraceSurvivesAFailoverAndTheEnd(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: 3})
 	build := p.submitProgram(tracedProgram)
 	waitForCommands := func() {
@@ -95,6 +96,7 @@ func TestTraceSurvivesAFailoverAndTheEnd(t *testing.T) {
 }
 
 func TestTraceFollowsAThreadToAnotherNode(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 4})
 	build := p.submitProgram("def main(): wait_for_release()")
 	var trace timeline
@@ -116,6 +118,7 @@ func TestTraceFollowsAThreadToAnotherNode(t *testing.T) {
 }
 
 func TestTraceIsAuthorizedLikeTheLog(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 2})
 	p.issueCredentials("user", "bob", "--controllers", p.listControllerAddresses())
 	build := p.submitProgram("def main(): pass")

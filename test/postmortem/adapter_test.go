@@ -16,6 +16,7 @@ import (
 )
 
 func TestAdapterRunsBackwards(t *testing.T) {
+	t.Parallel()
 	cluster, program := harness.StartCluster(t, 4), harness.WriteProgram(t, relayProgram)
 	build := cluster.RunProgram(relayProgram).Build
 	for name, session := range map[string]struct {

@@ -18,6 +18,7 @@ import (
 
 // A suspended node keeps the coordinator waiting for its part, and a frozen command shows that the cut has begun.
 func TestCutSurvivesTheLossOfItsCoordinator(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, 4, "--controllers", "3", "--freezer", "signal")
 	marker, duration := filepath.Join(t.TempDir(), "marker"), fmt.Sprint("3600.", os.Getpid())
 	build := cluster.SubmitProgram(`def hold_secret(secret):

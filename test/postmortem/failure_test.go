@@ -63,6 +63,7 @@ const followScript = `
 `
 
 func TestFailedBuilds(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, 4)
 	runSubtest := func(name string, test func(*testing.T, *harness.Cluster)) {
 		t.Run(name, func(t *testing.T) { test(t, cluster.WithTest(t)) })
@@ -238,6 +239,7 @@ func TestCutOfABusyBuildIsConsistent(t *testing.T) {
 }
 
 func TestCutWithoutASilentNode(t *testing.T) {
+	t.Parallel()
 	cluster, marker := harness.StartCluster(t, 8), filepath.Join(t.TempDir(), "marker")
 	build := cluster.SubmitProgram(`def wait(main):
     send_message(main, get_node().name)
@@ -264,6 +266,7 @@ def main():
 }
 
 func TestCutListsAFailedThreadWhoseNodeDied(t *testing.T) {
+	t.Parallel()
 	cluster, marker := harness.StartCluster(t, 8), filepath.Join(t.TempDir(), "marker")
 	build := cluster.SubmitProgram(`def fail_early(main):
     send_message(main, get_node().name)
@@ -290,6 +293,7 @@ def main():
 }
 
 func TestRecordingsSurviveARecovery(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, 8)
 	build := cluster.SubmitProgram(`def report(main, number):
     send_message(main, [number, get_node().name])
@@ -317,6 +321,7 @@ def name_node():
 }
 
 func TestDumpOutlivesATemporaryCluster(t *testing.T) {
+	t.Parallel()
 	path := filepath.Join(t.TempDir(), "dump")
 	result := harness.RunAllstop(t, "run", harness.WriteProgram(t, relayProgram), "--nodes", "4", "--dump-on-failure", path)
 	require.Equal(t, 1, result.ExitCode, result.Stderr)

@@ -31,6 +31,7 @@ int main(int count, char **arguments) {
 `
 
 func TestCutHasNativeStacks(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("cc"); err != nil {
 		t.Skip("the test needs cc")
 	}
@@ -55,6 +56,7 @@ def main():
 }
 
 func TestFailedNinjaBuildShowsItsTargets(t *testing.T) {
+	t.Parallel()
 	cluster, directory := harness.StartCluster(t, 3), t.TempDir()
 	const manifest = "rule run\n  command = echo broken >&2; exit 7\nbuild part: run\nbuild all: phony part\n"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "build.ninja"), []byte(manifest), 0o644))

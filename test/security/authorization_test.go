@@ -56,6 +56,7 @@ func (p *pool) requireNoAccess(configPath, build, digest string) {
 }
 
 func TestAuthorization(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	owner, sharedUser, otherUser := p.issueCredentials("user", "owner"), p.issueCredentials("user", "colleague"), p.issueCredentials("user", "stranger")
 	operator := p.issueCredentials("administrator", "operator")
@@ -134,6 +135,7 @@ func TestAuthorization(t *testing.T) {
 }
 
 func TestSessionsNeedAccessAndAreAudited(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	owner, guest := p.issueCredentials("user", "owner"), p.issueCredentials("user", "guest")
 	program := harness.WriteProgram(t, `def main(): run_command(["sh", "-c", "echo confidential >file; false"])`)

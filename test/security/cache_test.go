@@ -11,6 +11,7 @@ import (
 )
 
 func TestUsersHaveSeparateCachedResults(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	path := harness.WriteProgram(t, `def main(): return run_command(["od", "-N8", "/dev/urandom"], cache = True).stdout`)
 	runProgram := func(configPath string) string {

@@ -61,6 +61,7 @@ func TestCommandsOfRootAgent(t *testing.T) {
 }
 
 func TestCommandsInheritNoEnvironment(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	p.startNode("agent", p.issueCredentials("node", "agent"))
 	var names []string
@@ -72,6 +73,7 @@ func TestCommandsInheritNoEnvironment(t *testing.T) {
 }
 
 func TestPathsCannotEscape(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	outside := writeFiles(t, map[string]string{"secret.star": "secret = 'confidential'\n"})
 	secretPath := filepath.Join(outside, "secret.star")

@@ -50,6 +50,7 @@ func (p *pool) followLog(configPath, build string) (wait func() int) {
 }
 
 func TestIdentity(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	alice := p.issueCredentials("user", "alice")
 	build, _ := p.submitIdleBuild(alice)
@@ -133,6 +134,7 @@ func TestIdentity(t *testing.T) {
 
 // Revoking the old certificates proves that every member presents its new one.
 func TestRenewalInterruptsNoBuild(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	signalPath := filepath.Join(t.TempDir(), "finish")
 	build := p.SubmitProgram(fmt.Sprintf(`

@@ -49,6 +49,7 @@ func (p *pool) runStatement(statement string) harness.Result {
 }
 
 func TestLimits(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	for _, limit := range []struct {
 		name string
@@ -114,6 +115,7 @@ func TestLimitsOfWholeBuild(t *testing.T) {
 }
 
 func TestControllersDoNotHoldLargeResults(t *testing.T) {
+	t.Parallel()
 	const resultSize = 12 << 20
 	p := startPool(t)
 	succeeded := p.SubmitProgram(fmt.Sprintf("def main(): return {'text': 'x' * %d, 'file': write_artifact('content')}", resultSize))

@@ -78,6 +78,7 @@ func getHTTPStatus(address, path string) int {
 }
 
 func TestOnlyHealthAndMetricsNeedNoCertificate(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	p.submitIdleBuild(p.ConfigPath)
 	authority := t.TempDir()
@@ -124,6 +125,7 @@ func listMethods() map[string][]string {
 
 // The command line checks roles too, so this test speaks the protocol to show that the servers do.
 func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
+	t.Parallel()
 	const controller, node, user, administrator = identity.RoleController, identity.RoleNode, identity.RoleUser, identity.RoleAdministrator
 	p := startPool(t)
 	controllerTarget := transport.Target{Address: p.controllerAddress, Role: controller}

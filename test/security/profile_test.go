@@ -25,6 +25,7 @@ func readProfile(t *testing.T, path string) string {
 }
 
 func TestAdministratorsProfileMembers(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 	getPath := func(name string) string { return filepath.Join(p.directory, name+".pprof") }
 	runProfile := func(member, kind, name string, arguments ...string) harness.Result {

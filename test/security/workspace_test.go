@@ -49,6 +49,7 @@ func startCountingProxy(t *testing.T, target string) (address string, sent *byte
 }
 
 func TestWorkspace(t *testing.T) {
+	t.Parallel()
 	p := startPool(t)
 
 	p.runSubtest("leaves out ignored files, version control data and credentials", func(t *testing.T, p *pool) {

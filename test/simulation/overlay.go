@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 )
 
@@ -68,7 +69,10 @@ func buildSimulator(ctx context.Context, directory string, extraPatches ...patch
 		return "", err
 	}
 	binaryPath := filepath.Join(directory, "simulator")
-	_, err = runGo(ctx, "build", "-overlay", overlayPath, "-gcflags=all=-dwarf=false", "-ldflags=-w", "-o", binaryPath, "allstop/test/simulation/simulator")
+	// The patched runtime invalidates every cached package. These flags shorten their compilation, and the runtime needs inlining.
+	_, err = runGo(ctx, "build", "-overlay", overlayPath, fmt.Sprint("-p=", runtime.GOMAXPROCS(0)), "-ldflags=-w",
+		"-gcflags=all=-dwarf=false -l", "-gcflags=runtime=-dwarf=false", "-gcflags=internal/...=-dwarf=false",
+		"-o", binaryPath, "allstop/test/simulation/simulator")
 	return binaryPath, err
 }
 
@@ -132,7 +136,8 @@ func patchPackage(ctx context.Context, importPath string, patches []patch) (map[
 func runGo(ctx context.Context, verb string, arguments ...string) (string, error) {
 	var stderr strings.Builder
 	command := exec.CommandContext(ctx, "go", append([]string{verb, "-tags=faketime"}, arguments...)...)
-	command.Env, command.Stderr = append(os.Environ(), "CGO_ENABLED=0"), &stderr
+	// One compiler runs on each core, so each needs neither more threads nor a small heap.
+	command.Env, command.Stderr = append(os.Environ(), "CGO_ENABLED=0", "GOMAXPROCS=1", "GOGC=400"), &stderr
 	output, err := command.Output()
 	if err != nil {
 		return "", fmt.Errorf("%s: %w: %s", command, err, &stderr)

@@ -131,6 +131,7 @@ func TestEveryStopIsAConsistentCut(t *testing.T) {
 }
 
 func TestLongCommandFreezesWithItsDescendants(t *testing.T) {
+	t.Parallel()
 	for _, freezer := range []string{"signal", "cgroup"} {
 		t.Run(freezer, func(t *testing.T) {
 			t.Parallel()
@@ -168,6 +169,7 @@ def main():
 }
 
 func TestStoppedBuildLendsItsSlots(t *testing.T) {
+	t.Parallel()
 	cluster, directory := harness.StartCluster(t, 3, "--slots", "1"), t.TempDir()
 	holder := cluster.SubmitProgram(`
 def hold(index):

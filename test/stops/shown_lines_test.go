@@ -12,6 +12,7 @@ import (
 )
 
 func TestShownLinesSurviveTheEndOfAllMembers(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		lineSize   string
 		endMembers func(*testing.T, *harness.Cluster)
