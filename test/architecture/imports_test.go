@@ -2,6 +2,7 @@
 package architecture_test
 
 import (
+	"errors"
 	"go/build"
 	"io/fs"
 	"os"
@@ -44,7 +45,11 @@ func loadPackages(t *testing.T) map[string]*build.Package {
 		if entry.Name() == "testdata" {
 			return fs.SkipDir
 		}
-		packages[path], err = build.ImportDir(filepath.Join(internalDirectory, path), 0)
+		loaded, err := build.ImportDir(filepath.Join(internalDirectory, path), 0)
+		if _, hasNoGoFile := errors.AsType[*build.NoGoError](err); hasNoGoFile {
+			return nil
+		}
+		packages[path] = loaded
 		return err
 	}))
 	return packages
