@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"allstop/internal/wakeup"
 )
 
@@ -107,6 +109,10 @@ func findSessionMember(sessions map[int]bool) (int, error) {
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
 		if err != nil {
+			continue
+		}
+		// getsid is much cheaper than a read of /proc, and a shared host has thousands of processes.
+		if session, err := unix.Getsid(pid); err != nil || !sessions[session] {
 			continue
 		}
 		if stat, err := readProcessStat(pid); err == nil && sessions[stat.session] && stat.state != stateExited {
