@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"allstop/internal/durablefile"
 )
 
 const (
@@ -40,6 +42,10 @@ type diskFile struct {
 // openDisk removes the files of other format versions. The others count as used when they were written.
 func openDisk(parent string, capacity int64) (*disk, error) {
 	d := &disk{directory: filepath.Join(parent, formatVersion), capacity: capacity, elements: map[string]*list.Element{}}
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return nil, err
+	}
+	durablefile.SpreadSubdirectories(parent)
 	if err := os.MkdirAll(d.directory, 0o700); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"allstop/internal/durablefile"
 )
 
 // formatVersion must change with the layout of a pin record. Records of another size are skipped as
@@ -50,7 +52,7 @@ func openDisk(directory string) (*disk, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	spreadSubdirectories(directory)
+	durablefile.SpreadSubdirectories(directory)
 	for _, path := range []string{d.objectDirectory, d.pinDirectory, d.temporaryDirectory} {
 		if err := os.MkdirAll(path, 0o700); err != nil {
 			return nil, err

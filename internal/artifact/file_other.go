@@ -9,5 +9,3 @@ func closeExecutable(file *os.File) error { return file.Close() }
 func requestWriteback(string) {}
 
 func reserveSpace(*os.File, int64) {}
-
-func spreadSubdirectories(string) {}

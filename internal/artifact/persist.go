@@ -45,7 +45,7 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 		}
 		volatileIndexes = append(volatileIndexes, index)
 		// Each build pins its whole workspace, and must not hash it all again.
-		if replica.Content == nil && s.store.isIntactReplica(pins[index].id) {
+		if s.store.isIntactReplica(pins[index].id) {
 			continue
 		}
 		group.Go(func() error {

@@ -23,8 +23,9 @@ type Remote struct {
 	// local is the Service that this Remote is part of; nil on a controller.
 	local *Service
 
-	view   atomic.Pointer[poolView]
-	synced syncCache
+	view    atomic.Pointer[poolView]
+	synced  syncCache
+	batcher syncBatcher
 
 	suspects       expiringSet[string] // nodes to which a route recently failed
 	busyNodes      expiringSet[string] // nodes that recently answered a ping during a long call
@@ -95,7 +96,7 @@ func (r *Remote) SyncArtifact(ctx context.Context, build uint64, ref *pb.Artifac
 		r.local.commitToPlacement(replica)
 		defer r.local.store.markChanged(id.digest)
 	}
-	if err := r.syncReplicas(ctx, replica); err != nil {
+	if err := r.batcher.syncReplica(ctx, replica, r.syncReplicas); err != nil {
 		return err
 	}
 	r.synced.addKey(key, fingerprint)

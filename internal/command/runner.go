@@ -20,6 +20,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+
+	"allstop/internal/durablefile"
 )
 
 // Values of Config.Freezer.
@@ -101,6 +103,7 @@ func NewRunner(config Config) (*Runner, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create command directory: %w", err)
 	}
+	durablefile.SpreadSubdirectories(directory)
 	platform, err := newPlatform(config)
 	if err != nil {
 		return nil, err

@@ -46,6 +46,9 @@ type child struct {
 type Node struct {
 	// File is nil unless this is a regular file.
 	File *pb.ArtifactRef
+	// Pack, unless nil, is the artifact that has the content of File at PackOffset. File is then none of its own.
+	Pack       *pb.ArtifactRef
+	PackOffset uint32
 	// Link is empty unless this is a symbolic link.
 	Link       string
 	ModifiedNs int64
@@ -57,6 +60,14 @@ type Node struct {
 
 // IsDirectory reports whether n exists and is a directory.
 func (n *Node) IsDirectory() bool { return n != nil && n.children != nil }
+
+// GetArtifact returns the artifact that holds the content of n, or nil unless n is a regular file.
+func (n *Node) GetArtifact() *pb.ArtifactRef {
+	if n == nil {
+		return nil
+	}
+	return cmp.Or(n.Pack, n.File)
+}
 
 // FindChild returns nil unless n is a directory that contains name.
 func (n *Node) FindChild(name string) *Node {
@@ -84,6 +95,8 @@ type Tree struct {
 	Top, Base *Node
 
 	depth int
+	// packs is empty except in the first layer.
+	packs []*pb.ArtifactRef
 	// newestNs is the latest modification time of any node.
 	newestNs int64
 }
@@ -112,11 +125,11 @@ func ParseManifest(encoded []byte) (*pb.TreeManifest, error) {
 }
 
 // NewTree returns a first layer.
-func NewTree(roots []string, entries []*pb.TreeEntry) (*Tree, error) {
+func NewTree(roots []string, entries []*pb.TreeEntry, packs ...*pb.ArtifactRef) (*Tree, error) {
 	if len(roots) == 0 {
 		return nil, errors.New("the tree has no root")
 	}
-	t := &Tree{Roots: slices.Sorted(slices.Values(roots)), newestNs: defaultModifiedNs}
+	t := &Tree{Roots: slices.Sorted(slices.Values(roots)), packs: packs, newestNs: defaultModifiedNs}
 	t.Top = t.ownDirectory(nil)
 	for index, root := range t.Roots {
 		if !IsValidPath(root) || root == "/" || slices.ContainsFunc(t.Roots[:index], func(other string) bool { return IsWithin(root, other) }) {
@@ -166,10 +179,18 @@ func (t *Tree) setEntries(entries []*pb.TreeEntry) error {
 			return fmt.Errorf("path %q is outside the roots of the tree, %q", name, t.Roots)
 		case slices.Contains(t.Roots, name) && !entry.GetDirectory():
 			return fmt.Errorf("path %q is a root of the tree, and must remain a directory", name)
+		case entry.PackNumber != 0 && !t.isInPack(entry):
+			return fmt.Errorf("path %q has pack number %d and offset %d, expected a file that is not executable, within one of %d packs", name, entry.PackNumber, entry.PackOffset, len(t.packs))
 		}
 		t.setEntry(entry)
 	}
 	return nil
+}
+
+func (t *Tree) isInPack(entry *pb.TreeEntry) bool {
+	file := entry.GetFile()
+	return file != nil && !file.Executable && int(entry.PackNumber) <= len(t.packs) &&
+		file.Size >= 0 && file.Size <= max(t.packs[entry.PackNumber-1].Size, 0)-int64(entry.PackOffset)
 }
 
 func (t *Tree) setEntry(entry *pb.TreeEntry) {
@@ -189,6 +210,9 @@ func (t *Tree) setEntry(entry *pb.TreeEntry) {
 	switch {
 	case entry.GetFile() != nil || entry.GetLink() != "":
 		node := &Node{File: entry.GetFile(), Link: entry.GetLink(), ModifiedNs: cmp.Or(entry.ModifiedNs, t.newestNs)}
+		if entry.PackNumber != 0 {
+			node.Pack, node.PackOffset = t.packs[entry.PackNumber-1], entry.PackOffset
+		}
 		directory.children.ReplaceOrInsert(child{name, node})
 	case !entry.GetDirectory():
 		directory.children.Delete(child{name: name})

@@ -11,8 +11,8 @@ const nativeArchitecture = unix.AUDIT_ARCH_X86_64
 // accessCall is the call with which the dynamic linker looks for preloadListPath.
 const accessCall = unix.SYS_ACCESS
 
-//go:generate preload/build
-//go:embed preload/lookups_amd64.so
+//go:generate ./build-library
+//go:embed lookups_amd64.so
 var preloadLibrary []byte
 
 // legacyCalls are those that newer architectures lack.

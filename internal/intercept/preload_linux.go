@@ -14,7 +14,7 @@ import (
 )
 
 // The dynamic linker of glibc loads the libraries that preloadListPath names. For a compiler, the server answers the calls with
-// these three paths itself. The library of preload/lookups.c thus needs no file and no variable that other programs would see.
+// these three paths itself. The library of lookups.c thus needs no file and no variable that other programs would see.
 const (
 	preloadListPath = "/etc/ld.so.preload"
 	libraryPath     = "/allstop/lookups.so"
@@ -27,8 +27,10 @@ const recordedMarker = 0x616c7370
 // recordedCalls are those that may have recordedMarker.
 var recordedCalls = []uint32{unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_FACCESSAT}
 
-// compilerPattern matches the programs that search include paths. Others would gain little, and AddressSanitizer refuses any preloaded library.
-var compilerPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`/(cc1(obj)?(plus)?|clang(-\d+)?)$`) })
+// getCompilerPattern matches compilers, their drivers and linkers. Others would gain little, and AddressSanitizer refuses any preloaded library.
+var getCompilerPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`[/-](cc1(obj)?(plus)?|(gcc|g\+\+|clang)(-\d+)?|ld(\.bfd)?)$`)
+})
 
 // getPreloadFiles returns the files that all commands share, by their paths, or nil.
 var getPreloadFiles = sync.OnceValue(func() map[string]*os.File {
@@ -84,7 +86,7 @@ func (s *server) answerPreloadCall(path string) {
 		return
 	}
 	program, _ := os.Readlink("/proc/" + strconv.Itoa(int(s.call.tid)) + "/exe")
-	if !compilerPattern().MatchString(program) {
+	if !getCompilerPattern().MatchString(program) {
 		return
 	}
 	switch table := s.handler.OpenLookupTable(program, preloadListPath); {

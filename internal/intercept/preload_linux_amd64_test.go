@@ -10,7 +10,7 @@ import (
 )
 
 func TestLibraryMatchesItsSource(t *testing.T) {
-	source, err := os.ReadFile("preload/lookups.c")
+	source, err := os.ReadFile("lookups.c")
 	require.NoError(t, err)
 	digest := sha256.Sum256(source)
 	require.True(t, bytes.Contains(preloadLibrary, digest[:]), "the build id of the library is outdated; run go generate ./internal/intercept")

@@ -8,21 +8,20 @@ import (
 )
 
 // The memory of a LookupTable begins with the slots of a hash table with linear probing. A slot has flags in its low bits, and
-// above them the offset of two C strings: a path and its target. preload/lookups.c has the same constants.
+// above them the offset of two C strings: a path and its target. lookups.c has the same constants.
 const (
 	tableSize = 2 << 20
 	slotCount = 1 << 14
-	flagBits  = 4
+	flagBits  = 3
 
 	maxPathCount = slotCount / 2
 	// maxPathSize is PATH_MAX, which counts the final zero.
 	maxPathSize = 4096
 )
 
-// The agent sets the first two flags, and the command the others.
+// The agent sets the first flag, and the command the others.
 const (
-	flagPrepared = 1 << iota
-	flagAbsent
+	flagAbsent = 1 << iota
 	flagExamined
 	flagRead
 )
@@ -49,9 +48,9 @@ type Lookup struct {
 	Target string
 	// IsAbsent makes the lookup fail with ENOENT, without a system call.
 	IsAbsent bool
-	// Age is for the caller.
-	Age int
-	// Effect is set by Close. It is 0 if the command has not used Path through the table.
+	// PredictionCount is for the caller.
+	PredictionCount int
+	// Effect is set by RemoveLookups. It is 0 if the command has not used Path through the table.
 	Effect Effect
 
 	slotIndex uint32
@@ -87,7 +86,7 @@ func (t *LookupTable) AddLookup(lookup Lookup) {
 	lookup.slotIndex = index
 	t.lookups = append(t.lookups, lookup)
 	t.lookupNumbers[index] = uint16(len(t.lookups))
-	slot := uint32(t.usedSize)<<flagBits | flagPrepared
+	slot := uint32(t.usedSize) << flagBits
 	if lookup.IsAbsent {
 		slot |= flagAbsent
 	}
@@ -97,10 +96,13 @@ func (t *LookupTable) AddLookup(lookup Lookup) {
 	t.getSlots()[index].Store(slot)
 }
 
-// Close returns all lookups. A use by a command that still runs is either among them, or is reported to the Handler.
-func (t *LookupTable) Close() []Lookup {
-	for index := range t.lookups {
-		lookup := &t.lookups[index]
+// RemoveLookups empties t. A concurrent use of a path is either in the result, or is reported to the Handler.
+// No offset is used again, so the command cannot take a later lookup in a slot for an earlier one.
+func (t *LookupTable) RemoveLookups() (lookups []Lookup) {
+	lookups, t.lookups = t.lookups, nil
+	for index := range lookups {
+		lookup := &lookups[index]
+		t.lookupNumbers[lookup.slotIndex] = 0
 		switch slot := t.getSlots()[lookup.slotIndex].Swap(0); {
 		case slot&flagRead != 0:
 			lookup.Effect = FollowsLink | Reads
@@ -108,6 +110,8 @@ func (t *LookupTable) Close() []Lookup {
 			lookup.Effect = FollowsLink
 		}
 	}
-	unmapSharedMemory(t.file, t.memory)
-	return t.lookups
+	return lookups
 }
+
+// Close must follow RemoveLookups. Processes that have the table keep it, and find it empty.
+func (t *LookupTable) Close() { unmapSharedMemory(t.file, t.memory) }

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// concurrentDownloadCount hides the round trips of many small outputs.
-	concurrentDownloadCount = 32
 	// maxQueuedReportCount lets downloads run ahead of a large one.
 	maxQueuedReportCount = 1024
 	// loaderCachePath changes whenever any library is installed. The libraries that a command loads are recorded themselves.
@@ -67,9 +65,13 @@ func (r *Round) WriteOutputs(ctx context.Context, pool Pool) (isComplete bool, e
 
 func (c *collector) receiveReports(ctx context.Context, pool Pool, reports chan<- *report) error {
 	defer close(reports)
-	slots := make(chan struct{}, concurrentDownloadCount)
+	if err := os.MkdirAll(c.state.getPath("staging"), 0o777); err != nil {
+		return err
+	}
+	downloads := &downloader{pool: pool, slots: make(chan struct{}, concurrentDownloadCount)}
 	var decodeErr error
 	_, err := pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: c.summary.Build, Logs: true, Follow: true}, func(progress *pb.BuildProgress) {
+		var batch []*report
 		for _, line := range progress.Lines {
 			if line.Attachment == nil || decodeErr != nil {
 				continue
@@ -80,8 +82,12 @@ func (c *collector) receiveReports(ctx context.Context, pool Pool, reports chan<
 			}
 			if received.edge != nil {
 				received.stagingPrefix = c.state.getPath(fmt.Sprintf("staging/%d-%d-", line.Shard, line.Sequence))
-				received.startDownloads(ctx, pool, slots)
+				downloads.addReport(ctx, received)
 			}
+			batch = append(batch, received)
+		}
+		downloads.startBatches(ctx)
+		for _, received := range batch {
 			select {
 			case reports <- received:
 			case <-ctx.Done():
@@ -96,7 +102,7 @@ func (c *collector) applyReport(r *report) error {
 		c.isComplete = false
 		return nil
 	}
-	if err := r.downloads.Wait(); err != nil {
+	if err := r.waitForDownloads(); err != nil {
 		return err
 	}
 	name := r.edge.Outputs[0]

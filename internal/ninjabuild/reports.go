@@ -1,13 +1,12 @@
 package ninjabuild
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"path"
 	"strconv"
 
 	"go.starlark.net/starlark"
-	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/interpreter/value"
 	"allstop/internal/pb"
@@ -23,10 +22,10 @@ type report struct {
 	changes                    []*pb.TreeEntry
 	accessRef                  *pb.ArtifactRef
 
-	// downloads fills accesses, and puts the content of change i at getStagingPath(i).
-	downloads     errgroup.Group
-	stagingPrefix string
-	accesses      pb.AccessList
+	// downloadResults gets one value once accesses is filled, and one for each change i, once any content is at getStagingPath(i).
+	downloadResults chan error
+	stagingPrefix   string
+	accesses        pb.AccessList
 }
 
 func decodeReport(attachment *pb.Value, round *pb.NinjaRound) (*report, error) {
@@ -78,25 +77,9 @@ func (r *report) getStagingPath(changeIndex int) string {
 	return r.stagingPrefix + strconv.Itoa(changeIndex)
 }
 
-// startDownloads takes an element of slots for each download.
-func (r *report) startDownloads(ctx context.Context, pool Pool, slots chan struct{}) {
-	startDownload := func(download func() error) {
-		slots <- struct{}{}
-		r.downloads.Go(func() error {
-			defer func() { <-slots }()
-			return download()
-		})
+func (r *report) waitForDownloads() (err error) {
+	for range cap(r.downloadResults) {
+		err = cmp.Or(err, <-r.downloadResults)
 	}
-	startDownload(func() error {
-		encoded, err := pool.ReadArtifact(ctx, r.accessRef, "the access list of "+r.edge.Outputs[0])
-		if err != nil {
-			return err
-		}
-		return r.accesses.UnmarshalVT(encoded)
-	})
-	for index, change := range r.changes {
-		if ref := change.GetFile(); ref != nil {
-			startDownload(func() error { return pool.DownloadArtifact(ctx, ref, r.getStagingPath(index)) })
-		}
-	}
+	return err
 }

@@ -46,7 +46,7 @@ type Pool interface {
 	FindReplacedFiles(ctx context.Context, files []*pb.HostFile) ([]*pb.HostFile, error)
 	SubmitBuild(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
 	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
-	ReadArtifact(ctx context.Context, ref *pb.ArtifactRef, description string) ([]byte, error)
+	ReadArtifacts(ctx context.Context, refs []*pb.ArtifactRef, describeArtifact func(index int) string) ([][]byte, error)
 	DownloadArtifact(ctx context.Context, ref *pb.ArtifactRef, path string) error
 }
 
@@ -87,7 +87,7 @@ func (p *planner) newRound() (*Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	tree, err := p.takeSnapshot(r, steps)
+	tree, smallFiles, err := p.takeSnapshot(r, steps)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (p *planner) newRound() (*Round, error) {
 	p.addTargets(program, steps, indexes)
 	files := &upload{}
 	r.plan = p.newPlan(steps, indexes)
-	if err := cmp.Or(files.addTree(tree), p.addPlan(files, steps, r.plan), p.addManifests(files, program.TargetMap, steps)); err != nil {
+	if err := cmp.Or(files.addPacks(tree, smallFiles, p.state), files.addTree(tree), p.addPlan(files, steps, r.plan), p.addManifests(files, program.TargetMap, steps)); err != nil {
 		return nil, err
 	}
 	r.Build = client.NewPreparedBuild(program, p.state.directory, files)

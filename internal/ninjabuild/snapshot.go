@@ -116,8 +116,9 @@ func (w *walker) readDirectory(pending pendingDirectory) (subdirectories []pendi
 	return subdirectories, nil
 }
 
-// takeSnapshot returns the tree that the commands of steps start from, and notes in r what it leaves out.
-func (p *planner) takeSnapshot(r *Round, steps []*step) (*pb.TreeManifest, error) {
+// takeSnapshot returns the tree that the commands of steps start from, and those of its entries that belong in packs.
+// It notes in r what it leaves out.
+func (p *planner) takeSnapshot(r *Round, steps []*step) (_ *pb.TreeManifest, smallFiles []*pb.TreeEntry, _ error) {
 	roots, isPartial := r.summary.Roots, p.options.RepeatsRounds && !slices.ContainsFunc(steps, p.hasUnknownAccesses)
 	w := &walker{state: p.state, isDeclared: map[string]bool{}, isUnused: func(directory string) bool { return isPartial && p.state.isUnusedDirectory(directory) }}
 	for _, declared := range slices.Concat(p.listAbsolutePaths(p.graph.Nodes), roots, []string{p.state.directory}) {
@@ -126,7 +127,7 @@ func (p *planner) takeSnapshot(r *Round, steps []*step) (*pb.TreeManifest, error
 		}
 	}
 	if err := w.walkDirectories(roots); err != nil {
-		return nil, fmt.Errorf("upload %s: %w", strings.Join(roots, ", "), err)
+		return nil, nil, fmt.Errorf("upload %s: %w", strings.Join(roots, ", "), err)
 	}
 	slices.Sort(w.paths)
 	files := p.state.addSnapshotFiles(w.paths, isPartial)
@@ -159,16 +160,18 @@ func (p *planner) takeSnapshot(r *Round, steps []*step) (*pb.TreeManifest, error
 			entry.Kind = &pb.TreeEntry_File{File: &pb.ArtifactRef{
 				Digest: file.Content, Size: info.Size(), Executable: file.Kind == kindExecutable, ReplicaGroup: first.ReplicaGroup,
 			}}
-			totalSize += info.Size()
+			if totalSize += info.Size(); info.Size() <= maxPackedFileSize && file.Kind == kindRegular && !file.IsGenerated && !w.isDeclared[file.Path] {
+				smallFiles = append(smallFiles, entry)
+			}
 		}
 		entry.ModifiedNs = info.ModTime().UnixNano()
 		tree.Entries = append(tree.Entries, entry)
 	}
 	if totalSize > limits.WorkspaceSize {
-		return nil, fmt.Errorf("upload %s: they have %d bytes, and the limit is %d", strings.Join(roots, ", "), totalSize, int64(limits.WorkspaceSize))
+		return nil, nil, fmt.Errorf("upload %s: they have %d bytes, and the limit is %d", strings.Join(roots, ", "), totalSize, int64(limits.WorkspaceSize))
 	}
 	r.summary.Omissions, r.unusedDirectories = omissions, w.unusedDirectories
-	return tree, nil
+	return tree, smallFiles, nil
 }
 
 // hasUnknownAccesses reports whether s may run a command that has no recorded run.

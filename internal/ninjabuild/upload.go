@@ -40,10 +40,10 @@ func (u *upload) addContent(name string, content []byte) *pb.ArtifactRef {
 	return u.addSource(name, newContentSource(name, content))
 }
 
-// addTree adds tree with its files, since nodes accept only those of the workspace.
+// addTree adds tree with the files that are in no pack, since nodes accept only those of the workspace.
 func (u *upload) addTree(tree *pb.TreeManifest) error {
 	for index, entry := range tree.Entries {
-		if ref := entry.GetFile(); ref != nil {
+		if ref := entry.GetFile(); ref != nil && entry.PackNumber == 0 {
 			u.addSource(strconv.Itoa(index), artifact.Source{Name: entry.Path, Artifact: ref, Open: func() (io.ReadCloser, error) { return os.Open(entry.Path) }})
 		}
 	}

@@ -955,6 +955,95 @@ func (x *DownloadRequest) GetReplicaGroup() uint64 {
 	return 0
 }
 
+type DownloadBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Artifacts     []*ArtifactRef         `protobuf:"bytes,1,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DownloadBatchRequest) Reset() {
+	*x = DownloadBatchRequest{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DownloadBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DownloadBatchRequest) ProtoMessage() {}
+
+func (x *DownloadBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DownloadBatchRequest.ProtoReflect.Descriptor instead.
+func (*DownloadBatchRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DownloadBatchRequest) GetArtifacts() []*ArtifactRef {
+	if x != nil {
+		return x.Artifacts
+	}
+	return nil
+}
+
+type DownloadBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Parallel to the request's artifacts. Empty for one that was not found in a build that the user may read.
+	Contents      [][]byte `protobuf:"bytes,1,rep,name=contents,proto3" json:"contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DownloadBatchResponse) Reset() {
+	*x = DownloadBatchResponse{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DownloadBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DownloadBatchResponse) ProtoMessage() {}
+
+func (x *DownloadBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DownloadBatchResponse.ProtoReflect.Descriptor instead.
+func (*DownloadBatchResponse) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DownloadBatchResponse) GetContents() [][]byte {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
 // ArtifactReferral asks the holder of an artifact which node to read it from, or answers that.
 type ArtifactReferral struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -968,7 +1057,7 @@ type ArtifactReferral struct {
 
 func (x *ArtifactReferral) Reset() {
 	*x = ArtifactReferral{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1069,7 @@ func (x *ArtifactReferral) String() string {
 func (*ArtifactReferral) ProtoMessage() {}
 
 func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1082,7 @@ func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactReferral.ProtoReflect.Descriptor instead.
 func (*ArtifactReferral) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArtifactReferral) GetArtifact() *ArtifactRef {
@@ -1084,7 +1173,11 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\"N\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12#\n" +
-	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup\"|\n" +
+	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup\"M\n" +
+	"\x14DownloadBatchRequest\x125\n" +
+	"\tartifacts\x18\x01 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"3\n" +
+	"\x15DownloadBatchResponse\x12\x1a\n" +
+	"\bcontents\x18\x01 \x03(\fR\bcontents\"|\n" +
 	"\x10ArtifactReferral\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tis_answer\x18\x02 \x01(\bR\bisAnswer\x12\x16\n" +
@@ -1093,12 +1186,13 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x04Ping\x12\x17.allstop.v1.PingRequest\x1a\x11.allstop.v1.Empty\x12?\n" +
 	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12>\n" +
 	"\x05Write\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12B\n" +
-	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\xa1\x02\n" +
+	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\xf7\x02\n" +
 	"\x16ArtifactGatewayService\x12=\n" +
 	"\x05Reuse\x12\x19.allstop.v1.UploadRequest\x1a\x19.allstop.v1.ReuseResponse\x12;\n" +
 	"\vUploadBatch\x12\x19.allstop.v1.UploadRequest\x1a\x11.allstop.v1.Empty\x12E\n" +
 	"\fUploadStream\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12D\n" +
-	"\bDownload\x12\x1b.allstop.v1.DownloadRequest\x1a\x19.allstop.v1.ArtifactChunk0\x01B\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\bDownload\x12\x1b.allstop.v1.DownloadRequest\x1a\x19.allstop.v1.ArtifactChunk0\x01\x12T\n" +
+	"\rDownloadBatch\x12 .allstop.v1.DownloadBatchRequest\x1a!.allstop.v1.DownloadBatchResponseB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_artifact_proto_rawDescOnce sync.Once
@@ -1112,58 +1206,63 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_artifact_proto_rawDescData
 }
 
-var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_allstop_v1_artifact_proto_goTypes = []any{
-	(*PingRequest)(nil),          // 0: allstop.v1.PingRequest
-	(*LocateRequest)(nil),        // 1: allstop.v1.LocateRequest
-	(*LocateResponse)(nil),       // 2: allstop.v1.LocateResponse
-	(*ArtifactLocation)(nil),     // 3: allstop.v1.ArtifactLocation
-	(*ReadArtifactRequest)(nil),  // 4: allstop.v1.ReadArtifactRequest
-	(*ReadArtifactResponse)(nil), // 5: allstop.v1.ReadArtifactResponse
-	(*ArtifactChunk)(nil),        // 6: allstop.v1.ArtifactChunk
-	(*WriteArtifactRequest)(nil), // 7: allstop.v1.WriteArtifactRequest
-	(*PersistRequest)(nil),       // 8: allstop.v1.PersistRequest
-	(*ArtifactReplica)(nil),      // 9: allstop.v1.ArtifactReplica
-	(*PersistResponse)(nil),      // 10: allstop.v1.PersistResponse
-	(*PersistFailure)(nil),       // 11: allstop.v1.PersistFailure
-	(*UploadRequest)(nil),        // 12: allstop.v1.UploadRequest
-	(*UploadedArtifact)(nil),     // 13: allstop.v1.UploadedArtifact
-	(*ReuseResponse)(nil),        // 14: allstop.v1.ReuseResponse
-	(*DownloadRequest)(nil),      // 15: allstop.v1.DownloadRequest
-	(*ArtifactReferral)(nil),     // 16: allstop.v1.ArtifactReferral
-	(*ArtifactRef)(nil),          // 17: allstop.v1.ArtifactRef
-	(*Empty)(nil),                // 18: allstop.v1.Empty
+	(*PingRequest)(nil),           // 0: allstop.v1.PingRequest
+	(*LocateRequest)(nil),         // 1: allstop.v1.LocateRequest
+	(*LocateResponse)(nil),        // 2: allstop.v1.LocateResponse
+	(*ArtifactLocation)(nil),      // 3: allstop.v1.ArtifactLocation
+	(*ReadArtifactRequest)(nil),   // 4: allstop.v1.ReadArtifactRequest
+	(*ReadArtifactResponse)(nil),  // 5: allstop.v1.ReadArtifactResponse
+	(*ArtifactChunk)(nil),         // 6: allstop.v1.ArtifactChunk
+	(*WriteArtifactRequest)(nil),  // 7: allstop.v1.WriteArtifactRequest
+	(*PersistRequest)(nil),        // 8: allstop.v1.PersistRequest
+	(*ArtifactReplica)(nil),       // 9: allstop.v1.ArtifactReplica
+	(*PersistResponse)(nil),       // 10: allstop.v1.PersistResponse
+	(*PersistFailure)(nil),        // 11: allstop.v1.PersistFailure
+	(*UploadRequest)(nil),         // 12: allstop.v1.UploadRequest
+	(*UploadedArtifact)(nil),      // 13: allstop.v1.UploadedArtifact
+	(*ReuseResponse)(nil),         // 14: allstop.v1.ReuseResponse
+	(*DownloadRequest)(nil),       // 15: allstop.v1.DownloadRequest
+	(*DownloadBatchRequest)(nil),  // 16: allstop.v1.DownloadBatchRequest
+	(*DownloadBatchResponse)(nil), // 17: allstop.v1.DownloadBatchResponse
+	(*ArtifactReferral)(nil),      // 18: allstop.v1.ArtifactReferral
+	(*ArtifactRef)(nil),           // 19: allstop.v1.ArtifactRef
+	(*Empty)(nil),                 // 20: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
 	3,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
-	17, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	19, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
 	9,  // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
-	17, // 3: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	19, // 3: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
 	11, // 4: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
 	13, // 5: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	17, // 6: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
-	17, // 7: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
-	0,  // 8: allstop.v1.ArtifactStoreService.Ping:input_type -> allstop.v1.PingRequest
-	1,  // 9: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
-	7,  // 10: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
-	8,  // 11: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	12, // 12: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	12, // 13: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	7,  // 14: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	15, // 15: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	18, // 16: allstop.v1.ArtifactStoreService.Ping:output_type -> allstop.v1.Empty
-	2,  // 17: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	18, // 18: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	10, // 19: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	14, // 20: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	18, // 21: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	18, // 22: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	6,  // 23: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	19, // 6: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	19, // 7: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	19, // 8: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
+	0,  // 9: allstop.v1.ArtifactStoreService.Ping:input_type -> allstop.v1.PingRequest
+	1,  // 10: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
+	7,  // 11: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
+	8,  // 12: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
+	12, // 13: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	12, // 14: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	7,  // 15: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	15, // 16: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	16, // 17: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
+	20, // 18: allstop.v1.ArtifactStoreService.Ping:output_type -> allstop.v1.Empty
+	2,  // 19: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	20, // 20: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	10, // 21: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	14, // 22: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	20, // 23: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	20, // 24: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	6,  // 25: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	17, // 26: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
+	18, // [18:27] is the sub-list for method output_type
+	9,  // [9:18] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_artifact_proto_init() }
@@ -1180,7 +1279,7 @@ func file_allstop_v1_artifact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

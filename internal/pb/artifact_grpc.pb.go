@@ -241,10 +241,11 @@ var ArtifactStoreService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	ArtifactGatewayService_Reuse_FullMethodName        = "/allstop.v1.ArtifactGatewayService/Reuse"
-	ArtifactGatewayService_UploadBatch_FullMethodName  = "/allstop.v1.ArtifactGatewayService/UploadBatch"
-	ArtifactGatewayService_UploadStream_FullMethodName = "/allstop.v1.ArtifactGatewayService/UploadStream"
-	ArtifactGatewayService_Download_FullMethodName     = "/allstop.v1.ArtifactGatewayService/Download"
+	ArtifactGatewayService_Reuse_FullMethodName         = "/allstop.v1.ArtifactGatewayService/Reuse"
+	ArtifactGatewayService_UploadBatch_FullMethodName   = "/allstop.v1.ArtifactGatewayService/UploadBatch"
+	ArtifactGatewayService_UploadStream_FullMethodName  = "/allstop.v1.ArtifactGatewayService/UploadStream"
+	ArtifactGatewayService_Download_FullMethodName      = "/allstop.v1.ArtifactGatewayService/Download"
+	ArtifactGatewayService_DownloadBatch_FullMethodName = "/allstop.v1.ArtifactGatewayService/DownloadBatch"
 )
 
 // ArtifactGatewayServiceClient is the client API for ArtifactGatewayService service.
@@ -262,6 +263,8 @@ type ArtifactGatewayServiceClient interface {
 	UploadStream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteArtifactRequest, Empty], error)
 	// NOT_FOUND unless a build that the user may read pins the artifact.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArtifactChunk], error)
+	// Returns small artifacts from their replica groups, without a search or a verification.
+	DownloadBatch(ctx context.Context, in *DownloadBatchRequest, opts ...grpc.CallOption) (*DownloadBatchResponse, error)
 }
 
 type artifactGatewayServiceClient struct {
@@ -324,6 +327,16 @@ func (c *artifactGatewayServiceClient) Download(ctx context.Context, in *Downloa
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ArtifactGatewayService_DownloadClient = grpc.ServerStreamingClient[ArtifactChunk]
 
+func (c *artifactGatewayServiceClient) DownloadBatch(ctx context.Context, in *DownloadBatchRequest, opts ...grpc.CallOption) (*DownloadBatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DownloadBatchResponse)
+	err := c.cc.Invoke(ctx, ArtifactGatewayService_DownloadBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ArtifactGatewayServiceServer is the server API for ArtifactGatewayService service.
 // All implementations must embed UnimplementedArtifactGatewayServiceServer
 // for forward compatibility.
@@ -339,6 +352,8 @@ type ArtifactGatewayServiceServer interface {
 	UploadStream(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error
 	// NOT_FOUND unless a build that the user may read pins the artifact.
 	Download(*DownloadRequest, grpc.ServerStreamingServer[ArtifactChunk]) error
+	// Returns small artifacts from their replica groups, without a search or a verification.
+	DownloadBatch(context.Context, *DownloadBatchRequest) (*DownloadBatchResponse, error)
 	mustEmbedUnimplementedArtifactGatewayServiceServer()
 }
 
@@ -360,6 +375,9 @@ func (UnimplementedArtifactGatewayServiceServer) UploadStream(grpc.ClientStreami
 }
 func (UnimplementedArtifactGatewayServiceServer) Download(*DownloadRequest, grpc.ServerStreamingServer[ArtifactChunk]) error {
 	return status.Error(codes.Unimplemented, "method Download not implemented")
+}
+func (UnimplementedArtifactGatewayServiceServer) DownloadBatch(context.Context, *DownloadBatchRequest) (*DownloadBatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DownloadBatch not implemented")
 }
 func (UnimplementedArtifactGatewayServiceServer) mustEmbedUnimplementedArtifactGatewayServiceServer() {
 }
@@ -437,6 +455,24 @@ func _ArtifactGatewayService_Download_Handler(srv interface{}, stream grpc.Serve
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ArtifactGatewayService_DownloadServer = grpc.ServerStreamingServer[ArtifactChunk]
 
+func _ArtifactGatewayService_DownloadBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DownloadBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArtifactGatewayServiceServer).DownloadBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ArtifactGatewayService_DownloadBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArtifactGatewayServiceServer).DownloadBatch(ctx, req.(*DownloadBatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ArtifactGatewayService_ServiceDesc is the grpc.ServiceDesc for ArtifactGatewayService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -451,6 +487,10 @@ var ArtifactGatewayService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UploadBatch",
 			Handler:    _ArtifactGatewayService_UploadBatch_Handler,
+		},
+		{
+			MethodName: "DownloadBatch",
+			Handler:    _ArtifactGatewayService_DownloadBatch_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1885,7 +1885,10 @@ type TreeEntry struct {
 	//	*TreeEntry_Deleted
 	Kind isTreeEntry_Kind `protobuf_oneof:"kind"`
 	// The modification time in Unix nanoseconds. Only a TreeManifest without a parent has it.
-	ModifiedNs    int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
+	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
+	// Unless 0, the file is no artifact of its own. Its content is at pack_offset in TreeManifest.packs[pack_number - 1].
+	PackNumber    uint32 `protobuf:"varint,7,opt,name=pack_number,json=packNumber,proto3" json:"pack_number,omitempty"`
+	PackOffset    uint32 `protobuf:"varint,8,opt,name=pack_offset,json=packOffset,proto3" json:"pack_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1973,6 +1976,20 @@ func (x *TreeEntry) GetDeleted() bool {
 func (x *TreeEntry) GetModifiedNs() int64 {
 	if x != nil {
 		return x.ModifiedNs
+	}
+	return 0
+}
+
+func (x *TreeEntry) GetPackNumber() uint32 {
+	if x != nil {
+		return x.PackNumber
+	}
+	return 0
+}
+
+func (x *TreeEntry) GetPackOffset() uint32 {
+	if x != nil {
+		return x.PackOffset
 	}
 	return 0
 }
@@ -2937,7 +2954,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x05tools\x18\x06 \x03(\tR\x05tools\"V\n" +
 	"\vCommandFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x123\n" +
-	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xc9\x01\n" +
+	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\x8b\x02\n" +
 	"\tTreeEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x04file\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefH\x00R\x04file\x12\x14\n" +
@@ -2945,7 +2962,11 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\tdirectory\x18\x04 \x01(\bH\x00R\tdirectory\x12\x1a\n" +
 	"\adeleted\x18\x05 \x01(\bH\x00R\adeleted\x12\x1f\n" +
 	"\vmodified_ns\x18\x06 \x01(\x03R\n" +
-	"modifiedNsB\x06\n" +
+	"modifiedNs\x12\x1f\n" +
+	"\vpack_number\x18\a \x01(\rR\n" +
+	"packNumber\x12\x1f\n" +
+	"\vpack_offset\x18\b \x01(\rR\n" +
+	"packOffsetB\x06\n" +
 	"\x04kind\"\x8c\x03\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +

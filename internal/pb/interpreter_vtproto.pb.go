@@ -738,6 +738,8 @@ func (m *TreeEntry) CloneVT() *TreeEntry {
 	r := new(TreeEntry)
 	r.Path = m.Path
 	r.ModifiedNs = m.ModifiedNs
+	r.PackNumber = m.PackNumber
+	r.PackOffset = m.PackOffset
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isTreeEntry_Kind }).CloneVT()
 	}
@@ -2268,6 +2270,12 @@ func (this *TreeEntry) EqualVT(that *TreeEntry) bool {
 		return false
 	}
 	if this.ModifiedNs != that.ModifiedNs {
+		return false
+	}
+	if this.PackNumber != that.PackNumber {
+		return false
+	}
+	if this.PackOffset != that.PackOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4536,6 +4544,16 @@ func (m *TreeEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.PackOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PackOffset))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.PackNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PackNumber))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ModifiedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedNs))
 		i--
@@ -6139,6 +6157,12 @@ func (m *TreeEntry) SizeVT() (n int) {
 	}
 	if m.ModifiedNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedNs))
+	}
+	if m.PackNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PackNumber))
+	}
+	if m.PackOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PackOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10850,6 +10874,44 @@ func (m *TreeEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ModifiedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackNumber", wireType)
+			}
+			m.PackNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PackNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackOffset", wireType)
+			}
+			m.PackOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PackOffset |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

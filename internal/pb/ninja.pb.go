@@ -102,7 +102,9 @@ type NinjaState struct {
 	// A manifest followed by targets that are up to date while no dependency has another signature.
 	UpToDateRequest []string `protobuf:"bytes,8,rep,name=up_to_date_request,json=upToDateRequest,proto3" json:"up_to_date_request,omitempty"`
 	// The values of --workspace for which local_edges holds.
-	AddedRoots    []string `protobuf:"bytes,9,rep,name=added_roots,json=addedRoots,proto3" json:"added_roots,omitempty"`
+	AddedRoots []string `protobuf:"bytes,9,rep,name=added_roots,json=addedRoots,proto3" json:"added_roots,omitempty"`
+	// The digests of the last upload's packs, by the hexadecimal SHA-256 of the digests of their files.
+	PackDigests   map[string][]byte `protobuf:"bytes,10,rep,name=pack_digests,json=packDigests,proto3" json:"pack_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *NinjaState) GetUpToDateRequest() []string {
 func (x *NinjaState) GetAddedRoots() []string {
 	if x != nil {
 		return x.AddedRoots
+	}
+	return nil
+}
+
+func (x *NinjaState) GetPackDigests() map[string][]byte {
+	if x != nil {
+		return x.PackDigests
 	}
 	return nil
 }
@@ -647,7 +656,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xdb\x04\n" +
+	"allstop.v1\"\xe7\x05\n" +
 	"\n" +
 	"NinjaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
@@ -662,13 +671,18 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x0edetached_round\x18\a \x01(\v2\x16.allstop.v1.NinjaRoundR\rdetachedRound\x12+\n" +
 	"\x12up_to_date_request\x18\b \x03(\tR\x0fupToDateRequest\x12\x1f\n" +
 	"\vadded_roots\x18\t \x03(\tR\n" +
-	"addedRoots\x1aS\n" +
+	"addedRoots\x12J\n" +
+	"\fpack_digests\x18\n" +
+	" \x03(\v2'.allstop.v1.NinjaState.PackDigestsEntryR\vpackDigests\x1aS\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.allstop.v1.NinjaRecordR\x05value:\x028\x01\x1a=\n" +
 	"\x0fLocalEdgesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
+	"\x10PackDigestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe3\x03\n" +
 	"\tNinjaFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.allstop.v1.NinjaFileKindR\x04kind\x12\x1c\n" +
@@ -738,7 +752,7 @@ func file_allstop_v1_ninja_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_ninja_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_ninja_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_allstop_v1_ninja_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_allstop_v1_ninja_proto_goTypes = []any{
 	(NinjaFileKind)(0),  // 0: allstop.v1.NinjaFileKind
 	(*NinjaState)(nil),  // 1: allstop.v1.NinjaState
@@ -748,20 +762,22 @@ var file_allstop_v1_ninja_proto_goTypes = []any{
 	(*NinjaEdge)(nil),   // 5: allstop.v1.NinjaEdge
 	nil,                 // 6: allstop.v1.NinjaState.RecordsEntry
 	nil,                 // 7: allstop.v1.NinjaState.LocalEdgesEntry
+	nil,                 // 8: allstop.v1.NinjaState.PackDigestsEntry
 }
 var file_allstop_v1_ninja_proto_depIdxs = []int32{
 	2, // 0: allstop.v1.NinjaState.files:type_name -> allstop.v1.NinjaFile
 	6, // 1: allstop.v1.NinjaState.records:type_name -> allstop.v1.NinjaState.RecordsEntry
 	7, // 2: allstop.v1.NinjaState.local_edges:type_name -> allstop.v1.NinjaState.LocalEdgesEntry
 	4, // 3: allstop.v1.NinjaState.detached_round:type_name -> allstop.v1.NinjaRound
-	0, // 4: allstop.v1.NinjaFile.kind:type_name -> allstop.v1.NinjaFileKind
-	5, // 5: allstop.v1.NinjaRound.edges:type_name -> allstop.v1.NinjaEdge
-	3, // 6: allstop.v1.NinjaState.RecordsEntry.value:type_name -> allstop.v1.NinjaRecord
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 4: allstop.v1.NinjaState.pack_digests:type_name -> allstop.v1.NinjaState.PackDigestsEntry
+	0, // 5: allstop.v1.NinjaFile.kind:type_name -> allstop.v1.NinjaFileKind
+	5, // 6: allstop.v1.NinjaRound.edges:type_name -> allstop.v1.NinjaEdge
+	3, // 7: allstop.v1.NinjaState.RecordsEntry.value:type_name -> allstop.v1.NinjaRecord
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_ninja_proto_init() }
@@ -775,7 +791,7 @@ func file_allstop_v1_ninja_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_ninja_proto_rawDesc), len(file_allstop_v1_ninja_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

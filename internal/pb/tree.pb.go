@@ -33,7 +33,9 @@ type TreeManifest struct {
 	// Applied in order. Each implies its parent directories.
 	Entries []*TreeEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The previous layer; absent in the first one.
-	Parent        *ArtifactRef `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent *ArtifactRef `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	// Each holds the content of several small files that are not executable. Only the first layer has them.
+	Packs         []*ArtifactRef `protobuf:"bytes,5,rep,name=packs,proto3" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *TreeManifest) GetEntries() []*TreeEntry {
 func (x *TreeManifest) GetParent() *ArtifactRef {
 	if x != nil {
 		return x.Parent
+	}
+	return nil
+}
+
+func (x *TreeManifest) GetPacks() []*ArtifactRef {
+	if x != nil {
+		return x.Packs
 	}
 	return nil
 }
@@ -192,12 +201,13 @@ var File_allstop_v1_tree_proto protoreflect.FileDescriptor
 const file_allstop_v1_tree_proto_rawDesc = "" +
 	"\n" +
 	"\x15allstop/v1/tree.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xad\x01\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xdc\x01\n" +
 	"\fTreeManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\tR\x05roots\x12/\n" +
 	"\aentries\x18\x03 \x03(\v2\x15.allstop.v1.TreeEntryR\aentries\x12/\n" +
-	"\x06parent\x18\x04 \x01(\v2\x17.allstop.v1.ArtifactRefR\x06parent\"\xd1\x01\n" +
+	"\x06parent\x18\x04 \x01(\v2\x17.allstop.v1.ArtifactRefR\x06parent\x12-\n" +
+	"\x05packs\x18\x05 \x03(\v2\x17.allstop.v1.ArtifactRefR\x05packs\"\xd1\x01\n" +
 	"\n" +
 	"AccessList\x12\x14\n" +
 	"\x05found\x18\x01 \x03(\tR\x05found\x12\x16\n" +
@@ -229,11 +239,12 @@ var file_allstop_v1_tree_proto_goTypes = []any{
 var file_allstop_v1_tree_proto_depIdxs = []int32{
 	2, // 0: allstop.v1.TreeManifest.entries:type_name -> allstop.v1.TreeEntry
 	3, // 1: allstop.v1.TreeManifest.parent:type_name -> allstop.v1.ArtifactRef
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: allstop.v1.TreeManifest.packs:type_name -> allstop.v1.ArtifactRef
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_tree_proto_init() }

@@ -38,6 +38,13 @@ func (m *TreeManifest) CloneVT() *TreeManifest {
 		}
 		r.Entries = tmpContainer
 	}
+	if rhs := m.Packs; rhs != nil {
+		tmpContainer := make([]*ArtifactRef, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Packs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -132,6 +139,23 @@ func (this *TreeManifest) EqualVT(that *TreeManifest) bool {
 	}
 	if !this.Parent.EqualVT(that.Parent) {
 		return false
+	}
+	if len(this.Packs) != len(that.Packs) {
+		return false
+	}
+	for i, vx := range this.Packs {
+		vy := that.Packs[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ArtifactRef{}
+			}
+			if q == nil {
+				q = &ArtifactRef{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -242,6 +266,18 @@ func (m *TreeManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Packs) > 0 {
+		for iNdEx := len(m.Packs) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Packs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.Parent != nil {
 		size, err := m.Parent.MarshalToSizedBufferVT(dAtA[:i])
@@ -404,6 +440,12 @@ func (m *TreeManifest) SizeVT() (n int) {
 	if m.Parent != nil {
 		l = m.Parent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Packs) > 0 {
+		for _, e := range m.Packs {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -603,6 +645,40 @@ func (m *TreeManifest) UnmarshalVT(dAtA []byte) error {
 				m.Parent = &ArtifactRef{}
 			}
 			if err := m.Parent.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Packs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Packs = append(m.Packs, &ArtifactRef{})
+			if err := m.Packs[len(m.Packs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

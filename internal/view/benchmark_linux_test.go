@@ -89,7 +89,7 @@ func BenchmarkCompile(b *testing.B) {
 			measureTime(name, func() { runScript(b, scripts[index*7919%len(scripts)]) })
 		}
 		dependencies, obstacle := last.ListDependencies()
-		measureTime("validation", func() { require.Empty(b, obstacle+f.FindDifference(tree, dependencies)) })
+		measureTime("validation", func() { require.Empty(b, obstacle+f.findDifference(tree, dependencies)) })
 		totals["dependencies"] += float64(len(dependencies))
 	}
 	for unit, total := range totals {

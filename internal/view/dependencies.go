@@ -23,51 +23,33 @@ const (
 	specialState = "s"
 )
 
-func formatFileState(permissions uint32, size int64) string {
-	return fileState + strconv.FormatUint(uint64(permissions), 8) + " " + strconv.FormatInt(size, 10) + " "
+func appendFileState(state []byte, permissions uint32, size int64) []byte {
+	state = append(strconv.AppendUint(append(state, fileState...), uint64(permissions), 8), ' ')
+	return append(strconv.AppendInt(state, size, 10), ' ')
 }
 
-// computeTreeState returns pb.Dependency.State for node.
-func computeTreeState(node *filetree.Node, hasContent bool) string {
+// appendTreeState appends pb.Dependency.State for node.
+func appendTreeState(state []byte, node *filetree.Node, hasContent bool) []byte {
 	switch {
 	case node == nil:
-		return ""
+		return state
 	case node.Link != "":
-		return linkState + node.Link
+		return append(state, linkState+node.Link...)
 	case node.File != nil:
 		// A command that only examines a file may take its modification time for its version, as cp -u and make do.
-		return formatFileState(uint32(getPermissions(node)), node.File.Size) + string(node.File.Digest)
+		return append(appendFileState(state, uint32(getPermissions(node)), node.File.Size), node.File.Digest...)
 	case hasContent:
-		hash := sha256.New()
-		for name, child := range node.IterateChildren() {
-			fmt.Fprintf(hash, "%s/%.1s", name, computeTreeState(child, false))
-		}
-		return directoryState + string(hash.Sum(nil))
+		return append(append(state, directoryState...), hashChildren(node)...)
 	}
-	return directoryState
+	return append(state, directoryState...)
 }
 
-// FindDifference describes the first of dependencies that differs in tree, which may be nil, or on this node.
-// It returns "" if a command would find all of them as they were.
-func (s *Store) FindDifference(tree *filetree.Tree, dependencies []*pb.Dependency) string {
-	// The tree comes first, because it changes more often and needs no system call.
-	for _, checksTree := range []bool{true, false} {
-		for _, dependency := range dependencies {
-			var state string
-			switch name := string(dependency.Path); {
-			case checksTree != (tree != nil && tree.ContainsPath(name)):
-				continue
-			case checksTree:
-				state = computeTreeState(tree.FindNode(name), dependency.HasContent)
-			default:
-				state = s.computeHostState(name, readStamp(name), dependency.HasContent)
-			}
-			if expected := string(dependency.State); state != expected && (expected != fileState || !strings.HasPrefix(state, fileState)) {
-				return describeDifference(dependency, state)
-			}
-		}
+func hashChildren(directory *filetree.Node) []byte {
+	hash := sha256.New()
+	for name, child := range directory.IterateChildren() {
+		fmt.Fprintf(hash, "%s/%.1s", name, appendTreeState(nil, child, false))
 	}
-	return ""
+	return hash.Sum(nil)
 }
 
 func describeDifference(dependency *pb.Dependency, state string) string {
@@ -96,7 +78,7 @@ func (s *Session) ListDependencies() (dependencies []*pb.Dependency, obstacle st
 		dependency := &pb.Dependency{Path: []byte(name), HasContent: e.hasContent, State: []byte(e.hostState)}
 		if dependencies = append(dependencies, dependency); e.zone == zoneTree {
 			if dependency.State = []byte(fileState); !e.isOnlyNonDirectory() {
-				dependency.State = []byte(computeTreeState(e.node, e.hasContent))
+				dependency.State = appendTreeState(nil, e.node, e.hasContent)
 			}
 			continue
 		}
@@ -139,7 +121,7 @@ func (s *Session) ListAccesses() *pb.AccessList {
 
 // listEntries returns all that the command has used so far, in an order that does not depend on the predictions of a lookup table.
 func (s *Session) listEntries() []*entry {
-	s.closeLookupTable()
+	s.useFlaggedLookups()
 	slices.SortFunc(s.entries, func(a, b *entry) int { return strings.Compare(a.path, b.path) })
 	return s.entries
 }

@@ -47,8 +47,8 @@ func TestDependenciesInTheTree(t *testing.T) {
 	tree := applyScript(f.newTree(nil), setupScript)
 	for _, c := range dependencyCases {
 		dependencies := f.recordDependencies(tree, c.script)
-		require.Empty(t, f.FindDifference(applyScript(tree, c.irrelevantChange), dependencies), c.script)
-		require.Contains(t, f.FindDifference(applyScript(tree, c.relevantChange), dependencies), c.expectedDifference, c.script)
+		require.Empty(t, f.findDifference(applyScript(tree, c.irrelevantChange), dependencies), c.script)
+		require.Contains(t, f.findDifference(applyScript(tree, c.relevantChange), dependencies), c.expectedDifference, c.script)
 	}
 }
 
@@ -64,9 +64,9 @@ func TestDependenciesOnTheNode(t *testing.T) {
 		runOnHost(t, prefix+setupScript)
 		dependencies := f.recordDependencies(nil, prefix+c.script)
 		runOnHost(t, prefix+c.irrelevantChange)
-		require.Empty(t, f.FindDifference(nil, dependencies), c.script)
+		require.Empty(t, f.findDifference(nil, dependencies), c.script)
 		runOnHost(t, prefix+c.relevantChange)
-		require.Contains(t, f.FindDifference(nil, dependencies), c.expectedDifference, c.script)
+		require.Contains(t, f.findDifference(nil, dependencies), c.expectedDifference, c.script)
 	}
 }
 
@@ -111,7 +111,7 @@ func TestAccessesRevealNothingThatTheAccountCannotSee(t *testing.T) {
 	require.NotContains(t, r.ListAccesses().String(), "secret")
 	dependencies, _ := r.ListDependencies()
 	runOnHost(t, "chown nobody "+directory+"/closed")
-	require.Contains(t, f.FindDifference(nil, dependencies), `/closed" changed`)
+	require.Contains(t, f.findDifference(nil, dependencies), `/closed" changed`)
 }
 
 func TestFingerprintsFollowTheFilesOfTheNode(t *testing.T) {

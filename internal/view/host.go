@@ -75,7 +75,7 @@ func (h *HostFiles) computeState(name string, stamp fileStamp, hasContent bool) 
 		target, _ := os.Readlink(name)
 		return linkState + target
 	case typeRegular:
-		if state = formatFileState(stamp.mode&^typeMask, stamp.size); !hasContent {
+		if state = string(appendFileState(nil, stamp.mode&^typeMask, stamp.size)); !hasContent {
 			// The time stands for the content, which ls -l /usr/lib must not have hashed.
 			return state + strconv.FormatInt(stamp.modifiedNs, 10)
 		}

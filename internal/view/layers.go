@@ -87,23 +87,14 @@ func getPermissions(node *filetree.Node) os.FileMode {
 	return 0o755
 }
 
-// createEntry creates path as node, without the children of a directory.
+// createEntry is writeNode with the attributes that commands see.
 func (s *Store) createEntry(ctx context.Context, path string, node *filetree.Node) (err error) {
-	mode := getPermissions(node)
-	switch {
-	case node.Link != "":
-		err = os.Symlink(node.Link, path)
-	case node.File != nil:
-		err = s.CopyFile(ctx, node.File, path)
-	default:
-		err = os.Mkdir(path, mode)
-	}
-	if err != nil {
+	if err := s.writeNode(ctx, path, node); err != nil {
 		return err
 	}
 	if node.Link == "" {
 		// The agent's umask may have reduced the mode.
-		err = os.Chmod(path, mode)
+		err = os.Chmod(path, getPermissions(node))
 	}
 	if !node.IsDirectory() {
 		err = errors.Join(err, setModificationTime(path, node.ModifiedNs))

@@ -9,13 +9,14 @@ import (
 
 // The compilers of a build look up mostly the same paths. When one starts, its session prepares those of the node's
 // last compilers as if they had been reported, but does not use them, and puts them into an intercept.LookupTable.
-// It uses the ones that the compiler has flagged when it closes the table. A wrong prediction thus records nothing.
+// It uses the ones that the compiler has flagged when it empties the table. A wrong prediction thus records nothing.
 //
-// A prepared path has no private component, and the table closes before the command changes any other path. Each path therefore
+// A prepared path has no private component, and the table is emptied before the command changes any other path. Each path therefore
 // means the same when it is prepared, looked up and used.
 const (
-	// maxLookupAge is the number of compilers in a row that may leave a path unused before it is no longer predicted.
-	maxLookupAge = 8
+	// A reported path is predicted for initialPredictionCount tables. Each table in which it is used adds one, up to maxPredictionCount.
+	initialPredictionCount = 2
+	maxPredictionCount     = 8
 	// maxNameSize is NAME_MAX.
 	maxNameSize = 255
 )
@@ -32,18 +33,22 @@ func (s *Session) OpenLookupTable(program, absentPath string) *intercept.LookupT
 	if compiler == nil || compiler.zone != zoneHost || absent == nil || absent.exists() || s.ctx.Err() != nil {
 		return nil
 	}
-	if s.lookupTable != nil {
+	if s.hasPredictions {
 		return s.lookupTable
 	}
+	s.closeLookupTable()
 	var err error
 	if s.lookupTable, err = intercept.NewLookupTable(); err != nil {
 		slog.Warn("cannot create the lookup table of a compiler", "error", err)
-	} else if recent := s.store.recentLookups.Load(); recent != nil {
+		return nil
+	}
+	s.hasPredictions = true
+	if recent := s.store.recentLookups.Load(); recent != nil {
 		for _, lookup := range *recent {
 			if lookup.Effect != 0 {
-				s.prepareLookup(lookup.Path, 0)
-			} else if lookup.Age < maxLookupAge {
-				s.prepareLookup(lookup.Path, lookup.Age+1)
+				s.prepareLookup(lookup.Path, min(lookup.PredictionCount+1, maxPredictionCount))
+			} else if lookup.PredictionCount > 0 {
+				s.prepareLookup(lookup.Path, lookup.PredictionCount-1)
 			}
 		}
 	}
@@ -51,7 +56,7 @@ func (s *Session) OpenLookupTable(program, absentPath string) *intercept.LookupT
 }
 
 // prepareLookup adds name to the open table, unless prepareChild refuses one of its components.
-func (s *Session) prepareLookup(name string, age int) {
+func (s *Session) prepareLookup(name string, predictionCount int) {
 	last := s.top
 	e, err := s.walkPath(0, name, true, func(parent *entry, name string) (_ *entry, err error) {
 		last, err = s.prepareChild(parent, name)
@@ -61,7 +66,7 @@ func (s *Session) prepareLookup(name string, age int) {
 		return
 	}
 	// A path of the node also counts as absent after errors other than ENOENT.
-	lookup := intercept.Lookup{Path: name, Age: age, IsAbsent: last.zone == zoneTree && !last.exists()}
+	lookup := intercept.Lookup{Path: name, PredictionCount: predictionCount, IsAbsent: last.zone == zoneTree && !last.exists()}
 	if e != nil && e.exists() {
 		lookup.Target = e.path
 	}
@@ -93,17 +98,26 @@ func (s *Session) prepareChild(parent *entry, name string) (*entry, error) {
 	return e, nil
 }
 
-// closeLookupTable uses the paths that the command has looked up through the table, if one is open.
-func (s *Session) closeLookupTable() {
+// useFlaggedLookups empties the table, if there is one, and uses the paths that the command has looked up through it.
+func (s *Session) useFlaggedLookups() {
 	if s.lookupTable == nil {
 		return
 	}
-	lookups := s.lookupTable.Close()
-	s.lookupTable = nil
-	s.store.recentLookups.Store(&lookups)
+	lookups := s.lookupTable.RemoveLookups()
+	if s.hasPredictions {
+		s.store.recentLookups.Store(&lookups)
+	}
+	s.hasPredictions = false
 	for _, lookup := range lookups {
 		if lookup.Effect != 0 {
 			_, _ = s.usePath(0, lookup.Path, lookup.Effect) // Only the creation of an entry can fail.
 		}
+	}
+}
+
+func (s *Session) closeLookupTable() {
+	if s.useFlaggedLookups(); s.lookupTable != nil {
+		s.lookupTable.Close()
+		s.lookupTable = nil
 	}
 }

@@ -114,6 +114,6 @@ func TestLookupTableNoticesNewHostHeader(t *testing.T) {
 	f.recordDependencies(tree, script)
 	dependencies := f.recordDependencies(tree, script)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "x.h"), []byte("installed\n"), 0o644))
-	require.Contains(t, f.FindDifference(tree, dependencies), "x.h\" was added")
+	require.Contains(t, f.findDifference(tree, dependencies), "x.h\" was added")
 	require.Equal(t, "installed\n", f.startScript(tree, script).waitForSuccess())
 }

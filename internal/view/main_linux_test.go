@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -196,6 +197,10 @@ func (f *fixture) recordDependencies(tree *filetree.Tree, script string) []*pb.D
 	r.waitForSuccess()
 	dependencies, obstacle := r.ListDependencies()
 	require.Empty(f, obstacle, script)
-	require.Empty(f, f.FindDifference(tree, dependencies), script)
+	require.Empty(f, f.findDifference(tree, dependencies), script)
 	return dependencies
+}
+
+func (f *fixture) findDifference(tree *filetree.Tree, dependencies []*pb.Dependency) string {
+	return f.FindDifference(tree, dependencies, time.Now())
 }

@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"path"
+	"slices"
 	"sync"
 
 	"allstop/internal/filetree"
@@ -45,6 +46,8 @@ func newPrefetcher(fetchFile func(context.Context, *pb.ArtifactRef) error, maxWo
 }
 
 func (p *prefetcher) enqueueFiles(refs []*pb.ArtifactRef) {
+	// Neighbors share their pack.
+	refs = slices.Compact(refs)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.queue = append(p.queue, refs...)
@@ -75,8 +78,8 @@ func (p *prefetcher) dequeueFile() (ref *pb.ArtifactRef) {
 func (s *Store) PrefetchDependencies(tree *filetree.Tree, dependencies []*pb.Dependency) {
 	var refs []*pb.ArtifactRef
 	for _, dependency := range dependencies {
-		if node := tree.FindNode(string(dependency.Path)); node != nil && node.File != nil {
-			refs = append(refs, node.File)
+		if ref := tree.FindNode(string(dependency.Path)).GetArtifact(); ref != nil {
+			refs = append(refs, ref)
 		}
 	}
 	s.prefetcher.enqueueFiles(refs)
@@ -97,7 +100,7 @@ func (s *Session) prefetchSiblings(e *entry) {
 	var refs []*pb.ArtifactRef
 	for name, sibling := range e.parent.node.IterateChildren() {
 		if sibling.File != nil && sibling.File.Size <= maxSiblingSize && path.Ext(name) == group.extension {
-			if refs = append(refs, sibling.File); len(refs) > maxGroupFileCount {
+			if refs = append(refs, sibling.GetArtifact()); len(refs) > maxGroupFileCount {
 				return
 			}
 		}

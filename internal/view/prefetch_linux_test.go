@@ -49,9 +49,9 @@ func TestSiblingsArePrefetchedOnceAndAreNoDependencies(t *testing.T) {
 			dependencies = f.recordDependencies(tree, "cat main.c a.h b.h")
 		}
 	}))
-	require.Empty(t, f.FindDifference(f.applyFiles(tree, files{"c.h": "C"}), dependencies))
+	require.Empty(t, f.findDifference(f.applyFiles(tree, files{"c.h": "C"}), dependencies))
 	dependencies = f.recordDependencies(tree, "cat c.h")
-	require.Contains(t, f.FindDifference(f.applyFiles(tree, files{"c.h": "C"}), dependencies), "c.h")
+	require.Contains(t, f.findDifference(f.applyFiles(tree, files{"c.h": "C"}), dependencies), "c.h")
 }
 
 func TestDependenciesPredictTheCurrentContent(t *testing.T) {

@@ -78,7 +78,7 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 		return nil, err
 	}
 	if effect&(intercept.Writes|intercept.Relinks|intercept.Creates) != 0 && e.zone != zonePrivate {
-		s.closeLookupTable()
+		s.useFlaggedLookups()
 	}
 	e.isWritten = e.isWritten || effect&intercept.Writes != 0
 	e.isRelinked = e.isRelinked || effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"allstop/internal/command"
+	"allstop/internal/durablefile"
 	"allstop/internal/filetree"
 )
 
@@ -100,6 +101,7 @@ func (s *Store) createSharedLayer(tree *filetree.Tree) (string, error) {
 	if err := os.MkdirAll(s.Directory, 0o700); err != nil {
 		return "", err
 	}
+	durablefile.SpreadSubdirectories(s.Directory)
 	var layer *retainedLayer
 	if s.RetainedLayers != nil {
 		layer = s.RetainedLayers.takeLayer(func(layer *retainedLayer) bool { return slices.Equal(layer.roots, tree.Roots) })
@@ -140,8 +142,10 @@ func (s *Store) adoptLayer(layer *retainedLayer, tree *filetree.Tree, directory 
 	return true
 }
 
-// isSameFile reports whether a and b are equal regular files or links.
+// isSameFile reports whether a and b are equal regular files or links. It compares their packs too, because
+// the digest of a packed file is no proof that its user has the content.
 func isSameFile(a, b *filetree.Node) bool {
-	return a != nil && b != nil && a.ModifiedNs == b.ModifiedNs && a.Link == b.Link &&
+	return a != nil && b != nil && a.ModifiedNs == b.ModifiedNs && a.Link == b.Link && a.File.GetSize() == b.File.GetSize() &&
+		bytes.Equal(a.Pack.GetDigest(), b.Pack.GetDigest()) && a.PackOffset == b.PackOffset &&
 		bytes.Equal(a.File.GetDigest(), b.File.GetDigest()) && a.File.GetExecutable() == b.File.GetExecutable()
 }

@@ -38,8 +38,9 @@ type Session struct {
 	pathCount int
 	// groupUseCounts counts the files of the tree that the command has looked up.
 	groupUseCounts map[siblingGroup]int
-	// lookupTable is nil unless a compiler has started since the command last changed a path.
-	lookupTable *intercept.LookupTable
+	// lookupTable is nil until a compiler starts. hasPredictions is set from then until the table is emptied.
+	lookupTable    *intercept.LookupTable
+	hasPredictions bool
 	// failure is why the command was killed.
 	failure error
 	// sideEffect describes the first thing that the command did which its dependencies and outputs do not cover.
@@ -120,7 +121,7 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	} else if s.lookupTable != nil && effect&^intercept.Reads == intercept.FollowsLink {
-		s.prepareLookup(name, 0)
+		s.prepareLookup(name, initialPredictionCount)
 	}
 	return err
 }

@@ -33,7 +33,9 @@ type Config struct {
 	// RetainedLayers may be nil. Its layers are beside Directory.
 	RetainedLayers *RetainedLayers
 	// CopyFile creates the file path with the content of ref.
-	CopyFile     func(ctx context.Context, ref *pb.ArtifactRef, path string) error
+	CopyFile func(ctx context.Context, ref *pb.ArtifactRef, path string) error
+	// ReadFile returns the content of an upload, and ReadManifest that of an artifact which may need regeneration.
+	ReadFile     func(ctx context.Context, ref *pb.ArtifactRef) ([]byte, error)
 	ReadManifest func(ctx context.Context, ref *pb.ArtifactRef) ([]byte, error)
 	// PrefetchFile brings the content of ref to the node, so that a later CopyFile needs no transfer.
 	PrefetchFile func(ctx context.Context, ref *pb.ArtifactRef) error
@@ -49,6 +51,7 @@ type Store struct {
 	toolSize                   atomic.Int64
 	// recentLookups are those of the last lookup table, which predict those of the next one.
 	recentLookups atomic.Pointer[[]intercept.Lookup]
+	observations  hostObservations
 	// trees maps a treeKey to its *filetree.Tree. loadLock serializes additions.
 	trees    sync.Map
 	loadLock *semaphore.Weighted
@@ -136,7 +139,7 @@ func (s *Store) loadLayers(ctx context.Context, ref *pb.ArtifactRef) (tree *file
 	}
 	for index, manifest := range slices.Backward(manifests) {
 		if tree == nil {
-			tree, err = filetree.NewTree(manifest.Roots, manifest.Entries)
+			tree, err = filetree.NewTree(manifest.Roots, manifest.Entries, manifest.Packs...)
 		} else {
 			tree, err = tree.ApplyChanges(manifest.Entries)
 		}
@@ -170,7 +173,11 @@ func (s *Store) readLayer(ctx context.Context, ref *pb.ArtifactRef) (*pb.TreeMan
 		isUploaded[[sha256.Size]byte(upload.Artifact.Digest)] = true
 	}
 	for _, entry := range manifest.Entries {
-		if file := entry.GetFile(); file != nil && (len(file.Digest) != sha256.Size || !isUploaded[[sha256.Size]byte(file.Digest)]) {
+		file := entry.GetFile()
+		if number := int(entry.PackNumber); 0 < number && number <= len(manifest.Packs) {
+			file = manifest.Packs[number-1]
+		}
+		if file != nil && (len(file.Digest) != sha256.Size || !isUploaded[[sha256.Size]byte(file.Digest)]) {
 			return nil, fmt.Errorf("the content of %s is not in the workspace", entry.Path)
 		}
 	}

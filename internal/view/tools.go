@@ -38,7 +38,7 @@ func (s *Store) PrefetchTools(tree *filetree.Tree, paths []string) {
 		if node := tree.FindNode(name); node != nil && node.File != nil && node.File.Size <= maxToolSize {
 			_, isPredicted := s.toolPrefetcher.predictions.LoadOrStore(string(node.File.Digest), nil)
 			if !isPredicted && s.toolSize.Add(node.File.Size) <= maxToolSize {
-				refs = append(refs, node.File)
+				refs = append(refs, node.GetArtifact())
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package executor
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -12,13 +13,13 @@ import (
 )
 
 // prepareJob returns the result of job if the cache has it. Otherwise it fetches the job's inputs, and returns nil.
-func (e *Executor) prepareJob(ctx context.Context, job *Job) (result *pb.CommandResult, err error) {
+func (e *Executor) prepareJob(ctx context.Context, job *Job, requestTime time.Time) (result *pb.CommandResult, err error) {
 	if request := job.Request.View; request != nil {
 		if job.tree, err = e.views.LoadTree(ctx, request); err != nil {
 			return nil, err
 		}
 	}
-	if result, job.runReason = e.findCachedResult(ctx, job); result != nil {
+	if result, job.runReason = e.findCachedResult(ctx, job, requestTime); result != nil {
 		return result, nil
 	}
 	if job.tree != nil {
@@ -28,7 +29,7 @@ func (e *Executor) prepareJob(ctx context.Context, job *Job) (result *pb.Command
 }
 
 // findCachedResult sets job.cacheKey if the job's result may be cached.
-func (e *Executor) findCachedResult(ctx context.Context, job *Job) (result *pb.CommandResult, runReason string) {
+func (e *Executor) findCachedResult(ctx context.Context, job *Job, requestTime time.Time) (result *pb.CommandResult, runReason string) {
 	owner := e.submission.Load().owner
 	switch {
 	case !job.Request.Cache || owner == "":
@@ -49,7 +50,7 @@ func (e *Executor) findCachedResult(ctx context.Context, job *Job) (result *pb.C
 		if newestDependencies == nil {
 			newestDependencies = dependencies
 		}
-		return e.views.FindDifference(job.tree, dependencies)
+		return e.views.FindDifference(job.tree, dependencies, requestTime)
 	})
 	if result == nil && job.tree != nil {
 		e.views.PrefetchDependencies(job.tree, newestDependencies)

@@ -133,7 +133,7 @@ func (e *Executor) followRecipe(ctx context.Context, ref *pb.ArtifactRef, recipe
 	}
 	job := &Job{Request: recipe.GetCommand(), Producer: ref.Producer, HandleStart: func() {}, HandleExit: func(*pb.CommandResult) {}}
 	job.regeneratedArtifact = ref
-	result, err := e.prepareJob(ctx, job)
+	result, err := e.prepareJob(ctx, job, time.Now())
 	if result == nil && err == nil {
 		result, err = e.runStagedJob(ctx, job)
 	}

@@ -96,9 +96,10 @@ func (e *Executor) stageJob(ctx context.Context, job *Job) (*pb.CommandResult, e
 		e.Host.HandleSlotChange()
 	}()
 	defer time.AfterFunc(stagingTimeout, leaveQueue).Stop()
+	requestTime := time.Now()
 	select {
 	case <-job.admitted:
-		return e.prepareJob(ctx, job)
+		return e.prepareJob(ctx, job, requestTime)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -62,6 +62,9 @@ func (e *Executor) newViewStore() *view.Store {
 		CopyFile: func(ctx context.Context, ref *pb.ArtifactRef, path string) error {
 			return artifacts.CopyToFile(ctx, build, ref, path)
 		},
+		ReadFile: func(ctx context.Context, ref *pb.ArtifactRef) ([]byte, error) {
+			return artifacts.ReadArtifact(ctx, build, ref)
+		},
 		PrefetchFile: func(ctx context.Context, ref *pb.ArtifactRef) error {
 			return artifacts.PrefetchArtifact(ctx, build, ref)
 		},
@@ -90,8 +93,8 @@ func (e *Executor) fetchPredictedFiles(ctx context.Context, job *Job) error {
 		if !path.IsAbs(name) {
 			name = job.Request.Cwd + "/" + name
 		}
-		if node := job.tree.FindNode(path.Clean(name)); node != nil && node.File != nil {
-			inputs = append(inputs, &pb.CommandFile{Path: name, Artifact: node.File})
+		if ref := job.tree.FindNode(path.Clean(name)).GetArtifact(); ref != nil {
+			inputs = append(inputs, &pb.CommandFile{Path: name, Artifact: ref})
 		}
 	}
 	return forEachInput(ctx, &pb.CommandRequest{Inputs: inputs}, func(ctx context.Context, input *pb.CommandFile) error {

@@ -1,5 +1,7 @@
-// This library is preloaded into compilers on x86-64 with glibc. It looks up their paths in a LookupTable, which
-// ../table.go describes. For a prepared path it records the use in the table, and makes a system call that the seccomp filter
+//go:build ignore
+
+// This library is preloaded into compilers and linkers on x86-64 with glibc. It looks up their paths in a LookupTable, which
+// table.go describes. For a prepared path it records the use in the table, and makes a system call that the seccomp filter
 // allows. Any other call is intercepted as usual, so a function that is not defined here costs time, and loses no dependency.
 //
 // After a change, run `go generate ./internal/intercept`.
@@ -13,10 +15,10 @@
 #include <string.h>
 #include <sys/mman.h>
 
-// These constants equal those of ../table.go and ../preload_linux.go.
+// These constants equal those of table.go and preload_linux.go.
 #define TABLE_PATH "/allstop/lookups"
-enum { TABLE_SIZE = 2 << 20, SLOT_COUNT = 1 << 14, FLAG_BITS = 4 };
-enum { PREPARED = 1, ABSENT = 2, EXAMINED = 4, READ = 8 };
+enum { TABLE_SIZE = 2 << 20, SLOT_COUNT = 1 << 14, FLAG_BITS = 3 };
+enum { ABSENT = 1, EXAMINED = 2, READ = 4 };
 static const long RECORDED_FDCWD = 0x616c7370L << 32 | (uint32_t)AT_FDCWD;
 
 // This is realpath of glibc under another name.
@@ -56,9 +58,11 @@ static uint32_t record_use(const char *path, uint32_t use) {
 	}
 	uint32_t hash = 2166136261;  // FNV-1a
 	for (const char *next = path; *next; next++) hash = (hash ^ (uint8_t)*next) * 16777619;
-	for (uint32_t slot; (slot = __atomic_load_n(&table[hash % SLOT_COUNT], __ATOMIC_ACQUIRE)) & PREPARED; hash++) {
-		if (strcmp(get_path(slot), path) == 0) {
-			return __atomic_fetch_or(&table[hash % SLOT_COUNT], use, __ATOMIC_SEQ_CST) & PREPARED ? slot : 0;
+	for (uint32_t slot; (slot = __atomic_load_n(&table[hash % SLOT_COUNT], __ATOMIC_ACQUIRE)) != 0;) {
+		if (strcmp(get_path(slot), path) != 0) {
+			hash++;
+		} else if (__sync_bool_compare_and_swap(&table[hash % SLOT_COUNT], slot, slot | use)) {
+			return slot;
 		}
 	}
 	return 0;
@@ -82,10 +86,12 @@ int open(const char *path, int flags, unsigned mode) {
 
 int stat(const char *path, void *status) { return look_up_path(__NR_newfstatat, path, (long)status, EXAMINED); }
 
+int access(const char *path, int mode) { return look_up_path(__NR_faccessat, path, mode, EXAMINED); }
+
 // glibc 2.33 to 2.38 call newfstatat with an empty path, which the filter cannot tell from another path.
 int fstat(int descriptor, void *status) { return call_kernel(__NR_fstat, descriptor, status, 0, 0); }
 
-// glibc calls readlink for each component of `path`.
+// glibc calls readlink for each component of `path`. Unlike glibc, this function leaves `resolved` unchanged after ENOENT.
 char *realpath(const char *path, char *resolved) {
 	if (!table || !path) return __realpath_chk(path, resolved, PATH_MAX);
 	if (look_up_path(__NR_faccessat, path, 0, EXAMINED) < 0 && errno == ENOENT) return NULL;

@@ -1,0 +1,47 @@
+package view
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/internal/command"
+	"allstop/internal/pb"
+)
+
+func TestPackedFileNeedsItsContentInAnUploadedPack(t *testing.T) {
+	f := newFixture(t, command.Config{})
+	f.RetainedLayers = &RetainedLayers{}
+	defer f.RetainedLayers.ReclaimSpace()
+	f.ReadFile = func(_ context.Context, ref *pb.ArtifactRef) ([]byte, error) { return []byte(f.getContent(ref)), nil }
+	f.ReadManifest = f.ReadFile
+	config := f.Config
+	// runBuild follows the earlier ones, whose shared layer it may adopt.
+	runBuild := func(upload, pack string, offset uint32) error {
+		config.ListUploads = func() ([]*pb.WorkspaceFile, error) {
+			return []*pb.WorkspaceFile{{Artifact: f.putContent(upload, false)}}, nil
+		}
+		f.Store = NewStore(config)
+		defer f.Close()
+		entries := f.convertFiles(files{"data": "secret"})
+		entries[0].PackNumber, entries[0].PackOffset = 1, offset
+		manifest := &pb.TreeManifest{FormatVersion: 1, Roots: []string{sourceRoot}, Entries: entries, Packs: []*pb.ArtifactRef{f.putContent(pack, false)}}
+		encoded, err := manifest.MarshalVT()
+		require.NoError(t, err)
+		tree, err := f.LoadTree(t.Context(), &pb.CommandView{Tree: f.putContent(string(encoded), false)})
+		if err != nil {
+			return err
+		}
+		r := f.startScript(tree, "cat data")
+		defer r.Close()
+		if <-r.command.Done(); r.EndTransfers() == nil {
+			require.Equal(t, "secret", r.waitForSuccess())
+		}
+		return r.EndTransfers()
+	}
+	require.NoError(t, runBuild("a secret.", "a secret.", 2))
+	require.ErrorContains(t, runBuild("a guessed", "a guessed", 2), "its content in a pack has digest")
+	require.ErrorContains(t, runBuild("secret", "a secret.", 2), "is not in the workspace")
+	require.ErrorContains(t, runBuild("a secret.", "a secret.", 4), "within one of 1 packs")
+}
