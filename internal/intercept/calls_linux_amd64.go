@@ -1,19 +1,8 @@
 package intercept
 
-import (
-	_ "embed"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 const nativeArchitecture = unix.AUDIT_ARCH_X86_64
-
-// accessCall is the call with which the dynamic linker looks for preloadListPath.
-const accessCall = unix.SYS_ACCESS
-
-//go:generate ./build-library
-//go:embed lookups_amd64.so
-var preloadLibrary []byte
 
 // legacyCalls are those that newer architectures lack.
 var legacyCalls = map[uint32]callDescription{

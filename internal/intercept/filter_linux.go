@@ -18,8 +18,6 @@ const (
 	numberOffset        = 0
 	architectureOffset  = 4
 	firstArgumentOffset = 16
-	// markerOffset is that of the upper half of the first argument.
-	markerOffset = 20
 )
 
 func loadWord(offset uint32) unix.SockFilter {
@@ -50,9 +48,6 @@ var getFilter = sync.OnceValue(func() []unix.SockFilter {
 			block = append(slices.Concat(block, guardBlock(unix.BPF_JEQ, uint32(unix.SIGCHLD), notify)), allow)
 		default:
 			block = []unix.SockFilter{notify}
-		}
-		if slices.Contains(recordedCalls, number) {
-			block = slices.Concat([]unix.SockFilter{loadWord(markerOffset)}, guardBlock(unix.BPF_JEQ, recordedMarker, allow), block)
 		}
 		native = append(native, guardBlock(unix.BPF_JEQ, number, block...)...)
 	}

@@ -2,9 +2,6 @@
 //
 // It uses seccomp user notification. A thread that waits for its report to be handled sleeps interruptibly, so it
 // can be frozen, traced and killed; it then repeats the call. journal/command-views.md has the alternatives.
-//
-// A report costs two context switches, and a compiler makes thousands of lookups. It therefore gets a preloaded library, with
-// which it records most of them in a LookupTable instead. journal/lookup-table.md has the measurements.
 package intercept
 
 // Effect is a set of things that a system call may do with its path, beside examining it.
@@ -31,9 +28,6 @@ const (
 type Handler interface {
 	// HandlePath gets an absolute path that is not clean. tid is the calling thread.
 	HandlePath(tid int, path string, effect Effect) error
-	// OpenLookupTable returns the table for a compiler with the path program, which is then shown a file at
-	// absentPath. It returns nil if that path exists, or if all calls of the compiler must be reported.
-	OpenLookupTable(program, absentPath string) *LookupTable
 	// HandleNetwork reports the creation of an Internet socket.
 	HandleNetwork()
 	// HandleUnobservable reports that paths may go unreported from now on, for the given cause.

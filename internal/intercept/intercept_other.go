@@ -10,9 +10,6 @@ import (
 
 var errUnsupported = fmt.Errorf("system calls cannot be intercepted on %s/%s", runtime.GOOS, runtime.GOARCH)
 
-func mapSharedMemory(int) (*os.File, []byte, error) { return nil, nil, errUnsupported }
-func unmapSharedMemory(*os.File, []byte)            {}
-
 // InstallFilter fails on this system.
 func InstallFilter() (*os.File, error) { return nil, errUnsupported }
 

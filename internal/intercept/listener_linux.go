@@ -27,7 +27,7 @@ type notification struct {
 // response is struct seccomp_notif_resp.
 type response struct {
 	id    uint64
-	value int64
+	_     int64
 	errno int32
 	flags uint32
 }
@@ -63,28 +63,27 @@ func ServeListener(listener *os.File, workingDirectory string, handler Handler) 
 	return nil
 }
 
-// controlListener performs a request that does not wait for a new call.
-func (s *server) controlListener(request uintptr, argument unsafe.Pointer) (uintptr, error) {
+// controlListener performs a request that does not wait.
+func (s *server) controlListener(request uintptr, argument unsafe.Pointer) error {
 	for {
-		if result, _, errno := unix.Syscall(unix.SYS_IOCTL, s.descriptor, request, uintptr(argument)); errno == 0 {
-			return result, nil
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, s.descriptor, request, uintptr(argument)); errno == 0 {
+			return nil
 		} else if errno != unix.EINTR {
-			return 0, errno
+			return errno
 		}
 	}
 }
 
 func (s *server) serveCall() error {
 	s.call = notification{}
-	if _, err := s.controlListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&s.call)); err != nil {
+	if err := s.controlListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&s.call)); err != nil {
 		return err
 	}
 	s.reply = response{id: s.call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 	if s.reportCall() != nil {
 		s.reply = response{id: s.call.id, errno: -int32(unix.EIO)}
 	}
-	_, err := s.controlListener(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&s.reply))
-	return err
+	return s.controlListener(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&s.reply))
 }
 
 func (s *server) reportCall() error {
@@ -121,7 +120,6 @@ func (s *server) reportPaths(description callDescription) error {
 		if err := s.reportPath(path, err, effect); err != nil {
 			return err
 		}
-		s.answerPreloadCall(path)
 	}
 	return nil
 }
@@ -217,10 +215,7 @@ func (s *server) addRestartFlag() {
 		return
 	}
 	flags := binary.NativeEndian.Uint64(action[flagsOffset:])
-	if flags&restartFlag != 0 {
-		return
-	}
-	if _, err := s.controlListener(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&s.call.id)); err != nil {
+	if flags&restartFlag != 0 || s.controlListener(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&s.call.id)) != nil {
 		return
 	}
 	binary.NativeEndian.PutUint64(action[flagsOffset:], flags|restartFlag)

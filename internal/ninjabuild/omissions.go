@@ -35,7 +35,7 @@ func newOmissionIndex(roots, omissions []string) *omissionIndex {
 }
 
 // findOmission returns a path that a lookup or a listing did not find because it was not uploaded, or "". That is one
-// which the snapshot omitted, or one beside a root that exists on this machine.
+// which the scan omitted, or one beside a root that exists on this machine.
 func (o *omissionIndex) findOmission(accesses *pb.AccessList) string {
 	for _, missing := range slices.Concat(accesses.Missing, accesses.AbsentTargets) {
 		if !containsPath(o.roots, missing) && containsPath(o.rootParents, missing) {

@@ -87,7 +87,7 @@ func (p *planner) newRound() (*Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	tree, smallFiles, err := p.takeSnapshot(r, steps)
+	tree, smallFiles, err := p.scanTree(r, steps)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func TestEditDuringBuildLeavesDependencyOutOfDate(t *testing.T) {
 	require.NoError(t, os.WriteFile(edited, []byte("1"), 0o644))
 	require.NoError(t, os.WriteFile(untouched, []byte("1"), 0o644))
 	startTime := time.Now()
-	s.examineFiles(s.addSnapshotFiles([]string{edited, untouched}, false), true)
+	s.examineFiles(s.addScannedFiles([]string{edited, untouched}, false), true)
 	require.NoError(t, os.WriteFile(edited, []byte("2"), 0o644))
 	for filePath, expected := range map[string]uint64{edited: 2, untouched: 1} {
 		require.Equal(t, expected, s.Files[s.appendDependency(nil, filePath, startTime)[0]].Generation)

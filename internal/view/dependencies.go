@@ -119,9 +119,8 @@ func (s *Session) ListAccesses() *pb.AccessList {
 	return accesses
 }
 
-// listEntries returns all that the command has used so far, in an order that does not depend on the predictions of a lookup table.
+// listEntries returns all that the command has used so far, by ascending path.
 func (s *Session) listEntries() []*entry {
-	s.useFlaggedLookups()
 	slices.SortFunc(s.entries, func(a, b *entry) int { return strings.Compare(a.path, b.path) })
 	return s.entries
 }

@@ -42,11 +42,6 @@ func (s fileStamp) exists() bool      { return s.mode != 0 }
 func (s fileStamp) isDirectory() bool { return s.mode&typeMask == typeDirectory }
 func (s fileStamp) isRegular() bool   { return s.mode&typeMask == typeRegular }
 
-// isRecent reports whether the file may change again and keep s.
-func (s fileStamp) isRecent() bool {
-	return time.Since(time.Unix(0, s.changedNs)) <= timestampResolution
-}
-
 // HostFiles remembers the digests of a node's own files, such as its compilers. The zero value is ready for concurrent use.
 type HostFiles struct {
 	mutex   sync.RWMutex
@@ -109,7 +104,7 @@ func (h *HostFiles) findDigest(name string, stamp fileStamp) func() (string, err
 		return getDigest
 	}
 	getDigest = sync.OnceValues(func() (string, error) { return computeDigest(name, stamp) })
-	if !stamp.isRecent() {
+	if time.Since(time.Unix(0, stamp.changedNs)) > timestampResolution {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		if h.digests == nil || len(h.digests) == maxDigestCount {

@@ -36,25 +36,6 @@ type fileKey struct {
 	isExecutable bool
 }
 
-// getFileKey returns the key of the creation of a regular file of the tree.
-func (e *entry) getFileKey() any {
-	if e.node == e.base {
-		return e.base
-	}
-	return fileKey{e.path, string(e.node.File.Digest), e.node.File.Executable}
-}
-
-// isCreated reports whether createOnce would return at once for key.
-func (s *Store) isCreated(key any) bool {
-	found, _ := s.creations.Load(key)
-	c, _ := found.(*creation)
-	if c == nil || !c.lock.TryAcquire(1) {
-		return false
-	}
-	defer c.lock.Release(1)
-	return c.path != ""
-}
-
 // createOnce returns the result of the first successful call of create for key.
 func (s *Store) createOnce(ctx context.Context, key any, create func() (string, error)) (string, error) {
 	found, exists := s.creations.Load(key)
@@ -153,7 +134,7 @@ func (s *Session) materializeEntry(e *entry) (err error) {
 	case e.node.File == nil:
 		err = store.createEntry(s.ctx, privatePath, e.node)
 	default:
-		e.diskPath, err = store.createOnce(s.ctx, e.getFileKey(), func() (string, error) {
+		e.diskPath, err = store.createOnce(s.ctx, fileKey{e.path, string(e.node.File.Digest), e.node.File.Executable}, func() (string, error) {
 			path := store.newPath("file")
 			return path, store.createEntry(s.ctx, path, e.node)
 		})

@@ -77,9 +77,6 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	if e == nil || err != nil {
 		return nil, err
 	}
-	if effect&(intercept.Writes|intercept.Relinks|intercept.Creates) != 0 && e.zone != zonePrivate {
-		s.useFlaggedLookups()
-	}
 	e.isWritten = e.isWritten || effect&intercept.Writes != 0
 	e.isRelinked = e.isRelinked || effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()
 	if e.zone == zoneHost && e.exists() {
@@ -143,15 +140,6 @@ func (s *Session) useInterpreter(tid int, e *entry) error {
 // resolvePath looks up the absolute path name as the kernel is about to, and uses each entry on the way. It returns
 // nil if the lookup fails before the last component. tid is 0 before the command has a process.
 func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, error) {
-	e, err := s.walkPath(tid, name, followsLink, s.useChild)
-	if e != nil {
-		e.isResolved = true
-	}
-	return e, err
-}
-
-// walkPath is resolvePath with getChild for each step.
-func (s *Session) walkPath(tid int, name string, followsLink bool, getChild func(parent *entry, name string) (*entry, error)) (*entry, error) {
 	current := s.top
 	for linkCount := 0; name != ""; {
 		component, rest, hasSlash := strings.Cut(name, "/")
@@ -165,7 +153,7 @@ func (s *Session) walkPath(tid int, name string, followsLink bool, getChild func
 			current = current.parent
 			continue
 		}
-		child, err := getChild(current, component)
+		child, err := s.useChild(current, component)
 		if err != nil {
 			return nil, err
 		}
@@ -187,6 +175,7 @@ func (s *Session) walkPath(tid int, name string, followsLink bool, getChild func
 			current = s.top
 		}
 	}
+	current.isResolved = true
 	return current, nil
 }
 

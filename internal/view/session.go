@@ -38,9 +38,6 @@ type Session struct {
 	pathCount int
 	// groupUseCounts counts the files of the tree that the command has looked up.
 	groupUseCounts map[siblingGroup]int
-	// lookupTable is nil until a compiler starts. hasPredictions is set from then until the table is emptied.
-	lookupTable    *intercept.LookupTable
-	hasPredictions bool
 	// failure is why the command was killed.
 	failure error
 	// sideEffect describes the first thing that the command did which its dependencies and outputs do not cover.
@@ -120,8 +117,6 @@ func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) erro
 	_, err := s.usePath(tid, name, effect)
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
-	} else if s.lookupTable != nil && effect&^intercept.Reads == intercept.FollowsLink {
-		s.prepareLookup(name, initialPredictionCount)
 	}
 	return err
 }
@@ -152,12 +147,11 @@ func (s *Session) failCommand(err error) {
 	s.killProcesses()
 }
 
-// EndTransfers must follow the end of the command, and completes the record of its accesses. It returns why the session has killed it, if it has.
+// EndTransfers must follow the end of the command. It returns why the session has killed it, if it has.
 func (s *Session) EndTransfers() error {
 	s.cancel()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.closeLookupTable()
 	return s.failure
 }
 

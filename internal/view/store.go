@@ -20,7 +20,6 @@ import (
 
 	"allstop/internal/command"
 	"allstop/internal/filetree"
-	"allstop/internal/intercept"
 	"allstop/internal/pb"
 )
 
@@ -49,9 +48,7 @@ type Store struct {
 	// toolPrefetcher has one worker, so that it leaves bandwidth to running commands.
 	prefetcher, toolPrefetcher *prefetcher
 	toolSize                   atomic.Int64
-	// recentLookups are those of the last lookup table, which predict those of the next one.
-	recentLookups atomic.Pointer[[]intercept.Lookup]
-	observations  hostObservations
+	observations               hostObservations
 	// trees maps a treeKey to its *filetree.Tree. loadLock serializes additions.
 	trees    sync.Map
 	loadLock *semaphore.Weighted

@@ -116,9 +116,9 @@ func (w *walker) readDirectory(pending pendingDirectory) (subdirectories []pendi
 	return subdirectories, nil
 }
 
-// takeSnapshot returns the tree that the commands of steps start from, and those of its entries that belong in packs.
+// scanTree returns the tree that the commands of steps start from, and those of its entries that belong in packs.
 // It notes in r what it leaves out.
-func (p *planner) takeSnapshot(r *Round, steps []*step) (_ *pb.TreeManifest, smallFiles []*pb.TreeEntry, _ error) {
+func (p *planner) scanTree(r *Round, steps []*step) (_ *pb.TreeManifest, smallFiles []*pb.TreeEntry, _ error) {
 	roots, isPartial := r.summary.Roots, p.options.RepeatsRounds && !slices.ContainsFunc(steps, p.hasUnknownAccesses)
 	w := &walker{state: p.state, isDeclared: map[string]bool{}, isUnused: func(directory string) bool { return isPartial && p.state.isUnusedDirectory(directory) }}
 	for _, declared := range slices.Concat(p.listAbsolutePaths(p.graph.Nodes), roots, []string{p.state.directory}) {
@@ -130,7 +130,7 @@ func (p *planner) takeSnapshot(r *Round, steps []*step) (_ *pb.TreeManifest, sma
 		return nil, nil, fmt.Errorf("upload %s: %w", strings.Join(roots, ", "), err)
 	}
 	slices.Sort(w.paths)
-	files := p.state.addSnapshotFiles(w.paths, isPartial)
+	files := p.state.addScannedFiles(w.paths, isPartial)
 	isObsolete := map[*pb.NinjaFile]bool{}
 	for _, s := range steps {
 		for _, output := range s.Outputs {
@@ -179,7 +179,7 @@ func (p *planner) hasUnknownAccesses(s *step) bool {
 	return s.hasCommand() && !slices.Equal(p.state.Records[s.GetName()].GetCommandHash(), p.commandHashes[s.Index])
 }
 
-// isUnusedDirectory reports whether directory was in an earlier snapshot, and no command has created it, looked it up or listed its parent.
+// isUnusedDirectory reports whether directory was in an earlier scan, and no command has created it, looked it up or listed its parent.
 func (s *state) isUnusedDirectory(directory string) bool {
 	file := s.findFile(directory)
 	return file.GetKind() == kindDirectory && !file.IsDependency && !file.IsGenerated &&
@@ -189,8 +189,8 @@ func (s *state) isUnusedDirectory(directory string) bool {
 // keepsOutputs reports whether the command of s sees its previous outputs. A dyndep file may add restat.
 func keepsOutputs(s *step) bool { return s.Dyndep != nil || s.HasVariable("restat") }
 
-// addSnapshotFiles returns the files of paths. Unless isPartial is set, it forgets all others that are no dependency.
-func (s *state) addSnapshotFiles(paths []string, isPartial bool) []*pb.NinjaFile {
+// addScannedFiles returns the files of paths. Unless isPartial is set, it forgets all others that are no dependency.
+func (s *state) addScannedFiles(paths []string, isPartial bool) []*pb.NinjaFile {
 	files, isPresent := make([]*pb.NinjaFile, len(paths)), make([]bool, len(s.Files)+len(paths))
 	for pathIndex, filePath := range paths {
 		index := s.addFile(filePath)
