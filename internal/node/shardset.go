@@ -52,6 +52,8 @@ type shardSet struct {
 	earlyBatchSize int
 	// scheduleTick arms one timer for all shards, so that their delayed acknowledgements share packets.
 	scheduleTick func()
+	// isTickDue keeps a tick that found the shards closed until they open, because a build may run for less than a tick between its stops.
+	isTickDue bool
 }
 
 // retainedImage is the state of a shard that this node has lost. It holds every released effect until a
@@ -187,6 +189,9 @@ func (s *shardSet) setOpen(isOpen bool) {
 	for host := range s.iterateRunningHosts {
 		host.applyEffects(host.shard.SetOpen(isOpen))
 	}
+	if s.isTickDue {
+		s.handleTick()
+	}
 }
 
 func (s *shardSet) resendState() {
@@ -198,6 +203,7 @@ func (s *shardSet) resendState() {
 }
 
 func (s *shardSet) handleTick() {
+	s.isTickDue = !s.isOpen
 	for host := range s.iterateRunningHosts {
 		host.applyEffects(host.shard.HandleTick(host.isPassive()))
 	}
