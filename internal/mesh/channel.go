@@ -150,14 +150,16 @@ func (c *channel) updateWindow(update func(*window)) {
 }
 
 // serveFrames passes the peer's frames to handle until the link fails, and then closes the channel.
-func (c *channel) serveFrames(handle frameHandler) {
+// Channels with the same tickOrigin tick together.
+func (c *channel) serveFrames(tickOrigin time.Time, handle frameHandler) {
+	getTickDelay := func() time.Duration { return tickInterval - time.Since(tickOrigin)%tickInterval }
 	var ticker *time.Timer
 	c.updateWindow(func(*window) {
-		ticker = time.AfterFunc(rand.N(tickInterval), func() {
+		ticker = time.AfterFunc(getTickDelay(), func() {
 			c.updateWindow(func(w *window) {
 				if !c.isClosed {
 					w.advanceTick()
-					ticker.Reset(tickInterval)
+					ticker.Reset(getTickDelay())
 				}
 			})
 		})
@@ -218,7 +220,7 @@ func (d *dialledChannel) dialChannel(ctx context.Context) error {
 }
 
 // keepChannel serves the channel, and replaces it after each failure, until ctx ends.
-func (d *dialledChannel) keepChannel(ctx context.Context, newHandler func(*channel) frameHandler) {
+func (d *dialledChannel) keepChannel(ctx context.Context, serve func(*channel)) {
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		var err error
 		if !d.current.Load().isWorking() {
@@ -226,7 +228,7 @@ func (d *dialledChannel) keepChannel(ctx context.Context, newHandler func(*chann
 		}
 		if c := d.current.Load(); err == nil {
 			startTime, stop := time.Now(), context.AfterFunc(ctx, c.link.Close)
-			c.serveFrames(newHandler(c))
+			serve(c)
 			if stop(); time.Since(startTime) > maxRedialDelay {
 				delay = minRedialDelay
 			}

@@ -15,6 +15,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"allstop/internal/identity"
 	"allstop/internal/membership"
@@ -27,6 +28,8 @@ type Mesh struct {
 	dialer   *transport.Dialer
 	name     string
 	handlers [protocolCount]func(from Sender, payload []byte)
+	// tickOrigin is shared by all channels, so that their ticks wake an idle node only once.
+	tickOrigin time.Time
 	// requestShortcut is nil unless shortcuts are enabled.
 	requestShortcut func(to string)
 	// setTrunks is nil unless this node is a dedicated router.
@@ -49,11 +52,10 @@ type directLink struct {
 
 // New returns the mesh of the node name, and registers it with server, which must not be serving yet.
 func New(server *transport.Server, dialer *transport.Dialer, name string) *Mesh {
-	m := &Mesh{dialer: dialer, name: name, directLinks: map[string]*directLink{}, shortcuts: map[string]*shortcut{}}
+	m := &Mesh{dialer: dialer, name: name, tickOrigin: time.Now(), directLinks: map[string]*directLink{}, shortcuts: map[string]*shortcut{}}
 	server.HandleLinks(transport.LaneShortcut, []identity.Role{identity.RoleNode}, m.serveShortcut)
 	server.HandleLinks(transport.LanePeer, []identity.Role{identity.RoleNode}, func(link *transport.Link) {
-		c := &channel{link: link}
-		c.serveFrames(m.newHandler(c))
+		m.serveChannel(&channel{link: link})
 	})
 	return m
 }
@@ -63,6 +65,8 @@ func New(server *transport.Server, dialer *transport.Dialer, name string) *Mesh 
 func (m *Mesh) HandleFrames(protocol Protocol, handle func(from Sender, payload []byte)) {
 	m.handlers[protocol] = handle
 }
+
+func (m *Mesh) serveChannel(c *channel) { c.serveFrames(m.tickOrigin, m.newHandler(c)) }
 
 func (m *Mesh) newHandler(c *channel) frameHandler {
 	peer := c.link.GetPeer()
@@ -164,7 +168,7 @@ func (m *Mesh) addRouter(router *dialledChannel) {
 
 // keepRouter removes router when ctx ends.
 func (m *Mesh) keepRouter(ctx context.Context, router *dialledChannel) {
-	router.keepChannel(ctx, m.newHandler)
+	router.keepChannel(ctx, m.serveChannel)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.routers = slices.DeleteFunc(m.routers, func(other *dialledChannel) bool { return other == router })
@@ -195,7 +199,7 @@ func (m *Mesh) RetainDirectLink(peer *pb.Peer) (release func()) {
 		direct.dialer, direct.lane = m.dialer, transport.LanePeer
 		direct.target = transport.Target{Address: peer.Address, Role: identity.RoleNode, Name: peer.Name}
 		m.directLinks[peer.Name] = direct
-		go direct.keepChannel(ctx, m.newHandler)
+		go direct.keepChannel(ctx, m.serveChannel)
 	}
 	direct.retainCount++
 	return func() {

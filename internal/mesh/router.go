@@ -3,9 +3,11 @@ package mesh
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -83,7 +85,7 @@ func (r *Router) SetPeers(ctx context.Context, peers []transport.Target) {
 	}
 	r.table.Store(next)
 	r.workers.SetPeers(ctx, next.trunks, func(ctx context.Context, trunk *dialledChannel) {
-		trunk.keepChannel(ctx, func(*channel) frameHandler { return r.routeFrame })
+		trunk.keepChannel(ctx, func(c *channel) { c.serveFrames(time.Now(), r.routeFrame) })
 	})
 }
 
@@ -107,7 +109,7 @@ func (r *Router) serveTrunk(link *transport.Link) {
 	if peer.Role == identity.RoleController || slices.ContainsFunc(r.table.Load().trunks, func(trunk *dialledChannel) bool {
 		return trunk.target.Role == peer.Role && trunk.target.Name == peer.Name
 	}) {
-		(&channel{link: link}).serveFrames(r.routeFrame)
+		(&channel{link: link}).serveFrames(time.Now(), r.routeFrame)
 	}
 }
 
@@ -121,7 +123,8 @@ func (r *Router) serveNode(link *transport.Link) {
 		table.nodes[name] = nodeRoute{channel: c, ranking: r.computeRanking(table, name)}
 	})
 	origin := []byte(name)
-	c.serveFrames(func(header frameHeader, payload []byte) {
+	// A random phase spreads the lazy frames of nodes that connected together.
+	c.serveFrames(time.Now().Add(-rand.N(tickInterval)), func(header frameHeader, payload []byte) {
 		header.origin, header.nextRank = origin, 0
 		r.routeFrame(header, payload)
 	})

@@ -89,7 +89,7 @@ func (m *Mesh) serveShortcut(link *transport.Link) {
 	}
 	defer context.AfterFunc(s.ctx, link.Close)()
 	handle := m.newHandler(c)
-	c.serveFrames(func(header frameHeader, payload []byte) {
+	c.serveFrames(m.tickOrigin, func(header frameHeader, payload []byte) {
 		s.isUsed.Store(true)
 		handle(header, payload)
 	})
