@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ const (
 	idleMarker = "# idle breakpoint"
 	// cyclesPerAttach is the number of pauses and breakpoints after which a session detaches and attaches again.
 	cyclesPerAttach = 10
+	// lateConfirmationTimeout is how long a session stays at an incomplete stop, to learn why it was incomplete.
+	lateConfirmationTimeout = time.Second
 )
 
 // poolSession is an engineer who attaches to one running build, and alternately pauses it and stops it at a breakpoint.
@@ -186,7 +189,27 @@ func (s *poolSession) measureStop(ctx context.Context, label string, request fun
 		// The thread of a node that is silent has no stack and no variables.
 		err = nil
 	}
+	if !stopped.Complete {
+		s.printLateConfirmation(ctx)
+	}
 	return stopped, err
+}
+
+// printLateConfirmation prints the notice that tells a slow node from a slow path to it.
+func (s *poolSession) printLateConfirmation(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lateConfirmationTimeout)
+	defer cancel()
+	for {
+		event, err := s.client.WaitForEvent(ctx, "output")
+		if err != nil {
+			return
+		}
+		var body dap.OutputEventBody
+		if json.Unmarshal(event.Body, &body) == nil && strings.Contains(body.Output, "confirmed the stop late") {
+			fmt.Printf("%3.0f s: %s: %s", time.Since(s.startTime).Seconds(), s.build, body.Output)
+			return
+		}
+	}
 }
 
 // listStop requests what an editor shows: the threads, the variables of one, the stacks of some and the merged stacks of all.

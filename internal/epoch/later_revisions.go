@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"slices"
+	"time"
 
 	"allstop/internal/ids"
 	"allstop/internal/pb"
@@ -60,7 +61,7 @@ func (r *revision) usesAddedShard(report *snapshot.Report) bool {
 	})
 }
 
-func (c *Coordinator) announceLateReport(m *member) {
+func (c *Coordinator) announceLateReport(m *member, now time.Time) {
 	if c.phase != PhaseStopped || c.stop.lateNoticeSent {
 		return
 	}
@@ -68,7 +69,8 @@ func (c *Coordinator) announceLateReport(m *member) {
 	for shard, ownership := range r.ownerships {
 		if ownership == c.shards[shard].shardOwnership && r.isImprovedBy(&r.nodes[r.Shards[shard].Node], m) {
 			c.stop.lateNoticeSent = true
-			c.emitNotice("Node %s has confirmed the stop late. Use refresh to see its threads.", m.name)
+			c.emitNotice("Node %s has confirmed the stop late, after %d ms, of which %d ms passed on the node. Use refresh to see its threads.",
+				m.name, now.Sub(c.stop.openTime).Milliseconds(), time.Duration(m.report.TotalNs).Milliseconds())
 			return
 		}
 	}

@@ -138,7 +138,7 @@ func (c *Coordinator) HandleReport(node string, report *snapshot.Report, now tim
 		c.stop.recordReport(node, report, now)
 	}
 	c.publishIfReady(now)
-	c.announceLateReport(m)
+	c.announceLateReport(m, now)
 }
 
 func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time) {
