@@ -50,6 +50,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [html-report](html-report.md) | What the HTML report contains, and its filter |
 | [debugging-trial](debugging-trial.md) | A newcomer debugs a broken build |
 | [command-isolation](command-isolation.md) | Namespaces, the memory limit, and freezing without signals |
+| [command-limits](command-limits.md) | Fork loops and full disks: sampling, kernel limits, and a kill only when the disk is short |
 | [native-stacks](native-stacks.md) | Reading frozen processes, the choice of an unwinder, and listings |
 | [failed-commands](failed-commands.md) | Timeouts that freeze, core files, and the copy-on-write shell |
 | [command-views](command-views.md) | Trees at their real paths, and recording what a command uses: seccomp against FUSE |

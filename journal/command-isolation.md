@@ -82,10 +82,12 @@ for the tracer to reap the other threads while `PTRACE_SEIZE` waits for the `exe
 Deep trees gain, because children no longer wait for their parents. The rest is within the noise.
 
 The fault suite later found what `SIGSTOP` had given for free. A killed agent's tracer exits too, so a frozen command ran again until its supervisor
-killed it: 22 ms after the kill, on an overloaded host. A confirmed freeze now sets `PTRACE_O_EXITKILL`, and the thaw clears it. Setting it with `PTRACE_SEIZE` was rejected, since
-only a stopped thread's options can be cleared, and a thaw would then kill a thread that had not stopped yet. A parent that waits in `vfork` is therefore not covered.
-Covering it needs a tracer that outlives the thaw until each such thread has stopped and been detached, and that the next freeze reuses. An error there would kill healthy
-commands, whereas the gap only lets a command run briefly before it is killed. It was not built; the cgroup freezer has no such gap.
+killed it: 22 ms after the kill, on an overloaded host. The first fix set `PTRACE_O_EXITKILL` at the confirmation and cleared it at the thaw. Options can be changed only on
+a stopped thread, so that missed a parent that waits in `vfork`, which is what a shell does for most of a command's start.
+
+The option is now set with `PTRACE_SEIZE`, and the tracer lasts as long as its command. It collects each stop, and after the thaw detaches the thread with its
+pending signal. A thread that has not stopped yet simply stays traced until it has. The first version let a new freeze keep the stops that were not yet released.
+A test that thaws and freezes at once then made no progress at all, so a freeze now waits for the previous release.
 
 ## Room for later work
 

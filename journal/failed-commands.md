@@ -24,7 +24,7 @@ reachable through three closures. A Ninja edge still holds the index of its tree
 
 ## Crashes
 
-Only the last option was built. The others were rejected for the reasons given, without measurement.
+At first only the last option was built. The others were rejected for the reasons given, without measurement.
 
 | Option | Verdict |
 |---|---|
@@ -35,12 +35,32 @@ Only the last option was built. The others were rejected for the reasons given, 
 | Sample the signal tracepoint with perf | Needs privilege, and has no heap. |
 | **The kernel's core file** | Costs nothing until a crash. |
 
-The price is `kernel.core_pattern`, which no namespace can override. With a pipe, as on Ubuntu and Fedora, there is no stack, and the report names the setting.
+The price is `kernel.core_pattern`, which no namespace can override. With a pipe, as on Ubuntu and Fedora, there was no stack; [see below](#crashes-where-the-pattern-is-a-pipe).
 
-With a plain name, the file appears in the working directory. The kernel would replace an input called `core`, so such a command gets no core files. Core files are moved out of
+With a plain name, the file appears in the working directory. The kernel would replace an input called `core`, so the agent writes the core files of such a command. Core files are moved out of
 directory outputs and trees before those are stored. Name and ELF type alone would also remove a core file that a build copies on purpose, so the mode must be the kernel's 0600 too.
 
 A core file names a file of an overlay by its path within the layer, such as `/0/test`. GDB showed `?? ()` for every crashed Ninja edge until those paths were translated.
+
+## Crashes where the pattern is a pipe
+
+| Option | Verdict |
+|---|---|
+| Set the pattern when the agent starts | Not built. It needs root, and takes the host's own crash reports away. |
+| Fetch the file from `apport` or `systemd-coredump` | Not built. Each has its own rules for namespaces and accounts, and both would keep a user's memory on the host. |
+| **Trace the commands, only on such hosts** | Chosen |
+
+Two objections to tracing proved removable. `TracerPid` is translated into the PID namespace of the reader, and the agent is outside it, so test frameworks see 0. And a seccomp filter reports a
+command's own call of `ptrace`, before which the agent detaches. GDB, `strace -f` and LeakSanitizer pass that way. GDB calls `ptrace` in the child of a `vfork`, whose parent cannot stop yet, so the detach does not wait for that.
+
+The agent attaches to the supervisor's launcher thread, so the first process is traced from its birth. The same tracer serves freezes, and no handover leaves a gap.
+At a fatal signal it stops the other threads, writes the core file as for a timeout, and then delivers the signal.
+
+All tests of `internal/command` ran under a pretended pipe. One failed: a process that had stopped itself showed the state `t` instead of `T`. Such a process is now detached.
+No real handler was tested, because the pattern is global. The core size limit is 1 there, the one value at which the kernel does not start the pipe; 0 had let it.
+
+`BenchmarkRun` gave 7.5, 6.2 and 6.0 ms before, 6.6, 5.5 and 9.1 ms without tracing, and 6.1, 8.7 and 4.9 ms with it. At a load average of 120 that shows only that the cost is below the noise.
+The signal freezer's p50 over the nine cases of `BenchmarkFreeze` and three alternating runs was 2.2 to 6.1 ms before, and is 2.5 to 5.2 ms.
 
 ## Shell
 

@@ -24,6 +24,8 @@ type disk struct {
 
 	writeAt  func(file *os.File, content []byte, offset int64) (int, error)
 	syncFile func(file *os.File) error
+	// isDiskFull is the argument of SetDiskCheck, or nil.
+	isDiskFull func() bool
 }
 
 // openDisk creates the layout if needed, checks its version and deletes temporary files.

@@ -91,7 +91,7 @@ func (l *pinLog) appendRecords(records ...pinRecord) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.file == nil {
-		file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+		file, err := l.disk.createFile(l.path)
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func (l *pinLog) closeFile() {
 // appendDurably writes records and runs fsync. Its descriptor is older than the write, because the kernel
 // hides a writeback error from a descriptor opened after a concurrent fsync has reported it.
 func (l *pinLog) appendDurably(records ...pinRecord) error {
-	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := l.disk.createFile(l.path)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ type temporaryFile struct {
 
 // createTemporary returns a file that also writes its content to mirror.
 func (d *disk) createTemporary(mirror io.Writer) (*temporaryFile, error) {
-	file, err := os.CreateTemp(d.temporaryDirectory, "")
+	file, err := repeatAfterShortage(d, func() (*os.File, error) { return os.CreateTemp(d.temporaryDirectory, "") })
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (t *temporaryFile) getProgress() (int64, <-chan struct{}) {
 }
 
 func (t *temporaryFile) renameFile(path string) error {
-	err := os.Rename(t.file.Name(), path)
+	_, err := repeatAfterShortage(t.disk, func() (any, error) { return nil, os.Rename(t.file.Name(), path) })
 	t.isRenamed = err == nil
 	return err
 }

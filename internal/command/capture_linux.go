@@ -47,8 +47,8 @@ func (p *linuxPlatform) captureProcesses(ctx context.Context, c *Command, state 
 	if state.tree == nil {
 		return p.findCoreFiles(ctx, c, state)
 	}
-	supervisor := state.tree.(*supervisedTree).supervisor
-	threads, err := listDescendantThreads(supervisor.process.Process.Pid)
+	tracer := state.tree.(*supervisedTree).tracer
+	threads, err := listDescendantThreads(tracer.supervisorPID)
 	if err != nil {
 		return nil, err
 	}
@@ -60,10 +60,16 @@ func (p *linuxPlatform) captureProcesses(ctx context.Context, c *Command, state 
 	}
 	registers := map[int]native.Thread{}
 	if mappingsName != "" {
-		if err := state.runOperation(ctx, func() { registers = readRegisters(supervisor, threads, c.killed) }); err != nil {
+		if err := state.runOperation(ctx, func() { registers = readRegisters(tracer, threads, c.killed) }); err != nil {
 			return nil, err
 		}
 	}
+	result.processes, err = captureThreads(threads, registers, state, mappingsName)
+	return result, err
+}
+
+// captureThreads groups threads, which cannot run, into their processes.
+func captureThreads(threads []threadStatus, registers map[int]native.Thread, state *stableState, mappingsName string) (captured []*capturedProcess, err error) {
 	processes := map[int]*capturedProcess{}
 	for _, thread := range threads {
 		status, err := readKernelFile(thread.getPath() + "status")
@@ -78,14 +84,14 @@ func (p *linuxPlatform) captureProcesses(ctx context.Context, c *Command, state 
 			if parent := processes[thread.parentPID]; parent != nil {
 				process.image.ParentPID, process.summary.ParentPid = parent.image.PID, parent.summary.Pid
 			}
-			processes[thread.pid], result.processes = process, append(result.processes, process)
+			processes[thread.pid], captured = process, append(captured, process)
 		}
 		image := registers[thread.tid]
 		name, _, _ := strings.Cut(strings.TrimPrefix(string(status), "Name:\t"), "\n")
 		image.TID, image.Name = parseInnerID(status, "NSpid:"), name
 		process.threads, process.image.Threads = append(process.threads, thread), append(process.image.Threads, image)
 	}
-	return result, nil
+	return captured, nil
 }
 
 // runOperation runs operation in the goroutine that controls the frozen tree, so that no thaw interferes.

@@ -36,6 +36,8 @@ type Process struct {
 	// session is nil unless the process examines another command. streams, unless nil, are its stdout, stderr and stdin.
 	session *sessionView
 	streams []*os.File
+	// slotCount is 0 if the command holds no slot.
+	slotCount int
 }
 
 // KilledExitCode is the exit code after SIGKILL.
@@ -76,6 +78,8 @@ type Command struct {
 	tree                processTree
 	exit                Exit
 	process             Process
+	// diskNotice is the result of GetDiskNotice.
+	diskNotice string
 	// frozen is nil unless a freeze is confirmed.
 	frozen *stableState
 	ended  stableState
@@ -144,7 +148,7 @@ func (c *Command) releaseSlotsLocked() {
 // StartProcess runs process, after waiting while the group is frozen; ctx bounds that wait only.
 // If StartProcess fails, Done closes.
 func (c *Command) StartProcess(ctx context.Context, process Process) error {
-	if err := c.markStarted(process); err != nil {
+	if err := c.markStarted(&process); err != nil {
 		return err
 	}
 	tree, err := c.startTree(ctx, process)
@@ -163,7 +167,7 @@ func (c *Command) StartProcess(ctx context.Context, process Process) error {
 	return nil
 }
 
-func (c *Command) markStarted(process Process) error {
+func (c *Command) markStarted(process *Process) error {
 	c.group.runner.mutex.Lock()
 	defer c.group.runner.mutex.Unlock()
 	if c.isKilled {
@@ -172,9 +176,12 @@ func (c *Command) markStarted(process Process) error {
 	if c.isStarted {
 		return errors.New("command was already started")
 	}
+	if c.slots != nil {
+		process.slotCount = c.slots.count
+	}
+	c.isStarted, c.process = true, *process
 	// A retained command outlives the build that this function refers to.
-	process.HandlePrepared = nil
-	c.isStarted, c.process = true, process
+	c.process.HandlePrepared = nil
 	return nil
 }
 

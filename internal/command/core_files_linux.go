@@ -19,7 +19,7 @@ import (
 	"allstop/internal/native"
 )
 
-// The stack of a crash comes from the kernel's core file. journal/failed-commands.md says why commands are not traced instead.
+// The stack of a crash comes from the kernel's core file, or else from that of a crashWatcher.
 
 // maxCoreCount bounds the core files of one command that are shown. The newest are chosen.
 const maxCoreCount = 8
@@ -30,8 +30,11 @@ var crashSignals = []unix.Signal{unix.SIGQUIT, unix.SIGILL, unix.SIGTRAP, unix.S
 // corePattern is the host's kernel.core_pattern, which no namespace can override.
 type corePattern string
 
+// corePatternPath is a variable for the sake of tests, which must not change the host.
+var corePatternPath = "/proc/sys/kernel/core_pattern"
+
 func readCorePattern() corePattern {
-	content, _ := readKernelFile("/proc/sys/kernel/core_pattern")
+	content, _ := readKernelFile(corePatternPath)
 	return corePattern(strings.TrimSuffix(string(content), "\n"))
 }
 
@@ -48,13 +51,23 @@ func (p corePattern) compileName() *regexp.Regexp {
 	return regexp.MustCompile("(?s)^" + regexp.MustCompile(`%\\?.`).ReplaceAllString(name, ".*") + `(\.\d+)?$`)
 }
 
+// canKernelWriteCore runs on the launcher thread. The kernel would replace an input that has the name of the core file.
+func (j *job) canKernelWriteCore() bool {
+	if !j.request.CorePattern.isPrivate(j.IsIsolated) {
+		return false
+	}
+	_, err := os.Lstat(filepath.Join(j.request.WorkPath, string(j.request.CorePattern)))
+	return err != nil
+}
+
 // limitCoreSize sets the limit that the command of request inherits.
 func (j *job) limitCoreSize() error {
-	limit, pattern := unix.Rlimit{Max: j.limits[unix.RLIMIT_CORE].Max}, readCorePattern()
-	// The kernel would replace an input that has the name of the core file.
-	if _, err := os.Lstat(filepath.Join(j.request.WorkPath, string(pattern))); err != nil && pattern.isPrivate(j.IsIsolated) {
-		limit.Cur = min(limits.CoreFileSize, limit.Max)
+	// For a pipe, the kernel ignores every limit but 1, and would give the memory of the process to the host's handler.
+	limit := unix.Rlimit{Cur: 1, Max: j.limits[unix.RLIMIT_CORE].Max}
+	if j.canKernelWriteCore() {
+		limit.Cur = limits.CoreFileSize
 	}
+	limit.Cur = min(limit.Cur, limit.Max)
 	return resourceLimits{unix.RLIMIT_CORE: limit}.applyLimits()
 }
 
@@ -89,7 +102,16 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 		return nil, err
 	}
 	defer root.Close()
-	pattern := readCorePattern()
+	pattern, cause := readCorePattern(), errors.New("the process has disabled core files, or a file or directory of that name exists")
+	if tree, _ := c.tree.(*supervisedTree); tree != nil && tree.watcher != nil {
+		crashes, failure := tree.watcher.listCrashes()
+		for _, crash := range crashes {
+			result.processes = append(result.processes, &capturedProcess{savedProcess: crash})
+		}
+		cause = cmp.Or(failure, errors.New("no process that the agent watched has received that signal"))
+	} else if !pattern.isPrivate(p.isIsolated()) {
+		cause = errors.New("the agent needs namespaces and seccomp to write core files itself")
+	}
 	paths := listCorePaths(ctx, root, ".")
 	for _, path := range paths[max(len(paths)-maxCoreCount, 0):] {
 		if image := p.readCore(root, path); image != nil {
@@ -98,11 +120,7 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 		}
 	}
 	if signal := unix.Signal(c.GetExit().Code - signalExitBase); len(result.processes) == 0 && slices.Contains(crashSignals, signal) {
-		cause := "the process has disabled core files, or a file or directory of that name exists"
-		if !pattern.isPrivate(p.isIsolated()) {
-			cause = "core files would leave the command's directory"
-		}
-		result.notice = fmt.Sprintf("%s left no stack: the node's kernel.core_pattern is %q, and %s. The pattern /tmp/core.%%p works for every command",
+		result.notice = fmt.Sprintf("%s left no stack: the node's kernel.core_pattern is %q, and %v. The pattern /tmp/core.%%p works for every command",
 			unix.SignalName(signal), pattern, cause)
 	}
 	return result, ctx.Err()
@@ -178,16 +196,4 @@ func (p *linuxPlatform) moveCoreFiles(c *Command, outputs []string) error {
 		}
 	}
 	return err
-}
-
-// measureTree counts blocks, because core files are sparse. It skips what it cannot read.
-func (p *linuxPlatform) measureTree(path string) (size int64) {
-	const blockSize = 512
-	_ = filepath.WalkDir(path, func(child string, _ fs.DirEntry, _ error) error {
-		if status := new(unix.Stat_t); unix.Lstat(child, status) == nil {
-			size += status.Blocks * blockSize
-		}
-		return nil
-	})
-	return size
 }

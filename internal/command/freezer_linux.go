@@ -5,17 +5,16 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
-
-	"allstop/internal/wakeup"
 )
 
 // freezer stops and continues the descendants of one supervisor.
 type freezer interface {
 	// advanceFreeze asks every thread to stop, without waiting. Unless isFrozen, it must be called
-	// again; tids then holds threads that were asked and may need the processor in order to comply.
-	advanceFreeze() (isFrozen bool, tids []int, err error)
+	// again, while t holds its stops; tids then holds threads that were asked and may need the processor in order to comply.
+	advanceFreeze(t *tracer) (isFrozen bool, tids []int, err error)
 	thawProcesses() error
 }
 
@@ -27,7 +26,7 @@ type cgroupFreezer struct {
 
 // advanceFreeze reads cgroup.events instead of waiting for its notification, which the kernel delays by
 // up to 10 ms after the previous one.
-func (f *cgroupFreezer) advanceFreeze() (bool, []int, error) {
+func (f *cgroupFreezer) advanceFreeze(*tracer) (bool, []int, error) {
 	if !f.isRequested {
 		if err := f.cgroup.writeFile("cgroup.freeze", "1"); err != nil {
 			return false, nil, err
@@ -66,9 +65,8 @@ func (f *cgroupFreezer) thawProcesses() error {
 // tracer or the host forbids it, gets SIGSTOP and SIGCONT, which its process and its parent can observe.
 type signalFreezer struct {
 	supervisorPID int
-	// tracer is nil unless a freeze is under way. previousRelease closes once the previous one has let go.
-	tracer          *tracer
-	previousRelease <-chan struct{}
+	// batchDone is nil unless the tracer is asking threads to stop.
+	batchDone <-chan struct{}
 	// signalled holds the processes to continue, parents first. A process that had stopped itself is not
 	// among them. The handles are immune to the reuse of pids during a long freeze.
 	signalled     []*os.Process
@@ -77,25 +75,17 @@ type signalFreezer struct {
 
 // advanceFreeze confirms only if two consecutive listings are equal and show every thread stopped,
 // because one listing can miss a process whose parent exits meanwhile.
-func (f *signalFreezer) advanceFreeze() (bool, []int, error) {
-	if f.tracer == nil {
-		// Threads that the previous tracer still holds look stopped, but are about to run.
-		if f.previousRelease != nil && !wakeup.IsClosed(f.previousRelease) {
-			return false, nil, nil
-		}
-		f.tracer = startTracer()
-	}
+func (f *signalFreezer) advanceFreeze(t *tracer) (bool, []int, error) {
 	var previous []threadStatus
 	for listingCount := 0; ; listingCount++ {
 		threads, err := listDescendantThreads(f.supervisorPID)
 		if err != nil {
 			return false, nil, err
 		}
-		if isSettled, tids, err := f.stopThreads(threads); err != nil || !isSettled {
+		if isSettled, tids, err := f.stopThreads(t, threads); err != nil || !isSettled {
 			return false, tids, err
 		}
 		if listingCount > 0 && slices.Equal(threads, previous) {
-			f.tracer.bindThreads(threads)
 			return true, nil, nil
 		}
 		previous = threads
@@ -106,8 +96,7 @@ func (f *signalFreezer) advanceFreeze() (bool, []int, error) {
 //
 // A process gets SIGSTOP only once its ancestors have stopped. A parent inside waitpid with WUNTRACED, such
 // as a shell with job control, would otherwise learn of the stop and act on it after the thaw.
-func (f *signalFreezer) stopThreads(threads []threadStatus) (isSettled bool, tids []int, err error) {
-	reapThreads(threads)
+func (f *signalFreezer) stopThreads(t *tracer, threads []threadStatus) (isSettled bool, tids []int, err error) {
 	threads = slices.DeleteFunc(slices.Clone(threads), func(thread threadStatus) bool {
 		return thread.state == stateStopped || thread.state == stateExited
 	})
@@ -116,8 +105,9 @@ func (f *signalFreezer) stopThreads(threads []threadStatus) (isSettled bool, tid
 		targetTIDs = append(targetTIDs, thread.tid)
 	}
 	// A refusal counts only if the thread is still there in a later listing, because an exiting thread is refused too.
-	earlierOutcomes := f.tracer.interruptThreads(nil)
-	outcomes := f.tracer.interruptThreads(targetTIDs)
+	earlierOutcomes := t.getOutcomes()
+	f.interruptThreads(t, targetTIDs)
+	outcomes := t.getOutcomes()
 	isSettled = true
 	blocksChildren := map[int]bool{}
 	for _, thread := range threads {
@@ -136,6 +126,20 @@ func (f *signalFreezer) stopThreads(threads []threadStatus) (isSettled bool, tid
 		}
 	}
 	return isSettled, tids, nil
+}
+
+// interruptThreads asks tids to stop, unless an earlier batch is unfinished.
+func (f *signalFreezer) interruptThreads(t *tracer, tids []int) {
+	if f.batchDone == nil && len(tids) > 0 {
+		f.batchDone = t.interruptThreads(tids)
+	}
+	if f.batchDone != nil {
+		select {
+		case <-f.batchDone:
+			f.batchDone = nil
+		case <-time.After(seizeTimeout):
+		}
+	}
 }
 
 // signalThread addresses the thread, because a signal to its process might go to one that cannot take it, such as one in vfork.
@@ -163,11 +167,7 @@ func (f *signalFreezer) thawProcesses() error {
 		}
 		failure = errors.Join(failure, process.Release())
 	}
-	f.signalled = nil
+	f.signalled, f.batchDone = nil, nil
 	clear(f.signalledPIDs)
-	if f.tracer != nil {
-		go f.tracer.releaseThreads(f.supervisorPID)
-		f.tracer, f.previousRelease = nil, f.tracer.released
-	}
 	return failure
 }

@@ -211,7 +211,7 @@ func (c *Command) MeasureDiskUsage() (size int64) {
 		paths = append(append(paths, overlay.UpperDirectory), overlay.LowerDirectories...)
 	}
 	for _, path := range paths {
-		size += c.group.runner.platform.measureTree(path)
+		size += c.group.runner.platform.measureTree(path).Size
 	}
 	return size
 }

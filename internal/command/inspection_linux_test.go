@@ -161,10 +161,6 @@ func TestStackOfCrash(t *testing.T) {
 		command := startSubject(t, group, "-g -O1", mode)
 		waitForClose(t, command.Done(), "the crash")
 		report := describeCommand(t, command)
-		if !readCorePattern().isPrivate(true) {
-			require.Contains(t, report.Notice, "SIGSEGV left no stack: the node's kernel.core_pattern is")
-			continue
-		}
 		require.Regexp(t, pattern, formatStacks(report))
 		require.Equal(t, "SIGSEGV", report.Processes[0].Signal)
 		require.Contains(t, printInGDB(t, command, "message"), `"on the heap"`)

@@ -25,6 +25,8 @@ type job struct {
 	outputs []*os.File
 	// replyFiles accompany the reply to the preparation.
 	replyFiles []*os.File
+	// launcherTID is supervisorReply.LauncherTID.
+	launcherTID int
 	// started and killed close at the agent's request, and done after the last reply.
 	started, killed, done chan struct{}
 	// firstExit delivers the end of the first process, or the failure to create it.
@@ -63,14 +65,14 @@ func (j *job) superviseCommand() {
 	if err == nil && j.IsIsolated {
 		err = <-launcher.submitOperation(j.mountView)
 	}
-	if err == nil && j.request.IsObserved {
+	if err == nil && (j.request.IsObserved || j.launcherTID != 0) {
 		err = <-launcher.submitOperation(j.installFilter)
 	}
 	if err != nil {
 		j.sendReply(supervisorReply{Error: err.Error()})
 		return
 	}
-	j.sendReply(supervisorReply{}, j.replyFiles...)
+	j.sendReply(supervisorReply{LauncherTID: j.launcherTID}, j.replyFiles...)
 	closeFiles(j.replyFiles)
 	select {
 	case <-j.started:
@@ -111,19 +113,28 @@ func (j *job) mountView() error {
 	if j.request.Session != nil {
 		return j.completeSessionView()
 	}
+	if !j.canKernelWriteCore() {
+		j.launcherTID = unix.Gettid()
+	}
 	return nil
 }
 
 // awaitEnd returns once the first process has exited, the agent has killed the command or it has exceeded
-// its memory limit, and no process can run any more.
+// a limit, and no process can run any more.
 func (j *job) awaitEnd() supervisorReply {
 	j.memory.kernelKillCount = readKernelKillCount()
 	timer := time.NewTimer(j.memory.getInterval())
 	defer timer.Stop()
+	threadTimer := time.NewTimer(j.getThreadSampleInterval(0))
+	defer threadTimer.Stop()
 	for {
 		select {
 		case reply := <-j.firstExit:
 			reply.Exit.IsOutOfMemory = reply.Exit.Code == KilledExitCode && j.memory.hasKernelKilled()
+			// The first process may have given up at the kernel's limit, before the next sample.
+			if reply.Exit.Code != 0 && j.countThreads() >= j.request.ThreadLimits.Command {
+				return j.killForThreads(&reply)
+			}
 			return j.killDescendants(&reply)
 		case <-j.killed:
 			return j.killDescendants(nil)
@@ -135,6 +146,12 @@ func (j *job) awaitEnd() supervisorReply {
 				return reply
 			}
 			timer.Reset(j.memory.getInterval())
+		case <-threadTimer.C:
+			count := j.countThreads()
+			if count > j.request.ThreadLimits.Command {
+				return j.killForThreads(nil)
+			}
+			threadTimer.Reset(j.getThreadSampleInterval(count))
 		}
 	}
 }
@@ -143,12 +160,13 @@ func (j *job) awaitEnd() supervisorReply {
 // one has resisted for killTimeout. reply is nil unless j.firstExit has delivered it.
 func (j *job) killDescendants(reply *supervisorReply) supervisorReply {
 	for startTime := time.Now(); reply == nil || hasChildren(); {
-		// The next iteration finds what a failed or outdated listing has missed.
-		threads, _ := listDescendantThreads(os.Getpid())
 		if os.Getpid() == 1 {
 			// In a PID namespace this reaches all other processes at once, however fast they fork.
 			_ = unix.Kill(-1, unix.SIGKILL)
-		} else {
+		}
+		// The next iteration finds what a failed or outdated listing has missed.
+		threads, _ := listDescendantThreads(os.Getpid())
+		if !j.IsIsolated {
 			killThreads(threads)
 		}
 		// Without a process, the launcher itself is blocked, for example in the search of PATH.

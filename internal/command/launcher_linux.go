@@ -37,7 +37,7 @@ func (j *job) startProcess() (pid int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(lowerPriority(unix.Gettid()), j.limitCoreSize()); err != nil {
+	if err := errors.Join(lowerPriority(unix.Gettid()), j.limitCoreSize(), j.limitThreads()); err != nil {
 		return 0, err
 	}
 	err = retryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {

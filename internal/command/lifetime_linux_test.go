@@ -81,7 +81,7 @@ func listCgroups(t *testing.T, runner *Runner) []cgroup {
 	return cgroups
 }
 
-// runAgent starts treeScript, prints its pids and waits to be killed.
+// runAgent starts a prelude and treeScript, prints its pids and waits to be killed.
 func runAgent(directory, freezer string, shouldFreeze bool) {
 	runner, err := NewRunner(Config{Directory: directory, Freezer: freezer, Slots: 1})
 	if err != nil {
@@ -90,7 +90,7 @@ func runAgent(directory, freezer string, shouldFreeze bool) {
 	group := runner.NewGroup("build")
 	command, err := createCommand(group)
 	if err == nil {
-		err = command.StartProcess(context.Background(), Process{Argv: []string{"sh", "-c", treeScript}})
+		err = command.StartProcess(context.Background(), Process{Argv: []string{"sh", "-c", os.Args[4] + treeScript}})
 	}
 	if err != nil {
 		panic(err)
@@ -107,10 +107,10 @@ func runAgent(directory, freezer string, shouldFreeze bool) {
 }
 
 // startAgent starts runAgent in a process group of its own, and returns the pids of its tree.
-func startAgent(t *testing.T, runner *Runner, state string) (*exec.Cmd, []int) {
+func startAgent(t *testing.T, runner *Runner, state, prelude string) (*exec.Cmd, []int) {
 	log, err := os.Create(filepath.Join(t.TempDir(), "stdout"))
 	require.NoError(t, err)
-	agent := exec.CommandContext(t.Context(), getExecutable(t), runner.directory, runner.GetFreezer(), state)
+	agent := exec.CommandContext(t.Context(), getExecutable(t), runner.directory, runner.GetFreezer(), state, prelude)
 	agent.Env, agent.Stdout, agent.Stderr = []string{roleVariable + "=agent"}, log, os.Stderr
 	agent.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, agent.Start())
@@ -124,26 +124,32 @@ func startAgent(t *testing.T, runner *Runner, state string) (*exec.Cmd, []int) {
 
 // The death of a tracer continues its threads. A supervisor that is slow to kill them is stopped here.
 func TestFrozenCommandDoesNotContinueWhenAgentDies(t *testing.T) {
-	agent, pids := startAgent(t, newTestRunner(t, Config{Freezer: FreezerSignal, Slots: 1}), "frozen")
+	requirePrograms(t, "cc")
+	const prelude = `echo 'int vfork(), creat(), pause(); int main() { if (!vfork()) creat("forked", 0600), pause(); }' | cc -w -std=gnu89 -x c - -o waiter
+		./waiter & until [ -e forked ]; do sleep 0.01; done`
+	agent, pids := startAgent(t, newTestRunner(t, Config{Freezer: FreezerSignal, Slots: 1}), "frozen", prelude)
 	threads, err := listDescendantThreads(agent.Process.Pid)
 	require.NoError(t, err)
 	var supervisorTIDs []int
+	vforkCount := 0
 	for _, thread := range threads {
+		if thread.state == stateInVfork {
+			pids, vforkCount = append(pids, thread.pid), vforkCount+1
+		}
 		if thread.parentPID == agent.Process.Pid {
 			supervisorTIDs = append(supervisorTIDs, thread.tid)
 		}
-		if thread.state == stateInVfork {
-			pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == thread.pid })
-		}
 	}
 	// The kernel would undo a SIGSTOP once the supervisor's process group is orphaned.
-	holder := startTracer()
-	defer holder.thread.close()
+	holder := newTracer(agent.Process.Pid)
+	holder.holdStops()
+	defer holder.close()
 	waitUntil(t, "the stop of the supervisor", func() bool {
 		threads, _ := listDescendantThreads(agent.Process.Pid)
 		holder.interruptThreads(supervisorTIDs)
 		return !slices.ContainsFunc(threads, func(thread threadStatus) bool { return slices.Contains(supervisorTIDs, thread.tid) && thread.mayRun() })
 	})
+	require.Positive(t, vforkCount)
 	require.NoError(t, agent.Process.Kill())
 	require.Error(t, agent.Wait())
 	for _, pid := range pids {
@@ -154,7 +160,7 @@ func TestFrozenCommandDoesNotContinueWhenAgentDies(t *testing.T) {
 func TestCommandsDieWithAgent(t *testing.T) {
 	runForFreezers(t, func(t *testing.T, runner *Runner) {
 		for _, state := range []string{"running", "frozen"} {
-			agent, pids := startAgent(t, runner, state)
+			agent, pids := startAgent(t, runner, state, "")
 			require.NoError(t, syscall.Kill(-agent.Process.Pid, syscall.SIGKILL))
 			require.Error(t, agent.Wait())
 			for _, pid := range pids {

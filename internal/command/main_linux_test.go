@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -22,8 +23,12 @@ const testTimeout = 2 * time.Minute
 // roleVariable makes the test binary act as a program that a test needs.
 const roleVariable = "COMMAND_TEST_ROLE"
 
+// corePatternVariable names a file that replaces kernel.core_pattern for the agent.
+const corePatternVariable = "COMMAND_TEST_CORE_PATTERN"
+
 func TestMain(m *testing.M) {
 	RunHelperIfRequested()
+	corePatternPath = cmp.Or(os.Getenv(corePatternVariable), corePatternPath)
 	switch os.Getenv(roleVariable) {
 	case "spawner":
 		runSpawner()

@@ -98,7 +98,6 @@ func (m *memoryMonitor) measureUsage(isProportional bool) int64 {
 
 // addMemoryFiles records, by inode, the size of each file from memfd_create that the process has open.
 func addMemoryFiles(sizes map[uint64]int64, thread threadStatus) {
-	const blockSize = 512
 	paths, _ := filepath.Glob(thread.getPath() + "fd/*")
 	for _, path := range paths {
 		var status unix.Stat_t

@@ -18,7 +18,7 @@ type platform interface {
 	// checkOutput refuses a file that a command cannot have written.
 	checkOutput(info fs.FileInfo) error
 	// measureTree returns the disk space of the files below path.
-	measureTree(path string) int64
+	measureTree(path string) DiskUsage
 	moveCoreFiles(c *Command, outputs []string) error
 	newUnwinder(ctx context.Context) Unwinder
 	// The next three examine c during state.
@@ -29,8 +29,8 @@ type platform interface {
 	close()
 }
 
-// processTree is the first process of a command and all its descendants. Only readOutput is safe for
-// concurrent use.
+// processTree is the first process of a command and all its descendants. Only readOutput and
+// measureUnlinkedFiles are safe for concurrent use.
 type processTree interface {
 	// startProcess returns once the first process has executed its program, or has been killed because killed closed.
 	startProcess(killed <-chan struct{}) error
@@ -44,6 +44,8 @@ type processTree interface {
 	// killFrozenProcesses is killProcesses for a frozen tree, whose exit may need the thaw that follows.
 	killFrozenProcesses()
 	readOutput() (stdout, stderr []byte)
+	// measureUnlinkedFiles covers the files that exist only because a process has them open.
+	measureUnlinkedFiles() DiskUsage
 	// releaseResources requires that the tree is thawed, and has exited or was never started.
 	releaseResources()
 }

@@ -24,8 +24,9 @@ type linuxPlatform struct {
 	// sandbox is nil if commands are not isolated.
 	sandbox *sandbox
 	// directory holds the directories of isolated commands, and stableDirectories those of others.
-	directory         string
-	stableDirectories stableDirectories
+	directory                 string
+	stableDirectories         stableDirectories
+	slotCount, threadCapacity int
 	// supervisors counts the supervisors that have not been closed.
 	supervisors sync.WaitGroup
 
@@ -43,7 +44,7 @@ func newPlatform(config Config) (platform, error) {
 	if err := checkProcChildren(); err != nil {
 		return nil, err
 	}
-	p := &linuxPlatform{directory: config.Directory}
+	p := &linuxPlatform{directory: config.Directory, slotCount: config.Slots, threadCapacity: measureThreadCapacity()}
 	var err error
 	if p.account, err = lookUpAccount(config.User); err != nil {
 		return nil, err

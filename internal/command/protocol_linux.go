@@ -33,10 +33,12 @@ type prepareRequest struct {
 	Argv, Env []string
 	Directory commandDirectory
 	// WorkPath is the working directory, as the command sees it.
-	WorkPath    string
-	Account     *account
-	MemoryLimit int64
-	Overlay     *Overlay
+	WorkPath     string
+	Account      *account
+	MemoryLimit  int64
+	ThreadLimits threadLimits
+	Overlay      *Overlay
+	CorePattern  corePattern
 	// IsObserved requests a seccomp listener, as the last descriptor of the reply.
 	IsObserved bool
 	// Session is nil for a command of a build.
@@ -46,10 +48,14 @@ type prepareRequest struct {
 type supervisorReply struct {
 	// Error is accompanied by Exit.Code if it is a ProgramError.
 	Error string
+	// LauncherTID, unless 0, asks the agent to watch for crashes. A seccomp listener then accompanies the reply to the preparation.
+	LauncherTID int
 	// PID is that of the first process, in the supervisor's PID namespace.
 	PID      int
 	HasEnded bool
 	Exit     Exit
+	// Notice, unless empty, is why the supervisor has killed the command.
+	Notice string
 	// HasSurvivors is set if killed processes have not exited.
 	HasSurvivors bool
 	// IsUnusable is set if the supervisor must not run another command.

@@ -18,23 +18,12 @@ import (
 // traceStopTimeout bounds the wait for frozen threads to get the processor and enter a ptrace stop.
 const traceStopTimeout = 2 * time.Second
 
-// readRegisters returns the registers of the threads of a frozen tree, by tid.
+// readRegisters returns the registers of threads, by tid. t must hold its stops.
 //
 // The signal freezer's tracer holds them already. Under the cgroup freezer, PTRACE_INTERRUPT moves a thread from the freezer
-// into a ptrace stop, and the detach moves it back, both within the kernel. PTRACE_ATTACH, which debuggers
+// into a ptrace stop, within the kernel. PTRACE_ATTACH, which debuggers
 // use, would wait for a SIGSTOP that a frozen thread never takes.
-func readRegisters(s *supervisor, threads []threadStatus, killed <-chan struct{}) map[int]native.Thread {
-	var t *tracer
-	if freezer, hasTracer := s.freezer.(*signalFreezer); hasTracer {
-		t = freezer.tracer
-	} else {
-		t = startTracer()
-		defer t.releaseThreads(s.process.Process.Pid)
-	}
-	if t.batchDone != nil {
-		<-t.batchDone //nolint:errcheck // A batch records its failures in outcomes.
-		t.batchDone = nil
-	}
+func readRegisters(t *tracer, threads []threadStatus, killed <-chan struct{}) map[int]native.Thread {
 	registers := map[int]native.Thread{}
 	isRead := func(thread threadStatus) bool {
 		general := readRegisterSet(thread.tid, elf.NT_PRSTATUS)
@@ -43,16 +32,18 @@ func readRegisters(s *supervisor, threads []threadStatus, killed <-chan struct{}
 		}
 		return general != nil
 	}
-	<-t.thread.submitOperation(func() error { //nolint:errcheck // The operation cannot fail.
+	<-t.submitOperation(func() {
 		pending := slices.DeleteFunc(slices.Clone(threads), func(thread threadStatus) bool {
-			isBlocked := thread.state == stateInVfork || thread.state == stateUninterruptible
-			return isRead(thread) || isBlocked || unix.PtraceSeize(thread.tid) != nil || unix.PtraceInterrupt(thread.tid) != nil
+			if isRead(thread) || thread.state == stateInVfork || thread.state == stateUninterruptible {
+				return true
+			}
+			isInterrupted, _ := interruptThread(thread.tid)
+			return !isInterrupted
 		})
 		for startTime := time.Now(); len(pending) > 0 && time.Since(startTime) < traceStopTimeout && !wakeup.IsClosed(killed); {
 			sleepBetweenPolls(time.Since(startTime))
 			pending = slices.DeleteFunc(pending, isRead)
 		}
-		return nil
 	})
 	for _, thread := range threads {
 		if _, found := registers[thread.tid]; !found {

@@ -42,27 +42,26 @@ func startSupervisor(cgroups *cgroupFactory, view *sandbox) (*supervisor, error)
 		config.Sandbox = *view
 	}
 	// Initialization takes milliseconds, which must not fall into a start that a freeze waits for.
-	if err := s.exchangeMessages(config); err != nil {
+	if _, err := s.exchangeMessages(config); err != nil {
 		s.close()
 		return nil, err
 	}
 	return s, nil
 }
 
-// exchangeMessages sends request, and returns the error of its reply.
-func (s *supervisor) exchangeMessages(request any, files ...*os.File) error {
-	var reply supervisorReply
-	err := s.socket.sendMessage(request, files...)
+// exchangeMessages sends request, and returns its reply.
+func (s *supervisor) exchangeMessages(request any, files ...*os.File) (reply supervisorReply, err error) {
+	err = s.socket.sendMessage(request, files...)
 	if err == nil {
 		err = s.socket.receiveMessage(&reply)
 	}
 	if err != nil {
-		return fmt.Errorf("lost the supervisor: %w", err)
+		return reply, fmt.Errorf("lost the supervisor: %w", err)
 	}
 	if reply.Error != "" {
-		return errors.New(reply.Error)
+		return reply, errors.New(reply.Error)
 	}
-	return nil
+	return reply, nil
 }
 
 // requestNamespaces makes the process of attributes the init of a PID namespace, with mounts of its own. Without root, it

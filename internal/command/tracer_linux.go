@@ -3,86 +3,115 @@ package command
 import (
 	"errors"
 	"maps"
+	"os"
+	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/wakeup"
 )
 
-// seizeTimeout bounds one wait for the tracer. The kernel blocks it while its target is inside execve.
-const seizeTimeout = time.Millisecond
+const (
+	// seizeTimeout bounds one wait for the tracer. The kernel blocks it while its target is inside execve.
+	seizeTimeout = time.Millisecond
+	// wakeupSignal interrupts the wait4 of a tracer's thread. The Go runtime discards it.
+	wakeupSignal = unix.Signal(signalCount - 1)
+)
 
-// tracer stops threads with ptrace for the duration of one freeze. Unlike SIGSTOP and SIGCONT, that sends no signal
-// to the process or to its parent. It never waits for a stopped thread, so a signal that stopped one stays pending.
+// tracer is the agent's one use of ptrace on the threads of a command. Unlike SIGSTOP and SIGCONT, a stop by ptrace sends no
+// signal to the process or to its parent. A traced thread is killed if the agent dies, so that it cannot run on.
+// All methods are safe for concurrent use.
 type tracer struct {
-	thread *disposableThread
-	// batchDone is nil unless the thread works on a batch.
-	batchDone <-chan error
-	// released closes once every thread is detached.
-	released chan struct{}
-	// boundThreads die if the tracer's thread exits.
-	boundThreads []threadStatus
+	supervisorPID int
+	hasOperations wakeup.Signal
 
 	mutex sync.Mutex
+	// thread makes all calls of ptrace. It is nil before the first operation.
+	thread     *disposableThread
+	operations []func()
+	isClosed   bool
+	// No thread leaves its stop while holdCount is above 0.
+	holdCount int
+	stops     []traceStop
 	// outcomes maps a tid to true if it will stop before it runs user code, and to false if it cannot be traced.
 	outcomes map[int]bool
+	// watcher is nil if each thread is detached at the end of its stop.
+	watcher *crashWatcher
 }
 
-func startTracer() *tracer {
-	return &tracer{thread: startDisposableThread(), released: make(chan struct{}), outcomes: map[int]bool{}}
+type traceStop struct {
+	tid    int
+	status unix.WaitStatus
 }
 
-// interruptThreads asks tids to stop, unless an earlier batch is unfinished. It returns all outcomes so far.
-func (t *tracer) interruptThreads(tids []int) map[int]bool {
-	if t.batchDone == nil && len(tids) > 0 {
-		t.batchDone = t.thread.submitOperation(func() error {
-			for _, tid := range tids {
-				t.interruptThread(tid)
-			}
-			return nil
-		})
+// getEvent returns 0 if the thread is about to receive s.status.StopSignal.
+func (s traceStop) getEvent() int { return int(s.status >> 16) }
+
+func newTracer(supervisorPID int) *tracer {
+	return &tracer{supervisorPID: supervisorPID, hasOperations: wakeup.NewSignal(), outcomes: map[int]bool{}}
+}
+
+func callPtrace(request, tid, data int) error {
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(tid), 0, uintptr(data), 0, 0); errno != 0 {
+		return errno
 	}
-	if t.batchDone != nil {
-		select {
-		case <-t.batchDone: //nolint:errcheck // A batch records its failures in outcomes.
-			t.batchDone = nil
-		case <-time.After(seizeTimeout):
-		}
-	}
+	return nil
+}
+
+// disableWakeupRestart clears SA_RESTART, in the second word of the kernel's struct sigaction.
+var disableWakeupRestart = sync.OnceFunc(func() {
+	const restartFlag = 0x10000000
+	var action [8]uintptr
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(wakeupSignal), 0, uintptr(unsafe.Pointer(&action)), signalCount/8, 0, 0)
+	action[1] &^= restartFlag
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(wakeupSignal), uintptr(unsafe.Pointer(&action)), 0, signalCount/8, 0, 0)
+})
+
+// submitOperation never blocks. The channel closes once the tracer's thread has run operation, or at once after close.
+func (t *tracer) submitOperation(operation func()) <-chan struct{} {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return maps.Clone(t.outcomes)
+	return t.submitOperationLocked(operation)
 }
 
-// interruptThread may be repeated, and must be for a running thread: execve can give its tid to an untraced one.
-func (t *tracer) interruptThread(tid int) {
-	seizeErr := unix.PtraceSeize(tid)
-	isInterrupted := unix.PtraceInterrupt(tid) == nil
-	if isInterrupted || !errors.Is(seizeErr, unix.ESRCH) {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.outcomes[tid] = isInterrupted
+func (t *tracer) submitOperationLocked(operation func()) <-chan struct{} {
+	done := make(chan struct{})
+	if t.isClosed {
+		close(done)
+		return done
+	}
+	t.operations = append(t.operations, func() { operation(); close(done) })
+	if t.thread == nil {
+		disableWakeupRestart()
+		t.thread = startDisposableThread()
+		t.thread.submitOperation(t.serveEvents)
+		t.thread.close()
+	}
+	t.hasOperations.NotifyReceiver()
+	go t.wakeThread(t.thread.tid, done)
+	return done
+}
+
+// wakeThread repeats its signal until done closes, because one that arrives just before wait4 is lost.
+func (t *tracer) wakeThread(tid int, done <-chan struct{}) {
+	for {
+		_ = unix.Tgkill(os.Getpid(), tid, wakeupSignal)
+		select {
+		case <-done:
+			return
+		case <-time.After(seizeTimeout):
+		}
+		// The thread may wait for an execve, which waits until the other threads of its process are reaped.
+		if letter, _ := readStateLetter(threadStatus{pid: tid, tid: tid}.getPath()); letter != 'R' {
+			threads, _ := listDescendantThreads(t.supervisorPID)
+			reapThreads(threads)
+		}
 	}
 }
 
-// bindThreads makes the kernel kill the frozen threads if the agent dies. They would otherwise be detached, and run
-// until their supervisor kills them. None of threads may be inside execve.
-func (t *tracer) bindThreads(threads []threadStatus) {
-	t.boundThreads = threads
-	<-t.setOptions(unix.PTRACE_O_EXITKILL) //nolint:errcheck // The operation cannot fail.
-}
-
-func (t *tracer) setOptions(options int) <-chan error {
-	return t.thread.submitOperation(func() error {
-		for _, thread := range t.boundThreads {
-			// This fails for a thread that waits in vfork, has another tracer or has exited.
-			_ = unix.PtraceSetOptions(thread.tid, options)
-		}
-		return nil
-	})
-}
-
-// reapThreads collects the traced threads that have exited, for which an execve of their process waits.
 func reapThreads(threads []threadStatus) {
 	for _, thread := range threads {
 		if thread.state == stateExited && thread.tid != thread.pid {
@@ -92,16 +121,126 @@ func reapThreads(threads []threadStatus) {
 	}
 }
 
-// releaseThreads ends the tracer's thread, whose exit detaches the descendants of supervisorPID in any state.
-func (t *tracer) releaseThreads(supervisorPID int) {
-	defer close(t.released)
-	t.setOptions(0)
-	t.thread.close()
-	for startTime := time.Now(); !t.thread.hasExited(); {
-		sleepBetweenPolls(time.Since(startTime))
-		if time.Since(startTime) > seizeTimeout {
-			threads, _ := listDescendantThreads(supervisorPID)
-			reapThreads(threads)
+// serveEvents runs operations and handles the stops and exits of traced threads, until close.
+func (t *tracer) serveEvents() error {
+	for {
+		t.mutex.Lock()
+		operations, isClosed := t.operations, t.isClosed
+		t.operations = nil
+		t.mutex.Unlock()
+		for _, operation := range operations {
+			operation()
+		}
+		if isClosed {
+			return nil
+		}
+		if t.endStops(); len(operations) > 0 {
+			continue
+		}
+		// These flags select the threads that this one traces, and leave out the agent's own children.
+		var status unix.WaitStatus
+		if tid, err := unix.Wait4(-1, &status, unix.WCLONE|unix.WNOTHREAD, nil); err == nil {
+			t.recordEvent(traceStop{tid, status})
+		} else if errors.Is(err, unix.ECHILD) {
+			<-t.hasOperations
 		}
 	}
+}
+
+func (t *tracer) recordEvent(stop traceStop) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.stops = slices.DeleteFunc(t.stops, func(earlier traceStop) bool { return earlier.tid == stop.tid })
+	switch {
+	case !stop.status.Stopped():
+	case t.watcher != nil && stop.tid == t.watcher.launcherTID:
+		t.endStopLocked(stop)
+	default:
+		t.stops = append(t.stops, stop)
+		if t.watcher != nil && t.watcher.handleStop(stop) {
+			t.holdCount++
+		}
+	}
+}
+
+// endStops lets the stopped threads go on, unless they are held.
+func (t *tracer) endStops() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.holdCount == 0 {
+		for _, stop := range t.stops {
+			t.endStopLocked(stop)
+		}
+		t.stops = nil
+	}
+}
+
+// endStopLocked leaves the thread as it would be without a tracer: it gets its signal, or stays in the stop of its process.
+func (t *tracer) endStopLocked(stop traceStop) {
+	request, signal := unix.PTRACE_CONT, 0
+	if stop.getEvent() == 0 {
+		signal = int(stop.status.StopSignal())
+	}
+	// A process that has stopped itself leaves the watch, because /proc would show its state as that of a traced one.
+	if isGroupStop := stop.getEvent() == unix.PTRACE_EVENT_STOP && stop.status.StopSignal() != unix.SIGTRAP; isGroupStop || t.watcher == nil {
+		request = unix.PTRACE_DETACH
+	}
+	_ = callPtrace(request, stop.tid, signal) // This fails if the thread has been killed.
+}
+
+// holdStops keeps each stopped thread stopped until releaseStops.
+func (t *tracer) holdStops() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.holdCount++
+	t.outcomes = map[int]bool{}
+}
+
+// releaseStops returns a channel that closes once the threads go on, or nil if none is stopped.
+func (t *tracer) releaseStops() <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.holdCount--; len(t.stops) == 0 {
+		return nil
+	}
+	return t.submitOperationLocked(t.endStops)
+}
+
+// interruptThreads asks tids to stop. It may be repeated, and must be for a running thread: execve can give its tid to an untraced one.
+func (t *tracer) interruptThreads(tids []int) (done <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	outcomes := t.outcomes
+	return t.submitOperationLocked(func() {
+		for _, tid := range tids {
+			if isInterrupted, exists := interruptThread(tid); exists {
+				t.mutex.Lock()
+				outcomes[tid] = isInterrupted
+				t.mutex.Unlock()
+			}
+		}
+	})
+}
+
+func interruptThread(tid int) (isInterrupted, exists bool) {
+	seizeErr := callPtrace(unix.PTRACE_SEIZE, tid, unix.PTRACE_O_EXITKILL)
+	isInterrupted = unix.PtraceInterrupt(tid) == nil
+	return isInterrupted, isInterrupted || !errors.Is(seizeErr, unix.ESRCH)
+}
+
+// getOutcomes covers the calls of interruptThreads since holdStops.
+func (t *tracer) getOutcomes() map[int]bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.outcomes)
+}
+
+// close kills the threads of the command that are still traced.
+func (t *tracer) close() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.thread != nil {
+		t.submitOperationLocked(func() {})
+	}
+	t.isClosed, t.watcher = true, nil
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"allstop/internal/wakeup"
@@ -26,10 +27,15 @@ const (
 
 // supervisedTree implements processTree with a supervisor from the pool.
 type supervisedTree struct {
-	platform       *linuxPlatform
-	directory      commandDirectory
-	program        string
-	supervisor     *supervisor
+	platform   *linuxPlatform
+	directory  commandDirectory
+	program    string
+	supervisor *supervisor
+	tracer     *tracer
+	// stopsReleased is the result of tracer.releaseStops at the last thaw.
+	stopsReleased <-chan struct{}
+	// watcher is nil if the kernel writes the core files, or nobody does.
+	watcher        *crashWatcher
 	stdout, stderr *outputPipe
 	exit           chan Exit
 	// isSupervisorBroken and hasSurvivors are set before startProcess fails or exit delivers.
@@ -70,18 +76,25 @@ func (t *supervisedTree) acquireResources(process Process) (err error) {
 	if t.supervisor, err = t.platform.acquireSupervisor(); err != nil {
 		return err
 	}
+	t.tracer = newTracer(t.supervisor.process.Process.Pid)
 	view := t.directory.getView(t.platform.isIsolated())
 	request := &prepareRequest{
 		Argv: process.Argv, Env: view.buildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
-		Overlay: process.Overlay, IsObserved: process.Observer != nil,
+		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
+		CorePattern: readCorePattern(),
 	}
 	if !filepath.IsAbs(request.WorkPath) {
 		request.WorkPath = filepath.Join(view.workPath, request.WorkPath)
 	}
-	if err := t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, streams...); err != nil {
+	reply, err := t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, streams...)
+	if err != nil {
 		t.isSupervisorBroken = true
 		return fmt.Errorf("prepare %q: %w", t.program, err)
+	}
+	if reply.LauncherTID != 0 {
+		t.watcher = watchCrashes(t.tracer, t.directory, reply.LauncherTID)
+		process.Observer = watchedObserver{process.Observer, sync.OnceFunc(t.watcher.detachThreads)}
 	}
 	if process.Observer != nil {
 		return t.serveObserver(request.WorkPath, process.Observer)
@@ -126,8 +139,10 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		if !t.platform.isIsolated() {
 			_ = unix.Kill(-firstPID, unix.SIGKILL)
 		}
-		t.stderr.appendNotice("the command was killed, because its supervisor process ended")
-		reply = supervisorReply{Exit: Exit{Code: KilledExitCode}, IsUnusable: true}
+		reply = supervisorReply{Exit: Exit{Code: KilledExitCode}, IsUnusable: true, Notice: "its supervisor process ended"}
+	}
+	if reply.Notice != "" {
+		t.stderr.appendNotice("the command was killed, because " + reply.Notice)
 	}
 	t.isSupervisorBroken, t.hasSurvivors = reply.IsUnusable, reply.HasSurvivors
 	if reply.HasSurvivors {
@@ -168,11 +183,19 @@ func sleepBetweenPolls(elapsed time.Duration) {
 
 // freezeProcesses retries after an error, such as a lack of descriptors; the group stays unconfirmed meanwhile.
 func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm func()) {
+	// Without this wait, freezes in quick succession would let the command make no progress.
+	if t.stopsReleased != nil {
+		select {
+		case <-t.stopsReleased:
+		case <-killed:
+		}
+	}
+	t.tracer.holdStops()
 	var boost priorityBoost
 	defer boost.restorePriorities(t.supervisor.process.Process.Pid)
 	hasLogged := false
 	for startTime := time.Now(); ; {
-		isFrozen, tids, err := t.supervisor.freezer.advanceFreeze()
+		isFrozen, tids, err := t.supervisor.freezer.advanceFreeze(t.tracer)
 		if isFrozen {
 			confirm()
 			return
@@ -192,6 +215,7 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 }
 
 func (t *supervisedTree) thawProcesses() {
+	defer func() { t.stopsReleased = t.tracer.releaseStops() }()
 	if err := t.supervisor.freezer.thawProcesses(); err != nil {
 		slog.Warn("cannot thaw a command", "directory", t.directory, "error", err)
 	}
@@ -214,6 +238,12 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 }
 
 func (t *supervisedTree) releaseResources() {
+	if t.tracer != nil {
+		t.tracer.close()
+	}
+	if t.watcher != nil {
+		t.watcher.close()
+	}
 	switch {
 	case t.hasSurvivors:
 		t.platform.abandonSupervisor(t.supervisor)

@@ -72,9 +72,16 @@ func (t *supervisedTree) serveObserver(workPath string, observer intercept.Handl
 
 // installFilter runs on the launcher thread, and must be its last step before the start.
 func (j *job) installFilter() error {
-	listener, err := intercept.InstallFilter()
+	install := intercept.InstallTraceFilter
+	if j.request.IsObserved {
+		install = intercept.InstallFilter
+	}
+	listener, err := install()
 	if err == nil {
 		j.replyFiles = append(j.replyFiles, listener)
+	} else if !j.request.IsObserved {
+		// The command then runs without a watcher.
+		j.launcherTID, err = 0, nil
 	}
 	return err
 }

@@ -58,7 +58,11 @@ var getFilter = sync.OnceValue(func() []unix.SockFilter {
 // InstallFilter intercepts the calls of the calling thread, which needs no_new_privs, and of its future children.
 // They block until another process passes listener to ServeListener.
 func InstallFilter() (listener *os.File, err error) {
-	instructions := getFilter()
+	return installFilter(getFilter())
+}
+
+func installFilter(instructions []unix.SockFilter) (listener *os.File, err error) {
+	instructions = slices.Concat(traceFilter, instructions)
 	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]}
 	// Without SPEC_ALLOW, kernels before Linux 5.16 slow the process down with speculation mitigations.
 	descriptor, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER,

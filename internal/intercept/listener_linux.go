@@ -87,6 +87,9 @@ func (s *server) serveCall() error {
 }
 
 func (s *server) reportCall() error {
+	if s.reportTraceCall() {
+		return nil
+	}
 	if s.call.architecture != nativeArchitecture {
 		return s.handler.HandleUnobservable(errors.New("it ran a 32-bit program"))
 	}

@@ -24,6 +24,11 @@ const (
 	TraceDiagnosticSize = 16 << 20
 	// CommandOutputSize bounds each of a command's stdout and stderr, which are copied into event logs.
 	CommandOutputSize = 4 << 20
+	// SlotThreadCount and MinSlotThreadCount bound the share of a node's native threads that a command gets for each CPU slot.
+	SlotThreadCount    = 4096
+	MinSlotThreadCount = 128
+	// BuildDiskSize bounds the files of one build's commands on a node whose disk is nearly full.
+	BuildDiskSize = 32 << 30
 	// ThreadDescriptionSize bounds the name and labels of a thread, which every stop reports.
 	ThreadDescriptionSize = 8 << 10
 	// LiveThreadCount bounds the threads of a build that have not ended.

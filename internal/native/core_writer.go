@@ -131,6 +131,7 @@ func (i *Image) encodeNotes() []byte {
 		}
 		status := make([]byte, statusRegistersOffset+len(thread.Registers)+wordSize)
 		byteOrder.PutUint32(status[statusTIDOffset:], uint32(thread.TID))
+		byteOrder.PutUint16(status[statusSignalOffset:], uint16(i.Signal))
 		copy(status[statusRegistersOffset:], thread.Registers)
 		notes = appendNote(notes, elf.NT_PRSTATUS, status)
 		if thread.FloatRegisters != nil {

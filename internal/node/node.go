@@ -174,7 +174,9 @@ func RunDaemon(ctx context.Context, config Config) error {
 		}
 		return builds
 	})
-	n.health = health.NewMonitor(config.DataDirectory, n.artifacts)
+	n.health = health.NewMonitor(config.DataDirectory, n.artifacts, n.runner)
+	n.shared.Health = n.health
+	n.artifacts.SetDiskCheck(n.health.CheckDisk)
 	n.shared.Debugger = commanddebug.NewService(commanddebug.Config{
 		NodeName: self.Name, TemporaryDirectory: filepath.Join(config.DataDirectory, "commands"), IsDiskFull: n.health.CheckDisk,
 	})

@@ -17,11 +17,6 @@ import (
 	"allstop/test/harness/e2e"
 )
 
-// keepsCrashes is false if the host's core files may go elsewhere than the directory of the process.
-func keepsCrashes() bool {
-	return !strings.ContainsAny(e2e.ReadFile("/proc/sys/kernel/core_pattern"), "/|@")
-}
-
 func TestFailedNinjaEdge(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "cc", "gdb", "unshare")
@@ -49,12 +44,10 @@ build result: check test
 		require.Equal(t, source+"\nunused\npartial\nlink\nresult\ntest\ntest.c\nunused.txt\n", cluster.RunAllstop("shell", build.Build, thread, "--",
 			"sh", "-ec", "pwd; cat link result; ls | grep -v ninja; rm test test.c; echo changed >result").RequireSuccess(t))
 	}
-	if keepsCrashes() {
-		require.Contains(t, cluster.RunAllstop("gdb", build.Build, thread, "--", "-batch").RequireSuccess(t), "2\t    return *(volatile int *)0;")
-		command := cluster.NewCommand("debug", filepath.Join(source, "build.ninja"))
-		command.Stdin = strings.NewReader("run\nframe 0\n")
-		require.Contains(t, harness.RunCommand(t, command).Stdout, "#0  main at "+source+"/test.c:2\n2\t    return *(volatile int *)0;")
-	}
+	require.Contains(t, cluster.RunAllstop("gdb", build.Build, thread, "--", "-batch").RequireSuccess(t), "2\t    return *(volatile int *)0;")
+	command := cluster.NewCommand("debug", filepath.Join(source, "build.ninja"))
+	command.Stdin = strings.NewReader("run\nframe 0\n")
+	require.Contains(t, harness.RunCommand(t, command).Stdout, "#0  main at "+source+"/test.c:2\n2\t    return *(volatile int *)0;")
 
 	directory := filepath.Join(source, "export")
 	cluster.RunAllstop("export", build.Build, thread, "--output-directory", directory).RequireSuccess(t)

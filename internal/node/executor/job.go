@@ -47,6 +47,8 @@ type Job struct {
 	// cacheKey is nil unless the result may be cached. runReason is why the cache did not answer.
 	cacheKey  *actioncache.Key
 	runReason string
+	// hasExceededDiskLimit is set if the node has removed the files of the command.
+	hasExceededDiskLimit bool
 	// subject is nil unless debuggers can examine the command.
 	subject *commanddebug.Subject
 
@@ -100,7 +102,7 @@ func (e *Executor) RunJob(ctx context.Context, job *Job) (*pb.CommandResult, err
 // runStagedJob begins again if an input turns out to be lost or corrupt, because its regeneration may need the job's slots.
 func (e *Executor) runStagedJob(ctx context.Context, job *Job) (*pb.CommandResult, error) {
 	for count := 0; ; {
-		result, err := e.executeInSlot(ctx, job)
+		result, err := e.executeWithDiskSpace(ctx, job)
 		if !job.noteLostInput(err) {
 			count++
 		}
@@ -163,6 +165,9 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 		err = e.storeChanges(job, session, result)
 	default:
 		err = e.storeOutputs(job, process, result)
+	}
+	if e.applyDiskLimit(job, process, result, err) {
+		return result, ctx.Err()
 	}
 	if err != nil {
 		return nil, err

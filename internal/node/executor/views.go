@@ -14,6 +14,7 @@ import (
 	"allstop/internal/actioncache"
 	"allstop/internal/command"
 	"allstop/internal/node/commanddebug"
+	"allstop/internal/node/health"
 	"allstop/internal/pb"
 	"allstop/internal/view"
 	"allstop/internal/workspace"
@@ -23,6 +24,7 @@ import (
 type Shared struct {
 	Cache          *actioncache.Cache
 	Debugger       *commanddebug.Service
+	Health         *health.Monitor
 	RetainedLayers view.RetainedLayers
 	viewDirectory  string
 	sandbox        command.Sandbox

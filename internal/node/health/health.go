@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"allstop/internal/artifact"
+	"allstop/internal/command"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -30,14 +31,15 @@ var impairmentGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 type Monitor struct {
 	directory string
 	artifacts *artifact.Service
+	disk      diskGuard
 
 	mu      sync.Mutex
 	reasons map[pb.ImpairmentKind]string
 }
 
 // NewMonitor returns a monitor for the node whose data is in directory.
-func NewMonitor(directory string, artifacts *artifact.Service) *Monitor {
-	m := &Monitor{directory: directory, artifacts: artifacts, reasons: map[pb.ImpairmentKind]string{}}
+func NewMonitor(directory string, artifacts *artifact.Service, runner *command.Runner) *Monitor {
+	m := &Monitor{directory: directory, artifacts: artifacts, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}}
 	m.CheckDisk() // The first heartbeat already has the result.
 	return m
 }
@@ -87,6 +89,9 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	for {
 		// A fixed interval could stay in phase with the period of a CPU quota.
 		dueTime := time.Now().Add(resourceCheckInterval/2 + rand.N(resourceCheckInterval))
+		if m.mayFillDisk() {
+			group.Go(func() { m.watchDisk(ctx, dueTime) })
+		}
 		if !wakeup.SleepFor(ctx, time.Until(dueTime)) {
 			return
 		}
@@ -96,14 +101,6 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 		}
 		m.checkMemory()
 	}
-}
-
-// CheckDisk reports whether the disk is short of space.
-func (m *Monitor) CheckDisk() bool {
-	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
-	reason := findDiskShortage(m.directory, m.isImpaired(kind))
-	m.setImpairment(kind, reason)
-	return reason != ""
 }
 
 func (m *Monitor) checkMemory() {

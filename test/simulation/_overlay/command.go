@@ -28,7 +28,7 @@ type simulatedUnwinder struct{}
 
 func (simulatedUnwinder) Close() {}
 
-func (simulatedPlatform) measureTree(string) int64               { return 0 }
+func (simulatedPlatform) measureTree(string) DiskUsage           { return DiskUsage{} }
 func (simulatedPlatform) moveCoreFiles(*Command, []string) error { return nil }
 func (simulatedPlatform) newUnwinder(context.Context) Unwinder   { return simulatedUnwinder{} }
 
@@ -95,4 +95,5 @@ func (t *simulatedTree) killProcesses() {
 func (t *simulatedTree) killFrozenProcesses()                { t.killProcesses() }
 func (t *simulatedTree) getExit() <-chan Exit                { return t.exit }
 func (t *simulatedTree) readOutput() (stdout, stderr []byte) { return nil, nil }
+func (t *simulatedTree) measureUnlinkedFiles() DiskUsage     { return DiskUsage{} }
 func (t *simulatedTree) releaseResources()                   {}

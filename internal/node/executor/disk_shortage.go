@@ -1,0 +1,36 @@
+package executor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"allstop/internal/command"
+	"allstop/internal/pb"
+)
+
+// executeWithDiskSpace is executeInSlot, but repeats a command that has failed while another one filled the disk.
+func (e *Executor) executeWithDiskSpace(ctx context.Context, job *Job) (result *pb.CommandResult, err error) {
+	e.Shared.Health.RepeatAfterShortage(ctx, func() bool {
+		if job.NeedsRelease() {
+			e.ReleaseJob(ctx, job, false)
+			job.subject = nil
+		}
+		result, err = e.executeInSlot(ctx, job)
+		return !job.hasExceededDiskLimit && (err != nil || describeFailure(job.Request, result) != "")
+	})
+	return result, err
+}
+
+// applyDiskLimit makes result that of a killed command if the node removes its files. err accompanies result.
+func (e *Executor) applyDiskLimit(job *Job, process *command.Command, result *pb.CommandResult, err error) bool {
+	if err != nil || describeFailure(job.Request, result) != "" {
+		e.Shared.Health.CheckDisk() // The command may have filled the disk since the last check.
+	}
+	notice := process.GetDiskNotice()
+	if job.hasExceededDiskLimit = notice != ""; job.hasExceededDiskLimit {
+		result.ExitCode, result.Outputs, result.Changes = command.KilledExitCode, nil, nil
+		result.Stderr = fmt.Appendf(slices.Clip(result.Stderr), "\n[allstop: %s]\n", notice)
+	}
+	return job.hasExceededDiskLimit
+}

@@ -1,0 +1,80 @@
+package health
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"allstop/internal/command"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/wakeup"
+)
+
+// Commands can write watchedFreeSize between two regular checks. Below it, the disk is checked every diskWatchInterval,
+// so that a command is killed while the reserve lasts.
+const (
+	watchedFreeSize   = 4 << 30
+	diskWatchInterval = 10 * time.Millisecond
+)
+
+// diskGuard ends a shortage that the commands of one build have caused, before the node reports it.
+type diskGuard struct {
+	runner *command.Runner
+	// mutex makes a check wait for the space that another one is freeing.
+	mutex sync.Mutex
+	// killCount is the number of commands that CheckDisk has killed.
+	killCount atomic.Int64
+}
+
+// CheckDisk reports whether the disk is short of space. If it is, it first kills the commands of builds above limits.BuildDiskSize.
+func (m *Monitor) CheckDisk() bool {
+	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_DISK
+	m.disk.mutex.Lock()
+	defer m.disk.mutex.Unlock()
+	for {
+		reason := findDiskShortage(m.directory, m.isImpaired(kind))
+		if reason == "" || !m.disk.runner.EnforceDiskLimit(computeBuildLimit(m.directory)) {
+			m.setImpairment(kind, reason)
+			return reason != ""
+		}
+		m.disk.killCount.Add(1)
+	}
+}
+
+func (m *Monitor) mayFillDisk() bool {
+	space, _, _ := measureDisk(m.directory)
+	return space.free < watchedFreeSize && !m.isImpaired(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK)
+}
+
+// watchDisk checks the disk while commands run, until endTime or until it stays short.
+func (m *Monitor) watchDisk(ctx context.Context, endTime time.Time) {
+	for time.Now().Before(endTime) && wakeup.SleepFor(ctx, diskWatchInterval) {
+		if m.disk.runner.GetSlotDemand() > 0 && m.CheckDisk() {
+			return
+		}
+	}
+}
+
+// computeBuildLimit returns what the commands of one build may keep of a disk that is short.
+func computeBuildLimit(directory string) command.DiskUsage {
+	// A capacity of 0 is unknown or unlimited.
+	space, inodes, _ := measureDisk(directory)
+	return command.DiskUsage{
+		Size:      min(cmp.Or(int64(space.capacity/4), math.MaxInt64), limits.BuildDiskSize),
+		FileCount: cmp.Or(int64(inodes.capacity/4), math.MaxInt64),
+	}
+}
+
+// RepeatAfterShortage calls attempt until it succeeds, or fails while no command has filled the disk.
+func (m *Monitor) RepeatAfterShortage(ctx context.Context, attempt func() (hasFailed bool)) {
+	for {
+		killCount := m.disk.killCount.Load()
+		if !attempt() || ctx.Err() != nil || m.CheckDisk() || m.disk.killCount.Load() == killCount {
+			return
+		}
+	}
+}

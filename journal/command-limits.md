@@ -1,0 +1,43 @@
+# Limits on a command's processes and disk
+
+## Problem
+
+Only memory was limited. A fork loop took every pid of its node: other commands failed with `EAGAIN`, and a Go program such as the agent dies when it cannot create a thread.
+A command that filled the disk failed every neighbor that could not move, and then moved on to fill three more disks.
+
+## Processes
+
+| Option | Verdict |
+|---|---|
+| `pids.max` of a cgroup for each command | Not built. An unprivileged agent often has no cgroup, and the agent would have to leave its own before it could enable the controller. |
+| `RLIMIT_NPROC` alone | It counts an account, so it separates commands only where each supervisor has a user namespace. It does not apply to root. |
+| `pid_max` of the PID namespace alone | Exact, but before Linux 6.14 the same file sets the limit of the host. |
+| A kernel limit without a kill | Not built. A fork loop would stay at its limit, and its runnable processes would starve the agent. |
+| **The supervisor counts and kills; the two kernel limits cover the time between samples** | Chosen |
+
+The limit is a share for each slot, so that a node whose slots all run the same broken test still has a third of its ids. With the kernel's default of 1,024 ids for each CPU, that is 682 threads.
+With systemd's `pid_max` it is usually the maximum of 4,096. The nodes of a local cluster each assume the whole host, as they do for memory.
+
+A sample reads the namespace's `/proc` and the link count of each `task` directory. The listing for memory opens three files for each thread, which is too slow for a supervisor that competes with a fork loop.
+For the same reason, the kill now precedes that listing. `dash` exits at its first failed fork, before any sample, so the supervisor also counts when the first process fails.
+
+## Disk
+
+| Option | Verdict |
+|---|---|
+| Project quotas, or an image for each command | Not built. Both need root, and quotas need a prepared file system. |
+| `RLIMIT_FSIZE` | Not built. It covers one file. |
+| A share for each slot, sampled all the time | Not built. Walking directories costs every command, and one large link step may rightly use most of an empty disk. |
+| **Measure only when the disk is short, and kill within the build that holds too much** | Chosen, as for [the heap](flat-memory.md) |
+
+Below a quarter of the disk, a build is not the cause, and its threads move as before. Above it, the kill comes before the node reports an impairment, so the runaway command visits no other node.
+
+The disk can be full for a moment anyway, since `fallocate` takes no time. So a command that failed while another was killed runs again, and the store repeats its writes.
+
+The test, on a tmpfs of 128 MiB beside a build that cannot move, found two errors in the first version. A command that ended by `ENOSPC` was judged only after its result was made, so it
+counted as a bystander of its own kill, and ran for ever. And the store repeated `write` but not `open`, which is what fails when the inodes are used up.
+
+## What remains
+
+- A command that fills the disk and deletes its files again between two checks, 10 ms apart, can fail a neighbor unnoticed.
+- Artifacts have no quota. A build that syncs them without end fills the pool's disks until they expire.

@@ -1,0 +1,87 @@
+//go:build linux
+
+package isolation_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"allstop/test/harness"
+	"allstop/test/harness/e2e"
+)
+
+// neighborProgram forks and writes on node-2, which its thread cannot leave, until a file exists.
+const neighborProgram = `
+SCRIPT = 'head -c 100000 /dev/urandom | cat > output && if [ -e "$0" ]; then echo done; fi'
+def work():
+    for index in range(1 << 30):
+        if index == 1:
+            print("started")
+        write_artifact("%d," % index * 5000)
+        if run_command(["sh", "-c", SCRIPT, get_param("path")]).stdout:
+            return "done"
+        sleep_ms(10)
+
+def main(): return join_thread(spawn_thread(work, labels = {"os": "windows"}))
+`
+
+// requireContainedFailures runs each script beside neighborProgram, which must outlive all their failures, as must the agent.
+func requireContainedFailures(t *testing.T, cluster *harness.Cluster, expectedText string, scripts ...string) {
+	path := filepath.Join(createSharedDirectory(t), "done")
+	neighbor := cluster.SubmitProgram(neighborProgram, "path="+path)
+	cluster.WaitForLog(neighbor, "started")
+	for _, script := range scripts {
+		e2e.RequireFailure(t, cluster.RunProgram(`
+def work(): run_command(["bash", "-c", get_param("script")], timeout_ms = 60000)
+def main(): join_thread(spawn_thread(work, labels = {"os": "windows"}))`, "script="+script), "exit code 137", expectedText)
+	}
+	e2e.CreateFile(t, path)
+	e2e.RequireResult(t, `"done"`, cluster.WaitForBuild(neighbor))
+	require.True(t, cluster.GetMember("node-2").Running)
+}
+
+func TestForkLoopsSpareOtherBuilds(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give the cluster a limit of its own")
+	}
+	scripts := []string{`while :; do sleep 600 & done`, `exec sh -c 'while :; do sleep 600 & done'`, `f() { f | f; }; f`}
+	t.Run("limit of the account", func(t *testing.T) {
+		// No other test has this account, whose threads the kernel counts together.
+		id := fmt.Sprint(unprivilegedID + 1)
+		cluster := startWrappedCluster(t, unprivilegedID+1, "prlimit", "--nproc=1200", "setpriv", "--reuid", id, "--regid", id, "--clear-groups")
+		requireContainedFailures(t, cluster, "more than 400 processes and threads", scripts...)
+	})
+	t.Run("limit of the cgroup", func(t *testing.T) {
+		cgroup := fmt.Sprint("/sys/fs/cgroup/pids/allstop-test-", os.Getpid())
+		if err := os.Mkdir(cgroup, 0o755); err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(func() { harness.WaitUntil(t, "the cgroup is empty", func() bool { return os.Remove(cgroup) == nil }) })
+		require.NoError(t, os.WriteFile(cgroup+"/pids.max", []byte("1200"), 0))
+		cluster := startWrappedCluster(t, 0, "sh", "-c", `echo $$ > "$0/cgroup.procs" && exec "$@"`, cgroup)
+		requireContainedFailures(t, cluster, "more than 400 processes and threads", scripts...)
+	})
+}
+
+func TestCommandThatFillsTheDiskSparesOtherBuilds(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "2")
+	directory := cluster.GetMember("node-2").DataDirectory
+	cluster.KillMember("node-2")
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=128M,nr_inodes=20000,mode=755"); err != nil {
+		t.Skipf("mounting a tmpfs needs privilege: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	cluster.StartMembers()
+	requireContainedFailures(t, cluster, "the node's disk is nearly full",
+		`head -c 200M /dev/zero > zeros`,
+		`head -c 200M /dev/zero > /tmp/zeros; sleep 600`,
+		`exec 3> zeros; rm zeros; head -c 200M /dev/zero >&3; sleep 600`,
+		`seq 30000 | xargs touch 2> /dev/null; sleep 600`)
+}
