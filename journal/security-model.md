@@ -71,10 +71,10 @@ So a user could resume, kill or share a build and leave no record.
 | Option | Verdict |
 |---|---|
 | Sync a local file first | Not built. It costs a disk write too, and goes with that controller's disk. |
-| Wait only for the first resume or step of a session | Not built. It keeps the old latency, but a crash still loses the later records. |
-| **One Raft entry for a change of the pool and its record; for any other action, an entry before it** | Chosen |
+| An entry before every action | Built in 8dc8a84, and measured below. |
+| **The same, except that a debugger's execution control runs beside its write** | Chosen |
 
-A submission or a share costs nothing more. A pause, resume or step waits for one Raft write, and a breakpoint hit for none. Whether the debug server refuses
+A change of the pool, such as a submission or a share, has its record in the same entry, and costs nothing more. Whether the debug server refuses
 a request is known only afterwards, so a second entry then withdraws the record.
 
 Three alternating runs of `bench storms --nodes 6 --threads 80 --storm-threads 4 --rate 400 --compilers 0 --storms 150 --storm-interval-ms 20 --steps 300`, on three cores
@@ -86,7 +86,8 @@ of a host whose disk and other cores were busy (load average 70). Each cell is p
 | Step to `stopped` | 1.5 / 4.2, 1.7 / 4.5, 1.2 / 3.1 | 2.6 / 5.9, 3.4 / 6.0, 4.1 / 6.9 |
 | `continue` to `stopped` | 5.2 / 7.7, 5.8 / 8.0, 4.6 / 6.5 | 7.7 / 15.1, 8.1 / 37.6, 7.9 / 10.7 |
 
-The last row now has the tail of the controllers' disks, so it is a looser bound on a stop than it was.
+Waiting gave steps and resumes the tail of the controllers' disks, and a pause would not have worked while those stall. So these no longer wait. A session's `attach` record is still
+durable before it sees anything, which tells who could have acted. A crash now loses at most the records whose write it interrupts.
 
 ## Who may be a router
 

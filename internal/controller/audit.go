@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// No action precedes its audit record. A change of the pool's state shares one Raft entry with its record, and
-// any other action waits for an entry that holds only the record.
+// A change of the pool's state shares one Raft entry with its audit record. Most other actions wait for an entry that
+// holds only the record. The execution control of a debugger runs beside that write, so that no stop waits for a disk.
 
 const maxAuditDetailLength = 256
 
@@ -38,18 +38,53 @@ func (c *controller) applyAuditedCommand(ctx context.Context, record *pb.AuditRe
 
 // saveAuditRecord returns once the log and a majority of the controllers have record.
 func (c *controller) saveAuditRecord(ctx context.Context, record *pb.AuditRecord) error {
-	err := c.replicateAuditRecord(ctx, record)
+	_, err := c.applyClientCommand(ctx, newAuditCommand(record))
 	if err == nil {
 		logAuditRecord(record)
 	}
 	return err
 }
 
-func (c *controller) replicateAuditRecord(ctx context.Context, record *pb.AuditRecord) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
-	_, err := c.applyCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_Audit{Audit: &pb.AuditRecordList{Records: []*pb.AuditRecord{record}}}})
-	return c.convertError(err)
+func newAuditCommand(record *pb.AuditRecord) *pb.PoolCommand {
+	return &pb.PoolCommand{Kind: &pb.PoolCommand_Audit{Audit: &pb.AuditRecordList{Records: []*pb.AuditRecord{record}}}}
+}
+
+// startAuditWrite applies command in the background, after previous has closed unless that is nil. Only the end of the
+// controller makes it give up.
+func (c *controller) startAuditWrite(command *pb.PoolCommand, previous chan struct{}) (done chan struct{}) {
+	done = make(chan struct{})
+	c.auditWrites.Store(done, nil)
+	go func() {
+		if previous != nil {
+			<-previous
+		}
+		if _, err := c.applyCommand(c.coordinators.ctx, command); err != nil {
+			slog.Warn("an audit record is only in this log", "error", err)
+		}
+		c.auditWrites.Delete(done)
+		close(done)
+	}()
+	return done
+}
+
+// waitForAuditWrite waits for a result of startAuditWrite.
+func (c *controller) waitForAuditWrite(ctx context.Context, done chan struct{}) error {
+	select {
+	case <-done:
+		return c.convertError(c.coordinators.ctx.Err())
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// waitForAuditWrites waits for the writes that have started.
+func (c *controller) waitForAuditWrites(ctx context.Context) error {
+	for done := range c.auditWrites.Range {
+		if err := c.waitForAuditWrite(ctx, done.(chan struct{})); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // auditAccess is saveAuditRecord for an action on a build.
@@ -57,20 +92,17 @@ func (c *controller) auditAccess(ctx context.Context, access buildAccess, action
 	return c.saveAuditRecord(ctx, newAuditRecord(access.user, action, access.record.Id, detail))
 }
 
-// auditCall is auditAccess followed by call, but withdraws the record if call is refused. A call that was
-// interrupted may have taken effect, so its record stays.
-func (c *controller) auditCall(ctx context.Context, access buildAccess, action, detail string, call func() error) error {
+// auditCall writes a record while call runs, and does not wait for that. It withdraws the record if call is refused.
+// A call that was interrupted may have taken effect, so its record stays.
+func (c *controller) auditCall(access buildAccess, action, detail string, call func() error) error {
 	record := newAuditRecord(access.user, action, access.record.Id, detail)
-	if err := c.replicateAuditRecord(ctx, record); err != nil {
-		return err
-	}
+	saved := c.startAuditWrite(newAuditCommand(record), nil)
 	err := call()
 	switch status.Code(err) {
 	case codes.OK, codes.Canceled, codes.DeadlineExceeded, codes.Unavailable:
-		logAuditRecord(record)
+		go logAuditRecord(record) // The log may be on a disk too.
 	default:
-		// After an error, the record of a request without an effect remains.
-		_, _ = c.applyClientCommand(ctx, &pb.PoolCommand{Kind: &pb.PoolCommand_WithdrawAuditRecord{WithdrawAuditRecord: record}})
+		c.startAuditWrite(&pb.PoolCommand{Kind: &pb.PoolCommand_WithdrawAuditRecord{WithdrawAuditRecord: record}}, saved)
 	}
 	return err
 }

@@ -60,15 +60,17 @@ type Config struct {
 }
 
 type controller struct {
-	config    Config
-	name      string
-	server    *transport.Server
-	dialer    *transport.Dialer
-	state     *poolstate.State
-	raft      *consensus.Node
-	registry  *membership.Registry
-	router    *mesh.Router
-	artifacts *artifact.Remote
+	config   Config
+	name     string
+	server   *transport.Server
+	dialer   *transport.Dialer
+	state    *poolstate.State
+	raft     *consensus.Node
+	registry *membership.Registry
+	router   *mesh.Router
+	// auditWrites has the channel of each unfinished startAuditWrite as a key.
+	auditWrites sync.Map
+	artifacts   *artifact.Remote
 	// coordinators is updated only under reconcileMu.
 	coordinators      *coordinatorSet
 	maintenanceNeeded wakeup.Signal

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -65,10 +66,17 @@ func (s *debugService) Attach(request *pb.AttachRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
-	if err := s.controller.auditAccess(ctx, access.buildAccess, "attach", ""); err != nil {
-		return err
-	}
-	return access.server.Attach(ctx, access.user.Name, request, authorizeStream(s.controller, access.buildAccess, stream.Send))
+	// The session is saved at the same time. It gets no event before the record is durable.
+	record := newAuditRecord(access.user, "attach", request.Build, "")
+	saved := s.controller.startAuditWrite(newAuditCommand(record), nil)
+	logAuditRecord(record)
+	waitForRecord := sync.OnceValue(func() error { return s.controller.waitForAuditWrite(ctx, saved) })
+	return access.server.Attach(ctx, access.user.Name, request, authorizeStream(s.controller, access.buildAccess, func(event *pb.DebugEvent) error {
+		if err := waitForRecord(); err != nil {
+			return err
+		}
+		return stream.Send(event)
+	}))
 }
 
 func (s *debugService) Detach(ctx context.Context, request *pb.DetachRequest) (*pb.Empty, error) {
@@ -76,7 +84,7 @@ func (s *debugService) Detach(ctx context.Context, request *pb.DetachRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, s.controller.auditCall(ctx, access.buildAccess, "detach", "", func() error {
+	return &pb.Empty{}, s.controller.auditCall(access.buildAccess, "detach", "", func() error {
 		return access.server.Detach(ctx, access.user.Name, request)
 	})
 }
@@ -87,7 +95,7 @@ func (s *debugService) SetBreakpoints(ctx context.Context, request *pb.SetBreakp
 		return nil, err
 	}
 	var response *pb.SetBreakpointsResponse
-	err = s.controller.auditCall(ctx, access.buildAccess, "set breakpoints", fmt.Sprintf("count %d", len(request.Breakpoints)), func() (err error) {
+	err = s.controller.auditCall(access.buildAccess, "set breakpoints", fmt.Sprintf("count %d", len(request.Breakpoints)), func() (err error) {
 		response, err = access.server.SetBreakpoints(ctx, access.user.Name, request)
 		return err
 	})
@@ -108,7 +116,7 @@ func (s *debugService) Pause(ctx context.Context, request *pb.SessionRequest) (*
 		return nil, err
 	}
 	var snapshot *pb.Snapshot
-	err = s.controller.auditCall(ctx, access.buildAccess, "pause", "", func() (err error) {
+	err = s.controller.auditCall(access.buildAccess, "pause", "", func() (err error) {
 		snapshot, err = access.server.Pause(ctx, access.user.Name, request)
 		return err
 	})
@@ -127,7 +135,7 @@ func (s *debugService) Resume(ctx context.Context, request *pb.ResumeRequest) (*
 	if request.StepThread != 0 {
 		action, detail = "step", fmt.Sprintf("thread %d", request.StepThread)
 	}
-	return &pb.Empty{}, s.controller.auditCall(ctx, access.buildAccess, action, detail, func() error {
+	return &pb.Empty{}, s.controller.auditCall(access.buildAccess, action, detail, func() error {
 		return access.server.Resume(ctx, access.user.Name, request)
 	})
 }
@@ -169,7 +177,7 @@ func (s *debugService) RestartThread(ctx context.Context, request *pb.RestartThr
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, s.controller.auditCall(ctx, access.buildAccess, "restart", fmt.Sprintf("thread %d", request.Thread), func() error {
+	return &pb.Empty{}, s.controller.auditCall(access.buildAccess, "restart", fmt.Sprintf("thread %d", request.Thread), func() error {
 		return access.server.RestartThread(ctx, access.user.Name, request)
 	})
 }

@@ -166,6 +166,9 @@ func (s *poolService) ListAuditRecords(ctx context.Context, request *pb.BuildReq
 	if err != nil {
 		return nil, err
 	}
+	if err := c.waitForAuditWrites(ctx); err != nil {
+		return nil, err
+	}
 	return &pb.AuditRecordList{Records: c.state.ListAuditRecords(request.Build)}, nil
 }
 
