@@ -73,10 +73,23 @@ blamed the oldest busy thread: the neighbor failed. It is now the most that a th
 **A reused slice leaked.** The test of many joiners failed in about half of its runs on a busy host, with 8 MB charged and 150 MB live. The guess was the event log's buffer.
 A heap profile showed histories instead: a shard reused its list of started threads without clearing it, and so kept every thread of its largest batch of spawns.
 
-**The 40 flooding builds are not solved.** Their heap profile has 80 MB in the queues of links, 75 MB in the buffers of event logs and 45 MB in
-backups, none of which is charged to a build. Two guesses were wrong. Waiting for those buffers to drain before the census left 8 to 10
-failures in three runs. Shrinking a log's buffer at 3 times its content, not 8, left 16 and 20, on a busier host. Neither was kept. The
-errors are explicit and no agent dies. The next step is to size the links' queues and the message window from the node's memory.
+**The 40 flooding builds** had 80 MB in the queues of links, 75 MB in the buffers of event logs and 45 MB in backups, none of which is charged to a build.
+Waiting for those buffers to drain before the census left 8 to 10 failures in three runs. Shrinking a log's buffer at 3 times its content, not 8, left 16 and 20, on a busier host.
+
+The cause was that only the message window bounded a shard's unacknowledged messages, and it is the same 4 MiB for any number of builds. It cannot shrink, since a program
+may rely on it not to deadlock. But a receiver's shard acknowledges without its thread, so waiting for that is safe. Single runs on three nodes with a heap limit of 341 MiB, all on three cores of a busy host:
+
+| Change, each added to those above | Builds | Failed | Peak live heap, MiB | Time, s |
+|---|---|---|---|---|
+| None | 40 | 11 | 422 | 35 |
+| Messages count towards a shard's outbox | 40 | 0 | 372 | 42 |
+| Buffers divide a sixteenth of the heap, down to 512 KiB | 40 | 0 | 274 | 38 |
+| The same | 40 whose receivers first sleep 15 s | 14 | 421 | 37 |
+| A census waits while the heap drains | 40 whose receivers first sleep 15 s | 0 | 404 | 46 |
+| The same | 100 | 0 | 385 | 119 |
+
+Full mailboxes can still exceed a heap. Each such build held 7 to 8 MB, so a neighbor with 10 MB of variables was the largest, and failed first. The census now
+treats the builds that hold mostly pending data as one party, and takes from them if they outweigh the rest.
 
 ## What still grows
 

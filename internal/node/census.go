@@ -118,6 +118,7 @@ func (b *build) MeasureMemory(sizeLimit int) *heaplimit.BuildCharge {
 				"it has %d threads there, and %d bytes of pending messages, arguments and records", size, limit, threadCount, stateSize))
 		})
 	}
+	charge.PendingSize = stateSize
 	if charge.Size += stateSize; program == nil {
 		return charge
 	}

@@ -18,7 +18,7 @@ const minReservationSize = 16 << 10
 func getMemoryBudget() int { return guard.GetHeapLimit() / 16 }
 
 // minBufferSize keeps a spill worth its synced write.
-const minBufferSize = 1 << 20
+const minBufferSize = 512 << 10
 
 // sharedMemory bounds what the runtime holds for all builds together, whatever their number.
 type sharedMemory struct {
@@ -31,9 +31,9 @@ func newSharedMemory() *sharedMemory {
 	return &sharedMemory{loads: semaphore.NewWeighted(int64(getMemoryBudget()))}
 }
 
-// setBuildCount divides an eighth of the heap among the buffers of the builds. The event log holds up to four more copies of each.
+// setBuildCount divides a sixteenth of the heap among the buffers of the builds. The event log holds up to four more copies of each.
 func (m *sharedMemory) setBuildCount(count int) {
-	m.bufferSize.Store(int64(min(max(guard.GetHeapLimit()/8/max(count, 1), minBufferSize), shard.MaxBufferSize)))
+	m.bufferSize.Store(int64(min(max(guard.GetHeapLimit()/16/max(count, 1), minBufferSize), shard.MaxBufferSize)))
 }
 
 // getBufferSize returns the argument of shard.SetBufferSize.

@@ -33,8 +33,8 @@ type spillTarget struct {
 	log    *pb.TieredLog
 }
 
-// SetBufferSize sets the size of the tails, and of the unacknowledged spawns and results, at which the shard's threads
-// wait. Flow control bounds its messages. The host must check NeedsSpill afterwards.
+// SetBufferSize sets the size of the tails, and of the unacknowledged spawns, results and messages, at which the shard's
+// threads wait. The host must check NeedsSpill afterwards.
 func (s *Shard) SetBufferSize(size int) { s.bufferSize = size }
 
 // GetBufferSize returns the argument of SetBufferSize.
@@ -46,7 +46,7 @@ func (s *Shard) NeedsSpill() bool { return s.state.spillableSize >= s.GetBufferS
 // IsAwaitingSpill reports whether threads must wait for a spill.
 func (s *Shard) IsAwaitingSpill() bool { return s.state.spillableSize >= s.GetBufferSize() }
 
-// IsOutboxFull reports whether threads must wait for other shards to accept spawns and results.
+// IsOutboxFull reports whether threads must wait for other shards to accept spawns, results and messages.
 func (s *Shard) IsOutboxFull() bool { return s.state.outboxSize >= s.GetBufferSize() }
 
 // PlanSpill selects the longest tails. The short ones often end with their thread or at its next continue_as.
@@ -147,7 +147,7 @@ func (s *state) countThreadLogs(thread *pb.ThreadImage, sign int) {
 func (s *state) countEnvelopes(sign int, envelopes ...*pb.Envelope) {
 	for _, envelope := range envelopes {
 		switch envelope.Kind.(type) {
-		case *pb.Envelope_Spawn, *pb.Envelope_Result:
+		case *pb.Envelope_Spawn, *pb.Envelope_Result, *pb.Envelope_Message:
 			s.outboxSize += sign * envelope.SizeVT()
 		}
 	}

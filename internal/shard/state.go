@@ -47,7 +47,7 @@ type state struct {
 	recipes       *pb.TieredLog
 	recipeOffsets map[string]uint64
 	archive       *pb.RecordingArchive
-	// spillableSize is the size of the tails worth spilling, and outboxSize that of the spawns and results in outboxes.
+	// spillableSize is the size of the tails worth spilling, and outboxSize that of the spawns, results and messages in outboxes.
 	spillableSize, outboxSize int
 
 	// changes describes the last record applied.

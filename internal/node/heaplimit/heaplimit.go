@@ -17,6 +17,12 @@ import (
 // suspensionTimeout bounds the wait for threads to reach a safe point. The values of the others are not measured.
 const suspensionTimeout = time.Second
 
+// A drain has ended once the heap has reached no new minimum in drainCheckCount checks.
+const (
+	drainCheckInterval = 250 * time.Millisecond
+	drainCheckCount    = 8
+)
+
 // Build is a build on the node, as a census sees it.
 type Build interface {
 	// SuspendThreads keeps the threads at their next safe point, where they allocate nothing, until resume is called.
@@ -132,8 +138,27 @@ func (e *Enforcer) reclaimMemory() (liveSize int) {
 	if e.hasEndedBuilds() && chargedSize <= limit {
 		return liveSize
 	}
+	if findFloodingBuilds(charges) != nil {
+		drainedSize := liveSize - waitForDrain(liveSize, limit-(usedSize-liveSize), capacity)
+		if liveSize, usedSize = liveSize-drainedSize, usedSize-drainedSize; usedSize <= limit {
+			return liveSize
+		}
+	}
 	for _, chosen := range selectVictims(charges, usedSize, limit, capacity) {
 		chosen.fail(chosen.size, limit)
+	}
+	return liveSize
+}
+
+// waitForDrain lets event logs and links send what the suspended threads have produced, for as long as that shrinks
+// the heap from liveSize and it stays between limit and capacity. It returns the new live size.
+func waitForDrain(liveSize, limit, capacity int) int {
+	for minSize, checkCount := liveSize, 0; checkCount < drainCheckCount && liveSize > limit/8*7 && liveSize <= capacity; checkCount++ {
+		time.Sleep(drainCheckInterval)
+		runtime.GC()
+		if liveSize = guard.GetLiveSize(); liveSize < minSize-minFailedThreadSize {
+			minSize, checkCount = liveSize, -1
+		}
 	}
 	return liveSize
 }

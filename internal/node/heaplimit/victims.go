@@ -12,6 +12,8 @@ const minFailedThreadSize = 4 << 20
 type BuildCharge struct {
 	// Size is the total, including the threads.
 	Size int
+	// PendingSize is the part for messages, arguments and records, of which the runtime has temporary copies.
+	PendingSize int
 	// Fail fails the whole build, which holds size bytes.
 	Fail func(size, limit int)
 	// threads lists those whose failure would be a remedy, or whose allocations may be.
@@ -39,6 +41,23 @@ type victim struct {
 	size int
 }
 
+// findFloodingBuilds returns the builds that hold mostly pending data, if together they hold more than all others.
+// Each may be smaller than a build that has no part in the flood.
+func findFloodingBuilds(charges []*BuildCharge) (flooding []*BuildCharge) {
+	excessSize := 0
+	for _, charge := range charges {
+		if charge.PendingSize > charge.Size/2 {
+			flooding, excessSize = append(flooding, charge), excessSize+charge.Size
+		} else {
+			excessSize -= charge.Size
+		}
+	}
+	if excessSize <= 0 {
+		return nil
+	}
+	return flooding
+}
+
 // selectVictims takes from the largest charge, again and again, until usedSize is safely within limit. It
 // prefers a thread to its build. Beyond capacity the agent itself is at risk.
 func selectVictims(charges []*BuildCharge, usedSize, limit, capacity int) (victims []victim) {
@@ -60,6 +79,9 @@ func selectVictims(charges []*BuildCharge, usedSize, limit, capacity int) (victi
 	}
 	for _, charge := range charges {
 		slices.SortFunc(charge.threads, func(a, b ThreadCharge) int { return b.Size - a.Size })
+	}
+	if flooding := findFloodingBuilds(charges); flooding != nil {
+		charges = flooding
 	}
 	firstSize := 0
 	for charges = slices.Clone(charges); usedSize > limit/8*7 && len(charges) > 0; {

@@ -51,3 +51,16 @@ func TestVictimsComeFromTheBuildThatHoldsMost(t *testing.T) {
 		require.Equal(t, test.expected, actual[test.hog], name)
 	}
 }
+
+func TestManySmallFloodsSpareALargerNeighbor(t *testing.T) {
+	const mib = 1 << 20
+	failedCount := 0
+	charges := []*BuildCharge{{Size: 60 * mib, Fail: func(int, int) { t.Error("the neighbor was selected") }}}
+	for range 30 {
+		charges = append(charges, &BuildCharge{Size: 8 * mib, PendingSize: 7 * mib, Fail: func(int, int) { failedCount++ }})
+	}
+	for _, chosen := range selectVictims(charges, 328*mib, 320*mib, 400*mib) {
+		chosen.fail(chosen.size, 320*mib)
+	}
+	require.Equal(t, 6, failedCount)
+}
