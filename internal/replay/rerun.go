@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
@@ -41,9 +42,9 @@ type pass struct {
 	timeline *Timeline
 	rerun    *interpreter.Rerun
 	// visit returns false to end the pass.
-	visit  func(statement) bool
-	reader *tieredlog.Reader
-	offset uint64
+	visit   func(statement) bool
+	history *historyStream
+	offset  uint64
 	// unfinished holds the statement that each frame is in, outermost first.
 	unfinished []statement
 	// calls is nil if the timeline has them already.
@@ -51,7 +52,7 @@ type pass struct {
 }
 
 func (t *Timeline) newPass(ctx context.Context) *pass {
-	p := &pass{ctx: ctx, timeline: t, reader: t.newReader(ctx, t.recording.History)}
+	p := &pass{ctx: ctx, timeline: t}
 	if t.calls == nil {
 		p.calls = []call{}
 	}
@@ -68,7 +69,9 @@ func (t *Timeline) newReader(ctx context.Context, log *pb.TieredLog) *tieredlog.
 // visitStatements calls visit before each statement. end is nil if visit has ended the pass.
 func (p *pass) visitStatements(visit func(statement) bool) (end *interpreter.Moment, err error) {
 	t := p.timeline
-	p.visit = visit
+	history, closeHistory := t.startHistoryStream(p.ctx)
+	defer closeHistory()
+	p.visit, p.history = visit, history
 	defer context.AfterFunc(p.ctx, p.rerun.AbortExecution)()
 	endMoment, err := p.rerun.RunToEnd()
 	if errors.Is(err, errVisited) {
@@ -108,14 +111,11 @@ func (p *pass) finishStatements(depth int) {
 
 func (p *pass) ReplayCall(request *pb.Request) (*pb.Outcome, error) {
 	t := p.timeline
-	if p.offset == tieredlog.GetSize(t.recording.History) {
-		return nil, nil
-	}
-	step := &pb.HistoryStep{}
-	nextOffset, err := p.reader.ReadEntry(p.offset, step)
-	if err != nil {
+	decoded, err := p.history.readStep()
+	if decoded == nil {
 		return nil, err
 	}
+	step := &decoded.HistoryStep
 	if operation := shard.GetOperation(request); operation != step.Operation {
 		return nil, newDivergenceError("it calls %s, but its history has %s", operation, step.Operation)
 	}
@@ -129,14 +129,17 @@ func (p *pass) ReplayCall(request *pb.Request) (*pb.Outcome, error) {
 		if len(p.unfinished) > 0 {
 			position = p.unfinished[len(p.unfinished)-1].position
 		}
+		if len(p.calls) == cap(p.calls) {
+			p.calls = slices.Grow(p.calls, len(p.calls)+1) // append would add only a quarter
+		}
 		p.calls = append(p.calls, newCall(position, p.offset, request, step))
 	}
-	p.offset = nextOffset
+	p.offset = decoded.nextOffset
 	if isContentOmitted(step) {
 		content, err := t.replayer.readArtifact(p.ctx, request.GetReadArtifact())
 		return &pb.Outcome{Content: content}, err
 	}
-	return shard.GetOutcome(step), nil
+	return decoded.outcome, nil
 }
 
 // isContentOmitted reports whether step has read an artifact that is too large for a history.
