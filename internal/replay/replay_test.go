@@ -349,6 +349,11 @@ func BenchmarkMillionEvents(b *testing.B) {
 	o := newOriginal(b, fmt.Sprintf(echoProgram, 500_000))
 	o.thread.RunEntry()
 	timeline := o.newTimeline(b)
+	b.Run("original", func(b *testing.B) {
+		for b.Loop() {
+			newOriginal(b, fmt.Sprintf(echoProgram, 500_000)).thread.RunEntry()
+		}
+	})
 	b.Run("rerun", func(b *testing.B) {
 		for b.Loop() {
 			timeline.window, timeline.calls = nil, nil

@@ -42,9 +42,12 @@ type pass struct {
 	timeline *Timeline
 	rerun    *interpreter.Rerun
 	// visit returns false to end the pass.
-	visit   func(statement) bool
-	history *historyStream
-	offset  uint64
+	visit  func(statement) bool
+	reader *tieredlog.Reader
+	offset uint64
+	// step and received are reused by each call. They would be a quarter of what a rerun allocates.
+	step     pb.HistoryStep
+	received pb.Outcome
 	// unfinished holds the statement that each frame is in, outermost first.
 	unfinished []statement
 	// calls is nil if the timeline has them already.
@@ -52,7 +55,7 @@ type pass struct {
 }
 
 func (t *Timeline) newPass(ctx context.Context) *pass {
-	p := &pass{ctx: ctx, timeline: t}
+	p := &pass{ctx: ctx, timeline: t, reader: t.newReader(ctx, t.recording.History)}
 	if t.calls == nil {
 		p.calls = []call{}
 	}
@@ -69,9 +72,7 @@ func (t *Timeline) newReader(ctx context.Context, log *pb.TieredLog) *tieredlog.
 // visitStatements calls visit before each statement. end is nil if visit has ended the pass.
 func (p *pass) visitStatements(visit func(statement) bool) (end *interpreter.Moment, err error) {
 	t := p.timeline
-	history, closeHistory := t.startHistoryStream(p.ctx)
-	defer closeHistory()
-	p.visit, p.history = visit, history
+	p.visit = visit
 	defer context.AfterFunc(p.ctx, p.rerun.AbortExecution)()
 	endMoment, err := p.rerun.RunToEnd()
 	if errors.Is(err, errVisited) {
@@ -111,11 +112,15 @@ func (p *pass) finishStatements(depth int) {
 
 func (p *pass) ReplayCall(request *pb.Request) (*pb.Outcome, error) {
 	t := p.timeline
-	decoded, err := p.history.readStep()
-	if decoded == nil {
+	if p.offset == tieredlog.GetSize(t.recording.History) {
+		return nil, nil
+	}
+	step := &p.step
+	*step = pb.HistoryStep{}
+	nextOffset, err := p.reader.ReadEntry(p.offset, step)
+	if err != nil {
 		return nil, err
 	}
-	step := &decoded.HistoryStep
 	if operation := shard.GetOperation(request); operation != step.Operation {
 		return nil, newDivergenceError("it calls %s, but its history has %s", operation, step.Operation)
 	}
@@ -134,12 +139,16 @@ func (p *pass) ReplayCall(request *pb.Request) (*pb.Outcome, error) {
 		}
 		p.calls = append(p.calls, newCall(position, p.offset, request, step))
 	}
-	p.offset = decoded.nextOffset
+	p.offset = nextOffset
 	if isContentOmitted(step) {
 		content, err := t.replayer.readArtifact(p.ctx, request.GetReadArtifact())
 		return &pb.Outcome{Content: content}, err
 	}
-	return decoded.outcome, nil
+	if step.Message != nil {
+		p.received.Value = step.Message.Value
+		return &p.received, nil
+	}
+	return shard.GetOutcome(step), nil
 }
 
 // isContentOmitted reports whether step has read an artifact that is too large for a history.
