@@ -28,7 +28,7 @@ func TestScenariosRunAgainstExistingCluster(t *testing.T) {
 		"overload":    "--sessions 2 --threads 10 --duration 200ms",
 		"messages":    "--threads 8 --rounds 70 --repeats 1",
 		"round-trips": "--threads 3 --rounds 5",
-		"replay":      "--threads 10 --events 100 --steps 20 --repeats 1",
+		"replay":      "--threads 10 --events 100 --steps 20 --repeats 1 --pause-ms 1200",
 		"spawns":      "--threads 10 --ended 1 --stops 2",
 		"makespan":    "--jobs 6 --depth 2 --time-percent 0 --repeats 1",
 		"artifacts":   "--count 2 --large-size 2000000 --shared-size 1000 --readers 3",

@@ -18,7 +18,8 @@ import (
 const (
 	replayProgram = "replay.star"
 	// stepsPerIteration is the number of steps through the last loop of the program.
-	stepsPerIteration = 4
+	stepsPerIteration    = 4
+	pauseRequestInterval = 20 * time.Millisecond
 )
 
 // defineReplay measures target 15: the opening of a failed build and of its dump, and steps back through a long history.
@@ -26,6 +27,7 @@ func defineReplay(flags *flag.FlagSet) func(context.Context, *environment) error
 	threadCount := flags.Int("threads", 4000, "threads of the build that is opened")
 	eventCount := flags.Int("events", 1_000_000, "recorded calls of the thread that steps back")
 	stepCount := flags.Int("steps", 1000, "steps back")
+	pauseMs := flags.Int("pause-ms", 5000, "time between the second live stop and its first step back")
 	repeatCount := defineRepeats(flags)
 	return func(ctx context.Context, env *environment) error {
 		if *stepCount > *eventCount {
@@ -39,15 +41,18 @@ func defineReplay(flags *flag.FlagSet) func(context.Context, *environment) error
 		if err != nil {
 			return err
 		}
-		err = measureStepsBack(ctx, "ended build", *eventCount, *stepCount, func() (*dapclient.Client, error) {
+		err = measureStepsBack(ctx, "ended build", *eventCount, *stepCount, 0, func() (*dapclient.Client, error) {
 			return env.beginSession(ctx, "attach", dapclient.Object{"build": build}, replayProgram)
 		})
 		if err != nil {
 			return err
 		}
-		return measureStepsBack(ctx, "live stop", *eventCount, *stepCount, func() (*dapclient.Client, error) {
-			return env.launchProgram(ctx, replayProgram, params)
-		})
+		launchBuild := func() (*dapclient.Client, error) { return env.launchProgram(ctx, replayProgram, params) }
+		if err := measureStepsBack(ctx, "live stop", *eventCount, *stepCount, 0, launchBuild); err != nil {
+			return err
+		}
+		pause := time.Duration(*pauseMs) * time.Millisecond
+		return measureStepsBack(ctx, fmt.Sprintf("live stop of %v", pause), *eventCount, *stepCount, pause, launchBuild)
 	}
 }
 
@@ -104,7 +109,7 @@ func measureOpening(ctx context.Context, env *environment, threadCount, repeatCo
 }
 
 // measureStepsBack times each step until an editor has the new stack and locals.
-func measureStepsBack(ctx context.Context, label string, eventCount, stepCount int, openSession func() (*dapclient.Client, error)) error {
+func measureStepsBack(ctx context.Context, label string, eventCount, stepCount int, pause time.Duration, openSession func() (*dapclient.Client, error)) error {
 	client, err := openSession()
 	if err != nil {
 		return err
@@ -114,9 +119,18 @@ func measureStepsBack(ctx context.Context, label string, eventCount, stepCount i
 	if err != nil {
 		return err
 	}
-	var firstLocals, steps samples
+	var firstLocals, laterLocals, steps samples
 	if err := firstLocals.measureOperation(func() error { return showStop(ctx, client, stopped) }); err != nil {
 		return err
+	}
+	// The adapter prepares the step meanwhile, which must not delay other requests.
+	for deadline := time.Now().Add(pause); time.Now().Before(deadline); time.Sleep(pauseRequestInterval) {
+		if err := laterLocals.measureOperation(func() error { return showStop(ctx, client, stopped) }); err != nil {
+			return err
+		}
+	}
+	if len(laterLocals) > 0 {
+		printRows([]row{{"15 " + label + ": locals meanwhile", laterLocals}})
 	}
 	for index := range stepCount {
 		err := steps.measureOperation(func() error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -38,7 +39,7 @@ func openFailureCut(ctx context.Context, caller Caller, buildStatus *pb.BuildSta
 	if err != nil {
 		return nil, err
 	}
-	opened, err := dump.OpenFailureCut(ctx, buildStatus, ref, newArtifactReader(caller, build))
+	opened, err := dump.OpenFailureCut(ctx, buildStatus, ref, newArtifactReader(caller, build, new(atomic.Int64)))
 	if err == nil {
 		err = addTargetFiles(ctx, caller, build, opened.Content.Program)
 	}
@@ -48,8 +49,9 @@ func openFailureCut(ctx context.Context, caller Caller, buildStatus *pb.BuildSta
 	return newDumpStop(opened), nil
 }
 
-func newArtifactReader(caller Caller, build uint64) replay.ArtifactReader {
+func newArtifactReader(caller Caller, build uint64, downloadedSize *atomic.Int64) replay.ArtifactReader {
 	return dump.CacheArtifacts(func(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
+		downloadedSize.Add(ref.GetSize())
 		err = caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
 			content, err = artifact.DownloadContent(ctx, connection, ref)
 			return err
@@ -147,7 +149,7 @@ func (s *Stop) newArtifactReader() replay.ArtifactReader {
 	if s.dump != nil {
 		return s.dump.ReadArtifact
 	}
-	return newArtifactReader(s.caller, s.snapshot.Build)
+	return newArtifactReader(s.caller, s.snapshot.Build, &s.downloadedSize)
 }
 
 // selectDumpCommands is InspectCommands for a dump.
@@ -169,7 +171,7 @@ func (s *Stop) fetchRecordings(ctx context.Context, thread uint32) (*pb.Dump, er
 	nodes := slices.DeleteFunc(slices.Clone(s.snapshot.Nodes), func(node *pb.SnapshotNode) bool {
 		return node.State != pb.ThreadState_THREAD_STATE_STOPPED || listed != nil && node.Name != listed.Node
 	})
-	readArtifact := newArtifactReader(s.caller, build)
+	readArtifact := s.newArtifactReader()
 	parts, err := dump.FetchAll(ctx, nodes, func(ctx context.Context, node *pb.SnapshotNode) (*pb.NodeDump, error) {
 		var part *pb.StoredPart
 		err := s.callInEpoch(ctx, func(id revisionID) error {

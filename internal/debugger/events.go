@@ -278,12 +278,12 @@ func (e *eventStream) handleSnapshot(snapshot *pb.Snapshot) {
 		kind = EventRenumbered
 	}
 	stop := NewStop(e.session.pool, e.session.program, snapshot)
-	e.session.stop.Store(stop)
+	e.session.replaceStop(stop)
 	e.handle(Event{Kind: kind, Stop: stop})
 }
 
 func (e *eventStream) handleRunning(err error) {
-	if e.session.stop.Swap(nil) != nil {
+	if e.session.replaceStop(nil) != nil {
 		e.handle(Event{Kind: EventRunning, Err: err})
 		e.handleLines(nil)
 	}

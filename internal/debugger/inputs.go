@@ -34,6 +34,7 @@ func (s *Stop) DescribeInputs(ctx context.Context, thread uint32) (string, error
 
 // listInputs returns at least one input, or an error.
 func (s *Stop) listInputs(ctx context.Context, thread uint32, maxCount int) ([]replay.Input, error) {
+	s.preparation.waitForRerun(ctx, thread)
 	timeline, position, err := s.findPosition(ctx, thread)
 	if err != nil {
 		return nil, err

@@ -76,10 +76,18 @@ func (s *Stop) deriveStop(view pastView) *Stop {
 
 // findTimeline returns the past of a thread, which may have ended.
 func (s *Stop) findTimeline(ctx context.Context, thread uint32) (*replay.Timeline, error) {
+	// Reruns exclude each other, and a request has priority.
+	if p := s.GetPresent().preparation; p != nil {
+		p.cancelRerun()
+		<-p.done // a download that the request shared would fail it too
+	}
 	if past, isInPast := s.past.threads[thread]; isInPast {
 		return past.timeline, nil
 	}
-	s = s.GetPresent()
+	return s.GetPresent().loadTimeline(ctx, thread)
+}
+
+func (s *Stop) loadTimeline(ctx context.Context, thread uint32) (*replay.Timeline, error) {
 	t := &s.timelines
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

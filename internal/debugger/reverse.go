@@ -59,11 +59,14 @@ func describeEnd(timeline *replay.Timeline) string {
 }
 
 func (s *Session) moveThread(ctx context.Context, stop *Stop, thread uint32, motion replay.Motion) error {
+	// A continue without breakpoints goes to the first statement, and does not need the last ones.
+	if motion.Breakpoints = s.listStoppingBreakpoints(); motion.Kind != pb.StepKind_STEP_KIND_UNSPECIFIED || len(motion.Breakpoints) > 0 {
+		stop.preparation.waitForRerun(ctx, thread)
+	}
 	timeline, start, err := stop.findPosition(ctx, thread)
 	if err != nil {
 		return err
 	}
-	motion.Breakpoints = s.listStoppingBreakpoints()
 	destination, err := timeline.FindDestination(ctx, start, motion)
 	if err != nil {
 		return err

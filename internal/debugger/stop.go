@@ -113,8 +113,11 @@ type Stop struct {
 	native   nativeStacks
 
 	// dump is nil unless it stands in for the nodes.
-	dump      *dump.Dump
-	timelines timelines
+	dump        *dump.Dump
+	timelines   timelines
+	preparation *preparation
+	// downloadedSize counts the bytes of the artifacts that replay has requested from the pool.
+	downloadedSize atomic.Int64
 	// present is nil unless the stop is derived from that one, and shows the view past of it.
 	present *Stop
 	past    pastView
