@@ -47,8 +47,8 @@ var All = []Defect{
 	},
 	{
 		Promise: "P4", Name: "read-without-verification", Path: "internal/artifact/verification.go",
-		Original:    "err = c.id.checkMatch(hashed.getID())",
-		Replacement: "_ = c.id.checkMatch(hashed.getID())",
+		Original:    "err = c.id.checkMatch(actual)",
+		Replacement: "_ = c.id.checkMatch(actual)",
 	},
 	{
 		Promise: "P5", Name: "restart-repeats-sends", Path: "internal/shard/rewind.go",
