@@ -78,7 +78,9 @@ request, and rarely read the log twice in one partial stop. All ten are now foun
 
 These remain:
 
-- A hit is lost if its node dies before a stop has shown it. The log records the trap, not that it was shown, and a replay does not trap again.
+- A hit was lost if its node died before a stop had shown it, because the log recorded the trap at once. A recovered thread also passed all further breakpoints up to its next call.
+  The record now accompanies the report, and holds the hit's position. A report that is lost in flight still loses the hit. Recording it at the resume would close that gap, but every
+  node that dies during a stop would then repeat hits that the user has seen.
 - A lost envelope is sent again only after 1.2 s in which the build runs. With frequent stops, one spawn stayed in flight through 17 of them.
 - A stop that a refresh has completed still holds back the late nodes' log lines. If a failover renumbers it, they appear. The check allows that, since the epoch is new.
 - A drained node that has not heard of a stop can advance its peers' build clocks, by less than 250 ms at a time. This cause is from reading; the clock was 28 ms ahead.

@@ -20,7 +20,7 @@ A record is a start, an end or both, and records with the same id merge in the c
 protocol: after a failover a node sends all its unsaved records again, and a repetition changes nothing. The client also ends the
 spans of a dead node, where the thread next starts.
 
-A node sends at once only before an event that may end the build. The last segment is written beside the last log segment,
+A node sends at once only before an event that may end the build, and for a warning or failure, which a recovery would not repeat. The last segment is written beside the last log segment,
 and joins the Raft update that ends the build.
 
 Epochs are the coordinator's own spans, so no node can repeat them. They are saved 1 s later, away from the stop. A crash

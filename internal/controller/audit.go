@@ -3,12 +3,15 @@ package controller
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/poolstate"
+	"allstop/internal/wakeup"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,6 +21,20 @@ import (
 // holds only the record. The execution control of a debugger runs beside that write, so that no stop waits for a disk.
 
 const maxAuditDetailLength = 256
+
+// auditWrites holds the result of each unfinished startAuditWrite.
+type auditWrites struct {
+	mu      sync.Mutex
+	pending []chan struct{}
+}
+
+// updatePending drops the writes that have finished, and returns the others with added.
+func (w *auditWrites) updatePending(added ...chan struct{}) []chan struct{} {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.pending = append(slices.DeleteFunc(w.pending, func(done chan struct{}) bool { return wakeup.IsClosed(done) }), added...)
+	return slices.Clone(w.pending)
+}
 
 func newAuditRecord(user identity.Identity, action string, build uint64, detail string) *pb.AuditRecord {
 	detail = strings.ToValidUTF8(detail[:min(len(detail), maxAuditDetailLength)], "")
@@ -53,7 +70,7 @@ func newAuditCommand(record *pb.AuditRecord) *pb.PoolCommand {
 // controller makes it give up.
 func (c *controller) startAuditWrite(command *pb.PoolCommand, previous chan struct{}) (done chan struct{}) {
 	done = make(chan struct{})
-	c.auditWrites.Store(done, nil)
+	c.auditWrites.updatePending(done)
 	go func() {
 		if previous != nil {
 			<-previous
@@ -61,7 +78,6 @@ func (c *controller) startAuditWrite(command *pb.PoolCommand, previous chan stru
 		if _, err := c.applyCommand(c.coordinators.ctx, command); err != nil {
 			slog.Warn("an audit record is only in this log", "error", err)
 		}
-		c.auditWrites.Delete(done)
 		close(done)
 	}()
 	return done
@@ -79,8 +95,8 @@ func (c *controller) waitForAuditWrite(ctx context.Context, done chan struct{}) 
 
 // waitForAuditWrites waits for the writes that have started.
 func (c *controller) waitForAuditWrites(ctx context.Context) error {
-	for done := range c.auditWrites.Range {
-		if err := c.waitForAuditWrite(ctx, done.(chan struct{})); err != nil {
+	for _, done := range c.auditWrites.updatePending() {
+		if err := c.waitForAuditWrite(ctx, done); err != nil {
 			return err
 		}
 	}

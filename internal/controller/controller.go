@@ -60,16 +60,15 @@ type Config struct {
 }
 
 type controller struct {
-	config   Config
-	name     string
-	server   *transport.Server
-	dialer   *transport.Dialer
-	state    *poolstate.State
-	raft     *consensus.Node
-	registry *membership.Registry
-	router   *mesh.Router
-	// auditWrites has the channel of each unfinished startAuditWrite as a key.
-	auditWrites sync.Map
+	config      Config
+	name        string
+	server      *transport.Server
+	dialer      *transport.Dialer
+	state       *poolstate.State
+	raft        *consensus.Node
+	registry    *membership.Registry
+	router      *mesh.Router
+	auditWrites auditWrites
 	artifacts   *artifact.Remote
 	// coordinators is updated only under reconcileMu.
 	coordinators      *coordinatorSet

@@ -23,6 +23,9 @@ func (t *Thread) noteInstructionPoint() {
 	t.point.kind, t.point.instructionCount = pb.ExecutionPoint_KIND_INSTRUCTION, t.meter.CountStatementSteps()
 }
 
+// GetSiteCount returns pb.ExecutionPoint.SiteCount. Only the goroutine of the thread may call it.
+func (t *Thread) GetSiteCount() uint64 { return t.point.siteCount }
+
 // GetExecutionPoint returns the point at which a Rerun finds the thread as it is now. It is valid when
 // AppendFrames is, and after RunEntry. It returns nil if the thread has not run.
 func (t *Thread) GetExecutionPoint() *pb.ExecutionPoint {

@@ -43,7 +43,7 @@ func newErrorOutcome(err error) *pb.Outcome {
 
 // performCall executes a builtin and records it. The failure of the builtin is an outcome like any other.
 func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
-	t.replay.pastHit = false
+	t.replay.passedSiteCount = 0
 	if !preservesFailedJob(request) && t.releaseFailedJob(false) != nil {
 		return nil, errInterrupted
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"allstop/internal/artifact"
@@ -20,12 +21,15 @@ type replay struct {
 	offset, end uint64
 	// reader reads the history, and redoReader the redo steps. Each is nil once it is not needed.
 	reader, redoReader *tieredlog.Reader
-	// pastHit keeps breakpoints off until the next new call, because the thread had hit one after its last step.
-	pastHit bool
+	// passedSiteCount keeps breakpoints off up to that site, or until the next new call. The thread has passed them after its last step.
+	passedSiteCount uint64
 }
 
 func (t *threadRun) beginReplay() {
-	t.replay = replay{end: shard.GetHistorySize(t.image), pastHit: t.image.Trapped || t.image.PassedBreakpoints}
+	t.replay = replay{end: shard.GetHistorySize(t.image), passedSiteCount: t.image.TrapSiteCount}
+	if t.image.PassedBreakpoints {
+		t.replay.passedSiteCount = math.MaxUint64
+	}
 	if t.replay.end > 0 {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}
@@ -33,7 +37,7 @@ func (t *threadRun) beginReplay() {
 }
 
 func (t *threadRun) IsReplaying() bool {
-	return t.replay.offset < t.replay.end || t.replay.pastHit
+	return t.replay.offset < t.replay.end || t.replay.passedSiteCount != 0 && t.interpreter.GetSiteCount() <= t.replay.passedSiteCount
 }
 
 // isReplayingPast reports whether a restarted thread is on its way to its checkpoint. It then has a stack from

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"allstop/internal/ids"
 	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 )
@@ -32,6 +33,11 @@ func (b *build) DescribeState(report *pb.Report) {
 	for host := range b.shards.iterateRunningHosts {
 		host.isReported = true
 		report.Shards = append(report.Shards, host.newReport())
+	}
+	for _, hit := range report.Hits {
+		if t := b.threads[ids.Thread(hit.Thread)]; t != nil {
+			t.recordHit()
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ type threadRun struct {
 
 func (t *threadRun) runInterpreter() interpreter.Exit {
 	b := t.build
-	isFirstRun := t.interpreter == nil && shard.GetHistorySize(t.image) == 0 && !t.image.Trapped && !t.image.PassedBreakpoints
+	isFirstRun := t.interpreter == nil && shard.GetHistorySize(t.image) == 0 && t.image.TrapSiteCount == 0 && !t.image.PassedBreakpoints
 	t.interpreter = b.program.NewThread(shard.GetAddress(t.image), t.getEntry(), t)
 	t.interpreter.DelegateHeapLimit(func() { b.node.heap.RequestMemory(t.interpreter.GetRequestedSize()) })
 	t.hasExceededMemory = false

@@ -45,4 +45,6 @@ func (t *thread) recordCommandEnd(span *pb.Span, request *pb.CommandRequest, res
 
 func (t *thread) recordDiagnostic(kind pb.SpanKind, text string) {
 	t.build.link.trace.AddDiagnostic(kind, t.image.Info, t.image.Attempt, interpreter.ShortenText(text, limits.DiagnosticSize))
+	// This precedes the record after which a recovery would not repeat the diagnostic.
+	t.build.link.sendNewSpans()
 }

@@ -34,13 +34,20 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 		}
 	}
 	if !t.isInterrupted() {
-		t.hit = hit
+		t.hit, t.unrecordedHitSiteCount = hit, t.interpreter.GetSiteCount()
 		t.addHit(hit)
-		t.host.applyEffects(t.host.shard.RecordTrap(t.id))
+	}
+	_ = t.passGate(activity)
+}
+
+// recordHit accompanies the report of the thread's hit. If the node fails before that, the recovered thread hits again.
+func (t *thread) recordHit() {
+	if siteCount := t.unrecordedHitSiteCount; t.hit != nil && siteCount != 0 && !t.isInterrupted() {
+		t.unrecordedHitSiteCount = 0
+		t.host.applyEffects(t.host.shard.RecordTrap(t.id, siteCount))
 		// A debugger asks for this thread's variables first, and the answer waits for the commit.
 		t.host.writer.FlushEntries()
 	}
-	_ = t.passGate(activity)
 }
 
 // addHit begins a stop for a hit of t.

@@ -61,6 +61,8 @@ type thread struct {
 
 	// hit is the unconsumed hit that holds the thread.
 	hit *pb.Hit
+	// unrecordedHitSiteCount is the position of hit, until the event log has it.
+	unrecordedHitSiteCount uint64
 	// stepID is the last debugger step that the thread has begun.
 	stepID uint64
 	// frames caches the stack until the thread runs again.

@@ -717,8 +717,8 @@ type ThreadImage struct {
 	// After a restart: what remains of earlier attempts, if anything, and the hashes of the lines that they have printed.
 	Redo    *Redo    `protobuf:"bytes,11,opt,name=redo,proto3" json:"redo,omitempty"`
 	Printed []uint64 `protobuf:"fixed64,12,rep,packed,name=printed,proto3" json:"printed,omitempty"`
-	// Set if the thread has hit a breakpoint since its last step.
-	Trapped bool `protobuf:"varint,13,opt,name=trapped,proto3" json:"trapped,omitempty"`
+	// ExecutionPoint.site_count of the last hit that the node has reported since the thread's last step, or 0.
+	TrapSiteCount uint64 `protobuf:"varint,13,opt,name=trap_site_count,json=trapSiteCount,proto3" json:"trap_site_count,omitempty"`
 	// Set if the thread has moved since its last step, and so has passed the breakpoints before its command once already.
 	PassedBreakpoints bool `protobuf:"varint,40,opt,name=passed_breakpoints,json=passedBreakpoints,proto3" json:"passed_breakpoints,omitempty"`
 	// The number of recoveries since the thread last made progress or waited.
@@ -858,11 +858,11 @@ func (x *ThreadImage) GetPrinted() []uint64 {
 	return nil
 }
 
-func (x *ThreadImage) GetTrapped() bool {
+func (x *ThreadImage) GetTrapSiteCount() uint64 {
 	if x != nil {
-		return x.Trapped
+		return x.TrapSiteCount
 	}
-	return false
+	return 0
 }
 
 func (x *ThreadImage) GetPassedBreakpoints() bool {
@@ -1297,13 +1297,13 @@ func (x *Record) GetSettle() bool {
 	return false
 }
 
-func (x *Record) GetTrap() bool {
+func (x *Record) GetTrap() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Record_Trap); ok {
 			return x.Trap
 		}
 	}
-	return false
+	return 0
 }
 
 func (x *Record) GetMove() uint32 {
@@ -1393,7 +1393,8 @@ type Record_Settle struct {
 
 type Record_Trap struct {
 	// The thread has hit a breakpoint.
-	Trap bool `protobuf:"varint,13,opt,name=trap,proto3,oneof"`
+	// The new ThreadImage.trap_site_count.
+	Trap uint64 `protobuf:"varint,13,opt,name=trap,proto3,oneof"`
 }
 
 type Record_Move struct {
@@ -2179,7 +2180,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x03ref\x18\x03 \x01(\v2\x17.allstop.v1.LogEntryRefR\x03ref\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\x8b\b\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x99\b\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2195,8 +2196,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\reffect_offset\x18\n" +
 	" \x01(\x04R\feffectOffset\x12$\n" +
 	"\x04redo\x18\v \x01(\v2\x10.allstop.v1.RedoR\x04redo\x12\x18\n" +
-	"\aprinted\x18\f \x03(\x06R\aprinted\x12\x18\n" +
-	"\atrapped\x18\r \x01(\bR\atrapped\x12-\n" +
+	"\aprinted\x18\f \x03(\x06R\aprinted\x12&\n" +
+	"\x0ftrap_site_count\x18\r \x01(\x04R\rtrapSiteCount\x12-\n" +
 	"\x12passed_breakpoints\x18( \x01(\bR\x11passedBreakpoints\x12\x1f\n" +
 	"\vcrash_count\x18\x0e \x01(\rR\n" +
 	"crashCount\x12\x19\n" +
@@ -2242,7 +2243,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	" \x01(\v2\x17.allstop.v1.ThreadImageH\x00R\x05start\x12\x1a\n" +
 	"\arecover\x18\v \x01(\bH\x00R\arecover\x12\x18\n" +
 	"\x06settle\x18\f \x01(\bH\x00R\x06settle\x12\x14\n" +
-	"\x04trap\x18\r \x01(\bH\x00R\x04trap\x12\x14\n" +
+	"\x04trap\x18\r \x01(\x04H\x00R\x04trap\x12\x14\n" +
 	"\x04move\x18\x0e \x01(\rH\x00R\x04move\x12/\n" +
 	"\x05spill\x18\x10 \x01(\v2\x17.allstop.v1.SpillRecordH\x00R\x05spill\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +

@@ -218,7 +218,7 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.CheckpointOffset = m.CheckpointOffset
 	r.EffectOffset = m.EffectOffset
 	r.Redo = m.Redo.CloneVT()
-	r.Trapped = m.Trapped
+	r.TrapSiteCount = m.TrapSiteCount
 	r.PassedBreakpoints = m.PassedBreakpoints
 	r.CrashCount = m.CrashCount
 	r.LogSize = m.LogSize
@@ -1112,7 +1112,7 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 			return false
 		}
 	}
-	if this.Trapped != that.Trapped {
+	if this.TrapSiteCount != that.TrapSiteCount {
 		return false
 	}
 	if this.CrashCount != that.CrashCount {
@@ -2664,13 +2664,8 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.Trapped {
-		i--
-		if m.Trapped {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.TrapSiteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrapSiteCount))
 		i--
 		dAtA[i] = 0x68
 	}
@@ -3212,12 +3207,7 @@ func (m *Record_Trap) MarshalToVT(dAtA []byte) (int, error) {
 
 func (m *Record_Trap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i--
-	if m.Trap {
-		dAtA[i] = 1
-	} else {
-		dAtA[i] = 0
-	}
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Trap))
 	i--
 	dAtA[i] = 0x68
 	return len(dAtA) - i, nil
@@ -4245,8 +4235,8 @@ func (m *ThreadImage) SizeVT() (n int) {
 	if len(m.Printed) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Printed)*8)) + len(m.Printed)*8
 	}
-	if m.Trapped {
-		n += 2
+	if m.TrapSiteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrapSiteCount))
 	}
 	if m.CrashCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CrashCount))
@@ -4520,7 +4510,7 @@ func (m *Record_Trap) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	n += 2
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.Trap))
 	return n
 }
 func (m *Record_Move) SizeVT() (n int) {
@@ -6233,9 +6223,9 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Trapped", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TrapSiteCount", wireType)
 			}
-			var v int
+			m.TrapSiteCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6245,12 +6235,11 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.TrapSiteCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Trapped = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CrashCount", wireType)
@@ -7557,7 +7546,7 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trap", wireType)
 			}
-			var v int
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7567,13 +7556,12 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			b := bool(v != 0)
-			m.Kind = &Record_Trap{Trap: b}
+			m.Kind = &Record_Trap{Trap: v}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)

@@ -14,7 +14,7 @@ func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep) {
 		thread.History = &pb.TieredLog{}
 	}
 	s.appendEntry(thread.History, step)
-	thread.Trapped, thread.PassedBreakpoints, thread.CrashCount = false, false, 0
+	thread.TrapSiteCount, thread.PassedBreakpoints, thread.CrashCount = 0, false, 0
 	if step.Request != nil {
 		thread.EffectOffset = GetHistorySize(thread)
 	}

@@ -123,12 +123,9 @@ func (s *Shard) RecordRedo(thread ids.Thread, redo *pb.RedoRecord) Effects {
 	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Redo{Redo: redo}})
 }
 
-// RecordTrap notes that thread has hit a breakpoint, so that it does not hit it again after a recovery.
-func (s *Shard) RecordTrap(thread ids.Thread) Effects {
-	if !s.state.threads[thread].Trapped {
-		return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Trap{Trap: true}})
-	}
-	return Effects{}
+// RecordTrap notes that the hit of thread at siteCount has been reported, so that a recovery does not repeat it.
+func (s *Shard) RecordTrap(thread ids.Thread, siteCount uint64) Effects {
+	return s.executeRecord(&pb.Record{Thread: uint32(thread), Kind: &pb.Record_Trap{Trap: siteCount}})
 }
 
 // RecordWait notes that thread waits for something. It is then not the cause of its node's crashes, whose count returns to 0.

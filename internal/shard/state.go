@@ -117,7 +117,7 @@ func (s *state) applyRecord(record *pb.Record) {
 	case *pb.Record_Settle:
 		thread.CrashCount = 0
 	case *pb.Record_Trap:
-		thread.Trapped = true
+		thread.TrapSiteCount = kind.Trap
 	case *pb.Record_Move:
 		s.moveThread(thread, ids.Shard(kind.Move))
 	case *pb.Record_Spill:
