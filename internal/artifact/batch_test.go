@@ -20,7 +20,7 @@ func TestWaitingSyncsShareOneBatchAndOutliveItsFirstCaller(t *testing.T) {
 		batchSizes, results, released := make(chan int, 10), make(chan error, 10), make(chan struct{})
 		startSync := func(ctx context.Context) {
 			go func() {
-				results <- batcher.syncReplica(ctx, &pb.ArtifactReplica{Content: []byte{}}, func(_ context.Context, replicas ...*pb.ArtifactReplica) error {
+				results <- batcher.syncReplica(ctx, &pb.ArtifactReplica{}, func(_ context.Context, replicas ...*pb.ArtifactReplica) error {
 					batchSizes <- len(replicas)
 					<-released
 					return errDisksRefused

@@ -16,7 +16,7 @@ import (
 // batchReadConcurrency bounds the reads of one DownloadBatch request.
 const batchReadConcurrency = 16
 
-// IsSmall reports whether ref is worth passing to DownloadBatch.
+// IsSmall reports whether ref is synced in a batch, and is worth passing to DownloadBatch.
 func IsSmall(ref *pb.ArtifactRef) bool { return ref.GetSize() <= maxBatchedSize }
 
 // CountBatch returns the length of the longest prefix of refs that DownloadBatch accepts.

@@ -92,15 +92,18 @@ func (r *Remote) SyncArtifact(ctx context.Context, build uint64, ref *pb.Artifac
 		return nil
 	}
 	replica := newReplica(getHint(ref).newRef(id), build)
-	if r.local != nil && r.local.offerLocalCopy(id, replica) {
+	if r.local != nil && (r.local.offerReplica(id, replica) || r.local.offerLocalCopy(id, replica)) {
 		r.local.commitToPlacement(replica)
 		defer r.local.store.markChanged(id.digest)
+		err = r.batcher.syncReplica(ctx, replica, r.syncReplicas)
+	} else {
+		// The search for a copy may take long, and must delay no other sync.
+		err = r.syncReplicas(ctx, replica)
 	}
-	if err := r.batcher.syncReplica(ctx, replica, r.syncReplicas); err != nil {
-		return err
+	if err == nil {
+		r.synced.addKey(key, fingerprint)
 	}
-	r.synced.addKey(key, fingerprint)
-	return nil
+	return err
 }
 
 func newReplica(ref *pb.ArtifactRef, build uint64) *pb.ArtifactReplica {

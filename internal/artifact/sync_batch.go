@@ -2,6 +2,7 @@ package artifact
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"allstop/internal/pb"
@@ -16,6 +17,8 @@ const (
 	maxBatchSize   = 2 << 20
 	maxBatchCount  = 256
 )
+
+type syncFunc = func(context.Context, ...*pb.ArtifactReplica) error
 
 // syncBatch is one call of syncReplicas, which the caller with the first replica makes.
 type syncBatch struct {
@@ -48,7 +51,7 @@ func (b *syncBatcher) joinBatch(replica *pb.ArtifactReplica) (_ *syncBatch, isFi
 	return b.open, len(b.open.replicas) == 1
 }
 
-func (b *syncBatcher) runBatch(ctx context.Context, batch *syncBatch, syncReplicas func(context.Context, ...*pb.ArtifactReplica) error) error {
+func (b *syncBatcher) runBatch(ctx context.Context, batch *syncBatch, syncReplicas syncFunc) error {
 	defer close(batch.done)
 	select {
 	case b.permits <- struct{}{}:
@@ -67,11 +70,18 @@ func (b *syncBatcher) runBatch(ctx context.Context, batch *syncBatch, syncReplic
 	return batch.err
 }
 
-// syncReplica has replica passed to syncReplicas. Only one with inline content joins a batch, because it cannot be lost.
-func (b *syncBatcher) syncReplica(ctx context.Context, replica *pb.ArtifactReplica, syncReplicas func(context.Context, ...*pb.ArtifactReplica) error) error {
-	if replica.Content == nil || len(replica.Content) > maxBatchedSize {
-		return syncReplicas(ctx, replica)
+// syncReplica has replica passed to syncReplicas, in a batch if it is small.
+func (b *syncBatcher) syncReplica(ctx context.Context, replica *pb.ArtifactReplica, syncReplicas syncFunc) error {
+	if IsSmall(replica.Artifact) {
+		// The lost artifact may be another one of the batch.
+		if err := b.syncInBatch(ctx, replica, syncReplicas); !errors.Is(err, ErrLost) {
+			return err
+		}
 	}
+	return syncReplicas(ctx, replica)
+}
+
+func (b *syncBatcher) syncInBatch(ctx context.Context, replica *pb.ArtifactReplica, syncReplicas syncFunc) error {
 	for {
 		batch, isFirst := b.joinBatch(replica)
 		if isFirst {
@@ -86,4 +96,13 @@ func (b *syncBatcher) syncReplica(ctx context.Context, replica *pb.ArtifactRepli
 			return ctx.Err()
 		}
 	}
+}
+
+// offerReplica is offerLocalCopy without the content, for an artifact that has been synced before. Its other holders have that too.
+func (s *Service) offerReplica(id contentID, replica *pb.ArtifactReplica) bool {
+	if !s.store.isIntactReplica(id) {
+		return false
+	}
+	replica.Artifact.Node = s.name
+	return true
 }
