@@ -135,7 +135,7 @@ func NewTree(roots []string, entries []*pb.TreeEntry, packs ...*pb.ArtifactRef) 
 		if !IsValidPath(root) || root == "/" || slices.ContainsFunc(t.Roots[:index], func(other string) bool { return IsWithin(root, other) }) {
 			return nil, fmt.Errorf("a root is %q, expected a clean absolute path below / and outside the other roots", root)
 		}
-		t.setEntry(&pb.TreeEntry{Path: root, Kind: &pb.TreeEntry_Directory{Directory: true}})
+		t.ownPath(root)
 	}
 	t.Base = t.Top
 	if err := t.setEntries(entries); err != nil {
@@ -173,6 +173,8 @@ func (n *Node) FindDescendant(name string) *Node {
 }
 
 func (t *Tree) setEntries(entries []*pb.TreeEntry) error {
+	// An entry changes nothing outside its parent, which is usually that of the next entry too.
+	parentPath, parent := "", t.Top
 	for _, entry := range entries {
 		switch name := entry.GetPath(); {
 		case !IsValidPath(name) || !t.ContainsPath(name):
@@ -182,7 +184,11 @@ func (t *Tree) setEntries(entries []*pb.TreeEntry) error {
 		case entry.PackNumber != 0 && !t.isInPack(entry):
 			return fmt.Errorf("path %q has pack number %d and offset %d, expected a file that is not executable, within one of %d packs", name, entry.PackNumber, entry.PackOffset, len(t.packs))
 		}
-		t.setEntry(entry)
+		slash := strings.LastIndexByte(entry.Path, '/')
+		if entry.Path[:slash] != parentPath {
+			parentPath, parent = entry.Path[:slash], t.ownPath(entry.Path[:slash])
+		}
+		t.setEntry(parent, entry.Path[slash+1:], entry)
 	}
 	return nil
 }
@@ -193,20 +199,28 @@ func (t *Tree) isInPack(entry *pb.TreeEntry) bool {
 		file.Size >= 0 && file.Size <= max(t.packs[entry.PackNumber-1].Size, 0)-int64(entry.PackOffset)
 }
 
-func (t *Tree) setEntry(entry *pb.TreeEntry) {
-	directory, names := t.Top, strings.Split(entry.Path[1:], "/")
-	name := names[len(names)-1]
-	if !entry.GetDirectory() {
-		names = names[:len(names)-1]
-	}
-	for _, parentName := range names {
-		existing := directory.FindChild(parentName)
-		owned := t.ownDirectory(existing)
-		if owned != existing {
-			directory.children.ReplaceOrInsert(child{parentName, owned})
+// ownPath is ownChild for each component of the absolute path name, which is "" for the top.
+func (t *Tree) ownPath(name string) *Node {
+	directory := t.Top
+	for component := range strings.SplitSeq(name, "/") {
+		if component != "" {
+			directory = t.ownChild(directory, component)
 		}
-		directory = owned
 	}
+	return directory
+}
+
+// ownChild makes name a directory that t may modify, in another such directory.
+func (t *Tree) ownChild(directory *Node, name string) *Node {
+	existing := directory.FindChild(name)
+	owned := t.ownDirectory(existing)
+	if owned != existing {
+		directory.children.ReplaceOrInsert(child{name, owned})
+	}
+	return owned
+}
+
+func (t *Tree) setEntry(directory *Node, name string, entry *pb.TreeEntry) {
 	switch {
 	case entry.GetFile() != nil || entry.GetLink() != "":
 		node := &Node{File: entry.GetFile(), Link: entry.GetLink(), ModifiedNs: cmp.Or(entry.ModifiedNs, t.newestNs)}
@@ -214,7 +228,9 @@ func (t *Tree) setEntry(entry *pb.TreeEntry) {
 			node.Pack, node.PackOffset = t.packs[entry.PackNumber-1], entry.PackOffset
 		}
 		directory.children.ReplaceOrInsert(child{name, node})
-	case !entry.GetDirectory():
+	case entry.GetDirectory():
+		t.ownChild(directory, name)
+	default:
 		directory.children.Delete(child{name: name})
 	}
 }

@@ -1,6 +1,7 @@
 package ninjabuild
 
 import (
+	"cmp"
 	"context"
 	"os"
 
@@ -40,7 +41,9 @@ func (d *downloader) addReport(ctx context.Context, r *report) {
 		case ref == nil:
 			r.downloadResults <- nil
 		case artifact.IsSmall(ref) && !ref.Executable:
-			enqueueDownload(ref, change.Path, func(content []byte) error { return os.WriteFile(path, content, 0o644) })
+			enqueueDownload(ref, change.Path, func(content []byte) error {
+				return cmp.Or(os.MkdirAll(getParent(path), 0o777), os.WriteFile(path, content, 0o644))
+			})
 		default:
 			d.startRequest(func() { r.downloadResults <- d.pool.DownloadArtifact(ctx, ref, path) })
 		}

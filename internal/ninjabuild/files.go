@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"allstop/internal/ninja"
@@ -161,8 +162,13 @@ func isBookkeepingName(name string) bool {
 
 var readBuffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
 
+// openSource does not block if a FIFO has replaced the file. The flag also saves package os four calls of fcntl.
+func openSource(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+}
+
 func hashFile(file *pb.NinjaFile) ([]byte, error) {
-	opened, err := os.Open(file.Path)
+	opened, err := openSource(file.Path)
 	if err != nil {
 		return nil, err
 	}

@@ -8,22 +8,6 @@ import (
 	"allstop/internal/pb"
 )
 
-// addHostFingerprints remembers the versions of its node's files that a command has used.
-func (s *state) addHostFingerprints(accesses *pb.AccessList) {
-	paths := slices.Concat(accesses.Found, accesses.Listed, accesses.Missing, accesses.NonDirectories)
-	for index := range accesses.Listed {
-		paths[len(accesses.Found)+index] += "/"
-	}
-	for index, fingerprint := range accesses.HostFingerprints[:min(len(paths), len(accesses.HostFingerprints))] {
-		if fingerprint == 0 {
-			continue
-		}
-		if file := s.findFile(paths[index]); file != nil && !slices.Contains(file.HostFingerprints, fingerprint) {
-			file.HostFingerprints = append(file.HostFingerprints, fingerprint)
-		}
-	}
-}
-
 // CheckHostFiles makes the edges out of date that have used a version of a file which no node of pool has any more,
 // as after an upgrade of the nodes' compiler. It must precede PrepareRound.
 func (d *Driver) CheckHostFiles(ctx context.Context, pool Pool) error {

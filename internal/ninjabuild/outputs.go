@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// stagingDirectoryCount limits the contention of downloads for the kernel's lock of a directory.
+	stagingDirectoryCount = 8
 	// maxQueuedReportCount lets downloads run ahead of a large one.
 	maxQueuedReportCount = 1024
 	// loaderCachePath changes whenever any library is installed. The libraries that a command loads are recorded themselves.
@@ -68,6 +70,7 @@ func (c *collector) receiveReports(ctx context.Context, pool Pool, reports chan<
 	if err := os.MkdirAll(c.state.getPath("staging"), 0o777); err != nil {
 		return err
 	}
+	durablefile.SpreadSubdirectories(c.state.getPath("staging"))
 	downloads := &downloader{pool: pool, slots: make(chan struct{}, concurrentDownloadCount)}
 	var decodeErr error
 	_, err := pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: c.summary.Build, Logs: true, Follow: true}, func(progress *pb.BuildProgress) {
@@ -81,7 +84,7 @@ func (c *collector) receiveReports(ctx context.Context, pool Pool, reports chan<
 				continue
 			}
 			if received.edge != nil {
-				received.stagingPrefix = c.state.getPath(fmt.Sprintf("staging/%d-%d-", line.Shard, line.Sequence))
+				received.stagingPrefix = c.state.getPath(fmt.Sprintf("staging/%d-%d/%d-%d-", c.summary.Build, line.Sequence%stagingDirectoryCount, line.Shard, line.Sequence))
 				downloads.addReport(ctx, received)
 			}
 			batch = append(batch, received)
@@ -233,10 +236,21 @@ func writeEntry(change *pb.TreeEntry, stagingPath string) error {
 
 // recordAccesses leaves an edge out of date if it read a file that another edge changed without being ordered before it.
 func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[string]bool) error {
+	// The calls must follow the order of the fingerprints.
+	fingerprints := r.accesses.HostFingerprints
 	appendPaths := func(indexes []int, paths []string, suffix string) []int {
+		indexes = slices.Grow(indexes, len(paths))
 		for _, accessed := range paths {
-			if !isOwn[accessed] && accessed != loaderCachePath {
-				indexes = c.state.appendDependency(indexes, accessed+suffix, c.startTime)
+			var fingerprint uint64
+			if len(fingerprints) > 0 {
+				fingerprint, fingerprints = fingerprints[0], fingerprints[1:]
+			}
+			if isOwn[accessed] || accessed == loaderCachePath {
+				continue
+			}
+			indexes = c.state.appendDependency(indexes, accessed+suffix, c.startTime)
+			if file := c.state.Files[indexes[len(indexes)-1]]; fingerprint != 0 && !slices.Contains(file.HostFingerprints, fingerprint) {
+				file.HostFingerprints = append(file.HostFingerprints, fingerprint)
 			}
 		}
 		return indexes
@@ -249,9 +263,8 @@ func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[
 			c.readers[index] = append(c.readers[index], record)
 		}
 	}
-	record.FailedLookups = encodeIndexes(appendPaths(nil, append(r.accesses.Missing, r.accesses.NonDirectories...), ""))
 	dependencies = appendPaths(dependencies, r.accesses.Listed, "/")
-	c.state.addHostFingerprints(&r.accesses)
+	record.FailedLookups = encodeIndexes(appendPaths(appendPaths(nil, r.accesses.Missing, ""), r.accesses.NonDirectories, ""))
 	err := c.state.addRecord(r.edge, record, dependencies, c.startTime)
 	if isStale {
 		record.Generation--

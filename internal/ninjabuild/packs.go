@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 	"strconv"
 
 	"allstop/internal/artifact"
@@ -58,7 +57,7 @@ func (p pack) computeKey() string {
 func (p pack) readContent() ([]byte, error) {
 	content := make([]byte, p.getSize())
 	for _, entry := range p {
-		file, err := os.Open(entry.Path)
+		file, err := openSource(entry.Path)
 		if err != nil {
 			return nil, err
 		}

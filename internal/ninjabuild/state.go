@@ -140,6 +140,9 @@ func (s *state) compactFiles() {
 			kept = append(kept, file)
 		}
 	}
+	if len(kept) == len(s.Files) {
+		lists = nil
+	}
 	forEachIndex(len(lists), func(listIndex int) {
 		var indexes []int
 		for index := range decodeIndexes(*lists[listIndex]) {

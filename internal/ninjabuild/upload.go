@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,7 +43,7 @@ func (u *upload) addContent(name string, content []byte) *pb.ArtifactRef {
 func (u *upload) addTree(tree *pb.TreeManifest) error {
 	for index, entry := range tree.Entries {
 		if ref := entry.GetFile(); ref != nil && entry.PackNumber == 0 {
-			u.addSource(strconv.Itoa(index), artifact.Source{Name: entry.Path, Artifact: ref, Open: func() (io.ReadCloser, error) { return os.Open(entry.Path) }})
+			u.addSource(strconv.Itoa(index), artifact.Source{Name: entry.Path, Artifact: ref, Open: func() (io.ReadCloser, error) { return openSource(entry.Path) }})
 		}
 	}
 	encoded, err := tree.MarshalVT()
