@@ -37,6 +37,7 @@ import (
 	"allstop/internal/pb"
 	"allstop/internal/profile"
 	"allstop/internal/transport"
+	"allstop/internal/view"
 )
 
 // Config holds the flags of the node command.
@@ -160,14 +161,19 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.runner.Close()
-	n.shared, err = executor.OpenShared(config.DataDirectory, n.runner, actioncache.Config{
-		Capacity: int64(config.CacheSizeMiB) << 20, NodeName: self.Name, Artifacts: n.artifacts, ListNodes: n.agent.ListNodes,
+	n.shared = &executor.Shared{}
+	if n.shared.Views, err = view.OpenService(filepath.Join(config.DataDirectory, "views"), n.runner.DescribeSandbox(), n.artifacts); err != nil {
+		return err
+	}
+	n.shared.Cache, err = actioncache.Open(actioncache.Config{
+		Directory: filepath.Join(config.DataDirectory, "cache"),
+		Capacity:  int64(config.CacheSizeMiB) << 20, NodeName: self.Name, Artifacts: n.artifacts, ListNodes: n.agent.ListNodes,
 	})
 	if err != nil {
 		return err
 	}
 	pb.RegisterActionCacheServiceServer(n.server.GetRegistrar(), n.shared.Cache)
-	pb.RegisterHostFileServiceServer(n.server.GetRegistrar(), executor.HostFileService{Shared: n.shared})
+	pb.RegisterHostFileServiceServer(n.server.GetRegistrar(), n.shared.Views)
 	n.heap = heaplimit.NewEnforcer(func() (builds []heaplimit.Build) {
 		for _, b := range n.listBuilds() {
 			builds = append(builds, b)
@@ -202,7 +208,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 }
 
 func (n *node) reclaimSpace() {
-	n.shared.RetainedLayers.ReclaimSpace()
+	n.shared.Views.ReclaimSpace()
 	n.shared.Cache.ReclaimSpace()
 	n.artifacts.ReclaimSpace(n.agent.HasBuildEnded)
 }

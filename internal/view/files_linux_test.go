@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,20 @@ func TestPackedFileNeedsItsContentInAnUploadedPack(t *testing.T) {
 	require.ErrorContains(t, runBuild("a guessed", "a guessed", 2), "its content in a pack has digest")
 	require.ErrorContains(t, runBuild("secret", "a secret.", 2), "is not in the workspace")
 	require.ErrorContains(t, runBuild("a secret.", "a secret.", 4), "within one of 1 packs")
+}
+
+func TestDeclaredInputsAreCreatedBeforeTheStartAndNotRecorded(t *testing.T) {
+	f := newFixture(t, command.Config{})
+	var copyCount atomic.Int64
+	f.beforeCopy = func(context.Context, string) error {
+		copyCount.Add(1)
+		return nil
+	}
+	tree := f.newTree(files{"a/old.o": "1", "a/undeclared": "2"}, files{"a/b/new.o": "3"})
+	inputs := ListInputs(tree, sourceRoot, []string{"a/old.o", sourceRoot + "/a/b/new.o", "a/../a/old.o", "a", "/bin/sh"})
+	session, err := f.StartSession(t.Context(), tree, &command.Process{Argv: []string{"true"}, WorkPath: sourceRoot}, nil, inputs...)
+	require.NoError(t, err)
+	defer session.Close()
+	require.EqualValues(t, 2, copyCount.Load())
+	require.NotContains(t, session.ListAccesses().String(), sourceRoot+"/a")
 }

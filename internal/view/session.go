@@ -15,6 +15,7 @@ import (
 	"allstop/internal/command"
 	"allstop/internal/filetree"
 	"allstop/internal/intercept"
+	"allstop/internal/pb"
 )
 
 // Session serves and observes one run of a command. It is safe for concurrent use.
@@ -45,8 +46,8 @@ type Session struct {
 }
 
 // StartSession adds to process what shows it tree, which may be nil, and observes it. killProcesses must kill
-// the command. The command closes the session once StartProcess has got process.
-func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *command.Process, killProcesses func()) (*Session, error) {
+// the command. The command closes the session once StartProcess has got process. inputs come from ListInputs.
+func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *command.Process, killProcesses func(), inputs ...*pb.CommandFile) (*Session, error) {
 	session := &Session{store: s, tree: tree, killProcesses: killProcesses, isHostPath: s.Sandbox.NewHostFilter(process.Argv, process.Env)}
 	session.ctx, session.cancel = context.WithCancel(ctx)
 	session.top = &entry{zone: zoneAncestor, isDirectory: true}
@@ -62,6 +63,9 @@ func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *
 	var err error
 	if process.Overlay, err = session.createLayers(); err == nil {
 		err = session.materializeProgram(process)
+	}
+	if err == nil {
+		err = session.materializeInputs(inputs)
 	}
 	if err != nil {
 		session.Close()

@@ -11,9 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"allstop/internal/actioncache"
 	"allstop/internal/artifact"
 	"allstop/internal/command"
 	"allstop/internal/ids"
+	"allstop/internal/node/commanddebug"
+	"allstop/internal/node/health"
 	"allstop/internal/pb"
 	"allstop/internal/view"
 )
@@ -29,6 +32,14 @@ type Host interface {
 	FindShardOwner(id ids.Shard) *pb.Peer
 	// HandleSlotChange is called when the supply of CPU slots, or the demand for them, has changed.
 	HandleSlotChange()
+}
+
+// Shared holds what the executors of one node have in common.
+type Shared struct {
+	Views    *view.Service
+	Cache    *actioncache.Cache
+	Debugger *commanddebug.Service
+	Health   *health.Monitor
 }
 
 // Config holds the dependencies of an Executor.

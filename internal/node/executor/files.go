@@ -34,7 +34,7 @@ func (e *Executor) populateDirectory(ctx context.Context, job *Job, process *com
 
 // copyInputs gives the empty directory the content with which the command of request starts.
 func (e *Executor) copyInputs(ctx context.Context, request *pb.CommandRequest, directory string) error {
-	err := forEachInput(ctx, request, func(ctx context.Context, input *pb.CommandFile) error {
+	err := forEachInput(ctx, request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
 		path := filepath.Join(directory, input.Path)
 		if err := e.Artifacts.CopyToFile(ctx, e.Build, input.Artifact, path); err != nil {
 			return err

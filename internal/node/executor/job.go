@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -44,8 +45,8 @@ type Job struct {
 	// tree is nil unless Request has a view. lostPaths are its files that an earlier attempt found lost.
 	tree      *filetree.Tree
 	lostPaths []string
-	// cacheKey is nil unless the result may be cached. runReason is why the cache did not answer.
-	cacheKey  *actioncache.Key
+	action    actioncache.Action
+	// runReason is why the cache did not answer.
 	runReason string
 	// hasExceededDiskLimit is set if the node has removed the files of the command.
 	hasExceededDiskLimit bool
@@ -99,6 +100,24 @@ func (e *Executor) RunJob(ctx context.Context, job *Job) (*pb.CommandResult, err
 	return e.runStagedJob(ctx, job)
 }
 
+// prepareJob returns the result of job if the cache has it. Otherwise it fetches the job's inputs, and returns nil.
+func (e *Executor) prepareJob(ctx context.Context, job *Job, requestTime time.Time) (result *pb.CommandResult, err error) {
+	if request := job.Request.View; request != nil {
+		if job.tree, err = e.views.LoadTree(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	job.action = actioncache.Action{Cache: e.Shared.Cache, Views: e.views, Build: e.Build, User: e.submission.Load().owner, Request: job.Request, RequestTime: requestTime}
+	if result, job.runReason = job.action.FindResult(ctx, job.tree, job.ForceReason); result != nil {
+		for _, output := range result.Outputs {
+			output.Artifact.Producer = job.Producer
+		}
+		return result, nil
+	}
+	e.views.PrefetchTools(job.tree, job.Request.View.GetTools())
+	return nil, e.fetchInputs(ctx, job)
+}
+
 // runStagedJob begins again if an input turns out to be lost or corrupt, because its regeneration may need the job's slots.
 func (e *Executor) runStagedJob(ctx context.Context, job *Job) (*pb.CommandResult, error) {
 	for count := 0; ; {
@@ -119,13 +138,13 @@ func (e *Executor) fetchInputs(ctx context.Context, job *Job) error {
 	if job.tree != nil {
 		return e.fetchPredictedFiles(ctx, job)
 	}
-	return forEachInput(ctx, job.Request, func(ctx context.Context, input *pb.CommandFile) error {
+	return forEachInput(ctx, job.Request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
 		return e.UseArtifacts(ctx, e.Artifacts.PrefetchArtifact, input.Artifact)
 	})
 }
 
-func forEachInput(ctx context.Context, request *pb.CommandRequest, use func(context.Context, *pb.CommandFile) error) error {
-	return forEachInParallel(ctx, request.Inputs, func(ctx context.Context, input *pb.CommandFile) error {
+func forEachInput(ctx context.Context, inputs []*pb.CommandFile, use func(context.Context, *pb.CommandFile) error) error {
+	return forEachInParallel(ctx, inputs, func(ctx context.Context, input *pb.CommandFile) error {
 		if err := use(ctx, input); err != nil {
 			return fmt.Errorf("input %q: %w", input.Path, err)
 		}
@@ -172,7 +191,7 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	if err != nil {
 		return nil, err
 	}
-	e.cacheResult(ctx, job, session, result)
+	job.action.AddResult(ctx, session, result)
 	return result, nil
 }
 
