@@ -50,15 +50,25 @@ func (c *Coordinator) copyTrace() segmentedList[*pb.SpanBatch] {
 func (c *Coordinator) runTraceSaver(ctx context.Context) {
 	ticks := time.Tick(traceSaveInterval)
 	for c.traceSignal.WaitForNotification(ctx, ticks) && wakeup.SleepFor(ctx, epochSaveDelay) {
-		if err := c.saveTraceSegment(ctx); err != nil && ctx.Err() == nil {
+		if err := c.saveTraceTail(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("trace records were not saved and will be retried", "build", c.record.Id, "error", err)
 		}
 	}
 }
 
-func (c *Coordinator) saveTraceSegment(ctx context.Context) error {
-	tail, update, err := c.writeTraceTail(ctx)
-	if update.TraceSegment == nil {
+func (c *Coordinator) saveTraceTail(ctx context.Context) error {
+	segments, tail := c.getTraceContent()
+	for offset, segment := range trace.SplitTail(tail) {
+		if err := c.saveTraceSegment(ctx, len(segments)+offset, segment); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Coordinator) saveTraceSegment(ctx context.Context, index int, segment *pb.TraceSegment) error {
+	update, err := c.writeTraceSegment(ctx, index, segment)
+	if err != nil {
 		return err
 	}
 	// An update that was abandoned halfway could still be applied after its replacement.
@@ -66,11 +76,11 @@ func (c *Coordinator) saveTraceSegment(ctx context.Context) error {
 		return err
 	}
 	sequenceLimits := map[string]uint64{}
-	for _, batch := range tail.Batches {
+	for _, batch := range segment.Batches {
 		sequenceLimits[batch.Node] = trace.GetSequenceLimit(batch)
 	}
 	c.loop.RunEvent(func() {
-		c.trace.NoteSaved(tail, update.TraceSegment)
+		c.trace.NoteSaved(segment, update.TraceSegment)
 		for node := range c.members {
 			if limit := sequenceLimits[node]; limit > 0 {
 				c.acknowledgeSpans(node, limit)
@@ -80,17 +90,14 @@ func (c *Coordinator) saveTraceSegment(ctx context.Context) error {
 	return nil
 }
 
-// writeTraceTail stores the unsaved records as an artifact, and returns the update that appends it to
-// the build's record. That update is empty if there are no such records, and after an error.
-func (c *Coordinator) writeTraceTail(ctx context.Context) (*pb.TraceSegment, *pb.BuildUpdate, error) {
-	segments, tail := c.getTraceContent()
-	update := &pb.BuildUpdate{TraceSegmentIndex: uint32(len(segments))}
-	if len(tail.Batches) == 0 {
-		return tail, update, nil
+// writeTraceSegment stores segment as an artifact, and returns the update that appends it to the
+// build's record at index. That update is empty if segment is, and after an error.
+func (c *Coordinator) writeTraceSegment(ctx context.Context, index int, segment *pb.TraceSegment) (update *pb.BuildUpdate, err error) {
+	update = &pb.BuildUpdate{TraceSegmentIndex: uint32(index)}
+	if len(segment.Batches) > 0 {
+		update.TraceSegment, err = c.store.writeMessage(ctx, segment)
 	}
-	var err error
-	update.TraceSegment, err = c.store.writeMessage(ctx, tail)
-	return tail, update, err
+	return update, err
 }
 
 // writeLastTraceSegment returns the update that completes the trace. The build's end joins that update, so the trace
@@ -98,7 +105,8 @@ func (c *Coordinator) writeTraceTail(ctx context.Context) (*pb.TraceSegment, *pb
 func (c *Coordinator) writeLastTraceSegment() *pb.BuildUpdate {
 	ctx, cancel := context.WithTimeout(c.done, lastTraceTimeout)
 	defer cancel()
-	_, update, err := c.writeTraceTail(ctx)
+	segments, tail := c.getTraceContent()
+	update, err := c.writeTraceSegment(ctx, len(segments), tail)
 	if err != nil {
 		slog.Warn("the last trace records of a build were not saved", "build", c.record.Id, "error", err)
 	}

@@ -17,6 +17,8 @@ const (
 	segmentOverhead = 4 << 10
 	// fullSegmentSize is the size of unsaved records at which a segment is due.
 	fullSegmentSize = 1 << 20
+	// maxSegmentSize ends a segment. A node holds all of a segment in memory twice while it receives it.
+	maxSegmentSize = 2 << 20
 )
 
 // Collector holds a build's trace on its coordinator: saved segments, followed by a tail in memory.
@@ -124,7 +126,19 @@ func (c *Collector) GetContent() ([]*pb.ArtifactRef, *pb.TraceSegment) {
 	return c.segments, &pb.TraceSegment{FormatVersion: FormatVersion, Batches: c.tail}
 }
 
-// NoteSaved replaces tail, which GetContent returned, by the artifact that holds it.
+// SplitTail divides the tail from GetContent into segments of about maxSegmentSize.
+func SplitTail(tail *pb.TraceSegment) (segments []*pb.TraceSegment) {
+	start, size := 0, 0
+	for index, batch := range tail.Batches {
+		if size += batch.SizeVT(); size >= maxSegmentSize || index == len(tail.Batches)-1 {
+			segments = append(segments, &pb.TraceSegment{FormatVersion: FormatVersion, Batches: tail.Batches[start : index+1]})
+			start, size = index+1, 0
+		}
+	}
+	return segments
+}
+
+// NoteSaved replaces tail, which is a prefix of what GetContent returned, by the artifact that holds it.
 func (c *Collector) NoteSaved(tail *pb.TraceSegment, ref *pb.ArtifactRef) {
 	for _, batch := range tail.Batches {
 		c.tailSize -= batch.SizeVT()

@@ -218,7 +218,7 @@ def main(): `
 		})
 	}
 	killed := sharedCluster.RunAllstop("kill", neighbor, "--json").RequireSuccess(t)
-	require.Equal(t, "cancelled", harness.DecodeJSON[struct{ State string }](t, killed).State)
+	require.Equal(t, "cancelled", harness.DecodeJSON[struct{ State string }](t, killed).State, killed)
 }
 
 func TestWaitAnyLoopIsAboutLinear(t *testing.T) {
