@@ -3,6 +3,7 @@ package trace
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -127,4 +128,15 @@ func BenchmarkRecordSpan(b *testing.B) {
 			recorder.DiscardSpans(recorder.firstSequence + maxBatchSpanCount)
 		}
 	}
+}
+
+func TestSplitTailBoundsSegmentsAndKeepsEveryBatch(t *testing.T) {
+	require.Empty(t, SplitTail(&pb.TraceSegment{}))
+	tail := &pb.TraceSegment{}
+	for range 5 {
+		tail.Batches = append(tail.Batches, &pb.SpanBatch{Spans: []*pb.Span{{Detail: strings.Repeat("a", maxSegmentSize/2)}}})
+	}
+	segments := SplitTail(tail)
+	require.Len(t, segments, 3)
+	require.True(t, slices.Equal(tail.Batches, slices.Concat(segments[0].Batches, segments[1].Batches, segments[2].Batches)))
 }
