@@ -69,6 +69,8 @@ func (t *thread) wakeIfRunnable() {
 		t.task.DeferWakeup()
 	case status == scheduler.InOperation:
 		t.cancelOperation()
+	case !t.task.MayStart():
+		t.task.DeferStart()
 	default:
 		t.waker = t.host.waker
 		t.task.WakeGoroutine(t.build.gate.AdmitsEnvelopes())

@@ -8,6 +8,10 @@ import (
 	"allstop/internal/wakeup"
 )
 
+// maxStartingCount bounds the goroutines that wait for their first time slice. Without it, the stacks
+// of a burst of spawns fill the heap before a census can take the build's lock.
+const maxStartingCount = 2048
+
 // Scheduler holds the tasks of one build. The build's lock must be held for all its methods and those of its tasks.
 type Scheduler struct {
 	lock sync.Locker
@@ -20,6 +24,9 @@ type Scheduler struct {
 
 	activeCount, freshCount int
 	deferred                WaitList
+	// pendingStarts wait, in order, until startingCount is below maxStartingCount.
+	pendingStarts []*Task
+	startingCount int
 
 	memoryBudget, reservedSize int
 	pendingReservations        []*reservation
@@ -89,10 +96,11 @@ type Task struct {
 
 	status Status
 	// wakeup is nil until the goroutine exists.
-	wakeup             chan struct{}
-	isFresh, hasPermit bool
-	lastList           *WaitList
-	grant              permitGrant
+	wakeup                     chan struct{}
+	isFresh, hasPermit         bool
+	isStartPending, isStarting bool
+	lastList                   *WaitList
+	grant                      permitGrant
 	// reservation is nil unless the task holds or waits for one.
 	reservation *reservation
 }
@@ -121,8 +129,32 @@ func (t *Task) WakeGoroutine(isFresh bool) {
 		t.wakeup <- struct{}{}
 		return
 	}
-	t.wakeup = make(chan struct{}, 1)
+	t.wakeup, t.isStarting = make(chan struct{}, 1), true
+	t.scheduler.startingCount++
 	go t.run()
+}
+
+// MayStart is false if the task has no goroutine, and too many others wait for their first time slice.
+func (t *Task) MayStart() bool { return t.HasStarted() || t.scheduler.startingCount < maxStartingCount }
+
+// DeferStart has the task retried when MayStart is true.
+func (t *Task) DeferStart() {
+	if !t.isStartPending {
+		t.scheduler.pendingStarts, t.isStartPending = append(t.scheduler.pendingStarts, t), true
+	}
+}
+
+func (t *Task) endStart() {
+	if !t.isStarting {
+		return
+	}
+	s := t.scheduler
+	t.isStarting = false
+	for s.startingCount--; s.startingCount < maxStartingCount && len(s.pendingStarts) > 0; {
+		next := s.pendingStarts[0]
+		s.pendingStarts[0], s.pendingStarts, next.isStartPending = nil, s.pendingStarts[1:], false
+		next.retry()
+	}
 }
 
 // DeferWakeup notes that the task has a reason to run, but may not do so yet.
@@ -147,6 +179,7 @@ func (t *Task) EnterSafePoint(next Status) {
 	t.status = next
 	t.scheduler.activeCount--
 	t.SetFresh(false)
+	t.endStart()
 }
 
 // SetFresh begins a new time slice of an active task, or ends the present one.
@@ -177,6 +210,7 @@ func (t *Task) AcquirePermit() {
 		s.lock.Lock()
 	}
 	t.grant, t.hasPermit = grant, true
+	t.endStart()
 }
 
 func (s *Scheduler) waitForPermit() (isAcquired bool) {

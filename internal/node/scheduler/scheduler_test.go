@@ -40,3 +40,29 @@ func TestStopEndsTheWaitsForPermits(t *testing.T) {
 		require.Equal(t, []bool{true, false}, results)
 	})
 }
+
+func TestBurstOfTasksStartsFewGoroutinesAtATime(t *testing.T) {
+	s := New(&sync.Mutex{}, NewPool(1), 0)
+	tasks := make([]*Task, maxStartingCount+2)
+	for index := range tasks {
+		start := func() {
+			if task := tasks[index]; task.MayStart() {
+				task.WakeGoroutine(true)
+			} else {
+				task.DeferStart()
+			}
+		}
+		tasks[index] = s.NewTask(func() {}, start)
+		start()
+	}
+	require.Equal(t, maxStartingCount, s.CountActiveTasks())
+	first, second := tasks[maxStartingCount], tasks[maxStartingCount+1]
+
+	tasks[0].AcquirePermit()
+	tasks[0].ReleasePermit()
+	tasks[0].EnterSafePoint(Parked)
+	require.True(t, first.HasStarted())
+	require.False(t, second.HasStarted())
+	tasks[1].EnterSafePoint(Parked)
+	require.True(t, second.HasStarted())
+}
