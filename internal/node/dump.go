@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -15,7 +16,6 @@ import (
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
-	"allstop/internal/transport"
 )
 
 // This file hands out the recordings of threads: to a debugger during a stop, and as this node's part of the cut of a failed build.
@@ -70,11 +70,15 @@ func (b *build) storeNodeDump(dump *pb.NodeDump, maxInlineSize int, send func(*p
 	}
 	encoded, err := dump.MarshalVT()
 	go func() {
+		var commands, compressed []byte
 		if dump.Report != nil && err == nil {
-			encoded, err = b.appendCommands(encoded)
+			commands, err = b.encodeCommands()
+		}
+		if err == nil {
+			compressed, err = compressConcatenation(encoded, commands)
 		}
 		part := &pb.StoredPart{}
-		switch compressed := s2.Encode(nil, encoded); {
+		switch {
 		case err != nil:
 		case len(compressed) <= maxInlineSize:
 			part.Content = compressed
@@ -89,13 +93,27 @@ func (b *build) storeNodeDump(dump *pb.NodeDump, maxInlineSize int, send func(*p
 	}()
 }
 
-// appendCommands adds the processes and native stacks to an encoded pb.NodeDump, since they end with the build.
-func (b *build) appendCommands(encoded []byte) ([]byte, error) {
+// compressConcatenation returns one S2 block. Unlike s2.Encode, it needs no buffer of the size of contents.
+func compressConcatenation(contents ...[]byte) ([]byte, error) {
+	const chunkSize = 1 << 20
+	var blocks [][]byte
+	var scratch []byte
+	for _, content := range contents {
+		for chunk := range slices.Chunk(content, chunkSize) {
+			scratch = s2.Encode(scratch, chunk)
+			blocks = append(blocks, slices.Clone(scratch))
+		}
+	}
+	return s2.ConcatBlocks(nil, blocks...)
+}
+
+// encodeCommands returns a pb.NodeDump with the processes and native stacks, since they end with the build.
+func (b *build) encodeCommands() ([]byte, error) {
 	ctx, cancel := context.WithTimeout(b.ctx, cutInspectionTimeout)
 	defer cancel()
 	debugger := b.node.shared.Debugger
 	commands := debugger.InspectThreads(ctx, b.id, debugger.ListThreads(b.id), pb.NativeDetail_NATIVE_DETAIL_SOURCES)
-	return transport.AppendMessage(encoded, &pb.NodeDump{Commands: commands})
+	return (&pb.NodeDump{Commands: commands}).MarshalVT()
 }
 
 // stopForCut closes the gate of a failed build. sendGateFrame gets the report.
