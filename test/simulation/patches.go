@@ -32,6 +32,8 @@ var basePatches = []patch{
 			return func() { runtime.EnterSimulatedProcess(id); f() }
 		}`),
 	prependStatement("time", "AfterFunc(", "f = bindToProcess(f)"),
+	// Timers with one deadline fire in the order of their creation, and not in that of their heap, which depends on collections.
+	prependStatement("runtime", "(t *timer) modify(", "if t.rand == 0 { simulation.timerCount++; t.rand = simulation.timerCount }"),
 	prependStatement("runtime", "time_runtimeNow(", "return readSimulatedClock()"),
 	prependStatement("runtime", "time_runtimeNano(", "faketime++"),
 
@@ -45,6 +47,10 @@ var basePatches = []patch{
 	// A table of keys with one hash cannot split.
 	replaceText("internal/runtime/maps", "const maxTableCapacity = 1024", "const maxTableCapacity = 8192"),
 	addFile("internal/runtime/maps", mapsSource),
+	replaceText("internal/sync", "ht.keyHash = mapType.Hasher",
+		"ht.keyHash = func(key unsafe.Pointer, seed uintptr) uintptr { if isAddress(*(*K)(key)) { return seed }; return mapType.Hasher(key, seed) }"),
+	addFile("internal/sync", `package sync; import "internal/abi"
+		func isAddress(key any) bool { return key != nil && (abi.TypeOf(key).Kind() == abi.Pointer || abi.TypeOf(key).Kind() == abi.Chan) }`),
 	addFile("crypto/internal/sysrand", `package sysrand; import "runtime"; func drawByte() byte { return byte(runtime.DrawSimulatedRandom()) }`),
 	prependStatement("crypto/internal/sysrand", "Read(", "for index := range b { b[index] = drawByte() }; return"),
 

@@ -35,6 +35,7 @@ var simulation struct {
 	// queue is the list of runnable goroutines, sorted by dueTime.
 	queue       guintptr
 	randomState uint64
+	timerCount  uint32
 	// digest covers the time and process of every context switch. It also selects the order of map iterations,
 	// so that a map in a debugging statement consumes no random number.
 	digest    uint64
