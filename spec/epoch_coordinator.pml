@@ -175,7 +175,7 @@ inline showReport(peer) {
 	C.view.hits = C.view.hits | M(peer).reportHits & ~C.consumedHits & (breakpointHits | stepHits[C.stop.step])
 }
 
-inline buildView() {
+inline buildFirstRevision() {
 	for (index : 0 .. NODES - 1) {
 		if
 		:: M(index).hasReport -> showReport(index)
@@ -251,7 +251,7 @@ inline abandonStop() {
 inline publishIfReady() {
 	do
 	:: C.phase == STOPPING && (C.stop.isOverdue || !M(0).isAwaited && !M(1).isAwaited) ->
-		buildView();
+		buildFirstRevision();
 		if
 		:: C.view.hits != 0 || IS_STOP_REQUIRED -> publishStop()
 		:: else ->

@@ -43,7 +43,10 @@ func (c *Coordinator) runPlacement(ctx context.Context) {
 		threadIDLimit: ids.Thread(c.record.ThreadIdLimit),
 	}
 	ticks := time.Tick(placementInterval)
-	for p.runRound(ctx) == nil && c.placementSignal.WaitForNotification(ctx, ticks) {
+	for p.runRound(ctx) == nil {
+		if !c.placementSignal.WaitForNotification(ctx, ticks) {
+			return
+		}
 	}
 }
 
