@@ -38,7 +38,7 @@ type requestReader struct {
 }
 
 func newRequestReader(input io.Reader) *requestReader {
-	return &requestReader{input: bufio.NewReaderSize(newPollingReader(input), readBufferSize)}
+	return &requestReader{input: bufio.NewReaderSize(input, readBufferSize)}
 }
 
 // readRequest returns a nil request only if input has failed. A request together with an error is
