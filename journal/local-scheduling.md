@@ -16,7 +16,7 @@ The second guess was the CPU time of the routers. But `perf` showed that all pro
 | 3 controllers | 0.9 | 7.6 |
 
 Each member was started with `setsid`. Linux makes each session an autogroup, and divides the CPUs equally among those. A controller that routes needs six times the CPU time of a
-node, so it was always over its share. For the same reason nice 19 kept a compiler out of the way only of its own agent.
+node, so it was always over its share. For the same reason nice 10 kept a compiler out of the way only of its own agent.
 
 ## Options
 
@@ -30,7 +30,7 @@ node, so it was always over its share. For the same reason nice 19 kept a compil
 
 A process can only inherit a session, so a launcher now starts the members. That costs one more process start for each cluster, about 20 ms.
 
-- Staying in the caller's session needs no launcher. But commands at nice 19 would then starve beside anything else in that terminal or CI job.
+- Staying in the caller's session needs no launcher. But commands at nice 10 would then starve beside anything else in that terminal or CI job.
 - Writing a nice value to `/proc/PID/autogroup` is limited to ten writes a second without privilege, and does nothing about the compilers.
 
 A member that is restarted later has another session. 575ed13 would also have gained from this change, so the comparison is of the two products, not of their message paths.
