@@ -16,7 +16,9 @@ const permitTimeout = 10 * time.Millisecond
 type Pool struct {
 	permits     []permit
 	freePermits chan *permit
-	startTime   time.Time
+	// urgentPermits has no buffer. Only the tasks that a stop waits for receive from it.
+	urgentPermits chan *permit
+	startTime     time.Time
 
 	// reclaimTimer is armed only while threads wait, so that it never wakes an idle node.
 	reclaimTimer *time.Timer
@@ -35,7 +37,7 @@ type permitGrant struct {
 
 // NewPool returns a pool of size permits.
 func NewPool(size int) *Pool {
-	p := &Pool{permits: make([]permit, size), freePermits: make(chan *permit, size), startTime: time.Now()}
+	p := &Pool{permits: make([]permit, size), freePermits: make(chan *permit, size), urgentPermits: make(chan *permit), startTime: time.Now()}
 	for index := range p.permits {
 		p.freePermits <- &p.permits[index]
 	}
@@ -49,33 +51,51 @@ func (p *Pool) grantPermit(free *permit) permitGrant {
 	return permitGrant{free, now}
 }
 
-func (p *Pool) tryAcquirePermit() (grant permitGrant, acquired bool) {
+// tryAcquirePermit returns the zero grant if no permit is free.
+func (p *Pool) tryAcquirePermit() permitGrant {
 	select {
 	case free := <-p.freePermits:
-		return p.grantPermit(free), true
+		return p.grantPermit(free)
 	default:
-		return permitGrant{}, false
+		return permitGrant{}
 	}
 }
 
-// waitForPermit aborts when cancelled is closed.
-func (p *Pool) waitForPermit(cancelled <-chan struct{}) (grant permitGrant, acquired bool) {
+// waitForPermit goes before the other waiters once urgent is closed, and returns the zero grant once cancelled is.
+func (p *Pool) waitForPermit(urgent, cancelled <-chan struct{}) permitGrant {
 	p.waiterCount.Add(1)
 	defer p.waiterCount.Add(-1)
 	p.armTimer()
-	select {
-	case free := <-p.freePermits:
-		return p.grantPermit(free), true
-	case <-cancelled:
-		return permitGrant{}, false
+	var urgentPermits chan *permit
+	for {
+		select {
+		case free := <-p.freePermits:
+			return p.grantPermit(free)
+		case free := <-urgentPermits:
+			return p.grantPermit(free)
+		case <-urgent:
+			urgent, urgentPermits = nil, p.urgentPermits
+		case <-cancelled:
+			return permitGrant{}
+		}
 	}
 }
 
-// releasePermit does nothing if the grant is zero or has been reclaimed.
-func (p *Pool) releasePermit(grant permitGrant) {
-	if grant.permit != nil && grant.permit.CompareAndSwap(grant.time, 0) {
+// releasePermit passes the permit of grant to an urgent waiter, or else returns it for the caller's urgent
+// successor, or else frees it. It does nothing if grant is zero or has been reclaimed.
+func (p *Pool) releasePermit(grant permitGrant, hasUrgentSuccessor bool) permitGrant {
+	if grant.permit == nil || !grant.permit.CompareAndSwap(grant.time, 0) {
+		return permitGrant{}
+	}
+	select {
+	case p.urgentPermits <- grant.permit:
+	default:
+		if hasUrgentSuccessor {
+			return p.grantPermit(grant.permit)
+		}
 		p.freePermits <- grant.permit
 	}
+	return permitGrant{}
 }
 
 func (p *Pool) armTimer() {
@@ -88,7 +108,7 @@ func (p *Pool) reclaimPermits() {
 	deadline := int64(time.Since(p.startTime) - permitTimeout)
 	for index := range p.permits {
 		if grantTime := p.permits[index].Load(); grantTime != 0 && grantTime <= deadline {
-			p.releasePermit(permitGrant{&p.permits[index], grantTime})
+			p.releasePermit(permitGrant{&p.permits[index], grantTime}, false)
 		}
 	}
 	p.isTimerArmed.Store(false)

@@ -17,9 +17,10 @@ type Scheduler struct {
 	lock sync.Locker
 	pool *Pool
 	// permits admits as many tasks to the pool as that has permits, so that builds share it equally whatever
-	// their numbers of threads.
-	permits chan struct{}
-	// stopping ends the waits for the pool, and halted the waits for permits.
+	// their numbers of threads. An element is zero, unless a task has passed its permit of the pool to the next.
+	permits     chan permitGrant
+	waiterCount int
+	// stopping makes the waits for the pool urgent, and halted ends all waits.
 	stopping, halted latch
 
 	activeCount, freshCount int
@@ -34,13 +35,16 @@ type Scheduler struct {
 
 // New returns a halted scheduler. Tasks release lock while they wait. memoryBudget bounds their reservations, in bytes.
 func New(lock sync.Locker, pool *Pool, memoryBudget int) *Scheduler {
-	s := &Scheduler{lock: lock, pool: pool, permits: make(chan struct{}, len(pool.permits)), stopping: make(latch), halted: make(latch), memoryBudget: memoryBudget}
+	s := &Scheduler{lock: lock, pool: pool, permits: make(chan permitGrant, len(pool.permits)), stopping: make(latch), halted: make(latch), memoryBudget: memoryBudget}
+	for range pool.permits {
+		s.permits <- permitGrant{}
+	}
 	s.SetStopProgress(true, true)
 	return s
 }
 
 // SetStopProgress shortens the waits in AcquirePermit, because a stop waits for them. While isStopping is set,
-// tasks do not queue behind those of other builds. While isHalted is set, they do not queue at all.
+// tasks go before those of builds that are not stopping. While isHalted is set, they do not queue at all.
 func (s *Scheduler) SetStopProgress(isStopping, isHalted bool) {
 	s.stopping.setClosed(isStopping)
 	s.halted.setClosed(isHalted)
@@ -196,33 +200,38 @@ func (t *Task) SetFresh(isFresh bool) {
 func (t *Task) AcquirePermit() {
 	s := t.scheduler
 	select {
-	case s.permits <- struct{}{}:
+	case t.grant = <-s.permits:
+		t.hasPermit = true
 	default:
-		if !s.waitForPermit() {
-			return
-		}
+		t.grant, t.hasPermit = s.waitForPermit()
 	}
-	grant, isAcquired := s.pool.tryAcquirePermit()
-	if !isAcquired {
-		stopping := s.stopping
+	if !t.hasPermit {
+		return
+	}
+	if t.grant.permit == nil {
+		t.grant = s.pool.tryAcquirePermit()
+	}
+	if t.grant.permit == nil {
+		stopping, halted := s.stopping, s.halted
 		s.lock.Unlock()
-		grant, _ = s.pool.waitForPermit(stopping)
+		grant := s.pool.waitForPermit(stopping, halted)
 		s.lock.Lock()
+		t.grant = grant
 	}
-	t.grant, t.hasPermit = grant, true
 	t.endStart()
 }
 
-func (s *Scheduler) waitForPermit() (isAcquired bool) {
+func (s *Scheduler) waitForPermit() (grant permitGrant, isAcquired bool) {
 	halted := s.halted
+	s.waiterCount++
 	s.lock.Unlock()
-	defer s.lock.Lock()
 	select {
-	case s.permits <- struct{}{}:
-		return true
+	case grant, isAcquired = <-s.permits:
 	case <-halted:
-		return false
 	}
+	s.lock.Lock()
+	s.waiterCount--
+	return grant, isAcquired
 }
 
 // ReleasePermit returns false if the task had no permit.
@@ -230,9 +239,10 @@ func (t *Task) ReleasePermit() bool {
 	if !t.hasPermit {
 		return false
 	}
+	s := t.scheduler
 	t.hasPermit = false
-	t.scheduler.pool.releasePermit(t.grant)
-	<-t.scheduler.permits
+	hasUrgentSuccessor := s.waiterCount > 0 && wakeup.IsClosed(s.stopping) && !wakeup.IsClosed(s.halted)
+	s.permits <- s.pool.releasePermit(t.grant, hasUrgentSuccessor)
 	return true
 }
 

@@ -8,36 +8,50 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestStopEndsTheWaitsForPermits(t *testing.T) {
+func TestStoppingBuildGoesFirstAndHaltedBuildDoesNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
-		pool := NewPool(1)
-		pool.tryAcquirePermit() // A thread of another build has the node's only permit.
-		s := New(&mu, pool, 0)
-		var results []bool
-		setProgress := func(isStopping, isHalted bool) {
-			mu.Lock()
-			s.SetStopProgress(isStopping, isHalted)
-			mu.Unlock()
-			synctest.Wait()
-		}
-		setProgress(false, false)
-		for range 2 {
+		runLocked := func(function func()) {
 			go func() {
 				mu.Lock()
 				defer mu.Unlock()
-				task := s.NewTask(nil, nil)
-				task.AcquirePermit()
-				results = append(results, task.HasPermit())
+				function()
 			}()
+			synctest.Wait()
 		}
-		synctest.Wait()
-		require.Empty(t, results)
+		pool := NewPool(1)
+		newBuild := func() *Scheduler {
+			s := New(&mu, pool, 0)
+			s.SetStopProgress(false, false)
+			return s
+		}
+		var returned []string
+		acquire := func(s *Scheduler, name string) (release func()) {
+			task := s.NewTask(nil, nil)
+			runLocked(func() {
+				task.AcquirePermit()
+				returned = append(returned, name)
+			})
+			return func() { runLocked(func() { task.ReleasePermit() }) }
+		}
+		stopping := newBuild()
+		releaseHolder, _ := acquire(newBuild(), "holder"), acquire(newBuild(), "other")
+		releaseFirst, releaseSecond := acquire(stopping, "first"), acquire(stopping, "second")
+		runLocked(func() { stopping.SetStopProgress(true, false) })
+		require.Equal(t, []string{"holder"}, returned, "a stop has raised the number of running tasks")
 
-		setProgress(true, false)
-		require.Equal(t, []bool{true}, results, "a stopping build bypasses the pool, but keeps its own limit")
-		setProgress(true, true)
-		require.Equal(t, []bool{true, false}, results)
+		releaseHolder()
+		releaseFirst()
+		require.Equal(t, []string{"holder", "first", "second"}, returned)
+		releaseSecond()
+		require.Equal(t, []string{"holder", "first", "second", "other"}, returned)
+
+		returned = nil
+		acquire(stopping, "third")
+		acquire(stopping, "fourth")
+		require.Empty(t, returned)
+		runLocked(func() { stopping.SetStopProgress(true, true) })
+		require.ElementsMatch(t, []string{"third", "fourth"}, returned)
 	})
 }
 
