@@ -61,7 +61,7 @@ func (w *asyncWriter) copyContent(source io.Reader) (err error) {
 			w.queueChunk(buffer, size)
 		}
 	}
-	if w.err != nil || err == io.EOF { //nolint:errorlint // a wrapped io.EOF reports truncation
+	if w.err != nil || err == io.EOF { // A wrapped io.EOF reports truncation.
 		return w.err
 	}
 	return err

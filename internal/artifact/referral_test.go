@@ -17,13 +17,15 @@ func TestReadersLearnTheirParentsThroughARouter(t *testing.T) {
 	require.NoError(t, err)
 	pool := transporttest.NewPool(t)
 	router := meshtest.StartRouter(pool, "router", 1000)
-	join := func(name string) *referrals {
-		return newReferrals(meshtest.NewMesh(t, pool.NewMember(identity.RoleNode, name), router.Target), holder.reads)
+	joinPool := func(name string) *referrals {
+		joined := newReferrals(meshtest.NewMesh(pool.NewMember(identity.RoleNode, name)), holder.reads)
+		require.NoError(t, joined.mesh.ConnectRouter(t.Context(), router.Target))
+		return joined
 	}
-	join("holder")
+	joinPool("holder")
 	var readers []*referrals
 	for index := range 7 {
-		readers = append(readers, join(fmt.Sprint("reader-", index)))
+		readers = append(readers, joinPool(fmt.Sprint("reader-", index)))
 	}
 	var parents []string
 	for _, reader := range readers {

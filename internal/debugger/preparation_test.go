@@ -1,7 +1,6 @@
 package debugger
 
 import (
-	"allstop/internal/wakeup"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -9,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/internal/wakeup"
 )
 
 func TestPreparationRunsWithinLimitsUnlessAwaited(t *testing.T) {

@@ -45,7 +45,7 @@ func startCluster(t testing.TB) *cluster {
 
 func (c *cluster) startNode(name, address string) *testNode {
 	member := c.pool.NewMemberAt(identity.RoleNode, name, address)
-	nodeMesh := meshtest.NewMesh(c.t, member)
+	nodeMesh := meshtest.NewMesh(member)
 	service, err := NewService(c.t.TempDir(), member.Peer, nodeMesh)
 	require.NoError(c.t, err)
 	require.NoError(c.t, nodeMesh.ConnectRouter(c.t.Context(), c.router.Target))

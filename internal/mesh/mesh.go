@@ -60,8 +60,8 @@ func New(server *transport.Server, dialer *transport.Dialer, name string) *Mesh 
 	return m
 }
 
-// HandleFrames sets the handler of protocol, before the server serves. It runs in the reader goroutine of
-// a link, concurrently with other calls, and payload is valid only during the call.
+// HandleFrames sets the handler of protocol, before the server serves and before any link is dialled. It runs in
+// the reader goroutine of a link, concurrently with other calls, and payload is valid only during the call.
 func (m *Mesh) HandleFrames(protocol Protocol, handle func(from Sender, payload []byte)) {
 	m.handlers[protocol] = handle
 }

@@ -2,13 +2,8 @@
 package meshtest
 
 import (
-	"testing"
-
-	"github.com/stretchr/testify/require"
-
 	"allstop/internal/identity"
 	"allstop/internal/mesh"
-	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
 )
 
@@ -26,12 +21,7 @@ func StartRouter(pool *transporttest.Pool, name string, packetBudget int) Router
 	return Router{Router: router, Member: member}
 }
 
-// NewMesh returns the mesh of member, whose server must not be serving yet, with links to routers.
-func NewMesh(t testing.TB, member *transporttest.Member, routers ...transport.Target) *mesh.Mesh {
-	t.Helper()
-	m := mesh.New(member.Server, member.Dialer, member.Peer.Name)
-	for _, router := range routers {
-		require.NoError(t, m.ConnectRouter(t.Context(), router))
-	}
-	return m
+// NewMesh returns the mesh of member, whose server must not be serving yet. It has no links, so handlers can be set.
+func NewMesh(member *transporttest.Member) *mesh.Mesh {
+	return mesh.New(member.Server, member.Dialer, member.Peer.Name)
 }
