@@ -35,3 +35,11 @@ After `ninja -t clean`, the pool took 1.4, 2.4, 2.1, 1.7 and 2.1 s, where the co
 | Of that, comparing the dependencies | 1.6 |
 | Of that, `lstat` | 0.9 |
 | Everything, with the thread and the syncs of its outputs | 12.2 |
+
+## The clock
+
+A clean build got the `__DATE__` and `__TIME__` of an earlier one, where `ninja` and `ccache` give the present ones. Reading the clock is no system call, and every compiler does it.
+Searching the inputs for the macros, as `ccache` does, would miss `date` and generators, and would match comments in common headers.
+
+So the outputs are searched for the present date, and for a time of day within the run. That happens only if the command looked up a time zone, which GCC does only when it expands such a macro.
+A false match costs a miss. Seconds since 1970 and binary times are not recognized. Neither are the file times in an archive: to depend on those would make every fresh checkout a miss.

@@ -60,12 +60,15 @@ func (a *Action) FindResult(ctx context.Context, tree *filetree.Tree, forceReaso
 	return result, runReason
 }
 
-// AddResult caches the result of a successful run in session, or adds to its reason why it cannot.
-func (a *Action) AddResult(ctx context.Context, session *view.Session, result *pb.CommandResult) {
+// AddResult caches the result of a successful run in session since startTime, or adds to its reason why it cannot.
+func (a *Action) AddResult(ctx context.Context, session *view.Session, result *pb.CommandResult, startTime time.Time) {
 	if a.key == nil || result.ExitCode != 0 || len(result.Outputs) < len(a.Request.Outputs) {
 		return
 	}
 	dependencies, obstacle := session.ListDependencies()
+	if obstacle == "" && a.Request.View != nil {
+		obstacle = a.findTimestamp(ctx, dependencies, result, startTime)
+	}
 	if obstacle == "" {
 		obstacle = status.Convert(a.Cache.AddResult(ctx, *a.key, dependencies, result)).Message()
 	}

@@ -49,7 +49,3 @@ func (t *disposableThread) submitOperation(operation func() error) <-chan error 
 func (t *disposableThread) close() {
 	close(t.operations)
 }
-
-func (t *disposableThread) hasExited() bool {
-	return unix.Tgkill(os.Getpid(), t.tid, 0) != nil
-}

@@ -222,7 +222,7 @@ func writeEntry(change *pb.TreeEntry, stagingPath string) error {
 	case change.GetFile() == nil:
 		return os.Symlink(change.GetLink(), change.Path)
 	}
-	if err := cmp.Or(touchFile(stagingPath), os.Rename(stagingPath, change.Path)); !errors.Is(err, syscall.EXDEV) {
+	if err := cmp.Or(touchFile(stagingPath), restrictMode(stagingPath, change.GetFile()), os.Rename(stagingPath, change.Path)); !errors.Is(err, syscall.EXDEV) {
 		return err
 	}
 	// The sources are on another file system than the build directory.
@@ -232,6 +232,18 @@ func writeEntry(change *pb.TreeEntry, stagingPath string) error {
 		return err
 	}
 	return durablefile.ReplaceFile(change.Path, content, info.Mode())
+}
+
+// restrictMode leaves a private file to its owner.
+func restrictMode(path string, ref *pb.ArtifactRef) error {
+	if !ref.IsPrivate {
+		return nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return os.Chmod(path, info.Mode()&0o700)
 }
 
 // recordAccesses leaves an edge out of date if it read a file that another edge changed without being ordered before it.

@@ -752,8 +752,10 @@ type ArtifactRef struct {
 	// The node that stored the first copy: a hint for readers.
 	Node string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
 	// Selects the nodes that hold the replicas. If 0, the digest does.
-	ReplicaGroup  uint64       `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
-	Kind          ArtifactKind `protobuf:"varint,7,opt,name=kind,proto3,enum=allstop.v1.ArtifactKind" json:"kind,omitempty"`
+	ReplicaGroup uint64       `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
+	Kind         ArtifactKind `protobuf:"varint,7,opt,name=kind,proto3,enum=allstop.v1.ArtifactKind" json:"kind,omitempty"`
+	// Set if a command has written the file in its tree with a mode that keeps other accounts from reading it.
+	IsPrivate     bool `protobuf:"varint,8,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +837,13 @@ func (x *ArtifactRef) GetKind() ArtifactKind {
 		return x.Kind
 	}
 	return ArtifactKind_ARTIFACT_KIND_UNSPECIFIED
+}
+
+func (x *ArtifactRef) GetIsPrivate() bool {
+	if x != nil {
+		return x.IsPrivate
+	}
+	return false
 }
 
 // Value is a copy of a Starlark value. Equal values have equal data.
@@ -2865,7 +2874,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"1\n" +
 	"\tThreadRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xf3\x01\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x92\x02\n" +
 	"\vArtifactRef\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
@@ -2875,7 +2884,9 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\v2\x15.allstop.v1.ThreadRefR\bproducer\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12#\n" +
 	"\rreplica_group\x18\x06 \x01(\x06R\freplicaGroup\x12,\n" +
-	"\x04kind\x18\a \x01(\x0e2\x18.allstop.v1.ArtifactKindR\x04kind\"R\n" +
+	"\x04kind\x18\a \x01(\x0e2\x18.allstop.v1.ArtifactKindR\x04kind\x12\x1d\n" +
+	"\n" +
+	"is_private\x18\b \x01(\bR\tisPrivate\"R\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x125\n" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +

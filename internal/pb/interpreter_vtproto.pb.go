@@ -263,6 +263,7 @@ func (m *ArtifactRef) CloneVT() *ArtifactRef {
 	r.Node = m.Node
 	r.ReplicaGroup = m.ReplicaGroup
 	r.Kind = m.Kind
+	r.IsPrivate = m.IsPrivate
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1432,6 +1433,9 @@ func (this *ArtifactRef) EqualVT(that *ArtifactRef) bool {
 		return false
 	}
 	if this.Kind != that.Kind {
+		return false
+	}
+	if this.IsPrivate != that.IsPrivate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3413,6 +3417,16 @@ func (m *ArtifactRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPrivate {
+		i--
+		if m.IsPrivate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
@@ -5660,6 +5674,9 @@ func (m *ArtifactRef) SizeVT() (n int) {
 	}
 	if m.Kind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	if m.IsPrivate {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8262,6 +8279,26 @@ func (m *ArtifactRef) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrivate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrivate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

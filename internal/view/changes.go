@@ -103,6 +103,7 @@ func (c *changeScanner) addChange(layerPath, path string, mode fs.FileMode, prev
 		if err := cmp.Or(statErr, err); err != nil || isUnmodifiedCopy(previous, ref, info) {
 			return err
 		}
+		ref.IsPrivate = info.Mode()&0o004 == 0
 		change.Kind = &pb.TreeEntry_File{File: ref}
 	case mode == fs.ModeSymlink:
 		target, err := c.upper.Readlink(layerPath)

@@ -48,6 +48,8 @@ type Job struct {
 	action    actioncache.Action
 	// runReason is why the cache did not answer.
 	runReason string
+	// startTime precedes the start of the process.
+	startTime time.Time
 	// hasExceededDiskLimit is set if the node has removed the files of the command.
 	hasExceededDiskLimit bool
 	// subject is nil unless debuggers can examine the command.
@@ -191,7 +193,7 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	if err != nil {
 		return nil, err
 	}
-	job.action.AddResult(ctx, session, result)
+	job.action.AddResult(ctx, session, result, job.startTime)
 	return result, nil
 }
 
@@ -230,6 +232,7 @@ func (e *Executor) runProcess(ctx context.Context, job *Job, process *command.Co
 		}
 	}
 	defer context.AfterFunc(ctx, process.KillProcesses)()
+	job.startTime = time.Now()
 	err := process.StartProcess(ctx, description)
 	if err == nil {
 		exit := command.Exit{Code: command.KilledExitCode}
