@@ -40,7 +40,7 @@ func (s *Service) RestoreCopy(build uint64, ref *pb.ArtifactRef, path string) (*
 		return nil, err
 	}
 	restored := locationHint{s.name, key.group}.newRef(id)
-	restored.Executable, restored.Kind, restored.IsPrivate = ref.Executable, ref.Kind, ref.IsPrivate
+	restored.Executable, restored.Kind, restored.Permissions = ref.Executable, ref.Kind, ref.Permissions
 	return restored, nil
 }
 

@@ -54,6 +54,8 @@ type Node struct {
 	ModifiedNs int64
 
 	children *btree.BTreeG[child]
+	// directoryPermissions is 0 for the default.
+	directoryPermissions uint32
 	// depth is that of the tree that created a directory, and may modify it during its own construction.
 	depth int
 }
@@ -67,6 +69,14 @@ func (n *Node) GetArtifact() *pb.ArtifactRef {
 		return nil
 	}
 	return cmp.Or(n.Pack, n.File)
+}
+
+// DropChildren returns the attributes of n in a node that keeps no descendant in memory. It is fit for comparisons only.
+func (n *Node) DropChildren() *Node {
+	if n.IsDirectory() {
+		return &Node{directoryPermissions: n.directoryPermissions}
+	}
+	return n
 }
 
 // FindChild returns nil unless n is a directory that contains name.
@@ -229,7 +239,8 @@ func (t *Tree) setEntry(directory *Node, name string, entry *pb.TreeEntry) {
 		}
 		directory.children.ReplaceOrInsert(child{name, node})
 	case entry.GetDirectory():
-		t.ownChild(directory, name)
+		node := t.ownChild(directory, name)
+		node.directoryPermissions = cmp.Or(entry.DirectoryPermissions, node.directoryPermissions)
 	default:
 		directory.children.Delete(child{name: name})
 	}
@@ -247,6 +258,6 @@ func (t *Tree) ownDirectory(node *Node) *Node {
 	}
 	cloneMutex.Lock()
 	defer cloneMutex.Unlock()
-	owned.children = node.children.Clone()
+	owned.children, owned.directoryPermissions = node.children.Clone(), node.directoryPermissions
 	return owned
 }

@@ -104,6 +104,10 @@ func convertChanges(changes *starlark.Dict) (entries []*pb.TreeEntry, err error)
 func setEntryKind(entry *pb.TreeEntry, state starlark.Value) error {
 	artifact, isArtifact := state.(value.Artifact)
 	text, _ := state.(starlark.String)
+	var permissions int64
+	if number, isInt := state.(starlark.Int); isInt {
+		permissions, _ = number.Int64() // It is 0 after an overflow.
+	}
 	switch {
 	case isArtifact && artifact.Ref.GetKind() == pb.ArtifactKind_ARTIFACT_KIND_UNSPECIFIED:
 		entry.Kind = &pb.TreeEntry_File{File: artifact.Ref}
@@ -111,12 +115,12 @@ func setEntryKind(entry *pb.TreeEntry, state starlark.Value) error {
 		target, err := convertString("", text)
 		entry.Kind = &pb.TreeEntry_Link{Link: target}
 		return err
-	case state == starlark.True:
-		entry.Kind = &pb.TreeEntry_Directory{Directory: true}
+	case state == starlark.True, permissions >= 0o700 && permissions <= 0o777:
+		entry.Kind, entry.DirectoryPermissions = &pb.TreeEntry_Directory{Directory: true}, uint32(permissions)
 	case state == starlark.None:
 		entry.Kind = &pb.TreeEntry_Deleted{Deleted: true}
 	default:
-		return newTypeError("", state, "the Artifact of a file, the target of a link, True for a directory, or None")
+		return newTypeError("", state, "the Artifact of a file, the target of a link, True or a mode from 0o700 to 0o777 for a directory, or None")
 	}
 	return nil
 }
@@ -127,6 +131,8 @@ func convertViewResult(result *pb.CommandResult) (changes *starlark.Dict, access
 	addChange := func(path string, state starlark.Value) { _ = changes.SetKey(starlark.String(path), state) }
 	for _, entry := range result.GetChanges() {
 		switch {
+		case entry.DirectoryPermissions != 0:
+			addChange(entry.Path, starlark.MakeInt(int(entry.DirectoryPermissions)))
 		case entry.GetDirectory():
 			addChange(entry.Path, starlark.True)
 		case entry.GetDeleted():

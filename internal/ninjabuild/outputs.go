@@ -67,7 +67,7 @@ func (r *Round) WriteOutputs(ctx context.Context, pool Pool) (isComplete bool, e
 
 func (c *collector) receiveReports(ctx context.Context, pool Pool, reports chan<- *report) error {
 	defer close(reports)
-	if err := os.MkdirAll(c.state.getPath("staging"), 0o777); err != nil {
+	if err := os.MkdirAll(c.state.getPath("staging"), 0o700); err != nil {
 		return err
 	}
 	durablefile.SpreadSubdirectories(c.state.getPath("staging"))
@@ -182,7 +182,7 @@ func (c *collector) applyChange(change *pb.TreeEntry, stagingPath string) (index
 			return 0, &client.ProgramError{Err: fmt.Errorf("both the command and you have changed %s, which keeps your version; build again", change.Path)}
 		}
 	}
-	if err := writeEntry(change, stagingPath); err != nil {
+	if err := c.writeEntry(change, stagingPath); err != nil {
 		return 0, err
 	}
 	index = c.state.addFile(change.Path)
@@ -204,13 +204,15 @@ func (c *collector) applyChange(change *pb.TreeEntry, stagingPath string) (index
 }
 
 // writeEntry gives a file the present time, so that outputs are newer than their inputs.
-func writeEntry(change *pb.TreeEntry, stagingPath string) error {
+func (c *collector) writeEntry(change *pb.TreeEntry, stagingPath string) error {
 	existing, err := os.Lstat(change.Path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = os.MkdirAll(getParent(change.Path), 0o777)
-	case err != nil, existing.IsDir() && change.GetDirectory():
+	case err != nil:
 		return err
+	case existing.IsDir() && change.GetDirectory():
+		return c.setPermissions(change.Path, change.DirectoryPermissions)
 	case existing.IsDir() || change.GetFile() == nil:
 		err = os.RemoveAll(change.Path)
 	}
@@ -218,11 +220,11 @@ func writeEntry(change *pb.TreeEntry, stagingPath string) error {
 	case err != nil || change.GetDeleted():
 		return err
 	case change.GetDirectory():
-		return os.Mkdir(change.Path, 0o777)
+		return cmp.Or(os.Mkdir(change.Path, 0o777), c.setPermissions(change.Path, change.DirectoryPermissions))
 	case change.GetFile() == nil:
 		return os.Symlink(change.GetLink(), change.Path)
 	}
-	if err := cmp.Or(touchFile(stagingPath), restrictMode(stagingPath, change.GetFile()), os.Rename(stagingPath, change.Path)); !errors.Is(err, syscall.EXDEV) {
+	if err := cmp.Or(touchFile(stagingPath), c.setPermissions(stagingPath, change.GetFile().Permissions), os.Rename(stagingPath, change.Path)); !errors.Is(err, syscall.EXDEV) {
 		return err
 	}
 	// The sources are on another file system than the build directory.
@@ -234,16 +236,18 @@ func writeEntry(change *pb.TreeEntry, stagingPath string) error {
 	return durablefile.ReplaceFile(change.Path, content, info.Mode())
 }
 
-// restrictMode leaves a private file to its owner.
-func restrictMode(path string, ref *pb.ArtifactRef) error {
-	if !ref.IsPrivate {
+// setPermissions does nothing if permissions is 0. Commands have the umask 022, so it grants nothing to a class that cannot
+// read the state directory, which has the user's umask.
+func (c *collector) setPermissions(path string, permissions uint32) error {
+	if permissions == 0 {
 		return nil
 	}
-	info, err := os.Stat(path)
+	info, err := os.Stat(c.state.getPath(""))
 	if err != nil {
 		return err
 	}
-	return os.Chmod(path, info.Mode()&0o700)
+	deniedReads := 0o044 &^ info.Mode()
+	return os.Chmod(path, fs.FileMode(permissions).Perm()&^(deniedReads|deniedReads>>1|deniedReads>>2))
 }
 
 // recordAccesses leaves an edge out of date if it read a file that another edge changed without being ordered before it.

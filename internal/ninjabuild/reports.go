@@ -65,8 +65,9 @@ func decodeReport(attachment *pb.Value, round *pb.NinjaRound) (*report, error) {
 			entry.Kind = &pb.TreeEntry_File{File: change.Ref}
 		case starlark.String:
 			entry.Kind = &pb.TreeEntry_Link{Link: string(change)}
-		case starlark.Bool:
-			entry.Kind = &pb.TreeEntry_Directory{Directory: true}
+		case starlark.Bool, starlark.Int:
+			permissions, _ := starlark.AsInt32(change) // True gives 0.
+			entry.Kind, entry.DirectoryPermissions = &pb.TreeEntry_Directory{Directory: true}, uint32(permissions)
 		}
 		r.changes = append(r.changes, entry)
 	}

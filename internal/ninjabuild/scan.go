@@ -147,7 +147,7 @@ func (p *planner) scanTree(r *Round, steps []*step) (_ *pb.TreeManifest, smallFi
 		case file.Kind == kindMissing || isListing(file) || isObsolete[file] && file.Kind != kindDirectory:
 			continue
 		case file.Kind == kindDirectory:
-			entry.Kind = &pb.TreeEntry_Directory{Directory: true}
+			entry.Kind, entry.DirectoryPermissions = &pb.TreeEntry_Directory{Directory: true}, uint32(info.Mode().Perm())
 		case file.Kind == kindLink:
 			entry.Kind = &pb.TreeEntry_Link{Link: string(file.Content)}
 		case file.Kind == kindOther || file.HasPrivateKey && !file.IsGenerated && !w.isDeclared[file.Path]:
@@ -159,6 +159,7 @@ func (p *planner) scanTree(r *Round, steps []*step) (_ *pb.TreeManifest, smallFi
 			firstFiles[string(file.Content)] = first
 			entry.Kind = &pb.TreeEntry_File{File: &pb.ArtifactRef{
 				Digest: file.Content, Size: info.Size(), Executable: file.Kind == kindExecutable, ReplicaGroup: first.ReplicaGroup,
+				Permissions: filetree.EncodeFilePermissions(info.Mode()),
 			}}
 			if totalSize += info.Size(); info.Size() <= maxPackedFileSize && file.Kind == kindRegular && !file.IsGenerated && !w.isDeclared[file.Path] {
 				smallFiles = append(smallFiles, entry)

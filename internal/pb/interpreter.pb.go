@@ -741,7 +741,7 @@ func (x *ThreadRef) GetShard() uint32 {
 	return 0
 }
 
-// ArtifactRef is an artifact handle. Its identity is digest, size and executable.
+// ArtifactRef is an artifact handle. Its identity is digest, size, executable, kind and permissions.
 type ArtifactRef struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Digest     []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -754,8 +754,8 @@ type ArtifactRef struct {
 	// Selects the nodes that hold the replicas. If 0, the digest does.
 	ReplicaGroup uint64       `protobuf:"fixed64,6,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
 	Kind         ArtifactKind `protobuf:"varint,7,opt,name=kind,proto3,enum=allstop.v1.ArtifactKind" json:"kind,omitempty"`
-	// Set if a command has written the file in its tree with a mode that keeps other accounts from reading it.
-	IsPrivate     bool `protobuf:"varint,8,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
+	// The permission bits of a file in a tree. If 0, they are 644, or 755 for an executable.
+	Permissions   uint32 `protobuf:"varint,8,opt,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,11 +839,11 @@ func (x *ArtifactRef) GetKind() ArtifactKind {
 	return ArtifactKind_ARTIFACT_KIND_UNSPECIFIED
 }
 
-func (x *ArtifactRef) GetIsPrivate() bool {
+func (x *ArtifactRef) GetPermissions() uint32 {
 	if x != nil {
-		return x.IsPrivate
+		return x.Permissions
 	}
-	return false
+	return 0
 }
 
 // Value is a copy of a Starlark value. Equal values have equal data.
@@ -1896,10 +1896,12 @@ type TreeEntry struct {
 	// The modification time in Unix nanoseconds. Only a TreeManifest without a parent has it.
 	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
 	// Unless 0, the file is no artifact of its own. Its content is at pack_offset in TreeManifest.packs[pack_number - 1].
-	PackNumber    uint32 `protobuf:"varint,7,opt,name=pack_number,json=packNumber,proto3" json:"pack_number,omitempty"`
-	PackOffset    uint32 `protobuf:"varint,8,opt,name=pack_offset,json=packOffset,proto3" json:"pack_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PackNumber uint32 `protobuf:"varint,7,opt,name=pack_number,json=packNumber,proto3" json:"pack_number,omitempty"`
+	PackOffset uint32 `protobuf:"varint,8,opt,name=pack_offset,json=packOffset,proto3" json:"pack_offset,omitempty"`
+	// If 0, a directory keeps its permission bits, and a new one has 755.
+	DirectoryPermissions uint32 `protobuf:"varint,9,opt,name=directory_permissions,json=directoryPermissions,proto3" json:"directory_permissions,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TreeEntry) Reset() {
@@ -1999,6 +2001,13 @@ func (x *TreeEntry) GetPackNumber() uint32 {
 func (x *TreeEntry) GetPackOffset() uint32 {
 	if x != nil {
 		return x.PackOffset
+	}
+	return 0
+}
+
+func (x *TreeEntry) GetDirectoryPermissions() uint32 {
+	if x != nil {
+		return x.DirectoryPermissions
 	}
 	return 0
 }
@@ -2874,7 +2883,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"1\n" +
 	"\tThreadRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x92\x02\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x95\x02\n" +
 	"\vArtifactRef\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1e\n" +
@@ -2884,9 +2893,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\v2\x15.allstop.v1.ThreadRefR\bproducer\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12#\n" +
 	"\rreplica_group\x18\x06 \x01(\x06R\freplicaGroup\x12,\n" +
-	"\x04kind\x18\a \x01(\x0e2\x18.allstop.v1.ArtifactKindR\x04kind\x12\x1d\n" +
-	"\n" +
-	"is_private\x18\b \x01(\bR\tisPrivate\"R\n" +
+	"\x04kind\x18\a \x01(\x0e2\x18.allstop.v1.ArtifactKindR\x04kind\x12 \n" +
+	"\vpermissions\x18\b \x01(\rR\vpermissions\"R\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x125\n" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +
@@ -2965,7 +2973,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x05tools\x18\x06 \x03(\tR\x05tools\"V\n" +
 	"\vCommandFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x123\n" +
-	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\x8b\x02\n" +
+	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xc0\x02\n" +
 	"\tTreeEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x04file\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefH\x00R\x04file\x12\x14\n" +
@@ -2977,7 +2985,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\vpack_number\x18\a \x01(\rR\n" +
 	"packNumber\x12\x1f\n" +
 	"\vpack_offset\x18\b \x01(\rR\n" +
-	"packOffsetB\x06\n" +
+	"packOffset\x123\n" +
+	"\x15directory_permissions\x18\t \x01(\rR\x14directoryPermissionsB\x06\n" +
 	"\x04kind\"\x8c\x03\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +

@@ -263,7 +263,7 @@ func (m *ArtifactRef) CloneVT() *ArtifactRef {
 	r.Node = m.Node
 	r.ReplicaGroup = m.ReplicaGroup
 	r.Kind = m.Kind
-	r.IsPrivate = m.IsPrivate
+	r.Permissions = m.Permissions
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -741,6 +741,7 @@ func (m *TreeEntry) CloneVT() *TreeEntry {
 	r.ModifiedNs = m.ModifiedNs
 	r.PackNumber = m.PackNumber
 	r.PackOffset = m.PackOffset
+	r.DirectoryPermissions = m.DirectoryPermissions
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isTreeEntry_Kind }).CloneVT()
 	}
@@ -1435,7 +1436,7 @@ func (this *ArtifactRef) EqualVT(that *ArtifactRef) bool {
 	if this.Kind != that.Kind {
 		return false
 	}
-	if this.IsPrivate != that.IsPrivate {
+	if this.Permissions != that.Permissions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2280,6 +2281,9 @@ func (this *TreeEntry) EqualVT(that *TreeEntry) bool {
 		return false
 	}
 	if this.PackOffset != that.PackOffset {
+		return false
+	}
+	if this.DirectoryPermissions != that.DirectoryPermissions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3418,13 +3422,8 @@ func (m *ArtifactRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsPrivate {
-		i--
-		if m.IsPrivate {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Permissions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Permissions))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -4558,6 +4557,11 @@ func (m *TreeEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.DirectoryPermissions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryPermissions))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.PackOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PackOffset))
 		i--
@@ -5675,8 +5679,8 @@ func (m *ArtifactRef) SizeVT() (n int) {
 	if m.Kind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
 	}
-	if m.IsPrivate {
-		n += 2
+	if m.Permissions != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Permissions))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6180,6 +6184,9 @@ func (m *TreeEntry) SizeVT() (n int) {
 	}
 	if m.PackOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PackOffset))
+	}
+	if m.DirectoryPermissions != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryPermissions))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8281,9 +8288,9 @@ func (m *ArtifactRef) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPrivate", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Permissions", wireType)
 			}
-			var v int
+			m.Permissions = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8293,12 +8300,11 @@ func (m *ArtifactRef) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Permissions |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsPrivate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10949,6 +10955,25 @@ func (m *TreeEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PackOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryPermissions", wireType)
+			}
+			m.DirectoryPermissions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryPermissions |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -89,8 +89,14 @@ func (c *changeScanner) addChange(layerPath, path string, mode fs.FileMode, prev
 	case len(c.changes) >= limits.TreeChangeCount:
 		return fmt.Errorf("the command changed more than %d paths, which is the limit", limits.TreeChangeCount)
 	case mode.IsDir():
-		if previous.IsDirectory() {
+		info, err := c.upper.Lstat(layerPath)
+		if err != nil {
+			return err
+		}
+		if permissions := info.Mode().Perm() | 0o700; previous.IsDirectory() && permissions == previous.GetPermissions() {
 			return nil
+		} else if previous.IsDirectory() || permissions != filetree.DefaultDirectoryPermissions {
+			change.DirectoryPermissions = uint32(permissions)
 		}
 		change.Kind = &pb.TreeEntry_Directory{Directory: true}
 	case mode.IsRegular():
@@ -100,10 +106,12 @@ func (c *changeScanner) addChange(layerPath, path string, mode fs.FileMode, prev
 		}
 		info, statErr := file.Stat()
 		ref, err := c.storeFile(file)
-		if err := cmp.Or(statErr, err); err != nil || isUnmodifiedCopy(previous, ref, info) {
+		if err := cmp.Or(statErr, err); err != nil {
 			return err
 		}
-		ref.IsPrivate = info.Mode()&0o004 == 0
+		if ref.Permissions = filetree.EncodeFilePermissions(info.Mode()); isUnmodifiedCopy(previous, ref, info) {
+			return nil
+		}
 		change.Kind = &pb.TreeEntry_File{File: ref}
 	case mode == fs.ModeSymlink:
 		target, err := c.upper.Readlink(layerPath)
@@ -126,6 +134,6 @@ func (c *changeScanner) addChange(layerPath, path string, mode fs.FileMode, prev
 
 // isUnmodifiedCopy reports whether the kernel has only copied previous to the upper layer, as it does for O_RDWR and for a hard link.
 func isUnmodifiedCopy(previous *filetree.Node, ref *pb.ArtifactRef, info fs.FileInfo) bool {
-	return previous != nil && bytes.Equal(previous.File.GetDigest(), ref.Digest) && previous.File.Executable == ref.Executable &&
+	return previous != nil && bytes.Equal(previous.File.GetDigest(), ref.Digest) && previous.GetPermissions() == info.Mode().Perm() &&
 		previous.ModifiedNs == info.ModTime().UnixNano()
 }

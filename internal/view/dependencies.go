@@ -37,11 +37,15 @@ func appendTreeState(state []byte, node *filetree.Node, hasContent bool) []byte 
 		return append(state, linkState+node.Link...)
 	case node.File != nil:
 		// A command that only examines a file may take its modification time for its version, as cp -u and make do.
-		return append(appendFileState(state, uint32(getPermissions(node)), node.File.Size), node.File.Digest...)
-	case hasContent:
-		return append(append(state, directoryState...), hashChildren(node)...)
+		return append(appendFileState(state, uint32(node.GetPermissions()), node.File.Size), node.File.Digest...)
 	}
-	return append(state, directoryState...)
+	if state = append(state, directoryState...); node.GetPermissions() != filetree.DefaultDirectoryPermissions {
+		state = strconv.AppendUint(state, uint64(node.GetPermissions()), 8)
+	}
+	if hasContent {
+		state = append(state, hashChildren(node)...)
+	}
+	return state
 }
 
 func hashChildren(directory *filetree.Node) []byte {

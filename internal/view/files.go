@@ -22,7 +22,7 @@ func (s *Store) writeNode(ctx context.Context, path string, node *filetree.Node)
 	case node.Link != "":
 		return os.Symlink(node.Link, path)
 	case node.File == nil:
-		return os.Mkdir(path, getPermissions(node))
+		return os.Mkdir(path, node.GetPermissions())
 	case node.Pack == nil:
 		return s.CopyFile(ctx, node.File, path)
 	}
@@ -34,7 +34,7 @@ func (s *Store) writeNode(ctx context.Context, path string, node *filetree.Node)
 	if digest := sha256.Sum256(content); !bytes.Equal(digest[:], node.File.Digest) {
 		return fmt.Errorf("its content in a pack has digest %x, expected %x", digest, node.File.Digest)
 	}
-	return os.WriteFile(path, content, getPermissions(node))
+	return os.WriteFile(path, content, node.GetPermissions())
 }
 
 // ExportFiles writes what the command has looked up in its tree below inputs, and what it has written there below

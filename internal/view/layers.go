@@ -33,7 +33,7 @@ type creation struct {
 // identify headers by it.
 type fileKey struct {
 	path, digest string
-	isExecutable bool
+	permissions  os.FileMode
 }
 
 // createOnce returns the result of the first successful call of create for key.
@@ -61,13 +61,6 @@ func (s *Store) newPath(kind string) string {
 	return fmt.Sprintf("%s/%s-%d", s.Directory, kind, s.lastNumber.Add(1))
 }
 
-func getPermissions(node *filetree.Node) os.FileMode {
-	if node.File != nil && !node.File.Executable {
-		return 0o644
-	}
-	return 0o755
-}
-
 // createEntry is writeNode with the attributes that commands see.
 func (s *Store) createEntry(ctx context.Context, path string, node *filetree.Node) (err error) {
 	if err := s.writeNode(ctx, path, node); err != nil {
@@ -75,7 +68,7 @@ func (s *Store) createEntry(ctx context.Context, path string, node *filetree.Nod
 	}
 	if node.Link == "" {
 		// The agent's umask may have reduced the mode.
-		err = os.Chmod(path, getPermissions(node))
+		err = os.Chmod(path, node.GetPermissions())
 	}
 	if !node.IsDirectory() {
 		err = errors.Join(err, setModificationTime(path, node.ModifiedNs))
@@ -134,7 +127,7 @@ func (s *Session) materializeEntry(e *entry) (err error) {
 	case e.node.File == nil:
 		err = store.createEntry(s.ctx, privatePath, e.node)
 	default:
-		e.diskPath, err = store.createOnce(s.ctx, fileKey{e.path, string(e.node.File.Digest), e.node.File.Executable}, func() (string, error) {
+		e.diskPath, err = store.createOnce(s.ctx, fileKey{e.path, string(e.node.File.Digest), e.node.GetPermissions()}, func() (string, error) {
 			path := store.newPath("file")
 			return path, store.createEntry(s.ctx, path, e.node)
 		})

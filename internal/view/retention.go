@@ -35,7 +35,7 @@ type RetainedLayers struct {
 type retainedLayer struct {
 	roots     []string
 	directory string
-	// entries has all that is in directory, by its path in the layer. A directory is nil.
+	// entries has all that is in directory, by its path in the layer. Directories have no children.
 	entries map[string]*filetree.Node
 	expiry  *time.Timer
 }
@@ -82,9 +82,7 @@ func (s *Store) retainSharedLayer() error {
 	prefix := layer.directory + "/"
 	for key, created := range s.creations.Range {
 		if layerPath, isInLayer := strings.CutPrefix(created.(*creation).path, prefix); isInLayer {
-			if layer.entries[layerPath] = key.(*filetree.Node); layer.entries[layerPath].IsDirectory() {
-				layer.entries[layerPath] = nil
-			}
+			layer.entries[layerPath] = key.(*filetree.Node).DropChildren()
 		}
 	}
 	layer.directory = s.Directory + "-retained-" + strconv.FormatInt(time.Now().UnixNano(), 10)
@@ -123,7 +121,7 @@ func (s *Store) adoptLayer(layer *retainedLayer, tree *filetree.Tree, directory 
 		root, rest, _ := strings.Cut(layerPath, "/")
 		rootIndex, _ := strconv.Atoi(root) // getRootLayerPath has formatted it.
 		node := tree.Base.FindDescendant(strings.TrimSuffix(tree.Roots[rootIndex][1:]+"/"+rest, "/"))
-		if previous == nil && node.IsDirectory() || isSameFile(previous, node) {
+		if isSameFile(previous, node) {
 			keptPaths[node] = directory + "/" + layerPath
 		} else {
 			err = errors.Join(err, os.RemoveAll(layer.directory+"/"+layerPath))
@@ -142,10 +140,10 @@ func (s *Store) adoptLayer(layer *retainedLayer, tree *filetree.Tree, directory 
 	return true
 }
 
-// isSameFile reports whether a and b are equal regular files or links. It compares their packs too, because
+// isSameFile reports whether a and b are equal, apart from their children. It compares their packs too, because
 // the digest of a packed file is no proof that its user has the content.
 func isSameFile(a, b *filetree.Node) bool {
 	return a != nil && b != nil && a.ModifiedNs == b.ModifiedNs && a.Link == b.Link && a.File.GetSize() == b.File.GetSize() &&
 		bytes.Equal(a.Pack.GetDigest(), b.Pack.GetDigest()) && a.PackOffset == b.PackOffset &&
-		bytes.Equal(a.File.GetDigest(), b.File.GetDigest()) && a.File.GetExecutable() == b.File.GetExecutable()
+		bytes.Equal(a.File.GetDigest(), b.File.GetDigest()) && a.GetPermissions() == b.GetPermissions()
 }

@@ -3,6 +3,7 @@
 package ninja_test
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -22,28 +23,43 @@ build constant: run
   script = date -d @86400 +%F > constant
 `, nil)
 	for _, expectedHitCount := range []int{0, 1} {
-		output := p.runNinja("--json").RequireSuccess(t)
-		require.Equal(t, expectedHitCount, harness.DecodeJSON[struct{ Result struct{ Cached int } }](t, output).Result.Cached)
+		require.Equal(t, expectedHitCount, p.countCacheHits())
 		for _, name := range []string{"time", "date", "constant"} {
 			require.NoError(t, os.Remove(p.getPath("out/"+name)))
 		}
 	}
 }
 
-func TestPrivateOutputStaysPrivate(t *testing.T) {
+func TestOutputsKeepTheirPermissions(t *testing.T) {
 	t.Parallel()
 	p := newProject(t, harness.StartCluster(t, 3), `
-build key tool: run
-  script = umask 077 && echo secret > key && echo secret > tool && chmod u+x tool
-`, nil)
-	// The cache answers the second build.
-	for range 2 {
-		p.runNinja().RequireSuccess(t)
-		for name, expectedMode := range map[string]os.FileMode{"out/key": 0o600, "out/tool": 0o700} {
-			info, err := os.Stat(p.getPath(name))
-			require.NoError(t, err)
-			require.Equal(t, expectedMode, info.Mode(), name)
-			require.NoError(t, os.Remove(p.getPath(name)))
+build public key tool constant: run
+  script = for name in public key tool constant; do echo equal > $$name; done && chmod 600 key && chmod 700 tool && chmod 400 constant && $
+    mkdir -m 700 private && touch private/file && chmod 700 existing
+build stamp: run key ../secret
+  script = cp -p ../secret secret && cp -p key key2 && cp -a private private2 && cp -a ../vault vault && touch stamp
+`, map[string]string{"secret": "", "vault/file": ""})
+	require.NoError(t, errors.Join(os.Chmod(p.getPath("secret"), 0o600), os.Chmod(p.getPath("vault"), 0o700), os.WriteFile(p.getPath("public"), nil, 0o644)))
+	getPermissions := func(name string) os.FileMode {
+		info, err := os.Stat(p.getPath(name))
+		require.NoError(t, err)
+		return info.Mode().Perm()
+	}
+	for _, expectedHitCount := range []int{0, 2} {
+		require.NoError(t, os.Mkdir(p.getPath("out/existing"), 0o755))
+		require.Equal(t, expectedHitCount, p.countCacheHits())
+		for name, expectedPermissions := range map[string]os.FileMode{
+			"public": getPermissions("public"), "key": 0o600, "tool": 0o700, "constant": 0o400, "private": 0o700, "existing": 0o700,
+			"secret": 0o600, "key2": 0o600, "private2": 0o700, "vault": 0o700,
+		} {
+			require.Equal(t, expectedPermissions, getPermissions("out/"+name), name)
+			require.NoError(t, os.RemoveAll(p.getPath("out/"+name)))
 		}
 	}
+}
+
+// countCacheHits runs a build.
+func (p *project) countCacheHits() int {
+	output := p.runNinja("--json").RequireSuccess(p.t)
+	return harness.DecodeJSON[struct{ Result struct{ Cached int } }](p.t, output).Result.Cached
 }

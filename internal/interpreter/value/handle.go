@@ -114,13 +114,14 @@ func (a Artifact) CompareSameType(operator syntax.Token, other starlark.Value, _
 
 // Identity is the comparable identity of an artifact.
 type Identity struct {
-	digest     string
-	size       int64
-	executable bool
-	kind       pb.ArtifactKind
+	digest      string
+	size        int64
+	executable  bool
+	kind        pb.ArtifactKind
+	permissions uint32
 }
 
 // GetIdentity returns a map key that is equal for equal artifacts.
 func (a Artifact) GetIdentity() Identity {
-	return Identity{string(a.Ref.GetDigest()), a.Ref.GetSize(), a.Ref.GetExecutable(), a.Ref.GetKind()}
+	return Identity{string(a.Ref.GetDigest()), a.Ref.GetSize(), a.Ref.GetExecutable(), a.Ref.GetKind(), a.Ref.GetPermissions()}
 }
