@@ -28,6 +28,16 @@ The search asked dead nodes once, for 500 ms, and ended when two nodes had answe
 verdicts on the holders are stale. A controller now asks dead nodes through the other controllers too, and while two silent nodes could hold both copies, any search
 continues for 10 s after its last answer. The grace period used to count from the start of the search, so a long partition used it up.
 
+A node could still report a loss while the holder was answering it. `TestCallReachesNodeThatOnlyOneControllerDeclaredDead` failed once in a full test run, and in 310 of 360 runs
+as 120 copies with the race detector on two cores. Both causes took slowness for death:
+
+| Cause | Failures | Change |
+|---|---|---|
+| A call to a dead node ended at most 1.5 s after it began, while its tunnel was still in its handshakes | 239 | If the verdict is in doubt, a pending tunnel gets 10 s. A real death costs no more than before, since a controller refuses a tunnel to a node without a session at once. It costs the 10 s only beside a silent controller. |
+| The only record that the dead node had answered was its working tunnel, which one late response erased. The search then tried the direct route, once. | 71 | The answer itself is recorded, and for 10 s a search treats that incarnation as alive. |
+
+With both changes, none of 360 runs failed.
+
 ## Overload
 
 Reading the code showed four reactions to slowness that added load: a call slower than 500 ms was repeated through two relays, a slow sync asked one more node every

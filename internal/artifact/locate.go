@@ -86,8 +86,8 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 		view := s.remote.getView()
 		s.silent = slices.DeleteFunc(slices.Clone(view.members), func(m *member) bool { return answered[computeFingerprint(m)] })
 		isUncertain := hasStaleVerdict && len(s.silent) > 0 || s.isAbsenceUncertain(view)
-		if delay > 0 && len(answered) >= 2 && !slices.ContainsFunc(s.silent, func(m *member) bool { return !m.isDead() }) &&
-			(!isUncertain || time.Since(answerTime) > lossGracePeriod) {
+		mayAnswer := func(m *member) bool { return !m.isDead() || s.remote.isVerdictRefuted(m) }
+		if delay > 0 && len(answered) >= 2 && !slices.ContainsFunc(s.silent, mayAnswer) && (!isUncertain || time.Since(answerTime) > lossGracePeriod) {
 			return nil
 		}
 		if err := wait.checkDeadline(s.remote, "the search for "+s.digests[0].String(), s.silent); err != nil {

@@ -153,3 +153,20 @@ func TestCallReachesNodeThatOnlyOneControllerDeclaredDead(t *testing.T) {
 	require.NoError(t, err)
 	caller.requireContent(ref, []byte("content"))
 }
+
+func TestReadWaitsForDeadNodeThatHasAnsweredSinceItsVerdict(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	reader, holder := c.nodes[0], c.nodes[1]
+	c.limitLink(reader.name, holder, 0)
+	ref := holder.putContent([]byte("content"))
+	holder.declareDead()
+	c.waitUntil("the holder answers through a tunnel", func() bool {
+		_, err := CallNode(c.ctx, reader.Service, holder.name, sendPing)
+		return err == nil
+	})
+	holder.hasNoSession.Store(true)
+	result := requireBlocked(t, 2*time.Second, func() error { return reader.FetchArtifact(c.ctx, testBuild, ref) })
+	holder.hasNoSession.Store(false)
+	require.NoError(t, <-result)
+}

@@ -27,13 +27,14 @@ type Remote struct {
 	synced  syncCache
 	batcher syncBatcher
 
-	suspects       expiringSet[string] // nodes to which a route recently failed
-	busyNodes      expiringSet[string] // nodes that recently answered a ping during a long call
-	directRetries  expiringSet[string] // nodes that were recently pinged directly, although a tunnel is in use
-	failedTunnels  expiringSet[transport.Target]
-	workingTunnels sync.Map // node name -> controller address
-	pings          singleflight.Group
-	readPermits    sync.Map // readClass -> *readPermits
+	suspects        expiringSet[string] // nodes to which a route recently failed
+	busyNodes       expiringSet[string] // nodes that recently answered a ping during a long call
+	directRetries   expiringSet[string] // nodes that were recently pinged directly, although a tunnel is in use
+	refutedVerdicts expiringSet[uint64] // fingerprints of dead nodes that have recently answered
+	failedTunnels   expiringSet[transport.Target]
+	workingTunnels  sync.Map // node name -> controller address
+	pings           singleflight.Group
+	readPermits     sync.Map // readClass -> *readPermits
 }
 
 // NewRemote returns a Remote that reaches the nodes of pool through dialer.

@@ -42,6 +42,8 @@ func (s *expiringSet[Key]) addKey(key Key, lifetime time.Duration) {
 	s.deadlines.Store(key, time.Now().Add(lifetime))
 }
 
+func (s *expiringSet[Key]) removeKey(key Key) { s.deadlines.Delete(key) }
+
 func (s *expiringSet[Key]) containsKey(key Key) bool {
 	deadline, found := s.deadlines.Load(key)
 	return found && time.Now().Before(deadline.(time.Time))
@@ -53,6 +55,8 @@ type route struct {
 	tunnelAddress string
 }
 
+func (path route) isTunnel() bool { return path.tunnelAddress != "" }
+
 func (path route) getTarget() transport.Target {
 	return transport.Target{Address: path.target.GetAddress(), Role: identity.RoleNode, Name: path.target.GetName(), TunnelAddress: path.tunnelAddress}
 }
@@ -62,13 +66,23 @@ func (r *Remote) isResponsive(m *member) bool {
 	return m.isAlive() && !r.suspects.containsKey(m.GetName())
 }
 
+// isVerdictRefuted reports whether m has answered within lossGracePeriod, although it had been declared dead.
+func (r *Remote) isVerdictRefuted(m *member) bool {
+	return r.refutedVerdicts.containsKey(computeFingerprint(m))
+}
+
+// isVerdictInDoubt reports whether there is a reason to believe that m, if it was declared dead, is alive.
+func (r *Remote) isVerdictInDoubt(m *member) bool {
+	return m.isVerdictDisputed || r.isVerdictRefuted(m)
+}
+
 // listRoutes returns the routes to target, the most promising one first.
 func (r *Remote) listRoutes(target *member) []route {
 	routes := []route{{target: target}}
 	// A controller's verdict may stem from its own isolation, so it asks the others for a dead node too.
 	// A node does so only with a reason to doubt the verdict, because all nodes would otherwise load the controllers after a failure.
 	workingAddress, hasTunnel := r.workingTunnels.Load(target.GetName())
-	if target.isDead() && r.local != nil && !target.isVerdictDisputed && !hasTunnel {
+	if target.isDead() && r.local != nil && !r.isVerdictInDoubt(target) && !hasTunnel {
 		return routes
 	}
 	addresses := r.pool.ListControllerAddresses()
@@ -93,10 +107,14 @@ func (r *Remote) listRoutes(target *member) []route {
 // recordSuccess makes a tunnel the first route to its node, until a ping shows that the direct one works.
 func (r *Remote) recordSuccess(path route) {
 	name := path.target.GetName()
+	if path.target.isDead() {
+		r.refutedVerdicts.addKey(computeFingerprint(path.target), lossGracePeriod)
+	}
 	if path.tunnelAddress == "" {
 		r.workingTunnels.Delete(name)
 		return
 	}
+	r.failedTunnels.removeKey(path.getTarget())
 	r.workingTunnels.Store(name, path.tunnelAddress)
 	if !r.directRetries.containsKey(name) && !path.target.isDead() {
 		r.directRetries.addKey(name, directRetryInterval)
@@ -187,10 +205,11 @@ func callNode[Response any](ctx context.Context, r *Remote, target *member, call
 	defer cancel()
 	routes := r.listRoutes(target)
 	results, silences := make(chan result, len(routes)), make(chan route, len(routes))
-	startedCount, failedCount := 0, 0
+	startTime, startedCount := time.Now(), 0
+	var pending []route
 	startCall := func() {
 		path := routes[startedCount]
-		startedCount++
+		startedCount, pending = startedCount+1, append(pending, path)
 		go func() {
 			watchContext, stopWatch := context.WithCancel(ctx)
 			defer stopWatch()
@@ -214,11 +233,14 @@ func callNode[Response any](ctx context.Context, r *Remote, target *member, call
 				r.recordSuccess(outcome.path)
 				return outcome.response, outcome.path, outcome.err
 			}
-			failed, failedCount, err = outcome.path, failedCount+1, outcome.err
+			failed, err = outcome.path, outcome.err
+			pending = slices.DeleteFunc(pending, func(path route) bool { return path == failed })
 		case failed = <-silences:
 		case <-ticker.C:
-			// A node that was dead from the start is given each route once.
-			if !r.getView().isCurrent(target) && (!target.isDead() || startedCount == len(routes)) {
+			// A node that was dead from the start is given each route once. A controller refuses a tunnel to
+			// a node without a session at once, so a slow tunnel does not confirm a verdict that is in doubt.
+			awaitsTunnel := r.isVerdictInDoubt(target) && slices.ContainsFunc(pending, route.isTunnel) && time.Since(startTime) < lossGracePeriod
+			if !r.getView().isCurrent(target) && (!target.isDead() || startedCount == len(routes) && !awaitsTunnel) {
 				return response, path, errNodeGone
 			}
 			continue
@@ -231,7 +253,7 @@ func callNode[Response any](ctx context.Context, r *Remote, target *member, call
 		if failed == routes[startedCount-1] && startedCount < len(routes) {
 			startCall()
 		}
-		if failedCount == startedCount {
+		if len(pending) == 0 {
 			return response, path, err
 		}
 	}
