@@ -54,7 +54,8 @@ func TestRepairLeavesThirdCopyToProducerWhileItLives(t *testing.T) {
 	producer.restartNode(t.TempDir())
 	second.startMaintenance()
 	c.waitForReplicas(ref)
-	require.Zero(t, third.countPendingRepairs())
+	// A copy is durable just before its delegation is recorded. Nothing else can end the wait, since third runs no maintenance.
+	c.waitUntil("the third copy is delegated", func() bool { return third.countPendingRepairs() == 0 })
 }
 
 func TestProducerCompletesPlacementAfterFailedSync(t *testing.T) {
