@@ -23,6 +23,12 @@ const (
 	drainCheckCount    = 8
 )
 
+// A census waits up to collectionTimeout after the end of a build for its memory.
+const (
+	collectionTimeout      = 5 * time.Second
+	collectionPollInterval = 10 * time.Millisecond
+)
+
 // Build is a build on the node, as a census sees it.
 type Build interface {
 	// SuspendThreads keeps the threads at their next safe point, where they allocate nothing, until resume is called.
@@ -44,6 +50,7 @@ type Enforcer struct {
 	mu sync.Mutex
 	// endedBuilds has a function for each ended build, which reports whether that has been collected.
 	endedBuilds []func() bool
+	lastEndTime time.Time
 }
 
 // NewEnforcer returns an enforcer for the builds that listBuilds returns.
@@ -65,7 +72,7 @@ func (e *Enforcer) AddEndedBuild(isCollected func() bool) {
 	e.forgetCollectedBuilds()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.endedBuilds = append(e.endedBuilds, isCollected)
+	e.endedBuilds, e.lastEndTime = append(e.endedBuilds, isCollected), time.Now()
 }
 
 func (e *Enforcer) forgetCollectedBuilds() {
@@ -78,6 +85,12 @@ func (e *Enforcer) hasEndedBuilds() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return len(e.endedBuilds) > 0
+}
+
+func (e *Enforcer) expectsCollection() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return len(e.endedBuilds) > 0 && time.Since(e.lastEndTime) < collectionTimeout
 }
 
 // EnforceLimit runs until ctx ends. It has no timer: it wakes after each garbage collection, and when a thread asks.
@@ -112,15 +125,9 @@ func (e *Enforcer) EnforceLimit(ctx context.Context) {
 
 // reclaimMemory fails threads or builds if the heap is over its limit. It returns the live size before that.
 func (e *Enforcer) reclaimMemory() (liveSize int) {
-	builds := e.listBuilds()
-	for _, b := range builds {
-		defer b.SuspendThreads()()
-	}
-	for deadline := time.Now().Add(suspensionTimeout); slices.ContainsFunc(builds, Build.HasUnsuspendedThreads) && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond)
-	}
-	runtime.GC()
-	e.forgetCollectedBuilds()
+	suspended := suspendedBuilds{}
+	defer suspended.setBuilds(nil)
+	builds := e.collectGarbage(suspended)
 	e.requestedSize.Store(0)
 	liveSize, limit, capacity := guard.GetLiveSize(), guard.GetHeapLimit(), guard.GetHeapCapacity()
 	usedSize := liveSize
@@ -148,6 +155,41 @@ func (e *Enforcer) reclaimMemory() (liveSize int) {
 		chosen.fail(chosen.size, limit)
 	}
 	return liveSize
+}
+
+// suspendedBuilds maps builds to the functions that resume them.
+type suspendedBuilds map[Build]func()
+
+// setBuilds suspends builds, and resumes all others.
+func (s suspendedBuilds) setBuilds(builds []Build) {
+	for b, resume := range s {
+		if !slices.Contains(builds, b) {
+			resume()
+			delete(s, b)
+		}
+	}
+	for _, b := range builds {
+		if s[b] == nil {
+			s[b] = b.SuspendThreads()
+		}
+	}
+}
+
+// collectGarbage suspends and returns all builds. It repeats while ended builds keep the heap over its limit,
+// because the others could take the whole limit in addition if they ran.
+func (e *Enforcer) collectGarbage(suspended suspendedBuilds) []Build {
+	for {
+		builds := e.listBuilds()
+		suspended.setBuilds(builds)
+		for deadline := time.Now().Add(suspensionTimeout); slices.ContainsFunc(builds, Build.HasUnsuspendedThreads) && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+		runtime.GC()
+		if e.forgetCollectedBuilds(); !e.expectsCollection() || guard.GetLiveSize() <= guard.GetHeapLimit() {
+			return builds
+		}
+		time.Sleep(collectionPollInterval)
+	}
 }
 
 // waitForDrain lets event logs and links send what the suspended threads have produced, for as long as that shrinks

@@ -66,7 +66,8 @@ func selectVictims(charges []*BuildCharge, usedSize, limit, capacity int) (victi
 		chargedSize += charge.Size
 	}
 	// What no census finds belongs to the agent, or to builtins and loops that iterate over temporary values.
-	if isUnexplained := chargedSize < usedSize/3; isUnexplained && !isCritical {
+	isUnexplained := chargedSize < usedSize/3 || chargedSize < usedSize/2 && isRankingInDoubt(charges)
+	if isUnexplained && !isCritical {
 		return nil
 	} else if isUnexplained {
 		for _, charge := range charges {
@@ -101,6 +102,21 @@ func selectVictims(charges []*BuildCharge, usedSize, limit, capacity int) (victi
 		usedSize, largest.Size = usedSize-freedSize, largest.Size-freedSize
 	}
 	return victims
+}
+
+// isRankingInDoubt reports whether temporary values could make another of charges the largest.
+func isRankingInDoubt(charges []*BuildCharge) bool {
+	upperBound := slices.MaxFunc(charges, func(a, b *BuildCharge) int { return a.Size - b.Size }).getUpperBound()
+	return slices.ContainsFunc(charges, func(charge *BuildCharge) bool { return charge.getUpperBound() > upperBound })
+}
+
+// getUpperBound returns Size plus the most that the temporary values of the threads can take.
+func (c *BuildCharge) getUpperBound() int {
+	size := c.Size
+	for _, thread := range c.threads {
+		size += thread.AllocatedSize
+	}
+	return size
 }
 
 // takeThread removes the largest thread from c, if large threads hold at least half of it.

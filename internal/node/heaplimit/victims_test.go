@@ -52,6 +52,14 @@ func TestVictimsComeFromTheBuildThatHoldsMost(t *testing.T) {
 	}
 }
 
+func TestPartlyMeasuredBuildSparesALargerNeighbor(t *testing.T) {
+	const mib = 1 << 20
+	neighbor, hog := &BuildCharge{}, &BuildCharge{}
+	neighbor.AddThread(ThreadCharge{Size: 28 * mib, AllocatedSize: 10 * mib})
+	hog.AddThread(ThreadCharge{Size: 26 * mib, AllocatedSize: 120 * mib})
+	require.Empty(t, selectVictims([]*BuildCharge{neighbor, hog}, 157*mib, 144*mib, 192*mib))
+}
+
 func TestManySmallFloodsSpareALargerNeighbor(t *testing.T) {
 	const mib = 1 << 20
 	failedCount := 0
