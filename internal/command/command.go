@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"allstop/internal/intercept"
+	"allstop/internal/removal"
 	"allstop/internal/wakeup"
 )
 
@@ -340,7 +341,7 @@ func (c *Command) releaseDirectory() {
 	if c.process.HandleClose != nil {
 		c.process.HandleClose()
 	}
-	if err := removeTree(string(c.directory)); err != nil {
+	if err := removal.RemoveTree(string(c.directory)); err != nil {
 		slog.Warn("cannot remove the directory of a command", "group", c.group.name, "error", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"allstop/internal/limits"
+	"allstop/internal/removal"
 )
 
 // staleRemovalTimeout bounds the wait for the supervisors of an earlier agent to kill their commands.
@@ -122,21 +123,6 @@ func (d commandDirectory) openOutput(path string, checkOutput func(fs.FileInfo) 
 	return file, nil
 }
 
-// removeTree is os.RemoveAll for trees that may contain read-only directories, such as Go's module cache.
-func removeTree(path string) error {
-	if os.RemoveAll(path) == nil {
-		return nil
-	}
-	// The second RemoveAll reports whatever the walk could not repair.
-	_ = filepath.WalkDir(path, func(child string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			_ = os.Chmod(child, 0o700)
-		}
-		return nil
-	})
-	return os.RemoveAll(path)
-}
-
 // emptyDirectory removes the content of path, in which dying commands may still create files.
 func emptyDirectory(path string) error {
 	entries, err := os.ReadDir(path)
@@ -144,7 +130,7 @@ func emptyDirectory(path string) error {
 		return err
 	}
 	for _, entry := range entries {
-		remove := func() error { return removeTree(filepath.Join(path, entry.Name())) }
+		remove := func() error { return removal.RemoveTree(filepath.Join(path, entry.Name())) }
 		if err := retryWhile(syscall.ENOTEMPTY, staleRemovalTimeout, remove); err != nil {
 			return err
 		}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"allstop/internal/removal"
 )
 
 // supervisorIdleTimeout is how long a supervisor without a command is kept for the next one.
@@ -125,7 +127,7 @@ func (p *linuxPlatform) checkIsolation() error {
 		tree.releaseResources()
 		p.close()
 	}
-	return errors.Join(err, removeTree(string(directory)))
+	return errors.Join(err, removal.RemoveTree(string(directory)))
 }
 
 func (p *linuxPlatform) createDirectory(getKey func() []byte) (directory commandDirectory, unlock func(), err error) {

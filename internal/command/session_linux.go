@@ -17,6 +17,7 @@ import (
 
 	"allstop/internal/native"
 	"allstop/internal/pb"
+	"allstop/internal/removal"
 )
 
 // prepareSession fills directory, which belongs to the session's own command, and returns the session's argv.
@@ -161,7 +162,7 @@ func (p *linuxPlatform) openEndedView(ctx context.Context, c *Command) (root *os
 	process, closeView, err := c.newSessionProcess(ctx, c.process.Argv, func() {})
 	removeView := func() {
 		closeView()
-		_ = removeTree(string(directory)) // The next agent removes what is left.
+		_ = removal.RemoveTree(string(directory)) // The next agent removes what is left.
 	}
 	var tree processTree
 	if process.session.NeedsRoot = true; err == nil {

@@ -45,6 +45,3 @@ func findSearchPath(env []string) string {
 	}
 	return searchPath
 }
-
-// RemoveTree removes what a command has written below path, whatever its permissions.
-func RemoveTree(path string) error { return removeTree(path) }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"allstop/internal/removal"
 )
 
 // temporaryPrefix starts the name of every temporary cluster's directory.
@@ -60,7 +62,7 @@ func removeCluster(directory string) {
 		err = c.stopMembers(context.Background(), 0)
 	}
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = os.RemoveAll(directory)
+		err = removal.RemoveTree(directory)
 	}
 	if err != nil {
 		slog.Warn("cannot remove a temporary cluster", "directory", directory, "error", err)

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"allstop/internal/command"
 	"allstop/internal/durablefile"
 	"allstop/internal/filetree"
+	"allstop/internal/removal"
 )
 
 const (
@@ -56,7 +56,7 @@ func (r *RetainedLayers) takeLayer(matches func(*retainedLayer) bool) *retainedL
 
 func (r *RetainedLayers) removeLayers(matches func(*retainedLayer) bool) {
 	for layer := r.takeLayer(matches); layer != nil; layer = r.takeLayer(matches) {
-		if err := command.RemoveTree(layer.directory); err != nil {
+		if err := removal.RemoveTree(layer.directory); err != nil {
 			slog.Warn("cannot remove the view of an earlier build", "error", err)
 		}
 	}
@@ -131,7 +131,7 @@ func (s *Store) adoptLayer(layer *retainedLayer, tree *filetree.Tree, directory 
 		err = os.Rename(layer.directory, directory)
 	}
 	if err != nil {
-		slog.Warn("cannot reuse the view of an earlier build", "error", errors.Join(err, command.RemoveTree(layer.directory)))
+		slog.Warn("cannot reuse the view of an earlier build", "error", errors.Join(err, removal.RemoveTree(layer.directory)))
 		return false
 	}
 	for node, path := range keptPaths {

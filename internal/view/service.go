@@ -10,6 +10,7 @@ import (
 	"allstop/internal/command"
 	"allstop/internal/identity"
 	"allstop/internal/pb"
+	"allstop/internal/removal"
 	"allstop/internal/transport"
 )
 
@@ -27,7 +28,7 @@ type Service struct {
 func OpenService(directory string, sandbox command.Sandbox, artifacts *artifact.Service) (*Service, error) {
 	directory, err := filepath.Abs(directory)
 	if err == nil {
-		err = command.RemoveTree(directory)
+		err = removal.RemoveTree(directory)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("remove the views of an earlier agent: %w", err)

@@ -16,6 +16,7 @@ import (
 	"allstop/internal/filetree"
 	"allstop/internal/intercept"
 	"allstop/internal/pb"
+	"allstop/internal/removal"
 )
 
 // Session serves and observes one run of a command. It is safe for concurrent use.
@@ -165,7 +166,7 @@ func (s *Session) Close() {
 	if s.tree == nil || s.isClosed.Swap(true) {
 		return
 	}
-	if err := errors.Join(command.RemoveTree(s.directory), s.store.releaseFiles()); err != nil {
+	if err := errors.Join(removal.RemoveTree(s.directory), s.store.releaseFiles()); err != nil {
 		slog.Warn("cannot remove the view of a command", "error", err)
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"allstop/internal/command"
 	"allstop/internal/filetree"
 	"allstop/internal/pb"
+	"allstop/internal/removal"
 )
 
 // Config holds the dependencies of a Store.
@@ -93,7 +94,7 @@ func (s *Store) releaseFiles() error {
 	if s.sessionCount.Add(-1) >= 0 {
 		return nil
 	}
-	return errors.Join(s.retainSharedLayer(), command.RemoveTree(s.Directory))
+	return errors.Join(s.retainSharedLayer(), removal.RemoveTree(s.Directory))
 }
 
 // LoadTree returns the tree that view describes.
