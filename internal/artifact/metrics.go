@@ -2,7 +2,8 @@ package artifact
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"allstop/internal/metrics"
 )
 
 var (
@@ -16,7 +17,7 @@ var (
 	corruptCopies     = newCounter("corrupt_copies_total", "Copies that were found corrupt, truncated or missing.")
 	servedBytes       = newCounter("served_bytes_total", "Bytes streamed to other members.")
 	lostArtifacts     = newCounter("lost_total", "Reads that found no copy on any node.")
-	syncDuration      = promauto.NewHistogram(prometheus.HistogramOpts{
+	syncDuration      = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "allstop_artifact_sync_duration_seconds",
 		Help:    "Time until two failure domains held a batch of artifacts.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
@@ -24,9 +25,9 @@ var (
 )
 
 func newGauge(name, help string) prometheus.Gauge {
-	return promauto.NewGauge(prometheus.GaugeOpts{Name: "allstop_artifact_" + name, Help: help})
+	return metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "allstop_artifact_" + name, Help: help})
 }
 
 func newCounter(name, help string) prometheus.Counter {
-	return promauto.NewCounter(prometheus.CounterOpts{Name: "allstop_artifact_" + name, Help: help})
+	return metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "allstop_artifact_" + name, Help: help})
 }

@@ -18,13 +18,13 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/bbolt"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"allstop/internal/durablefile"
+	"allstop/internal/metrics"
 )
 
 const (
@@ -49,7 +49,7 @@ var (
 	hardStateKey = []byte("hard_state")
 )
 
-var syncDuration = promauto.NewHistogram(prometheus.HistogramOpts{
+var syncDuration = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 	Name:    "allstop_raft_sync_seconds",
 	Help:    "Duration of the synced writes of the Raft log.",
 	Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"allstop/internal/membership"
+	"allstop/internal/metrics"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -15,23 +15,23 @@ import (
 const gaugeInterval = time.Second
 
 var (
-	readyGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	readyGauge = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 		Name: "allstop_controller_ready",
 		Help: "1 if this controller is in contact with a quorum.",
 	})
-	leaderGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	leaderGauge = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 		Name: "allstop_controller_leader",
 		Help: "1 if this controller is the Raft leader.",
 	})
-	nodeGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	nodeGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "allstop_nodes",
 		Help: "Registered nodes, by this controller's verdict.",
 	}, []string{"health"})
-	buildGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	buildGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "allstop_builds",
 		Help: "Unended builds that are assigned to this controller.",
 	}, []string{"state"})
-	termCount = promauto.NewCounter(prometheus.CounterOpts{
+	termCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_coordinator_terms_total",
 		Help: "Coordinators that this controller has started, for new builds and after failovers.",
 	})

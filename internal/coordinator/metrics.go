@@ -4,16 +4,16 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"allstop/internal/metrics"
 	"allstop/internal/pb"
 )
 
 var (
-	reassignmentCount = promauto.NewCounter(prometheus.CounterOpts{
+	reassignmentCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_shard_reassignments_total", Help: "Times that a shard got another owner or other backups.",
 	})
-	endedBuildCount = promauto.NewCounterVec(prometheus.CounterOpts{
+	endedBuildCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "allstop_builds_ended_total", Help: "Builds that this controller's coordinators have ended, by final state.",
 	}, []string{"state"})
 )

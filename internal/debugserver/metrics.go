@@ -5,22 +5,22 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"allstop/internal/metrics"
 	"allstop/internal/pb"
 )
 
 var (
-	stopDurationHistogram = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	stopDurationHistogram = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "allstop_stop_duration_seconds",
 		Help:    "Time from the opening of an epoch to its publication, by whether every thread had stopped.",
 		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .075, .15, .225, .3, 1, 2.5},
 	}, []string{"complete"})
-	cutViolationCounter = promauto.NewCounter(prometheus.CounterOpts{
+	cutViolationCounter = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_cut_violations_total",
 		Help: "Revisions that were not a consistent cut. Any value above 0 is a defect.",
 	})
-	queueOverflowCounter = promauto.NewCounter(prometheus.CounterOpts{
+	queueOverflowCounter = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_debug_queue_overflows_total",
 		Help: "Times that a debug session read too slowly and lost its queued events.",
 	})

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"allstop/internal/identity"
+	"allstop/internal/metrics"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -20,7 +20,7 @@ import (
 // healthInterval is the resolution of health verdicts, and the age limit of the loads in ListNodes.
 const healthInterval = 125 * time.Millisecond
 
-var healthChangeCount = promauto.NewCounterVec(prometheus.CounterOpts{
+var healthChangeCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 	Name: "allstop_node_verdicts_total",
 	Help: "Changes of a node's health, by the new health.",
 }, []string{"health"})

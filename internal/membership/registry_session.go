@@ -9,16 +9,16 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"allstop/internal/identity"
 	"allstop/internal/limits"
+	"allstop/internal/metrics"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
 )
 
-var sessionCount = promauto.NewCounter(prometheus.CounterOpts{
+var sessionCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 	Name: "allstop_node_sessions_total",
 	Help: "Node sessions that have started.",
 })

@@ -2,20 +2,21 @@ package mesh
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"allstop/internal/metrics"
 )
 
 var (
-	sentPacketCount = promauto.NewCounter(prometheus.CounterOpts{
+	sentPacketCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_mesh_packets_total", Help: "Batches of frames written to nodes and routers.",
 	})
-	delayedPacketCount = promauto.NewCounter(prometheus.CounterOpts{
+	delayedPacketCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_router_delayed_packets_total", Help: "Packets that waited for the router's packet budget.",
 	})
-	droppedFrameCount = promauto.NewCounter(prometheus.CounterOpts{
+	droppedFrameCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_mesh_dropped_frames_total", Help: "Frames dropped for lack of a path or of queue space. Their senders repeat them.",
 	})
-	bypassedFrameCount = promauto.NewCounter(prometheus.CounterOpts{
+	bypassedFrameCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_mesh_bypassed_frames_total", Help: "Frames sent through a router because the direct link to a backup was down.",
 	})
 )

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,7 +22,7 @@ const requestTimeout = 30 * time.Second
 
 // ServeMetrics answers /metrics and /healthz on address until ctx ends, and then returns nil. With an empty
 // address it returns nil at once. /healthz answers 503 with the error text if checkHealth fails.
-// /metrics has the default Prometheus registry and collectors.
+// /metrics has the default Prometheus registry, the metrics of Factory, and collectors.
 func ServeMetrics(ctx context.Context, address string, checkHealth func() error, collectors ...prometheus.Collector) error {
 	if address == "" {
 		return nil
@@ -41,7 +42,7 @@ func NewExpiryGauge(getExpiryTime func() time.Time) prometheus.Collector {
 
 func serveListener(ctx context.Context, listener net.Listener, checkHealth func() error, collectors ...prometheus.Collector) error {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors...)
+	registry.MustRegister(slices.Concat(definitions.collectors, collectors)...)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {

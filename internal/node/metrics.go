@@ -2,23 +2,24 @@ package node
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"allstop/internal/metrics"
 )
 
 var (
-	sentMessageCount = promauto.NewCounter(prometheus.CounterOpts{
+	sentMessageCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_messages_sent_total", Help: "Calls of send_message.",
 	})
-	receivedMessageCount = promauto.NewCounter(prometheus.CounterOpts{
+	receivedMessageCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_messages_received_total", Help: "Messages returned by receive_message.",
 	})
-	spilledByteCount = promauto.NewCounter(prometheus.CounterOpts{
+	spilledByteCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_spilled_bytes_total", Help: "Compressed histories, results and recipes that were moved to the artifact store.",
 	})
-	memoryFailureCount = promauto.NewCounter(prometheus.CounterOpts{
+	memoryFailureCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_memory_failures_total", Help: "Threads and builds that were failed because the agent's heap was over its limit.",
 	})
-	recoveredShardCount = promauto.NewCounter(prometheus.CounterOpts{
+	recoveredShardCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "allstop_node_shards_recovered_total", Help: "Shards that this node has restored from their event logs.",
 	})
 )

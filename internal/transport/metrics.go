@@ -2,9 +2,10 @@ package transport
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"allstop/internal/metrics"
 )
 
-var refusedConnectionCount = promauto.NewCounter(prometheus.CounterOpts{
+var refusedConnectionCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 	Name: "allstop_connections_refused_total", Help: "Connections refused for their certificate, role or protocol version.",
 })

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
 	"allstop/internal/identity"
+	"allstop/internal/metrics"
 )
 
 // A tunnel is a connection to a node that the caller cannot dial. The caller dials a controller and
@@ -27,7 +27,7 @@ import (
 // errNoSession reports that the controller of a tunnel answered, and has no session with the node.
 var errNoSession = errors.New("controller has no session with the node")
 
-var openTunnelCount = promauto.NewGauge(prometheus.GaugeOpts{
+var openTunnelCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 	Name: "allstop_tunnels", Help: "Connections to nodes that this controller carries, because the direct path failed.",
 })
 

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"allstop/internal/archive"
-	"allstop/internal/command"
 	"allstop/internal/pb"
+	"allstop/internal/removal"
 )
 
 // sendExport writes the archive of the subject's export to the session's stdout.
@@ -18,7 +18,7 @@ func (s *session) sendExport(ctx context.Context, parent string) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, command.RemoveTree(directory)) }()
+	defer func() { err = errors.Join(err, removal.RemoveTree(directory)) }()
 	if err := s.subject.Command.ReadStableFiles(func() error { return s.subject.WriteExport(ctx, directory) }); err != nil {
 		return err
 	}

@@ -9,17 +9,17 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"allstop/internal/actioncache"
 	"allstop/internal/artifact"
 	"allstop/internal/command"
 	"allstop/internal/filetree"
+	"allstop/internal/metrics"
 	"allstop/internal/node/commanddebug"
 	"allstop/internal/pb"
 )
 
-var queuedCommandCount = promauto.NewGauge(prometheus.GaugeOpts{
+var queuedCommandCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 	Name: "allstop_node_commands_queued", Help: "Commands that wait for CPU slots.",
 })
 

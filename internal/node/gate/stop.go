@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"allstop/internal/epoch"
+	"allstop/internal/metrics"
 	"allstop/internal/pb"
 )
 
@@ -17,7 +17,7 @@ import (
 // reportTimeout is the time from a directive until the node reports even if some threads have not stopped. It lists those as unconfirmed.
 const reportTimeout = 170 * time.Millisecond
 
-var stopDuration = promauto.NewHistogram(prometheus.HistogramOpts{
+var stopDuration = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 	Name:    "allstop_node_stop_duration_seconds",
 	Help:    "Time from a stop directive to the node's report.",
 	Buckets: prometheus.ExponentialBuckets(0.0005, 2, 11),

@@ -13,17 +13,17 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"allstop/internal/artifact"
 	"allstop/internal/command"
+	"allstop/internal/metrics"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
 
 const resourceCheckInterval = 500 * time.Millisecond
 
-var impairmentGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+var impairmentGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 	Name: "allstop_node_impaired", Help: "1 while this node takes no work for the cause kind.",
 }, []string{"kind"})
 

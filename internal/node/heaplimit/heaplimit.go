@@ -178,14 +178,15 @@ func (s suspendedBuilds) setBuilds(builds []Build) {
 // collectGarbage suspends and returns all builds. It repeats while ended builds keep the heap over its limit,
 // because the others could take the whole limit in addition if they ran.
 func (e *Enforcer) collectGarbage(suspended suspendedBuilds) []Build {
-	for {
+	for startTime := time.Now(); ; {
 		builds := e.listBuilds()
 		suspended.setBuilds(builds)
 		for deadline := time.Now().Add(suspensionTimeout); slices.ContainsFunc(builds, Build.HasUnsuspendedThreads) && time.Now().Before(deadline); {
 			time.Sleep(time.Millisecond)
 		}
 		runtime.GC()
-		if e.forgetCollectedBuilds(); !e.expectsCollection() || guard.GetLiveSize() <= guard.GetHeapLimit() {
+		e.forgetCollectedBuilds()
+		if !e.expectsCollection() || guard.GetLiveSize() <= guard.GetHeapLimit() || time.Since(startTime) > collectionTimeout {
 			return builds
 		}
 		time.Sleep(collectionPollInterval)
