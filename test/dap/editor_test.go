@@ -44,6 +44,12 @@ func startCluster(t *testing.T) *harness.Cluster {
 	return harness.StartCluster(t, 4, "--controllers", "1")
 }
 
+// borrowCluster is startCluster for a test that injects no fault.
+func borrowCluster(t *testing.T) *harness.Cluster {
+	t.Parallel()
+	return harness.BorrowCluster(t)
+}
+
 // editor is a client of one adapter process. Its methods fail the test on an error.
 type editor struct {
 	*dapclient.Client

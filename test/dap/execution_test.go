@@ -8,7 +8,7 @@ import (
 )
 
 func TestEveryKindOfBreakpoint(t *testing.T) {
-	cluster, e := startCluster(t), startEditor(t, "")
+	cluster, e := borrowCluster(t), startEditor(t, "")
 	program := writeProgram(t, `
 COUNT = get_param("count", 0) # top
 
@@ -69,7 +69,7 @@ def main():
 }
 
 func TestStepsFollowCallsSpawnsAndWaits(t *testing.T) {
-	e, program := launchProgram(t, startCluster(t), `
+	e, program := launchProgram(t, borrowCluster(t), `
 def double(value):
     doubled = 2 * value # callee
     return doubled
@@ -102,7 +102,7 @@ def main():
 }
 
 func TestFailureStopsWithLocalsAndTakesItsCourse(t *testing.T) {
-	e, program := launchProgram(t, startCluster(t), `
+	e, program := launchProgram(t, borrowCluster(t), `
 def look_up(table, key):
     return table[key] # failure
 
@@ -126,7 +126,7 @@ def main():
 }
 
 func TestFailedThreadRestartsFromCheckpoint(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	// The command fails until its counter file has three lines.
 	source := `
 def count(path):
@@ -155,7 +155,7 @@ def main():
 }
 
 func TestRestartFrameStopsAWaitingThreadAtItsEntry(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	for name, statement := range map[string]string{"receive": "receive_message()", "command": `run_command(["sleep", "600"])`} {
 		t.Run(name, func(t *testing.T) {
 			e, _ := launchProgram(t, cluster, `
@@ -188,7 +188,7 @@ def main():
 }
 
 func TestLogLinesPrecedeTheirStop(t *testing.T) {
-	e, _ := launchProgram(t, startCluster(t), `
+	e, _ := launchProgram(t, borrowCluster(t), `
 def chatter():
     while True:
         print("noise")

@@ -14,7 +14,7 @@ import (
 )
 
 func TestVariablesArePagedAndMayBeCyclic(t *testing.T) {
-	e, _ := launchProgram(t, startCluster(t), `
+	e, _ := launchProgram(t, borrowCluster(t), `
 LIMIT = 2500
 
 def inspect(numbers):
@@ -68,7 +68,7 @@ def main():
 }
 
 func TestScopesShowMessagesCommandAndArtifacts(t *testing.T) {
-	e, _ := launchProgram(t, startCluster(t), `
+	e, _ := launchProgram(t, borrowCluster(t), `
 def compile_unit():
     header = write_artifact("int x;")
     run_command(["sh", "-c", "echo started; sleep 600"], inputs = {"x.h": header})
@@ -97,7 +97,7 @@ def main():
 }
 
 func TestConsoleNamesJoinCycleAndFiltersThreads(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	build := cluster.SubmitProgram(`
 def join_peer():
     join_thread(receive_message())
@@ -122,7 +122,7 @@ def main():
 }
 
 func TestEditedSourceIsServedAsSubmitted(t *testing.T) {
-	e, program := launchProgram(t, startCluster(t), "def main():\n    value = 1 # first\n    return value # second\n", "first")
+	e, program := launchProgram(t, borrowCluster(t), "def main():\n    value = 1 # first\n    return value # second\n", "first")
 	stopped := e.waitForStop()
 	require.NoError(t, os.WriteFile(program.path, []byte("# edited\n"), 0o644))
 	source := e.getStack(e.runToStop("next", stopped).ThreadId)[0].Source

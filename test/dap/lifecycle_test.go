@@ -14,7 +14,7 @@ import (
 
 // Helix ends its adapter with SIGKILL.
 func TestKilledAdapterCleansUp(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	e, program := launchProgram(t, cluster, twoStopProgram, "first")
 	build := e.getBuildID()
 	e.waitForStop()
@@ -43,7 +43,7 @@ func attachAtStop(t *testing.T, cluster *harness.Cluster, clientID string) (e *e
 }
 
 func TestLeavingAnEditorKeepsAnAttachedBuild(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	for _, clientID := range []string{"dape", "hx", "zed"} {
 		e, build := attachAtStop(t, cluster, clientID)
 		e.sendRequest("terminate", nil)
@@ -126,7 +126,7 @@ func TestParamsArriveInEveryEditorsForm(t *testing.T) {
 }
 
 func TestNoDebugNeverStops(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	e, program := startEditor(t, "vscode"), writeProgram(t, "def main():\n    breakpoint()\n    print('passed') # line\n    fail('at the end')\n")
 	e.sendRequest("launch", object{"program": program.path, "config": cluster.ConfigPath, "noDebug": true, "stopOnEntry": true})
 	require.False(t, e.requestBreakpoint(program.path, program.findLine("line")).Verified)

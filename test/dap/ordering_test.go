@@ -38,7 +38,7 @@ func (e *editor) inspectAndResume(program program, marker string, round int, res
 }
 
 func TestResumeWaitsForEarlierInspections(t *testing.T) {
-	e, program := launchProgram(t, startCluster(t), roundProgram, "first")
+	e, program := launchProgram(t, borrowCluster(t), roundProgram, "first")
 	for round := range 20 {
 		e.waitForStop()
 		e.inspectAndResume(program, "first", round, "next")

@@ -18,7 +18,7 @@ import (
 
 // golang/vscode-go issue 130.
 func TestEverySimultaneousHitIsVisibleOnce(t *testing.T) {
-	e, _ := launchProgram(t, startCluster(t), `
+	e, _ := launchProgram(t, borrowCluster(t), `
 def cross(index, start_time):
     sleep_ms(max(0, start_time - get_time_ms()))
     return index # crossing
@@ -51,7 +51,7 @@ def main():
 
 // go-delve/delve issue 387.
 func TestInterruptedStepLeavesNothingBehind(t *testing.T) {
-	e, program := launchProgram(t, startCluster(t), `
+	e, program := launchProgram(t, borrowCluster(t), `
 def interrupt(parent):
     receive_message()
     value = 41 # interruption
@@ -96,7 +96,7 @@ func TestDetachReleasesBuildInEveryState(t *testing.T) {
 	for _, state := range []string{"running", "stopping", "stopped"} {
 		for _, ending := range []string{"disconnect", "end of input"} {
 			t.Run(state+" "+ending, func(t *testing.T) {
-				cluster, program := startCluster(t), writeProgram(t, loopProgram)
+				cluster, program := borrowCluster(t), writeProgram(t, loopProgram)
 				build := program.submitTo(t, cluster)
 				cluster.RunAllstop("pause", build).RequireSuccess(t)
 				e := attachEditor(t, cluster, "", build)
@@ -126,7 +126,7 @@ func TestDetachReleasesBuildInEveryState(t *testing.T) {
 
 // bazelbuild/bazel issue 13387.
 func TestFailingInspectionFailsAlone(t *testing.T) {
-	e, _ := launchProgram(t, startCluster(t), `
+	e, _ := launchProgram(t, borrowCluster(t), `
 def get_broken_field(record):
     return record.absent
 
@@ -166,7 +166,7 @@ def main():
 
 // go-delve/delve issue 2526.
 func TestSymlinkedCheckoutUsesEditorPaths(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	submitted := writeProgram(t, "load(\"lib/größe b.star\", \"wait\")\ndef main():\n    while True:\n        wait()\n")
 	checkout, link := filepath.Dir(submitted.path), filepath.Join(t.TempDir(), "link")
 	library := program{filepath.Join(link, "lib", "größe b.star"), "def wait():\n    sleep_ms(5) # loop\n"}

@@ -43,7 +43,7 @@ func TestLaunchWithoutConfigurationUsesTemporaryCluster(t *testing.T) {
 }
 
 func TestEndOfSessionKillsOrReleasesBuild(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	for _, testCase := range []struct {
 		isLaunched    bool
 		command       string
@@ -78,7 +78,7 @@ func TestEndOfSessionKillsOrReleasesBuild(t *testing.T) {
 }
 
 func TestSessionsShareEpochsAndOwnBreakpoints(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	first, program := launchProgram(t, cluster, twoStopProgram, "first")
 	build, stopped := first.getBuildID(), first.waitForStop()
 	second := attachEditor(t, cluster, "", build)

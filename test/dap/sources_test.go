@@ -24,7 +24,7 @@ func writeFile(t *testing.T, content string, elements ...string) string {
 }
 
 func TestCopyOfALoadedFileTakesNoBreakpoint(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	const mainSource, library = "load('lib/cc.star', 'wait')\ndef main():\n    wait()\n", "def wait():\n    receive_message()\n"
 	repository, elsewhere := t.TempDir(), t.TempDir()
 	workspace := filepath.Join(repository, "project")
@@ -59,7 +59,7 @@ func TestCopyOfALoadedFileTakesNoBreakpoint(t *testing.T) {
 }
 
 func TestFileLoadedUnderTwoNamesStopsInBoth(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := borrowCluster(t)
 	e, main := startEditor(t, ""), writeProgram(t, "load('a.star', first = 'get')\nload('b.star', second = 'get')\ndef main():\n    return first() + second()\n")
 	path := writeFile(t, "def get():\n    return 1\n", filepath.Dir(main.path), "a.star")
 	require.NoError(t, os.Symlink("a.star", filepath.Join(filepath.Dir(path), "b.star")))
@@ -71,7 +71,7 @@ func TestFileLoadedUnderTwoNamesStopsInBoth(t *testing.T) {
 }
 
 func TestBreakpointFollowsItsStatementThroughAnEdit(t *testing.T) {
-	e, submitted := launchProgram(t, startCluster(t), `
+	e, submitted := launchProgram(t, borrowCluster(t), `
 def main():
     value = 1 # first
     value = 2 # second

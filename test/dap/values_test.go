@@ -32,7 +32,7 @@ func (e *editor) joinParts(variable dap.Variable) string {
 }
 
 func TestLongValuesLoseNothing(t *testing.T) {
-	e, _ := launchProgram(t, startCluster(t), `
+	e, _ := launchProgram(t, borrowCluster(t), `
 def main():
     text = "".join(["%d€" % index for index in range(30000)])
     number = int("7" * 3000)
@@ -72,7 +72,7 @@ def main():
 }
 
 func TestWholeOutputOfACommandCanBeRead(t *testing.T) {
-	e, _ := launchProgram(t, startCluster(t), "def main():\n    run_command(['sh', '-c', 'seq 20000; exec sleep 1000'])\n")
+	e, _ := launchProgram(t, borrowCluster(t), "def main():\n    run_command(['sh', '-c', 'seq 20000; exec sleep 1000'])\n")
 	var stdout dap.Variable
 	e.pauseUntil("the command has printed", func(snapshot dapclient.Snapshot) bool {
 		if len(snapshot.Threads) == 1 && snapshot.Threads[0].Activity == "command" {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/removal"
 	"allstop/test/dapclient"
 )
 
@@ -38,19 +39,24 @@ type Member struct {
 // If the test fails, it logs the members' warnings and errors.
 func StartCluster(t testing.TB, nodeCount int, arguments ...string) *Cluster {
 	t.Helper()
-	directory := filepath.Join(t.TempDir(), "cluster")
-	c := &Cluster{
-		t: t, Directory: directory, ConfigPath: filepath.Join(directory, "client.json"),
-		arguments: append([]string{"cluster", "up", "--directory", directory, "--nodes", strconv.Itoa(nodeCount)}, arguments...),
-	}
+	c := newCluster(t, t.TempDir(), nodeCount, arguments...)
 	t.Cleanup(func() {
 		if t.Failed() {
 			c.logProblems()
 		}
 		c.StopMembers()
+		require.NoError(t, removal.RemoveTree(c.Directory))
 	})
 	c.StartMembers()
 	return c
+}
+
+func newCluster(t testing.TB, parentDirectory string, nodeCount int, arguments ...string) *Cluster {
+	directory := filepath.Join(parentDirectory, "cluster")
+	return &Cluster{
+		t: t, Directory: directory, ConfigPath: filepath.Join(directory, "client.json"),
+		arguments: append([]string{"cluster", "up", "--directory", directory, "--nodes", strconv.Itoa(nodeCount)}, arguments...),
+	}
 }
 
 // StartMembers starts the members that are down.

@@ -34,6 +34,7 @@ import (
 	"testing"
 	"time"
 
+	"allstop/internal/removal"
 	"allstop/test/harness/parallel"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,9 @@ const longTestsVariable = "ALLSTOP_LONG_TESTS"
 
 var binary string
 
+// packageDirectory is removed after the last test.
+var packageDirectory string
+
 // cacheDirectory replaces that of the user, whose saved outputs and debugger history tests must not touch.
 var cacheDirectory string
 
@@ -75,7 +79,7 @@ func RunTests(m *testing.M) {
 	if err == nil {
 		err = os.Chmod(directory, 0o755)
 	}
-	cacheDirectory = filepath.Join(directory, "cache")
+	packageDirectory, cacheDirectory = directory, filepath.Join(directory, "cache")
 	if binary = os.Getenv(binaryVariable); binary == "" && err == nil {
 		binary = filepath.Join(directory, "allstop")
 		// Unlike go build, go run keeps the linked binary in Go's cache, so all packages share one link.
@@ -89,7 +93,11 @@ func RunTests(m *testing.M) {
 	} else {
 		fmt.Fprintln(os.Stderr, "build allstop:", err)
 	}
-	_ = os.RemoveAll(directory)
+	if err := stopReusableClusters(); err != nil {
+		fmt.Fprintln(os.Stderr, "stop the reusable clusters:", err)
+		exitCode = 1
+	}
+	_ = removal.RemoveTree(directory)
 	os.Exit(exitCode)
 }
 
@@ -188,6 +196,7 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 func CreateSearchableDirectory(t testing.TB) string {
 	t.Helper()
 	directory := t.TempDir()
+	t.Cleanup(func() { _ = removal.RemoveTree(directory) }) // The cleanup of t.TempDir reports what is left.
 	require.NoError(t, errors.Join(os.Chmod(filepath.Dir(directory), 0o755), os.Chmod(directory, 0o755)))
 	return directory
 }
