@@ -142,7 +142,7 @@ func (c *Cache) AddResult(ctx context.Context, key Key, dependencies []*pb.Depen
 		return fmt.Errorf("its outputs take %d bytes, which is more than half of the node's cache", size)
 	}
 	packed, err := packEntry(dependencies, &pb.CommandResult{
-		Stdout: result.Stdout, Stderr: result.Stderr, Outputs: result.Outputs, Changes: result.Changes, Node: c.config.NodeName,
+		Stdout: result.Stdout, Stderr: result.Stderr, Outputs: result.Outputs, Changes: result.Changes, Updates: result.Updates, Node: c.config.NodeName,
 	})
 	if err != nil {
 		return err

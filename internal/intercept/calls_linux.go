@@ -75,6 +75,9 @@ func applyOpenFlags(effect Effect, flags uint64) Effect {
 	if flags&(unix.O_ACCMODE|unix.O_TRUNC|unix.O_CREAT) != 0 {
 		effect |= Writes
 	}
+	if flags&(unix.O_ACCMODE|unix.O_APPEND|unix.O_TRUNC) == unix.O_WRONLY|unix.O_APPEND {
+		effect |= Appends
+	}
 	return effect
 }
 

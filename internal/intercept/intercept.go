@@ -22,6 +22,8 @@ const (
 	Relinks
 	// Creates is Relinks for a call that fails if the path exists.
 	Creates
+	// Appends is set beside Reads and Writes if the caller can only add data at the end of the file.
+	Appends
 )
 
 // Handler receives the calls of one process tree, one at a time. After an error, the call fails with EIO.

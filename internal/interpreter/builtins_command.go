@@ -246,7 +246,7 @@ func (c *command) convertResult(result *pb.CommandResult) (starlark.Value, error
 		for index, path := range result.GetTools() {
 			tools[index] = starlark.String(path)
 		}
-		fields["tools"] = tools
+		fields["tools"], fields["updates"] = tools, convertUpdates(result.GetUpdates())
 	} else {
 		fields["outputs"] = outputs
 	}

@@ -150,3 +150,15 @@ func convertViewResult(result *pb.CommandResult) (changes *starlark.Dict, access
 	}
 	return changes, accesses
 }
+
+func convertUpdates(updates []*pb.FileUpdate) *starlark.Dict {
+	offsets := starlark.NewDict(len(updates))
+	for _, update := range updates {
+		var offset starlark.Value = starlark.None
+		if update.AppendOffset != nil {
+			offset = starlark.MakeInt64(*update.AppendOffset)
+		}
+		_ = offsets.SetKey(starlark.String(update.Path), offset) // It cannot fail for a string in a new dict.
+	}
+	return offsets
+}

@@ -21,6 +21,9 @@ MAX_PRIORITY = 1 << 30
 # Every node prefetches the uploaded programs and libraries that two edges have used, up to this many.
 MAX_TOOL_COUNT = 64
 
+# Main merges concurrent appends to a file of up to this many bytes.
+MAX_MERGED_SIZE = 8 << 20
+
 def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, outputs, reason, details):  # buildifier: disable=unused-variable
     """A debugger shows the parameters as the variables of the edge."""
     result = execute_command(index, command, inputs + implicit_inputs, details)
@@ -39,7 +42,7 @@ def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, o
     for change in changes.values():
         if type(change) == "Artifact":
             sync_artifact(change)
-    return report | {"changes": changes, "cached": result.cached, "tools": result.tools, "description": details.description}
+    return report | {"changes": changes, "cached": result.cached, "tools": result.tools, "updates": result.updates, "description": details.description}
 
 def execute_command(index, command, declared_inputs, details):
     """Runs the command of an edge in a view of the source and build trees."""
@@ -117,7 +120,11 @@ def load_schedule():
         # For each finished edge, the kinds of dependency that make its dependents run.
         triggers = {},
         ready = [],
-        pools = [struct(depth = depth, running = set(), ready = []) for depth in plan["pool_depths"]],
+        # The last pool is for the edges that run again after a conflict.
+        pools = [struct(depth = depth, running = set(), ready = []) for depth in plan["pool_depths"] + [1]],
+        # For each changed path, the number of finished edges after its last change, and its artifact if that change was an append.
+        change_counts = {},
+        appended_files = {},
         chunks = {},
         tools = [],
         tool_use_counts = {},
@@ -207,10 +214,36 @@ def spawn_edge(schedule, index, tree, changes):
     chunk = index // SETTINGS["chunk_size"]
     if chunk not in schedule.chunks:
         schedule.chunks[chunk] = dict(enumerate(read_json("edges/%d" % chunk)))
-    edge = schedule.chunks[chunk].pop(index % SETTINGS["chunk_size"])
+    edge = dict(schedule.chunks[chunk][index % SETTINGS["chunk_size"]])
     variables = [edge.pop(name) for name in ["rule", "command", "inputs", "implicit_inputs", "order_only_inputs", "outputs"]]
     arguments = [index] + variables + [schedule.reasons[index], struct(tree = tree, changes = changes, tools = tuple(schedule.tools), **edge)]
     return spawn_thread(run_edge, name = schedule.names[index], *arguments)
+
+def merge_changes(schedule, changes, updates, preceding_count):
+    """Adds to changes what was appended after the first preceding_count edges. Returns a path that cannot be merged, or None."""
+    for path, offset in updates.items():
+        if schedule.change_counts.get(path, 0) <= preceding_count:
+            continue
+        current = schedule.appended_files.get(path)
+        if offset == None or not current or max(current.size, changes[path].size) > MAX_MERGED_SIZE:
+            return path
+        changes[path] = sync_artifact(write_artifact(read_artifact(current) + read_artifact(changes[path])[offset:]))
+    return None
+
+def record_changes(schedule, changes, updates, finished_count):
+    """Records for merge_changes what an edge has written."""
+    for path, change in changes.items():
+        schedule.change_counts[path] = finished_count
+        schedule.appended_files.pop(path, None)
+        if updates.get(path) != None:
+            schedule.appended_files[path] = change
+
+def repeat_edge(schedule, index, path):
+    """Makes an edge ready again. Such edges run one at a time, or they would conflict with each other."""
+    print("%s runs again, because another edge has changed %s meanwhile." % (schedule.names[index], path))  # buildifier: disable=print
+    if schedule.pools[schedule.pool_indexes[index]].depth == 0:
+        schedule.pool_indexes[index] = len(schedule.pools) - 1
+    push_heap(schedule.ready, index)
 
 def list_triggers(schedule, index, changes):
     """Returns the kinds of dependency that a successful run of an edge triggers."""
@@ -240,6 +273,12 @@ def main():
         if not report:
             failures.append(thread)
             continue
+        conflicting_path = merge_changes(schedule, report["changes"], report["updates"], preceding_count)
+        if conflicting_path:
+            repeat_edge(schedule, index, conflicting_path)
+            continue
+        record_changes(schedule, report["changes"], report.pop("updates"), finished_count + 1)
+        schedule.chunks[index // SETTINGS["chunk_size"]].pop(index % SETTINGS["chunk_size"])
 
         # A removal must reach a layer before a later change of the same path replaces it.
         if len(changes) >= LAYER_SIZE or any([changes.get(path, True) == None for path in report["changes"]]):

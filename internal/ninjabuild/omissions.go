@@ -35,9 +35,14 @@ func newOmissionIndex(roots, omissions []string) *omissionIndex {
 }
 
 // findOmission returns a path that a lookup or a listing did not find because it was not uploaded, or "". That is one
-// which the scan omitted, or one beside a root that exists on this machine.
+// which the scan omitted, or one beside a root that exists on this machine. A write beside a root counts too.
 func (o *omissionIndex) findOmission(accesses *pb.AccessList) string {
-	for _, missing := range slices.Concat(accesses.Missing, accesses.AbsentTargets) {
+	for _, target := range accesses.OutsideTargets {
+		if containsPath(o.rootParents, target) {
+			return target
+		}
+	}
+	for _, missing := range slices.Concat(accesses.Missing, accesses.AbsentTargets, accesses.OutsideLookups) {
 		if !containsPath(o.roots, missing) && containsPath(o.rootParents, missing) {
 			if _, err := os.Lstat(missing); err == nil {
 				return missing
@@ -64,6 +69,7 @@ func (c *collector) newLocalRecord(r *report, omission string) *pb.NinjaRecord {
 	for _, change := range r.changes {
 		isExcluded[change.Path] = true
 	}
+	isExcluded[omission] = isExcluded[omission] || slices.Contains(r.accesses.OutsideTargets, omission)
 	var dependencies []int
 	for suffix, paths := range map[string][]string{"": append(r.accesses.Found, omission), "/": r.accesses.Listed} {
 		for _, accessed := range slices.DeleteFunc(paths, func(accessed string) bool { return isExcluded[accessed] }) {

@@ -24,7 +24,7 @@ var searchFlags = []string{"-I", "-L", "-isystem", "-iquote", "-idirafter", "--s
 // isSharedDirectory reports whether directory holds much more than one project.
 func isSharedDirectory(directory string) bool {
 	home, _ := os.UserHomeDir() // Without one, only the others count.
-	return slices.ContainsFunc([]string{"/", home, os.TempDir(), "/tmp", "/var/tmp", "/home", "/opt", "/usr/local"},
+	return slices.ContainsFunc([]string{"/", home, os.TempDir(), "/tmp", "/var/tmp", "/dev/shm", "/home", "/opt", "/usr/local"},
 		func(shared string) bool { return filetree.IsWithin(shared, directory) })
 }
 

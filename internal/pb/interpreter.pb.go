@@ -2061,7 +2061,8 @@ type CommandResult struct {
 	// Why the cache did not answer a request that allowed it.
 	RunReason string `protobuf:"bytes,19,opt,name=run_reason,json=runReason,proto3" json:"run_reason,omitempty"`
 	// The large programs and shared libraries that the command read in the first layer of its view. Empty if cached.
-	Tools         []string `protobuf:"bytes,24,rep,name=tools,proto3" json:"tools,omitempty"`
+	Tools         []string      `protobuf:"bytes,24,rep,name=tools,proto3" json:"tools,omitempty"`
+	Updates       []*FileUpdate `protobuf:"bytes,25,rep,name=updates,proto3" json:"updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2180,6 +2181,67 @@ func (x *CommandResult) GetTools() []string {
 	return nil
 }
 
+func (x *CommandResult) GetUpdates() []*FileUpdate {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
+// FileUpdate is a path in a view whose new state derives from its previous content or absence.
+type FileUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Set to the previous size if the command has only appended to a file with the permissions 644.
+	AppendOffset  *int64 `protobuf:"varint,2,opt,name=append_offset,json=appendOffset,proto3,oneof" json:"append_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileUpdate) Reset() {
+	*x = FileUpdate{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileUpdate) ProtoMessage() {}
+
+func (x *FileUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileUpdate.ProtoReflect.Descriptor instead.
+func (*FileUpdate) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FileUpdate) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileUpdate) GetAppendOffset() int64 {
+	if x != nil && x.AppendOffset != nil {
+		return *x.AppendOffset
+	}
+	return 0
+}
+
 // Outcome answers a Request.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2202,7 +2264,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2276,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2289,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outcome) GetError() string {
@@ -2322,7 +2384,7 @@ type BreakpointSet struct {
 
 func (x *BreakpointSet) Reset() {
 	*x = BreakpointSet{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2396,7 @@ func (x *BreakpointSet) String() string {
 func (*BreakpointSet) ProtoMessage() {}
 
 func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2409,7 @@ func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakpointSet.ProtoReflect.Descriptor instead.
 func (*BreakpointSet) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{24}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BreakpointSet) GetAttached() bool {
@@ -2397,7 +2459,7 @@ type Breakpoint struct {
 
 func (x *Breakpoint) Reset() {
 	*x = Breakpoint{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2471,7 @@ func (x *Breakpoint) String() string {
 func (*Breakpoint) ProtoMessage() {}
 
 func (x *Breakpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2484,7 @@ func (x *Breakpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breakpoint.ProtoReflect.Descriptor instead.
 func (*Breakpoint) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{25}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Breakpoint) GetId() uint32 {
@@ -2501,7 +2563,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2575,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2588,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{26}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Query) GetThread() uint32 {
@@ -2687,7 +2749,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2761,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2774,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{27}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *QueryResult) GetError() string {
@@ -2755,7 +2817,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2829,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2842,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{28}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Variable) GetName() string {
@@ -2987,7 +3049,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\vpack_offset\x18\b \x01(\rR\n" +
 	"packOffset\x123\n" +
 	"\x15directory_permissions\x18\t \x01(\rR\x14directoryPermissionsB\x06\n" +
-	"\x04kind\"\x8c\x03\n" +
+	"\x04kind\"\xbe\x03\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +
 	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\x12\x16\n" +
@@ -3001,7 +3063,13 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x06cached\x18\x12 \x01(\bR\x06cached\x12\x1d\n" +
 	"\n" +
 	"run_reason\x18\x13 \x01(\tR\trunReason\x12\x14\n" +
-	"\x05tools\x18\x18 \x03(\tR\x05tools\"\xec\x03\n" +
+	"\x05tools\x18\x18 \x03(\tR\x05tools\x120\n" +
+	"\aupdates\x18\x19 \x03(\v2\x16.allstop.v1.FileUpdateR\aupdates\"\\\n" +
+	"\n" +
+	"FileUpdate\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12(\n" +
+	"\rappend_offset\x18\x02 \x01(\x03H\x00R\fappendOffset\x88\x01\x01B\x10\n" +
+	"\x0e_append_offset\"\xec\x03\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12-\n" +
@@ -3091,7 +3159,7 @@ func file_allstop_v1_interpreter_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_interpreter_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(ArtifactKind)(0),         // 0: allstop.v1.ArtifactKind
 	(StepKind)(0),             // 1: allstop.v1.StepKind
@@ -3118,20 +3186,21 @@ var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(*CommandFile)(nil),       // 22: allstop.v1.CommandFile
 	(*TreeEntry)(nil),         // 23: allstop.v1.TreeEntry
 	(*CommandResult)(nil),     // 24: allstop.v1.CommandResult
-	(*Outcome)(nil),           // 25: allstop.v1.Outcome
-	(*BreakpointSet)(nil),     // 26: allstop.v1.BreakpointSet
-	(*Breakpoint)(nil),        // 27: allstop.v1.Breakpoint
-	(*Query)(nil),             // 28: allstop.v1.Query
-	(*QueryResult)(nil),       // 29: allstop.v1.QueryResult
-	(*Variable)(nil),          // 30: allstop.v1.Variable
-	nil,                       // 31: allstop.v1.Program.ParamsEntry
-	nil,                       // 32: allstop.v1.SpawnRequest.LabelsEntry
-	nil,                       // 33: allstop.v1.Outcome.NodeLabelsEntry
+	(*FileUpdate)(nil),        // 25: allstop.v1.FileUpdate
+	(*Outcome)(nil),           // 26: allstop.v1.Outcome
+	(*BreakpointSet)(nil),     // 27: allstop.v1.BreakpointSet
+	(*Breakpoint)(nil),        // 28: allstop.v1.Breakpoint
+	(*Query)(nil),             // 29: allstop.v1.Query
+	(*QueryResult)(nil),       // 30: allstop.v1.QueryResult
+	(*Variable)(nil),          // 31: allstop.v1.Variable
+	nil,                       // 32: allstop.v1.Program.ParamsEntry
+	nil,                       // 33: allstop.v1.SpawnRequest.LabelsEntry
+	nil,                       // 34: allstop.v1.Outcome.NodeLabelsEntry
 }
 var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	6,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
 	7,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
-	31, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
+	32, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
 	11, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
 	3,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
 	4,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
@@ -3156,7 +3225,7 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	13, // 24: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
 	12, // 25: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
 	13, // 26: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	32, // 27: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	33, // 27: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
 	10, // 28: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
 	10, // 29: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
 	10, // 30: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
@@ -3169,19 +3238,20 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	11, // 37: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
 	22, // 38: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
 	23, // 39: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
-	12, // 40: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
-	10, // 41: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
-	11, // 42: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
-	24, // 43: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	33, // 44: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
-	27, // 45: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	30, // 46: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	30, // 47: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	25, // 40: allstop.v1.CommandResult.updates:type_name -> allstop.v1.FileUpdate
+	12, // 41: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
+	10, // 42: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
+	11, // 43: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
+	24, // 44: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
+	34, // 45: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	28, // 46: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
+	31, // 47: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	31, // 48: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }
@@ -3216,7 +3286,8 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*TreeEntry_Directory)(nil),
 		(*TreeEntry_Deleted)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[26].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[23].OneofWrappers = []any{}
+	file_allstop_v1_interpreter_proto_msgTypes[27].OneofWrappers = []any{
 		(*Query_Locals)(nil),
 		(*Query_Globals)(nil),
 		(*Query_Expression)(nil),
@@ -3230,7 +3301,7 @@ func file_allstop_v1_interpreter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_interpreter_proto_rawDesc), len(file_allstop_v1_interpreter_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

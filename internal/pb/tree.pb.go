@@ -120,8 +120,12 @@ type AccessList struct {
 	HostFingerprints []uint64 `protobuf:"varint,5,rep,packed,name=host_fingerprints,json=hostFingerprints,proto3" json:"host_fingerprints,omitempty"`
 	// Absent paths in the tree that it tried to create, write or remove.
 	AbsentTargets []string `protobuf:"bytes,6,rep,name=absent_targets,json=absentTargets,proto3" json:"absent_targets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Paths outside the tree and below the parent of a root: those that it tried to create, write or remove, and the others
+	// that it looked for in a directory of its own, such as /tmp.
+	OutsideTargets []string `protobuf:"bytes,7,rep,name=outside_targets,json=outsideTargets,proto3" json:"outside_targets,omitempty"`
+	OutsideLookups []string `protobuf:"bytes,8,rep,name=outside_lookups,json=outsideLookups,proto3" json:"outside_lookups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AccessList) Reset() {
@@ -196,6 +200,20 @@ func (x *AccessList) GetAbsentTargets() []string {
 	return nil
 }
 
+func (x *AccessList) GetOutsideTargets() []string {
+	if x != nil {
+		return x.OutsideTargets
+	}
+	return nil
+}
+
+func (x *AccessList) GetOutsideLookups() []string {
+	if x != nil {
+		return x.OutsideLookups
+	}
+	return nil
+}
+
 var File_allstop_v1_tree_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_tree_proto_rawDesc = "" +
@@ -207,7 +225,7 @@ const file_allstop_v1_tree_proto_rawDesc = "" +
 	"\x05roots\x18\x02 \x03(\tR\x05roots\x12/\n" +
 	"\aentries\x18\x03 \x03(\v2\x15.allstop.v1.TreeEntryR\aentries\x12/\n" +
 	"\x06parent\x18\x04 \x01(\v2\x17.allstop.v1.ArtifactRefR\x06parent\x12-\n" +
-	"\x05packs\x18\x05 \x03(\v2\x17.allstop.v1.ArtifactRefR\x05packs\"\xd1\x01\n" +
+	"\x05packs\x18\x05 \x03(\v2\x17.allstop.v1.ArtifactRefR\x05packs\"\xa3\x02\n" +
 	"\n" +
 	"AccessList\x12\x14\n" +
 	"\x05found\x18\x01 \x03(\tR\x05found\x12\x16\n" +
@@ -215,7 +233,9 @@ const file_allstop_v1_tree_proto_rawDesc = "" +
 	"\amissing\x18\x03 \x03(\tR\amissing\x12'\n" +
 	"\x0fnon_directories\x18\x04 \x03(\tR\x0enonDirectories\x12+\n" +
 	"\x11host_fingerprints\x18\x05 \x03(\x04R\x10hostFingerprints\x12%\n" +
-	"\x0eabsent_targets\x18\x06 \x03(\tR\rabsentTargetsB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\x0eabsent_targets\x18\x06 \x03(\tR\rabsentTargets\x12'\n" +
+	"\x0foutside_targets\x18\a \x03(\tR\x0eoutsideTargets\x12'\n" +
+	"\x0foutside_lookups\x18\b \x03(\tR\x0eoutsideLookupsB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_tree_proto_rawDescOnce sync.Once

@@ -91,6 +91,16 @@ func (m *AccessList) CloneVT() *AccessList {
 		copy(tmpContainer, rhs)
 		r.AbsentTargets = tmpContainer
 	}
+	if rhs := m.OutsideTargets; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OutsideTargets = tmpContainer
+	}
+	if rhs := m.OutsideLookups; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OutsideLookups = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -227,6 +237,24 @@ func (this *AccessList) EqualVT(that *AccessList) bool {
 			return false
 		}
 	}
+	if len(this.OutsideTargets) != len(that.OutsideTargets) {
+		return false
+	}
+	for i, vx := range this.OutsideTargets {
+		vy := that.OutsideTargets[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.OutsideLookups) != len(that.OutsideLookups) {
+		return false
+	}
+	for i, vx := range this.OutsideLookups {
+		vy := that.OutsideLookups[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -347,6 +375,24 @@ func (m *AccessList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OutsideLookups) > 0 {
+		for iNdEx := len(m.OutsideLookups) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OutsideLookups[iNdEx])
+			copy(dAtA[i:], m.OutsideLookups[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutsideLookups[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if len(m.OutsideTargets) > 0 {
+		for iNdEx := len(m.OutsideTargets) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OutsideTargets[iNdEx])
+			copy(dAtA[i:], m.OutsideTargets[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutsideTargets[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if len(m.AbsentTargets) > 0 {
 		for iNdEx := len(m.AbsentTargets) - 1; iNdEx >= 0; iNdEx-- {
@@ -490,6 +536,18 @@ func (m *AccessList) SizeVT() (n int) {
 	}
 	if len(m.AbsentTargets) > 0 {
 		for _, s := range m.AbsentTargets {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OutsideTargets) > 0 {
+		for _, s := range m.OutsideTargets {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OutsideLookups) > 0 {
+		for _, s := range m.OutsideLookups {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -968,6 +1026,70 @@ func (m *AccessList) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AbsentTargets = append(m.AbsentTargets, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutsideTargets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutsideTargets = append(m.OutsideTargets, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutsideLookups", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutsideLookups = append(m.OutsideLookups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

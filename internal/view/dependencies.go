@@ -120,6 +120,9 @@ func (s *Session) ListAccesses() *pb.AccessList {
 	for _, name := range slices.Concat(accesses.Found, accesses.Listed, accesses.Missing, accesses.NonDirectories) {
 		accesses.HostFingerprints = append(accesses.HostFingerprints, fingerprints[name])
 	}
+	if s.tree != nil {
+		s.addOutsidePaths(accesses)
+	}
 	return accesses
 }
 

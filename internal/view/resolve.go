@@ -62,6 +62,7 @@ type entry struct {
 	isRelinked bool
 	// isResolved is set once a lookup has ended at the entry.
 	isResolved bool
+	contentUse contentUse
 }
 
 func (e *entry) exists() bool { return e.isDirectory || e.node != nil || e.stamp.exists() }
@@ -77,6 +78,7 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	if e == nil || err != nil {
 		return nil, err
 	}
+	e.contentUse = e.contentUse.addEffect(effect)
 	e.isWritten = e.isWritten || effect&intercept.Writes != 0
 	e.isRelinked = e.isRelinked || effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()
 	if e.zone == zoneHost && e.exists() {
@@ -177,6 +179,17 @@ func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, e
 	}
 	current.isResolved = true
 	return current, nil
+}
+
+// findEntry returns nil unless the command has looked up the clean path name, which has no link among its directories.
+func (s *Session) findEntry(name string) *entry {
+	e := s.top
+	for component := range strings.SplitSeq(name[1:], "/") {
+		if e = e.children[component]; e == nil {
+			break
+		}
+	}
+	return e
 }
 
 // readLink returns "" unless e is a link now.

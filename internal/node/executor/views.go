@@ -89,7 +89,7 @@ func (e *Executor) storeChanges(job *Job, session *view.Session, result *pb.Comm
 			result.Changes = append(result.Changes, change)
 		}
 	}
-	result.Tools = session.ListTools()
+	result.Tools, result.Updates = session.ListTools(), session.ListUpdates(changes)
 	if !job.Request.View.ListsAccesses {
 		return nil
 	}
