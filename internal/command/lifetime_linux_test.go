@@ -95,7 +95,7 @@ func runAgent(directory, freezer string, shouldFreeze bool) {
 	if err != nil {
 		panic(err)
 	}
-	for strings.Count(readStdout(command), "\n") < 4 {
+	for strings.Count(readStdout(command), "\n") < 4 || len(listSleepProcesses(os.Getpid())) < 3 {
 		time.Sleep(time.Millisecond)
 	}
 	if shouldFreeze {

@@ -154,6 +154,15 @@ const treeScript = `
 	echo $$
 	until [ -e exit ]; do sleep 0.01; done`
 
+// listSleepProcesses returns the descendants of rootPID that have executed the sleep command of treeScript.
+func listSleepProcesses(rootPID int) []threadStatus {
+	threads, _ := listDescendantThreads(rootPID)
+	return slices.DeleteFunc(threads, func(thread threadStatus) bool {
+		arguments, _ := os.ReadFile(thread.getPath() + "cmdline")
+		return string(arguments) != "sleep\x00600\x00"
+	})
+}
+
 // waitForTree returns the host's pids of the descendants of rootPID, once treeScript has printed its lines.
 func waitForTree(t testing.TB, rootPID int, readOutput func() string) []int {
 	waitUntil(t, "four lines", func() bool { return strings.Count(readOutput(), "\n") == 4 })
@@ -161,12 +170,8 @@ func waitForTree(t testing.TB, rootPID int, readOutput func() string) []int {
 	// A process has no command line during execve.
 	waitUntil(t, "four processes", func() bool {
 		pids = nil
-		threads, _ := listDescendantThreads(rootPID)
-		for _, thread := range threads {
-			arguments, _ := os.ReadFile(thread.getPath() + "cmdline")
-			if string(arguments) == "sleep\x00600\x00" {
-				pids = append(pids, thread.pid, thread.parentPID)
-			}
+		for _, thread := range listSleepProcesses(rootPID) {
+			pids = append(pids, thread.pid, thread.parentPID)
 		}
 		return len(pids) == 6
 	})
