@@ -118,8 +118,9 @@ func (c *Coordinator) admitLeaseRequest(node string, request *pb.LeaseRequest) {
 	c.placementSignal.NotifyReceiver()
 }
 
-// releaseReport passes the node's held report on once its output from before the cut has arrived, so that
-// the output reaches clients before the stop does. Output waits for the event log, and a report does not.
+// releaseReport passes the node's held report on once the log lines and logpoint outputs that precede it have arrived,
+// so that they reach clients before the stop does. A report can overtake them, because they wait for the event log
+// and use the bulk link.
 func (c *Coordinator) releaseReport(node string, m *member) {
 	report := m.heldReport
 	if report == nil || report.LogpointSequence > m.eventSequence || slices.ContainsFunc(report.Shards, func(shard *pb.ShardReport) bool {

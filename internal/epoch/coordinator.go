@@ -6,9 +6,10 @@
 //
 //   - A thread is shown as stopped only if its node confirmed that in this term and incarnation, is
 //     in contact, and has not been directed to run since.
-//   - A revision is immutable. Another follows only if a thread is newly unreachable or lost, or on refresh.
+//   - A revision is immutable. Another follows only if a thread is newly unreachable or lost, on refresh,
+//     or when a successor learns the threads of a shard that it could not list.
 //   - A hit is consumed when the epoch that published it ends, so it is visible in exactly one epoch.
-//   - Directives are absolute, so repeating the present one repairs any loss.
+//   - A directive gives a node's whole required state, not a change, so repeating the present one repairs any loss.
 //   - The build clock does not advance during an epoch and never runs backwards.
 //   - The number of a published epoch is never used for another.
 package epoch

@@ -20,7 +20,7 @@ func getNodeIncarnation(peer *pb.Peer) nodeIncarnation {
 	return nodeIncarnation{peer.GetName(), peer.GetIncarnation()}
 }
 
-// member is a node of the build. A restarted node is another member.
+// member is a node that owns a shard of the build. Only members get directives. A restarted node is another member.
 type member struct {
 	nodeIncarnation
 	labels map[string]string
@@ -40,7 +40,8 @@ type member struct {
 	unprobed bool
 	// report is present only while the node is in contact and has not been directed to run since.
 	report *snapshot.Report
-	// awaited is set while the open epoch waits for the node's full report.
+	// awaited is set while the open epoch waits for a report of the node that has no unconfirmed thread.
+	// It decides when the stop is published, not whether it is complete.
 	awaited bool
 }
 

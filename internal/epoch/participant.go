@@ -23,11 +23,12 @@ type Participant struct {
 	epoch uint64
 	step  *pb.Step
 
-	gate          Gate
+	gate Gate
+	// runCount is equal in two reports only if no thread of this node has run between them.
 	runCount      uint64
 	blockedStepID uint64
 
-	// hits are unconsumed, in order of id. While there is one, the gate is closed.
+	// hits holds, in order of id, the hits that no directive has consumed yet. While there is one, the gate is closed.
 	hits            []*pb.Hit
 	lastHitID       uint64
 	firstHitClockNs int64
@@ -54,7 +55,7 @@ func NewParticipant(lastHitID uint64) *Participant {
 // GetTerm returns the highest term seen.
 func (p *Participant) GetTerm() uint64 { return p.term }
 
-// GetSequence returns that of the last directive applied in the highest term; 0 if there is none.
+// GetSequence returns the sequence number of the last directive applied in the highest term; 0 if there is none.
 func (p *Participant) GetSequence() uint64 { return p.sequence }
 
 // GetGate returns the state that the gate must have.
@@ -63,7 +64,7 @@ func (p *Participant) GetGate() Gate { return p.gate }
 // IsStopOrdered reports whether the last directive other than a probe was to stop.
 func (p *Participant) IsStopOrdered() bool { return p.mode == pb.Mode_MODE_STOP }
 
-// GetRunCount returns the number of times that the gate has left the closed state.
+// GetRunCount returns the number of times that the gate has opened, for a step or for all threads.
 func (p *Participant) GetRunCount() uint64 { return p.runCount }
 
 // GetStep returns the step in progress, or nil.

@@ -96,7 +96,8 @@ func (c *Coordinator) openEpoch(s *stop, now time.Time) {
 	}
 	c.phase, c.stop = PhaseStopping, s
 	c.clock.stopAt(now)
-	// After a step, the nodes that missed the previous deadline are not awaited again.
+	// After a step, only the stepping node gets a directive and is awaited. The others have not run, so their
+	// reports still hold, and those that missed the previous deadline are not awaited again.
 	for _, m := range c.members {
 		m.awaited = false
 	}
@@ -123,7 +124,8 @@ func (c *Coordinator) pingAwaitedMembers(now time.Time) {
 	}
 }
 
-// HandleReport notes that the node has stopped.
+// HandleReport keeps the node's report, unless it answers an earlier stop or adds nothing to the one already kept.
+// A node whose report has unconfirmed threads sends another once they have stopped.
 func (c *Coordinator) HandleReport(node string, report *snapshot.Report, now time.Time) {
 	m := c.membersByName[node]
 	if m == nil || !m.isAlive() || m.mode != pb.Mode_MODE_STOP || report.Sequence < m.modeSequence {
@@ -149,7 +151,8 @@ func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time)
 	timing.SlowestParkNs, timing.SlowestFreezeNs, timing.SlowestTotalNs = report.ParkNs, report.FreezeNs, report.TotalNs
 }
 
-// publishIfReady publishes the first revision, or abandons a stop whose hits are all stale, as when their breakpoints have been removed.
+// publishIfReady publishes the first revision once no member is awaited or the deadline has passed.
+// It abandons the stop instead if all its hits are stale, as when their breakpoints have been removed.
 func (c *Coordinator) publishIfReady(now time.Time) {
 	s := c.stop
 	// Until the deadline, the stop waits for every report, and in a new build for the placement of main.

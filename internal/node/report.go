@@ -25,6 +25,8 @@ func (b *build) CanReport() bool {
 	return len(unowned) == 0
 }
 
+// DescribeState adds every running shard to report, with all its threads and unacknowledged envelopes. It leaves out
+// a shard that is still opening or being recovered; describeShard in package epoch decides what that means.
 func (b *build) DescribeState(report *pb.Report) {
 	if b.link.isSynced() {
 		report.LogpointSequence = b.link.logpointSequence
@@ -58,6 +60,7 @@ func (t *thread) newReport() *pb.ThreadReport {
 	return report
 }
 
+// getState returns stopped only if the thread has finished any replay and is at a safe point, and its command cannot run.
 func (t *thread) getState() pb.ThreadState {
 	switch {
 	case t.isRecovering:

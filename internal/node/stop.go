@@ -40,7 +40,8 @@ func (t *threadRun) HandleTrap(trap interpreter.Trap) {
 	_ = t.passGate(activity)
 }
 
-// recordHit accompanies the report of the thread's hit. If the node fails before that, the recovered thread hits again.
+// recordHit writes the thread's hit to the event log, so that the thread does not repeat it after a recovery.
+// It is called only when a report includes the hit. If the node fails before that, the recovered thread hits again.
 func (t *thread) recordHit() {
 	if siteCount := t.unrecordedHitSiteCount; t.hit != nil && siteCount != 0 && !t.isInterrupted() {
 		t.unrecordedHitSiteCount = 0
@@ -73,6 +74,7 @@ func (b *build) applyDirective(term uint64, directive *pb.Directive, receiveTime
 	}
 }
 
+// AcceptDirective installs the directive's breakpoints, and clears the hits whose epoch has ended.
 func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 	if directive.Breakpoints != nil {
 		b.breakpoints = directive.Breakpoints
@@ -85,6 +87,7 @@ func (b *build) AcceptDirective(directive *pb.Directive, consumed []*pb.Hit) {
 	}
 }
 
+// ApplyPhase tells the interpreter whether threads must stop at their next statement, and opens or closes the shards.
 func (b *build) ApplyPhase(phase gate.Phase) {
 	b.sortedMessages = nil
 	b.configureProgram()

@@ -11,7 +11,8 @@ import (
 	"allstop/internal/pb"
 )
 
-// This file is how a thread waits: for a condition, for the gate, for its shard and for a permit.
+// This file is how a thread waits: for a condition, for the gate, for its congested shard, and for the scheduler's
+// permit to run Starlark. A thread that is parked or in an operation is at a safe point, where it counts as stopped.
 
 // errInterrupted ends each wait of a thread that is closed, cancelled, restarted, moved or out of memory. It also follows
 // a rewind. The interpreter has been aborted in all these cases, so the caller returns it without any further effect.
@@ -42,7 +43,7 @@ func (t *thread) hasReasonToRun() bool {
 	return hasReason
 }
 
-// mayRun is the gate, as one thread sees it.
+// mayRun is false while the gate, a debugger's query or a suspension of the build holds the thread.
 func (t *thread) mayRun() bool {
 	if t.queryCount > 0 {
 		return false
@@ -77,7 +78,7 @@ func (t *thread) wakeIfRunnable() {
 	}
 }
 
-// enterSafePoint ends the thread's activity, which a stop may be waiting for.
+// enterSafePoint marks the thread as no longer active, and tells the gate, whose report may be waiting for that.
 func (t *thread) enterSafePoint(next scheduler.Status) {
 	t.waker, t.hasWholeSlice = waker{}, false
 	t.releasePermit()
@@ -170,7 +171,7 @@ func (t *thread) parkGoroutine() {
 }
 
 // runOperation runs operation without the lock, with the thread at a safe point, and passes the
-// gate afterwards. An interruption cancels ctx.
+// gate afterwards. An interruption cancels ctx. A stop does not: a transfer goes on, and only the freezer holds a command.
 func (t *thread) runOperation(activity pb.Activity, operation func(ctx context.Context) error) error {
 	b := t.build
 	ctx, cancel := context.WithCancel(b.ctx)

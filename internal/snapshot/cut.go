@@ -29,7 +29,7 @@ func (v Violation) String() string {
 func checkCut(shards []Shard, inFlightBalance uint64) []Violation {
 	balance := -inFlightBalance
 	for index := range shards {
-		if shards[index].isFrozen() {
+		if shards[index].hasCurrentReport() {
 			balance += shards[index].Report.linkBalance
 		}
 	}
@@ -42,13 +42,13 @@ func checkCut(shards []Shard, inFlightBalance uint64) []Violation {
 func scanLinks(shards []Shard) []Violation {
 	sentCounters := make([][]uint64, len(shards))
 	for index := range shards {
-		if shards[index].isFrozen() {
+		if shards[index].hasCurrentReport() {
 			sentCounters[index] = shards[index].Report.Sent
 		}
 	}
 	var violations []Violation
 	for to := range shards {
-		if !shards[to].isFrozen() {
+		if !shards[to].hasCurrentReport() {
 			continue
 		}
 		counters := shards[to].Report.Accepted

@@ -13,7 +13,8 @@ const stateStopped = pb.ThreadState_THREAD_STATE_STOPPED
 // Shard is what the coordinator knows of one shard at a stop.
 type Shard struct {
 	// Node is an index into Snapshot.nodes.
-	Node  uint32
+	Node uint32
+	// State is stopped if the shard's owner has reported and is in contact, even if a thread in that report is not stopped.
 	State pb.ThreadState
 	// Report may be present in a shard that is not stopped, if its node fell silent afterwards.
 	// A stopped shard without one has not been opened, so its threads are queued.
@@ -32,8 +33,8 @@ func isComplete(shards []Shard) bool {
 	})
 }
 
-// isFrozen reports whether the shard's report describes its present state.
-func (s *Shard) isFrozen() bool { return s.State == stateStopped && s.Report != nil }
+// hasCurrentReport reports whether the shard's report describes its present state.
+func (s *Shard) hasCurrentReport() bool { return s.State == stateStopped && s.Report != nil }
 
 // Revision is a snapshot with the reports behind it. It is immutable, and safe for concurrent
 // use, once it is published and ListThreads has returned.
@@ -127,7 +128,7 @@ func (r *Revision) listInFlight() (inFlight []inFlightEnvelope) {
 // countInFlight counts the envelopes that stopped senders hold, and returns the sum of their links' weights.
 func (r *Revision) countInFlight() (balance uint64) {
 	for _, envelope := range r.inFlight {
-		if r.Shards[envelope.fromShard].isFrozen() {
+		if r.Shards[envelope.fromShard].hasCurrentReport() {
 			r.Snapshot.InFlightCount++
 			balance += computeLinkWeight(envelope.fromShard, envelope.toShard)
 		}
@@ -138,7 +139,7 @@ func (r *Revision) countInFlight() (balance uint64) {
 // countPendingInFlight adds the messages in those envelopes to the pending counts of their receivers.
 func (r *Revision) countPendingInFlight() {
 	for _, envelope := range r.inFlight {
-		if envelope.messageCount == 0 || !r.Shards[envelope.fromShard].isFrozen() {
+		if envelope.messageCount == 0 || !r.Shards[envelope.fromShard].hasCurrentReport() {
 			continue
 		}
 		if receiver := r.FindThread(envelope.receiverID); receiver != nil {

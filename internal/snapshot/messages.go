@@ -91,13 +91,13 @@ func (r *Revision) MergeMessages(readers map[uint32]PageReader, thread ids.Threa
 
 func (r *Revision) isPending(node uint32, message *pb.PendingMessage) bool {
 	if message.InFlight {
-		return r.isFrozenOn(node, ids.Shard(message.FromShard)) && r.FindThread(ids.Thread(message.To)) != nil &&
+		return r.hasCurrentReportFrom(node, ids.Shard(message.FromShard)) && r.FindThread(ids.Thread(message.To)) != nil &&
 			r.isInFlight(ids.Shard(message.FromShard), ids.Shard(message.ToShard), message.LinkSequence)
 	}
 	shard, found := r.FindReportingShard(ids.Thread(message.To))
-	return found && r.isFrozenOn(node, shard)
+	return found && r.hasCurrentReportFrom(node, shard)
 }
 
-func (r *Revision) isFrozenOn(node uint32, shard ids.Shard) bool {
-	return int(shard) < len(r.Shards) && r.Shards[shard].isFrozen() && r.Shards[shard].Node == node
+func (r *Revision) hasCurrentReportFrom(node uint32, shard ids.Shard) bool {
+	return int(shard) < len(r.Shards) && r.Shards[shard].hasCurrentReport() && r.Shards[shard].Node == node
 }

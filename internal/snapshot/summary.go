@@ -8,12 +8,12 @@ import (
 )
 
 // NewSummary returns the snapshot without threads, nodes and stacks, in time independent of the number of
-// threads. It returns nil unless the reports alone prove the remaining fields: every thread has stopped,
-// the cut is consistent, and a hit or main gives the focus. The reports must list the thread of every hit.
+// threads. It returns nil unless the reports alone prove the remaining fields: the stop is complete, every shard has
+// opened, the cut is consistent, and a hit or main gives the focus. The reports must list the thread of every hit.
 func (r *Revision) NewSummary() *pb.Snapshot {
 	full := r.Snapshot
 	if !full.Complete || len(r.Violations) > 0 || slices.ContainsFunc(full.Hits, hasEndedThread) ||
-		slices.ContainsFunc(r.Shards, func(shard Shard) bool { return !shard.isFrozen() }) {
+		slices.ContainsFunc(r.Shards, func(shard Shard) bool { return !shard.hasCurrentReport() }) {
 		return nil
 	}
 	focus := chooseFocusAmongHits(full.Hits, func(ids.Thread) bool { return true })

@@ -100,7 +100,7 @@ func (r *Revision) internStacks() [][]uint32 {
 	stacks := []keyedStack{{}}
 	indexesByKey, indexes := map[string]uint32{"": 0}, make([][]uint32, len(r.Shards))
 	for id, shard := range r.Shards {
-		if !shard.isFrozen() {
+		if !shard.hasCurrentReport() {
 			continue
 		}
 		indexes[id] = make([]uint32, len(shard.Report.stacks))

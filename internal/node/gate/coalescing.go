@@ -11,7 +11,7 @@ import (
 // first hit gets one time slice before the gate closes. A wakeup is under way if it falls within coalescingWindow
 // of that hit, or comes from the waker: the shard whose message or result had woken the thread that hit.
 //
-// Coalescing waits for those wakeups, and Draining for the time slices. journal/coalescing.md has the alternatives.
+// Coalescing waits for those wakeups, and Closing for the time slices. journal/coalescing.md has the alternatives.
 
 const (
 	// coalescingWindow is on the build clock. It covers one millisecond, and a program's rounding of times to milliseconds.
@@ -20,13 +20,14 @@ const (
 	coalescingTimeout = 50 * time.Millisecond
 )
 
-// coalescing is the state of a gate in Coalescing and Draining.
+// coalescing is the state of a gate in Coalescing and Closing.
 type coalescing struct {
 	windowEnd, phaseDeadline time.Time
 	// hasWaker is set if Coalescing waits for the waker's marker, which follows its last envelope.
 	// isWaker is set if this node is to send that marker.
 	hasWaker, isWaker bool
-	// A marker is the sequence of its stop's directive. expectedMarker is 0 until that directive has arrived, which the marker may overtake.
+	// A marker's value is the sequence number of its stop's directive. expectedMarker is 0 until that directive
+	// has arrived. The marker may arrive first, so receivedMarker keeps it.
 	expectedMarker, receivedMarker uint64
 }
 
@@ -53,7 +54,7 @@ func (g *Gate) HandleMarker(marker uint64) {
 	g.AdvanceStop()
 }
 
-// advanceCoalescing moves from Coalescing through Draining to Closed, as far as the rule allows.
+// advanceCoalescing moves from Coalescing through Closing to Closed, as far as the rule allows.
 func (g *Gate) advanceCoalescing(now time.Time) {
 	c := &g.coalescing
 	if g.phase == Coalescing {
@@ -64,14 +65,14 @@ func (g *Gate) advanceCoalescing(now time.Time) {
 		if !g.isWakerSending() || !now.Before(c.phaseDeadline) {
 			g.config.Clock.FireAlarms()
 			c.phaseDeadline = now.Add(coalescingTimeout)
-			g.setPhase(Draining)
+			g.setPhase(Closing)
 		}
 	}
 	if c.isWaker && g.phase != Coalescing {
 		c.isWaker = false
 		g.config.Host.BroadcastMarker(c.expectedMarker)
 	}
-	if g.phase == Draining && (g.config.Scheduler.CountFreshTasks() == 0 || !now.Before(c.phaseDeadline)) {
+	if g.phase == Closing && (g.config.Scheduler.CountFreshTasks() == 0 || !now.Before(c.phaseDeadline)) {
 		g.setPhase(Closed)
 	}
 	if g.phase != Closed {

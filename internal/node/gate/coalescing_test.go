@@ -36,7 +36,7 @@ func TestWokenThreadGetsItsTimeSliceUntilTheTimeout(t *testing.T) {
 			f.stopForHit(nil)
 			task := f.scheduler.NewTask(nil, nil)
 			task.LeaveSafePoint(true)
-			f.requirePhaseAfter(t, coalescingWindow, Draining)
+			f.requirePhaseAfter(t, coalescingWindow, Closing)
 			if isStarved {
 				f.requirePhaseAfter(t, coalescingTimeout, Closed)
 			}

@@ -15,8 +15,8 @@ import (
 	"allstop/internal/wakeup"
 )
 
-// Phase is the actual state of a gate, and epoch.Gate the required one. For a hit, a gate goes from Open through
-// Coalescing and Draining to Closed. For a pause, it closes at once.
+// Phase is the state that a gate is in now. It can lag behind epoch.Gate, the state that the protocol requires:
+// after a hit, a gate goes from Open through Coalescing and Closing to Closed. For a pause, it closes at once.
 type Phase uint8
 
 const (
@@ -28,8 +28,8 @@ const (
 	Open
 	// Coalescing is still open for threads, timers and envelopes, while the commands freeze.
 	Coalescing
-	// Draining stops the build clock and the envelopes. It wakes no thread, but lets those that were woken run until they block, hit or yield.
-	Draining
+	// Closing stops the build clock and the envelopes. It wakes no thread, but lets those that were woken run until they block, hit or yield.
+	Closing
 )
 
 // Host is the build's threads and shards, as its gate sees them.
@@ -85,7 +85,7 @@ type Gate struct {
 	cancelFreeze context.CancelFunc
 	isFrozen     bool
 
-	// pendingReport is nil unless the coordinator waits for a complete report.
+	// pendingReport is set from a directive to stop until the node has reported that all its threads and commands have stopped.
 	pendingReport *pendingReport
 }
 
@@ -108,7 +108,7 @@ func (g *Gate) AdmitsEnvelopes() bool { return g.phase == Open || g.phase == Coa
 // AdmitsThread reports whether a thread without a hit may run. isFresh states whether it has yet to finish
 // its first time slice since its wakeup.
 func (g *Gate) AdmitsThread(id ids.Thread, isFresh bool) bool {
-	return g.AdmitsEnvelopes() || g.phase == Draining && isFresh || g.IsStepping(id)
+	return g.AdmitsEnvelopes() || g.phase == Closing && isFresh || g.IsStepping(id)
 }
 
 // IsStepping reports whether thread id runs alone, for a debugger's step.
