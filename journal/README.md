@@ -13,7 +13,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [flat-memory](flat-memory.md) | Histories on disk, charging each build for its memory, and turns with large values |
 | [epoch-protocol](epoch-protocol.md) | The all-stop protocol |
 | [freeze-confirmation](freeze-confirmation.md) | Confirming that commands are frozen |
-| [stop-latency](stop-latency.md) | The roofline of a stop, and the `baseline` figures |
+| [stop-latency](stop-latency.md) | The roofline of a stop, and the figures of the first complete version, 9aba816 |
 | [stop-tail](stop-tail.md) | The slowest node of a stop, and split storms |
 | [coalescing](coalescing.md) | One rule for concurrent hits, and a marker in place of a wait |
 | [stops-under-loss](stops-under-loss.md) | Pings and TCP's timeout under packet loss |

@@ -13,10 +13,10 @@ nothing may need a catalogue. The target is half the limit set by hashing, disk 
 
 - **One idempotent call, `Persist`, serves sync, upload, reuse and repair.** It carries content of up to
   1 MiB; otherwise the receiver fetches. Pulling gives replication the fetch's relay, resumption and merging.
-- **Repair is stateless** (replaced in the third round). Each holder sends `Persist` to the three rendezvous nodes whenever their
+- **Repair is stateless** (replaced in the third version). Each holder sends `Persist` to the three rendezvous nodes whenever their
   incarnations differ from those it last confirmed. That costs up to nine small background calls for an
   artifact, and needs no leader among holders, whose death would be one more case.
-- **The producer's copy counts towards a sync**, so one transfer is on the critical path. It cost a fourth copy until the third round.
+- **The producer's copy counts towards a sync**, so one transfer is on the critical path. It cost a fourth copy until the third version.
 - **Between nodes only the reader hashes.** Its bytes go to a temporary file. After a mismatch it asks
   again with `verify_first`, which makes the source find and discard its copy. Reads for clients always
   set `verify_first`.
@@ -90,7 +90,7 @@ With the medians of the runs in `docs/artifacts.md`, and the slowest single step
 Small fetches miss the target. The cause of their fixed cost of about 0.6 ms was not profiled; the
 candidates are the goroutine switches of a gRPC stream, and creating, pinning and renaming the file.
 
-## Second round, on an otherwise idle machine
+## Second version, on an otherwise idle machine
 
 32 virtual cores, eight node processes on one ext4 disk, `bench artifacts --nodes 8 --readers 8 --count 100`.
 Milliseconds, alternately before (b16269c) and after (a06f7cd). The limit is the slower of hashing and one write with `fsync`.
@@ -137,7 +137,7 @@ replicas on one disk: `fsync` 15%, `open` 12%, `rename` 11%. One descriptor for 
 for each pin, but the busy machine hid any gain: unchanged, 15.3; 3.7; 5.8 s with it and 7.4; 4.2; 14.0 s without.
 Small synced artifacts would need pack files, with one write and one `fsync` for a batch.
 
-## Third round: the connections of a large pool
+## Third version: the connections of a large pool
 
 On 600 one-core machines, one node had 4,000 TCP connections (overload.md). Replicas were chosen by digest, so each
 sync dialled new peers, and then every holder asked all three replicas for confirmation.
@@ -177,9 +177,9 @@ placements could be content with two copies, so a pin is identified by build and
 **Relays** were random nodes, so a slow pool dialled more. Four in five now come from the caller's first four groups. An idle repair round
 built a map of all nodes, 0.1 ms with 60 of them, twice a second; it no longer does. Neither was timed alone.
 
-## Third round: transfers
+## Third version: transfers
 
-Eight cores of the same machine, while other work kept its load average between 50 and 600. All times are higher than in the second round.
+Eight cores of the same machine, while other work kept its load average between 50 and 600. All times are higher than in the second version.
 `bench artifacts --nodes 8 --readers 8`, in milliseconds, alternately:
 
 | | Before (14f93df) | After (09eafde) | Share of the benchmark's limit |
@@ -210,7 +210,7 @@ Each change by itself, with the package's benchmarks in one process:
 | Inodes apart from those of commands (`bench`): sync of 4 KB | 4.6; 4.6; 3.5; 5.1; 4.6; 3.3 | 3.8; 3.8; 3.0; 3.3; 2.9; 3.5 | Kept. The search past recently deleted inodes had 59% of a small read's CPU time. No gain for 300 KB. |
 | gRPC with corking, a larger write buffer and our buffer pool (1e2d1ba): input of 300 MB | 615; 611; 613 | 578; 616; 569 | Removed with gRPC reads |
 | That, and hashing in the background (724c64c) | | 577; 632; 513 | gRPC's writer goroutine was the bound |
-| A chunk's TLS records in one system call: input of 300 MB | 489; 483; 482 | 478; 529; 523 | No gain beyond corking, so the second round's guess was wrong |
+| A chunk's TLS records in one system call: input of 300 MB | 489; 483; 482 | 478; 529; 523 | No gain beyond corking, so the second version's guess was wrong |
 | Chunks of 1 MiB | 489; 483; 482 | 454; 505; 471 | Within the noise |
 | No eager third copy: sync of 4 KB | 4.7; 3.9; 5.3 | 5.1; 4.3; 5.8 | No gain |
 

@@ -86,7 +86,7 @@ patch is not committed, because it loses a shard with its node. `writerMachine.a
 `dueOffset`, drops those bytes and returns before it sends anything; `isReady` is always true; and
 `Writer.advanceLocked` calls `OnCommit` in a new goroutine. Entries are still encoded, effects still wait for that
 callback, and snapshots are still built, so the difference is the cost of replication and not of the whole log.
-The `baseline` tag already includes the event log, so a comparison with it does not show this cost.
+The first complete version, 9aba816, already includes the event log, so a comparison with it does not show this cost.
 
 The variants ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine, with 300
 node processes and TLS over loopback. Each command had a fresh cluster, and every answer was right.

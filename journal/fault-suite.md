@@ -3,7 +3,7 @@
 ## Problem
 
 Tests written beside the implementation share its assumptions. The suite in `test/faults` was written from the
-requirements, the interface and the user documents alone. It records first and checks afterwards, so a record can be
+product's specification and its user documents alone. It records first and checks afterwards, so a record can be
 checked again with a stricter checker (`--check`).
 
 ## Decisions
@@ -59,7 +59,7 @@ including a reader's.
 
 **The first workload was too kind.** Its readers read an artifact milliseconds after it was made, so no fault ever hit a
 copy that a thread then used, and 160 faults found nothing. With a delay before each of two reads, three reads in 783
-faults returned `None` for the flushed output of a deterministic command. The requirements allow that, but
+faults returned `None` for the flushed output of a deterministic command. A flushed artifact may be lost, but
 `docs/guarantees.md` says that the command runs again, so it became a rule of the checker. In the clearest case the producer had
 failed and was repeating its steps from a checkpoint when its node was killed. The reader's next read succeeded.
 

@@ -1,7 +1,7 @@
 # The second independent audit
 
 Isolation, the cache, `allstop ninja`, native inspection and replay had been tested only by their authors. This check was written by a model from the
-requirements, the interface and `docs/` alone, without reading `internal/` or this journal.
+product's specification and `docs/` alone, without reading `internal/` or this journal.
 
 ## Method
 

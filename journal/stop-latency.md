@@ -2,10 +2,10 @@
 
 ## The baseline
 
-The tag `baseline` is commit 9aba816, the first with the whole main job. It already has the event log and three controllers.
+The baseline is commit 9aba816, the first complete version. It already has the event log and three controllers.
 `bench storms --storms 1000 --warmup-ms 5000 --steps 50`, 300 nodes on one otherwise idle 32-core machine, alternating with b553578:
 
-| ms | `baseline` | b553578 |
+| ms | 9aba816 | b553578 |
 |---|---|---|
 | Hit to stopped, p50 / p99 / max | 29.0 / 46.4 / 60.5; 28.3 / 42.3 / 69.2 | 19.2 / 28.8 / 33.2; 19.2 / 29.7 / 33.3; 18.8 / 28.7 / 48.4 |
 | Continue to stopped, p99 | 72.3; 68.0 | 27.5; 27.6; 28.1 |
@@ -67,6 +67,6 @@ and shows that the zero for Host was a miscount, and that much of the tail was i
 So the benchmark's own check had doubled the figure, and it probably explains the "regression" above, whose run was also long and fetched every snapshot. The first run slowed as it went, from 0.5 to 0.7 s a storm.
 My guess is a growing backlog of messages, since the build then runs only in short bursts; I did not confirm it. The first run was also the one in which the links were new.
 
-Against `baseline` on Host, alternately, 500 storms each (p50 / p99 ms): 50 / 119, 32 / 52 and 34 / 65 against 17.5 / 32, 17.6 / 35 and 18.3 / 36. The host was contended in the first and
+Against 9aba816 on Host, alternately, 500 storms each (p50 / p99 ms): 50 / 119, 32 / 52 and 34 / 65 against 17.5 / 32, 17.6 / 35 and 18.3 / 36. The host was contended in the first and
 third run of the baseline, and in the third of the other. On Host the coordinator needs 3 ms at p50 and 14 at p99 to queue 300 directives, against 1.0 and 1.7 on a machine of its own, so it is
 probably preempted by the nodes that it wakes. Queueing all directives before the first is written is the next thing to try there.

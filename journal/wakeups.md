@@ -29,7 +29,7 @@ The first two rows overstate both figures by the time that reading 300 processes
 On a machine that ran nothing else, with 2 Go processors, three alternating runs of `bench storms --storms 100`, raw socket calls together
 with answered heartbeats:
 
-| | `baseline` | With both |
+| | 9aba816 | With both |
 |---|---|---|
 | Switches a second, whole machine | 586,000–646,000 | 319,000–350,000 |
 | Stop p50, ms | 30.9, 31.1, 40.3 | 20.8, 21.8, 21.8 |
