@@ -24,6 +24,8 @@ type Action struct {
 	RequestTime time.Time
 
 	key *Key
+	// outputObstacle is why InspectOutput has ruled out caching.
+	outputObstacle string
 }
 
 // IsCacheable reports, after FindResult, whether AddResult needs a session.
@@ -66,8 +68,8 @@ func (a *Action) AddResult(ctx context.Context, session *view.Session, result *p
 		return
 	}
 	dependencies, obstacle := session.ListDependencies()
-	if obstacle == "" && a.Request.View != nil {
-		obstacle = a.findTimestamp(ctx, dependencies, result, startTime)
+	if obstacle = cmp.Or(obstacle, a.outputObstacle); obstacle == "" && a.Request.View != nil {
+		obstacle = a.findTimestamp(ctx, session.GetTree(), dependencies, result, startTime)
 	}
 	if obstacle == "" {
 		obstacle = status.Convert(a.Cache.AddResult(ctx, *a.key, dependencies, result)).Message()

@@ -4,8 +4,10 @@ package ninja_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +28,36 @@ build constant: run
 		require.Equal(t, expectedHitCount, p.countCacheHits())
 		for _, name := range []string{"time", "date", "constant"} {
 			require.NoError(t, os.Remove(p.getPath("out/"+name)))
+		}
+	}
+}
+
+func TestOutputsWithFileTimesOrKeysAreNotCached(t *testing.T) {
+	t.Parallel()
+	scripts := map[string]string{
+		"archive":    "tar cf archive -C .. a.c",
+		"compressed": "tar czf compressed -C .. a.c",
+		"dated":      "ar rcU dated ../a.c",
+		"macro":      "cc -E -P ../a.c > macro",
+		"seconds":    "date -r ../a.c +%s > seconds",
+		"clock":      "date +%s%N > clock",
+		"key":        "echo -----BEGIN PRIVATE KEY----- | cat - /proc/sys/kernel/random/uuid > key",
+		"library":    "ar rcD library ../a.c",
+	}
+	var manifest []byte
+	for name, script := range scripts {
+		manifest = fmt.Appendf(manifest, "build %s: run ../a.c\n  script = %s\n", name, script)
+	}
+	p := newProject(t, harness.StartCluster(t, 3), string(manifest), map[string]string{"a.c": "__TIMESTAMP__\n"})
+	previousContents := map[string]string{}
+	for buildIndex := range 2 {
+		require.NoError(t, os.Chtimes(p.getPath("a.c"), time.Time{}, time.Date(2020, 1, 1, 0, 0, buildIndex, 0, time.UTC)))
+		require.Equal(t, buildIndex, p.countCacheHits())
+		for name := range scripts {
+			content, err := os.ReadFile(p.getPath("out/" + name))
+			require.NoError(t, errors.Join(err, os.Remove(p.getPath("out/"+name))))
+			require.Equal(t, buildIndex == 1 && name == "library", string(content) == previousContents[name], name)
+			previousContents[name] = string(content)
 		}
 	}
 }

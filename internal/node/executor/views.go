@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
 
 	"allstop/internal/command"
@@ -78,7 +79,10 @@ func (e *Executor) startSession(ctx context.Context, job *Job, process *command.
 
 // storeChanges adds to result what the ended command of job has done in its tree.
 func (e *Executor) storeChanges(job *Job, session *view.Session, result *pb.CommandResult) error {
-	changes, err := session.ListChanges(e.storeFile)
+	changes, err := session.ListChanges(func(file *os.File) (*pb.ArtifactRef, error) {
+		job.action.InspectOutput(file)
+		return e.storeFile(file)
+	})
 	if err != nil {
 		return err
 	}
