@@ -91,7 +91,7 @@ inline checkShownNodes() {
 		for (node : 0 .. NODES - 1) {
 			if
 			:: C.phase == STOPPED && C.view.states[node] == SHOWN_STOPPED && (term == latestTerm || !hasSuccessorResumed) ->
-				assert(P.gate == GATE_CLOSED && !P.isDraining && P.runCount == C.view.runCounts[node])
+				assert(P.gate == GATE_CLOSED && !P.isClosing && P.runCount == C.view.runCounts[node])
 			:: else
 			fi
 		}
@@ -129,12 +129,12 @@ inline runEvent() {
 	:: nempty(answers[LINK(node)]) -> d_step { answers[LINK(node)] ? input; handleFrame() }
 
 	/* Threads. */
-	:: term == P.term && breakpointHitCount < HITS && (P.gate != GATE_CLOSED || P.isDraining) -> d_step {
+	:: term == P.term && breakpointHitCount < HITS && (P.gate != GATE_CLOSED || P.isClosing) -> d_step {
 		breakpointHitCount++;
 		breakpointHits = breakpointHits | BIT(hitCount);
 		addHit()
 	}
-	:: term == P.term && IS_STEPPER_HERE && (P.gate != GATE_CLOSED || P.isDraining) -> d_step {
+	:: term == P.term && IS_STEPPER_HERE && (P.gate != GATE_CLOSED || P.isClosing) -> d_step {
 		stepHits[P.step] = BIT(hitCount);
 		addHit()
 	}

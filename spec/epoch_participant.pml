@@ -9,8 +9,8 @@ typedef Participant {
 	mtype mode;
 	byte gate, runCount, blockedStep;
 	byte hits;
-	/* isDraining is set while threads can still hit behind a closed gate: until the report. */
-	bool isDraining
+	/* isClosing is set while threads can still hit behind a closed gate: until the report. */
+	bool isClosing
 }
 
 Participant participants[NODES];
@@ -19,7 +19,7 @@ Participant participants[NODES];
 
 inline setGate(next) {
 	P.runCount = P.runCount + (next > P.gate -> 1 : 0);
-	P.isDraining = next == GATE_CLOSED && (P.isDraining || P.gate == GATE_OPEN);
+	P.isClosing = next == GATE_CLOSED && (P.isClosing || P.gate == GATE_OPEN);
 	P.gate = next
 }
 
@@ -49,7 +49,7 @@ inline addHit() {
 
 /* The delay of the link covers the time that the threads take to stop. */
 inline sendReport() {
-	P.isDraining = false;
+	P.isClosing = false;
 	output.runCount = P.runCount;
 	output.hits = P.hits;
 	sendAnswer(REPORT)

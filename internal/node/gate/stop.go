@@ -76,6 +76,7 @@ func (g *Gate) ApplyDirective(term uint64, directive *pb.Directive, hostsStep bo
 	g.AdvanceStop()
 }
 
+// moveGate starts the change to the state that the participant requires. A gate that is already on its way to Closed goes on.
 func (g *Gate) moveGate(directive *pb.Directive) {
 	switch g.config.Participant.GetGate() {
 	case epoch.GateOpen:
@@ -99,7 +100,7 @@ func (g *Gate) moveGate(directive *pb.Directive) {
 type pendingReport struct {
 	// receiveTime is when the directive arrived. parkTime is zero until all threads are at safe points, and freezeTime until all commands are frozen.
 	receiveTime, parkTime, freezeTime time.Time
-	// hasBeenSent is set once a report has been sent. If that names unconfirmed threads, a complete one is still due.
+	// hasBeenSent is set once a report has been sent. If that one has unconfirmed threads, another follows when they have stopped.
 	hasBeenSent bool
 }
 
