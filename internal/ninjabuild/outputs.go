@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -111,7 +112,14 @@ func (c *collector) applyReport(r *report) error {
 	name := r.edge.Outputs[0]
 	record := &pb.NinjaRecord{DurationMs: c.state.Records[name].GetDurationMs()}
 	delete(c.state.Records, name)
-	if omission := c.omissions.findOmission(&r.accesses); slices.Contains(c.unusedDirectories, omission) {
+	omission := c.omissions.findOmission(&r.accesses)
+	if used := listUsedPlaceholders(c.summary.Placeholders, &r.accesses); omission == "" && len(used) > 0 {
+		c.state.addNeededPaths(used)
+		c.driver.options.Announce(fmt.Sprintf("%s needs %s, which Git ignores. It runs again with that.", name, strings.Join(used, ", ")))
+		c.isComplete, c.isValid = false, c.isValid && !r.isSuccess
+		return nil
+	}
+	if slices.Contains(c.unusedDirectories, omission) {
 		// The edge has no record now, so the next round uploads everything.
 		c.driver.options.Announce(fmt.Sprintf("%s needs %s, which no edge has used before. It runs again with that directory.", name, omission))
 		c.isComplete, c.isValid = false, c.isValid && !r.isSuccess

@@ -82,6 +82,8 @@ type planner struct {
 	validations []*ninja.Node
 	// producers holds, by the index of a file, the edge that declares or has written it.
 	producers []producer
+	// inputDirectories has all that findRoots has found, also those within another.
+	inputDirectories []string
 }
 
 type producer struct {

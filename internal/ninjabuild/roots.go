@@ -55,6 +55,7 @@ func (p *planner) findRoots(steps []*step) ([]string, error) {
 	if slices.Sort(roots); roots[0] == "/" {
 		return nil, errors.New("the directory / cannot be uploaded")
 	}
+	p.inputDirectories = roots
 	var outermost []string
 	for _, root := range roots {
 		if !containsPath(outermost, root) {

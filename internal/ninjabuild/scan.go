@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -22,11 +23,14 @@ type walker struct {
 	// isDeclared holds the paths of the graph's nodes, and the directories above them. They are never omitted.
 	isDeclared map[string]bool
 	// isUnused reports whether an undeclared directory need not be uploaded.
-	isUnused func(directory string) bool
+	isUnused         func(directory string) bool
+	inputDirectories []string
 
 	mutex sync.Mutex
 	// paths has each directory twice: also with a final slash, for its listing.
 	paths, omissions, unusedDirectories []string
+	// placeholders is as in pb.NinjaRound.
+	placeholders map[string]bool
 }
 
 // pendingDirectory is a directory with the exclusions of its parent.
@@ -35,6 +39,9 @@ type pendingDirectory struct {
 	exclusions workspace.Exclusions
 	// isExcluded is set if a rule excludes the directory or one above it.
 	isExcluded bool
+	isRoot     bool
+	// isIgnored holds what Git ignores in the checkout of its parent.
+	isIgnored map[string]bool
 }
 
 // newPendingDirectory reads the exclusions of all directories above directory.
@@ -47,7 +54,7 @@ func newPendingDirectory(directory string) (pendingDirectory, error) {
 		return parent, err
 	}
 	exclusions, err := parent.exclusions.EnterDirectory(parent.path)
-	return pendingDirectory{directory, exclusions, parent.isExcluded || exclusions.ExcludesPath(directory, true)}, err
+	return pendingDirectory{path: directory, isRoot: true, exclusions: exclusions, isExcluded: parent.isExcluded || exclusions.ExcludesPath(directory, true)}, err
 }
 
 // walkDirectories reads one level of the trees at a time.
@@ -92,6 +99,11 @@ func (w *walker) readDirectory(pending pendingDirectory) (subdirectories []pendi
 	} else {
 		paths = []string{directory, directory + "/"}
 	}
+	isIgnored, err := w.listIgnoredPaths(pending, entries)
+	if err != nil {
+		return nil, err
+	}
+	placeholders := map[string]bool{}
 	isPrivate := workspace.NewPrivateNameFilter(directory, entries)
 	for _, entry := range entries {
 		entryPath := directory + "/" + entry.Name()
@@ -101,10 +113,12 @@ func (w *walker) readDirectory(pending pendingDirectory) (subdirectories []pendi
 		case !utf8.ValidString(entry.Name()), isExcluded && !w.isBuildOutput(entryPath, entry.IsDir()),
 			(isPrivate(entry.Name()) || isBookkeepingName(entry.Name())) && (entry.IsDir() || !w.isDeclared[entryPath]):
 			omissions = append(omissions, entryPath)
+		case isIgnored[entryPath] && !w.isNeeded(entryPath, entry):
+			placeholders[entryPath] = entry.IsDir()
 		case entry.IsDir() && !w.isDeclared[entryPath] && w.isUnused(entryPath):
 			unusedDirectories = append(unusedDirectories, entryPath)
 		case entry.IsDir():
-			subdirectories = append(subdirectories, pendingDirectory{entryPath, exclusions, isExcluded})
+			subdirectories = append(subdirectories, pendingDirectory{path: entryPath, exclusions: exclusions, isExcluded: isExcluded, isIgnored: isIgnored})
 		default:
 			paths = append(paths, entryPath)
 		}
@@ -113,6 +127,7 @@ func (w *walker) readDirectory(pending pendingDirectory) (subdirectories []pendi
 	defer w.mutex.Unlock()
 	w.paths, w.omissions = append(w.paths, paths...), append(w.omissions, omissions...)
 	w.unusedDirectories = append(w.unusedDirectories, unusedDirectories...)
+	maps.Copy(w.placeholders, placeholders)
 	return subdirectories, nil
 }
 
@@ -120,7 +135,10 @@ func (w *walker) readDirectory(pending pendingDirectory) (subdirectories []pendi
 // It notes in r what it leaves out.
 func (p *planner) scanTree(r *Round, steps []*step) (_ *pb.TreeManifest, smallFiles []*pb.TreeEntry, _ error) {
 	roots, isPartial := r.summary.Roots, p.options.RepeatsRounds && !slices.ContainsFunc(steps, p.hasUnknownAccesses)
-	w := &walker{state: p.state, isDeclared: map[string]bool{}, isUnused: func(directory string) bool { return isPartial && p.state.isUnusedDirectory(directory) }}
+	w := &walker{
+		state: p.state, isDeclared: map[string]bool{}, placeholders: map[string]bool{}, inputDirectories: p.inputDirectories,
+		isUnused: func(directory string) bool { return isPartial && p.state.isUnusedDirectory(directory) },
+	}
 	for _, declared := range slices.Concat(p.listAbsolutePaths(p.graph.Nodes), roots, []string{p.state.directory}) {
 		for ; !w.isDeclared[declared]; declared = getParent(declared) {
 			w.isDeclared[declared] = true
@@ -171,7 +189,8 @@ func (p *planner) scanTree(r *Round, steps []*step) (_ *pb.TreeManifest, smallFi
 	if totalSize > limits.WorkspaceSize {
 		return nil, nil, fmt.Errorf("upload %s: they have %d bytes, and the limit is %d", strings.Join(roots, ", "), totalSize, int64(limits.WorkspaceSize))
 	}
-	r.summary.Omissions, r.unusedDirectories = omissions, w.unusedDirectories
+	tree.Entries = append(tree.Entries, newPlaceholderEntries(w.placeholders)...)
+	r.summary.Omissions, r.summary.Placeholders, r.unusedDirectories = omissions, w.placeholders, w.unusedDirectories
 	return tree, smallFiles, nil
 }
 

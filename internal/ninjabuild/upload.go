@@ -42,9 +42,16 @@ func (u *upload) addContent(name string, content []byte) *pb.ArtifactRef {
 // addTree adds tree with the files that are in no pack, since nodes accept only those of the workspace.
 func (u *upload) addTree(tree *pb.TreeManifest) error {
 	for index, entry := range tree.Entries {
-		if ref := entry.GetFile(); ref != nil && entry.PackNumber == 0 {
-			u.addSource(strconv.Itoa(index), artifact.Source{Name: entry.Path, Artifact: ref, Open: func() (io.ReadCloser, error) { return openSource(entry.Path) }})
+		ref := entry.GetFile()
+		if ref == nil || entry.PackNumber != 0 {
+			continue
 		}
+		source := artifact.Source{Name: entry.Path, Artifact: ref, Open: func() (io.ReadCloser, error) { return openSource(entry.Path) }}
+		if ref.Size == 0 {
+			// The file of a placeholder must not be opened.
+			source.Open = newContentSource("", nil).Open
+		}
+		u.addSource(strconv.Itoa(index), source)
 	}
 	encoded, err := tree.MarshalVT()
 	u.addContent("tree", encoded)

@@ -104,7 +104,9 @@ type NinjaState struct {
 	// The values of --workspace for which local_edges holds.
 	AddedRoots []string `protobuf:"bytes,9,rep,name=added_roots,json=addedRoots,proto3" json:"added_roots,omitempty"`
 	// The digests of the last upload's packs, by the hexadecimal SHA-256 of the digests of their files.
-	PackDigests   map[string][]byte `protobuf:"bytes,10,rep,name=pack_digests,json=packDigests,proto3" json:"pack_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	PackDigests map[string][]byte `protobuf:"bytes,10,rep,name=pack_digests,json=packDigests,proto3" json:"pack_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The absolute paths that Git ignores and a command has needed.
+	NeededPaths   map[string]bool `protobuf:"bytes,11,rep,name=needed_paths,json=neededPaths,proto3" json:"needed_paths,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *NinjaState) GetAddedRoots() []string {
 func (x *NinjaState) GetPackDigests() map[string][]byte {
 	if x != nil {
 		return x.PackDigests
+	}
+	return nil
+}
+
+func (x *NinjaState) GetNeededPaths() map[string]bool {
+	if x != nil {
+		return x.NeededPaths
 	}
 	return nil
 }
@@ -481,8 +490,10 @@ type NinjaRound struct {
 	Roots     []string `protobuf:"bytes,4,rep,name=roots,proto3" json:"roots,omitempty"`
 	Omissions []string `protobuf:"bytes,5,rep,name=omissions,proto3" json:"omissions,omitempty"`
 	// Parallel to TargetMap.targets.
-	Edges         []*NinjaEdge `protobuf:"bytes,6,rep,name=edges,proto3" json:"edges,omitempty"`
-	Generation    uint64       `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Edges      []*NinjaEdge `protobuf:"bytes,6,rep,name=edges,proto3" json:"edges,omitempty"`
+	Generation uint64       `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The paths that Git ignores and that are empty in the tree. The value is true for a directory.
+	Placeholders  map[string]bool `protobuf:"bytes,8,rep,name=placeholders,proto3" json:"placeholders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +575,13 @@ func (x *NinjaRound) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *NinjaRound) GetPlaceholders() map[string]bool {
+	if x != nil {
+		return x.Placeholders
+	}
+	return nil
 }
 
 // NinjaEdge has its outputs as the manifest spells them. Its other paths are absolute, or empty.
@@ -656,7 +674,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xe7\x05\n" +
+	"allstop.v1\"\xf3\x06\n" +
 	"\n" +
 	"NinjaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
@@ -673,7 +691,8 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\vadded_roots\x18\t \x03(\tR\n" +
 	"addedRoots\x12J\n" +
 	"\fpack_digests\x18\n" +
-	" \x03(\v2'.allstop.v1.NinjaState.PackDigestsEntryR\vpackDigests\x1aS\n" +
+	" \x03(\v2'.allstop.v1.NinjaState.PackDigestsEntryR\vpackDigests\x12J\n" +
+	"\fneeded_paths\x18\v \x03(\v2'.allstop.v1.NinjaState.NeededPathsEntryR\vneededPaths\x1aS\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.allstop.v1.NinjaRecordR\x05value:\x028\x01\x1a=\n" +
@@ -682,7 +701,10 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10PackDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe3\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a>\n" +
+	"\x10NeededPathsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\xe3\x03\n" +
 	"\tNinjaFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.allstop.v1.NinjaFileKindR\x04kind\x12\x1c\n" +
@@ -711,7 +733,7 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"durationMs\x12\"\n" +
 	"\rinput_time_ns\x18\x06 \x01(\x03R\vinputTimeNs\x12!\n" +
 	"\fneeds_export\x18\a \x01(\bR\vneedsExport\x12%\n" +
-	"\x0efailed_lookups\x18\t \x01(\fR\rfailedLookups\"\xf4\x01\n" +
+	"\x0efailed_lookups\x18\t \x01(\fR\rfailedLookups\"\x83\x03\n" +
 	"\n" +
 	"NinjaRound\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12-\n" +
@@ -723,7 +745,11 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\x05edges\x18\x06 \x03(\v2\x15.allstop.v1.NinjaEdgeR\x05edges\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\xc8\x01\n" +
+	"generation\x12L\n" +
+	"\fplaceholders\x18\b \x03(\v2(.allstop.v1.NinjaRound.PlaceholdersEntryR\fplaceholders\x1a?\n" +
+	"\x11PlaceholdersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\xc8\x01\n" +
 	"\tNinjaEdge\x12\x18\n" +
 	"\aoutputs\x18\x01 \x03(\tR\aoutputs\x12!\n" +
 	"\fcommand_hash\x18\x02 \x01(\fR\vcommandHash\x12\x18\n" +
@@ -752,7 +778,7 @@ func file_allstop_v1_ninja_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_ninja_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_ninja_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_allstop_v1_ninja_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_allstop_v1_ninja_proto_goTypes = []any{
 	(NinjaFileKind)(0),  // 0: allstop.v1.NinjaFileKind
 	(*NinjaState)(nil),  // 1: allstop.v1.NinjaState
@@ -763,21 +789,25 @@ var file_allstop_v1_ninja_proto_goTypes = []any{
 	nil,                 // 6: allstop.v1.NinjaState.RecordsEntry
 	nil,                 // 7: allstop.v1.NinjaState.LocalEdgesEntry
 	nil,                 // 8: allstop.v1.NinjaState.PackDigestsEntry
+	nil,                 // 9: allstop.v1.NinjaState.NeededPathsEntry
+	nil,                 // 10: allstop.v1.NinjaRound.PlaceholdersEntry
 }
 var file_allstop_v1_ninja_proto_depIdxs = []int32{
-	2, // 0: allstop.v1.NinjaState.files:type_name -> allstop.v1.NinjaFile
-	6, // 1: allstop.v1.NinjaState.records:type_name -> allstop.v1.NinjaState.RecordsEntry
-	7, // 2: allstop.v1.NinjaState.local_edges:type_name -> allstop.v1.NinjaState.LocalEdgesEntry
-	4, // 3: allstop.v1.NinjaState.detached_round:type_name -> allstop.v1.NinjaRound
-	8, // 4: allstop.v1.NinjaState.pack_digests:type_name -> allstop.v1.NinjaState.PackDigestsEntry
-	0, // 5: allstop.v1.NinjaFile.kind:type_name -> allstop.v1.NinjaFileKind
-	5, // 6: allstop.v1.NinjaRound.edges:type_name -> allstop.v1.NinjaEdge
-	3, // 7: allstop.v1.NinjaState.RecordsEntry.value:type_name -> allstop.v1.NinjaRecord
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: allstop.v1.NinjaState.files:type_name -> allstop.v1.NinjaFile
+	6,  // 1: allstop.v1.NinjaState.records:type_name -> allstop.v1.NinjaState.RecordsEntry
+	7,  // 2: allstop.v1.NinjaState.local_edges:type_name -> allstop.v1.NinjaState.LocalEdgesEntry
+	4,  // 3: allstop.v1.NinjaState.detached_round:type_name -> allstop.v1.NinjaRound
+	8,  // 4: allstop.v1.NinjaState.pack_digests:type_name -> allstop.v1.NinjaState.PackDigestsEntry
+	9,  // 5: allstop.v1.NinjaState.needed_paths:type_name -> allstop.v1.NinjaState.NeededPathsEntry
+	0,  // 6: allstop.v1.NinjaFile.kind:type_name -> allstop.v1.NinjaFileKind
+	5,  // 7: allstop.v1.NinjaRound.edges:type_name -> allstop.v1.NinjaEdge
+	10, // 8: allstop.v1.NinjaRound.placeholders:type_name -> allstop.v1.NinjaRound.PlaceholdersEntry
+	3,  // 9: allstop.v1.NinjaState.RecordsEntry.value:type_name -> allstop.v1.NinjaRecord
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_ninja_proto_init() }
@@ -791,7 +821,7 @@ func file_allstop_v1_ninja_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_ninja_proto_rawDesc), len(file_allstop_v1_ninja_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

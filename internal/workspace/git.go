@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
+	"iter"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -96,7 +98,7 @@ func listGitFiles(directory string, isCheckoutRoot bool) (*gitEntry, error) {
 		return nil, err
 	}
 	tree := &gitEntry{}
-	for record := range strings.FieldsFuncSeq(output, func(character rune) bool { return character == 0 }) {
+	for record := range splitRecords(output) {
 		tree.addRecord(record)
 	}
 	if output == "" && !isCheckoutRoot {
@@ -106,6 +108,31 @@ func listGitFiles(directory string, isCheckoutRoot bool) (*gitEntry, error) {
 		}
 	}
 	return tree, nil
+}
+
+// IsCheckoutRoot reports whether a directory with entries is the top of a checkout or a submodule.
+func IsCheckoutRoot(entries []fs.DirEntry) bool { return findEntry(entries, gitDirectoryName) != nil }
+
+// ListIgnoredPaths returns the absolute paths of the untracked files and directories that Git ignores in the checkout of directory.
+// An ignored directory stands for all below it. It returns none if there is no checkout that Git can read.
+func ListIgnoredPaths(directory string) (map[string]bool, error) {
+	checkoutRoot := findCheckoutRoot(directory)
+	if checkoutRoot == "" {
+		return nil, nil
+	}
+	output, err := runGit(checkoutRoot, "ls-files", "-z", "--others", "--ignored", "--exclude-standard", "--directory")
+	if errors.Is(err, errNoRepository) || errors.Is(err, errGitMissing) || errors.Is(err, errForeignCheckout) {
+		return nil, nil
+	}
+	isIgnored := map[string]bool{}
+	for record := range splitRecords(output) {
+		isIgnored[filepath.Join(checkoutRoot, record)] = true
+	}
+	return isIgnored, err
+}
+
+func splitRecords(output string) iter.Seq[string] {
+	return strings.FieldsFuncSeq(output, func(character rune) bool { return character == 0 })
 }
 
 // repositoryVariables select a repository. A hook inherits them, and they are wrong in any other directory.
