@@ -41,6 +41,8 @@ type collector struct {
 	changeCounts map[int]int
 	// readers holds the records of this build that have read each generated file.
 	readers map[int][]*pb.NinjaRecord
+	// dependencyIndexes caches resolveDependency, until a change may have given a link another target.
+	dependencyIndexes map[string][]int
 }
 
 // WriteOutputs writes the outputs of each edge when it finishes, and returns once the submitted build has ended. isComplete
@@ -49,6 +51,7 @@ func (r *Round) WriteOutputs(ctx context.Context, pool Pool) (isComplete bool, e
 	c := &collector{
 		Round: r, state: r.driver.state, startTime: time.Unix(0, r.summary.ScanTimeNs), isValid: true, isComplete: true,
 		omissions: newOmissionIndex(r.summary.Roots, slices.Concat(r.summary.Omissions, r.unusedDirectories)), changeCounts: map[int]int{}, readers: map[int][]*pb.NinjaRecord{},
+		dependencyIndexes: map[string][]int{},
 	}
 	c.state.isModified = true
 	reports := make(chan *report, maxQueuedReportCount)
@@ -201,6 +204,9 @@ func (c *collector) applyChange(change *pb.TreeEntry, stagingPath string) (index
 			reader.Generation = c.state.Generation - 1
 		}
 	}
+	if change.GetFile() == nil || file.Kind != kindMissing && !isRegular(file) {
+		clear(c.dependencyIndexes)
+	}
 	wasListed := !file.IsGenerated && file.Kind != kindMissing
 	info, _ := os.Lstat(change.Path) // A removed path has none.
 	c.state.updateFile(file, info, classifyFile(info), content)
@@ -258,6 +264,19 @@ func (c *collector) setPermissions(path string, permissions uint32) error {
 	return os.Chmod(path, fs.FileMode(permissions).Perm()&^(deniedReads|deniedReads>>1|deniedReads>>2))
 }
 
+// resolveDependency returns what state.appendDependency appends for filePath. Most edges use the same few links, such as /bin/sh.
+func (c *collector) resolveDependency(filePath string) []int {
+	indexes, isCached := c.dependencyIndexes[filePath]
+	if !isCached {
+		indexes = c.state.appendDependency(nil, filePath, c.startTime)
+		// Any new file may complete a dangling link.
+		if isDangling := c.state.Files[indexes[0]].Kind == kindLink; !isDangling {
+			c.dependencyIndexes[filePath] = indexes
+		}
+	}
+	return indexes
+}
+
 // recordAccesses leaves an edge out of date if it read a file that another edge changed without being ordered before it.
 func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[string]bool) error {
 	// The calls must follow the order of the fingerprints.
@@ -272,7 +291,7 @@ func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[
 			if isOwn[accessed] || accessed == loaderCachePath {
 				continue
 			}
-			indexes = c.state.appendDependency(indexes, accessed+suffix, c.startTime)
+			indexes = append(indexes, c.resolveDependency(accessed+suffix)...)
 			if file := c.state.Files[indexes[len(indexes)-1]]; fingerprint != 0 && !slices.Contains(file.HostFingerprints, fingerprint) {
 				file.HostFingerprints = append(file.HostFingerprints, fingerprint)
 			}
