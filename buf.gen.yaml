@@ -8,4 +8,4 @@ plugins:
     opt: module=allstop
   - local: protoc-gen-go-vtproto
     out: .
-    opt: [module=allstop, features=marshal+unmarshal+size+clone+equal]
+    opt: [module=allstop, features=marshal+unmarshal+size+clone+equal+pool, pool=allstop/internal/pb.CacheEntry, pool=allstop/internal/pb.Dependency]

@@ -77,7 +77,7 @@ func (c *Cache) ReclaimSpace() {
 }
 
 // FindResult returns the newest result under key for whose dependencies findDifference returns "", with its outputs
-// pinned for build. Otherwise it returns why the command must run.
+// pinned for build. Otherwise it returns why the command must run, and only then do the dependencies remain valid.
 func (c *Cache) FindResult(ctx context.Context, key Key, build uint64, findDifference func([]*pb.Dependency) string) (_ *pb.CommandResult, reason string) {
 	owner := c.findOwner(key)
 	record, err := callNode(ctx, c, owner, 0, &pb.ListEntriesRequest{Key: key[:]}, c.listEntries, pb.ActionCacheServiceClient.ListEntries)
@@ -94,6 +94,7 @@ func (c *Cache) FindResult(ctx context.Context, key Key, build uint64, findDiffe
 			reason = fmt.Sprintf("its cached outputs on %s are unavailable: %s", entry.Result.Node, status.Convert(err).Message())
 		} else {
 			hitCount.Inc()
+			defer entry.ReturnToVTPool()
 			return entry.Result, ""
 		}
 	}
@@ -103,7 +104,7 @@ func (c *Cache) FindResult(ctx context.Context, key Key, build uint64, findDiffe
 
 func unpackEntry(packed *pb.PackedEntry) (*pb.CacheEntry, error) {
 	encoded, err := decoder.DecodeAll(packed.Content, nil)
-	entry := &pb.CacheEntry{}
+	entry := pb.CacheEntryFromVTPool()
 	if err == nil {
 		err = entry.UnmarshalVT(encoded)
 	}

@@ -10,6 +10,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -23,7 +24,7 @@ func (m *Dependency) CloneVT() *Dependency {
 	if m == nil {
 		return (*Dependency)(nil)
 	}
-	r := new(Dependency)
+	r := DependencyFromVTPool()
 	r.HasContent = m.HasContent
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -50,7 +51,7 @@ func (m *CacheEntry) CloneVT() *CacheEntry {
 	if m == nil {
 		return (*CacheEntry)(nil)
 	}
-	r := new(CacheEntry)
+	r := CacheEntryFromVTPool()
 	r.Result = m.Result.CloneVT()
 	if rhs := m.Dependencies; rhs != nil {
 		tmpContainer := make([]*Dependency, len(rhs))
@@ -723,6 +724,56 @@ func (m *OutputClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Dependency = sync.Pool{
+	New: func() interface{} {
+		return &Dependency{}
+	},
+}
+
+func (m *Dependency) ResetVT() {
+	if m != nil {
+		f0 := m.Path[:0]
+		f1 := m.State[:0]
+		m.Reset()
+		m.Path = f0
+		m.State = f1
+	}
+}
+func (m *Dependency) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Dependency.Put(m)
+	}
+}
+func DependencyFromVTPool() *Dependency {
+	return vtprotoPool_Dependency.Get().(*Dependency)
+}
+
+var vtprotoPool_CacheEntry = sync.Pool{
+	New: func() interface{} {
+		return &CacheEntry{}
+	},
+}
+
+func (m *CacheEntry) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Dependencies {
+			mm.ResetVT()
+		}
+		f0 := m.Dependencies[:0]
+		m.Reset()
+		m.Dependencies = f0
+	}
+}
+func (m *CacheEntry) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_CacheEntry.Put(m)
+	}
+}
+func CacheEntryFromVTPool() *CacheEntry {
+	return vtprotoPool_CacheEntry.Get().(*CacheEntry)
+}
 func (m *Dependency) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1046,7 +1097,14 @@ func (m *CacheEntry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Dependencies = append(m.Dependencies, &Dependency{})
+			if len(m.Dependencies) == cap(m.Dependencies) {
+				m.Dependencies = append(m.Dependencies, &Dependency{})
+			} else {
+				m.Dependencies = m.Dependencies[:len(m.Dependencies)+1]
+				if m.Dependencies[len(m.Dependencies)-1] == nil {
+					m.Dependencies[len(m.Dependencies)-1] = &Dependency{}
+				}
+			}
 			if err := m.Dependencies[len(m.Dependencies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
