@@ -6,6 +6,7 @@ import (
 	"path"
 	"strconv"
 
+	"github.com/klauspost/compress/s2"
 	"go.starlark.net/starlark"
 
 	"allstop/internal/interpreter/value"
@@ -72,6 +73,11 @@ func decodeReport(attachment *pb.Value, round *pb.NinjaRound) (*report, error) {
 		r.changes = append(r.changes, entry)
 	}
 	return r, nil
+}
+
+func (r *report) decodeAccesses(compressed []byte) error {
+	encoded, err := s2.Decode(nil, compressed)
+	return cmp.Or(err, r.accesses.UnmarshalVT(encoded))
 }
 
 func (r *report) getStagingPath(changeIndex int) string {

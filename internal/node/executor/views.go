@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"allstop/internal/command"
 	"allstop/internal/pb"
 	"allstop/internal/view"
@@ -101,7 +103,7 @@ func (e *Executor) storeChanges(job *Job, session *view.Session, result *pb.Comm
 	if err != nil {
 		return err
 	}
-	ref, err := e.Artifacts.PutContent(e.Build, bytes.NewReader(encoded), false)
+	ref, err := e.Artifacts.PutContent(e.Build, bytes.NewReader(s2.EncodeBetter(nil, encoded)), false)
 	if err == nil {
 		job.addOutput(result, "", ref)
 	}
