@@ -18,6 +18,7 @@ func TestMain(m *testing.M) { harness.RunTests(m) }
 
 // The scenarios check their own answers, so a tiny run of each keeps it in step with the product.
 func TestScenariosRunAgainstExistingCluster(t *testing.T) {
+	harness.SkipUnlessLong(t) // Benchmarks saturate the machine.
 	t.Parallel()
 	const typical = "--threads 20 --rate 100 --storm-threads 4 --compilers 0 --warmup-ms 0 --storms 2 --storm-interval-ms 50 --steps 1"
 	cluster := harness.StartCluster(t, 4)

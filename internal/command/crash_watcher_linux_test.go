@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
 )
 
 func requirePrograms(t *testing.T, names ...string) {
@@ -19,6 +21,7 @@ func requirePrograms(t *testing.T, names ...string) {
 
 // With a pipe, every command is traced, and must behave as without.
 func TestCorePatternWithPipe(t *testing.T) {
+	harness.SkipUnlessLong(t) // It repeats most tests of the package.
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "core_pattern")
 	require.NoError(t, os.WriteFile(path, []byte("|/usr/share/apport/apport -p%p\n"), 0o644))

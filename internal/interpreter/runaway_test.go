@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/limits"
+	"allstop/test/harness"
 )
 
 const runawayPrelude = `
@@ -91,7 +92,8 @@ func isRaceDetectorEnabled() bool {
 }
 
 func TestThreadMemoryIsBounded(t *testing.T) {
-	if testing.Short() || isRaceDetectorEnabled() {
+	harness.SkipUnlessLong(t)
+	if isRaceDetectorEnabled() {
 		t.Skip("allocates more than 1 GiB, on one goroutine")
 	}
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(2 * limits.ThreadMemory))

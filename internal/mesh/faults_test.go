@@ -47,6 +47,7 @@ func startDirectPair(t *testing.T) (p *testPool, proxy *proxytest.Proxy, reconne
 }
 
 func TestFramesBypassASilentDirectLinkAndReturnToIt(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]struct{ dropsRequests, dropsResponses bool }{
 		"both directions": {true, true},
 		"requests only":   {true, false},

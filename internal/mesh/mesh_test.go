@@ -134,6 +134,7 @@ func TestFramesOfAnySizeArriveOnceAndInOrder(t *testing.T) {
 }
 
 func TestAllPairsStayConnectedAcrossAPartition(t *testing.T) {
+	t.Parallel()
 	isRouter := func(name string) bool { return strings.HasPrefix(name, "router") }
 	for name, isCut := range map[string]func(from, to string) bool{
 		"a router is silent":       func(from, to string) bool { return from == "router-0" || to == "router-0" },

@@ -34,6 +34,7 @@ var dependencyCases = []struct{ script, relevantChange, irrelevantChange, expect
 }
 
 func TestDependenciesInTheTree(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, command.Config{})
 	applyScript := func(tree *filetree.Tree, script string) *filetree.Tree {
 		r := f.startScript(tree, script)
@@ -58,6 +59,7 @@ func runOnHost(t *testing.T, script string) {
 }
 
 func TestDependenciesOnTheNode(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, command.Config{})
 	for _, c := range dependencyCases {
 		prefix := "cd " + t.TempDir() + "; "
@@ -115,6 +117,7 @@ func TestAccessesRevealNothingThatTheAccountCannotSee(t *testing.T) {
 }
 
 func TestFingerprintsFollowTheFilesOfTheNode(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, command.Config{})
 	for _, c := range dependencyCases {
 		prefix := "cd " + t.TempDir() + "; "

@@ -45,6 +45,7 @@ func TestCommandSeesLayersAndFetchesOnlyWhatItUses(t *testing.T) {
 
 // TestViewEqualsRealDirectory runs random scripts in a chain of trees, and in one directory of the host.
 func TestViewEqualsRealDirectory(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, command.Config{})
 	operations := []string{
 		"echo $RANDOM_TEXT >P", "echo more >>P", "mkdir -p P", "mkdir -p P", "rm -r P", "rmdir P", "cp -P P P", "cat P", "ls -F P", "chmod +x P",

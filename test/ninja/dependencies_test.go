@@ -14,6 +14,7 @@ import (
 )
 
 func TestUndeclaredDependencies(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"examined file": testExaminedFile, "writable source": testWritableSource, "shared log": testSharedLog,
 		"omitted entry": testOmittedEntry, "private directory": testPrivateDirectory, "file of the nodes": testFileOfTheNodes,

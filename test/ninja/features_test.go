@@ -17,6 +17,7 @@ import (
 )
 
 func TestFeatures(t *testing.T) {
+	t.Parallel()
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"compilation": testCompilation, "restat": testRestat, "dyndep": testDyndep, "pools": testPools, "regeneration": testRegeneration,
 		"failures": testFailures, "undeclared files": testUndeclaredFiles, "omitted files": testOmittedFiles, "detach": testDetach,

@@ -239,6 +239,7 @@ def main():
 }
 
 func TestExamples(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	harness.RunAllstop(t, "run", harness.GetRepositoryPath("examples", "synthetic", "build.star"), "--param", "cpu_ms=5", "--output-directory", directory).RequireSuccess(t)
 	for _, platform := range []string{"linux", "windows", "macos"} {

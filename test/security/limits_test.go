@@ -49,6 +49,7 @@ func (p *pool) runStatement(statement string) harness.Result {
 }
 
 func TestLimits(t *testing.T) {
+	harness.SkipUnlessLong(t) // Inputs at the limits saturate the machine.
 	t.Parallel()
 	p := startPool(t)
 	for _, limit := range []struct {

@@ -13,6 +13,7 @@ func TestSimulation(t *testing.T) {
 	options := runOptions{binaryPath: binaryPath, scheduleCount: 40}
 
 	t.Run("KeepsPromises", func(t *testing.T) {
+		t.Parallel()
 		totals := map[string]int{}
 		options.runSeeds(t.Context(), 1, 12, *parallelCount, func(result seedResult) {
 			assert.Empty(t, result.Violation, "replay with: go run ./test/simulation --verbose --schedules %d --seed %d", options.scheduleCount, result.seed)
@@ -29,6 +30,7 @@ func TestSimulation(t *testing.T) {
 	})
 
 	t.Run("ReplaysExactly", func(t *testing.T) {
+		t.Parallel()
 		first := options.runSeed(t.Context(), 1)
 		withCollections := options
 		withCollections.extraArguments = []string{"--heap-growth=8000000", "--verbose"}

@@ -131,6 +131,7 @@ func TestEveryStopIsAConsistentCut(t *testing.T) {
 }
 
 func TestLongCommandFreezesWithItsDescendants(t *testing.T) {
+	harness.SkipUnlessLong(t) // The command runs for 40 s.
 	t.Parallel()
 	for _, freezer := range []string{"signal", "cgroup"} {
 		t.Run(freezer, func(t *testing.T) {

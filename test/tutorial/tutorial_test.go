@@ -98,6 +98,7 @@ func (s step) runCommand(t *testing.T, directory string) string {
 }
 
 func TestTutorial(t *testing.T) {
+	harness.SkipUnlessLong(t) // It starts 300 commands, which saturate the machine.
 	document, err := os.ReadFile(harness.GetRepositoryPath("docs", "tutorial.md"))
 	require.NoError(t, err)
 	checkout, binaryDirectory, clusterDirectory := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "cluster")
