@@ -36,9 +36,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 			span = b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, t.image.Info.Id, trace.DescribeCommand(request.Argv))
 		})
 	}
-	job.HandleExit = func(result *pb.CommandResult) {
-		b.runLocked(func() { b.link.trace.EndSpan(span, fmt.Sprint("exit code ", result.ExitCode)) })
-	}
+	job.HandleExit = func(result *pb.CommandResult) { b.recordCommandExit(span, result) }
 	b.executor.EnqueueJob(job, !t.hasRunCommand)
 	t.job, t.hasRunCommand = job, true
 	if t.fitsEveryCandidate(request) {

@@ -2,10 +2,12 @@ package node
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"allstop/internal/interpreter"
 	"allstop/internal/limits"
+	"allstop/internal/node/executor"
 	"allstop/internal/pb"
 	"allstop/internal/trace"
 )
@@ -47,4 +49,23 @@ func (t *thread) recordDiagnostic(kind pb.SpanKind, text string) {
 	t.build.link.trace.AddDiagnostic(kind, t.image.Info, t.image.Attempt, interpreter.ShortenText(text, limits.DiagnosticSize))
 	// This precedes the record after which a recovery would not repeat the diagnostic.
 	t.build.link.sendNewSpans()
+}
+
+// TraceRegeneration implements executor.Host.
+func (b *build) TraceRegeneration(job *executor.Job) {
+	var span *pb.Span
+	job.HandleStart = func() {
+		b.runLocked(func() {
+			span = b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_REGENERATION, job.Producer.GetId(), trace.DescribeCommand(job.Request.Argv))
+		})
+	}
+	job.HandleExit = func(result *pb.CommandResult) {
+		b.recordCommandExit(span, result)
+		// No thread of this node may be left to send the span before the build ends.
+		b.runLocked(b.link.sendNewSpans)
+	}
+}
+
+func (b *build) recordCommandExit(span *pb.Span, result *pb.CommandResult) {
+	b.runLocked(func() { b.link.trace.EndSpan(span, fmt.Sprint("exit code ", result.ExitCode)) })
 }

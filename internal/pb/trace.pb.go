@@ -50,6 +50,8 @@ const (
 	SpanKind_SPAN_KIND_WAKEUP SpanKind = 10
 	// From the coordinator: the node in name has died, so its open spans get no end.
 	SpanKind_SPAN_KIND_NODE_LOSS SpanKind = 11
+	// A command runs again, outside its thread, to replace a lost output.
+	SpanKind_SPAN_KIND_REGENERATION SpanKind = 12
 )
 
 // Enum value maps for SpanKind.
@@ -67,6 +69,7 @@ var (
 		9:  "SPAN_KIND_RETRY",
 		10: "SPAN_KIND_WAKEUP",
 		11: "SPAN_KIND_NODE_LOSS",
+		12: "SPAN_KIND_REGENERATION",
 	}
 	SpanKind_value = map[string]int32{
 		"SPAN_KIND_UNSPECIFIED":  0,
@@ -81,6 +84,7 @@ var (
 		"SPAN_KIND_RETRY":        9,
 		"SPAN_KIND_WAKEUP":       10,
 		"SPAN_KIND_NODE_LOSS":    11,
+		"SPAN_KIND_REGENERATION": 12,
 	}
 )
 
@@ -361,7 +365,7 @@ const file_allstop_v1_trace_proto_rawDesc = "" +
 	"\x05spans\x18\x03 \x03(\v2\x10.allstop.v1.SpanR\x05spans\"f\n" +
 	"\fTraceSegment\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
-	"\abatches\x18\x02 \x03(\v2\x15.allstop.v1.SpanBatchR\abatches*\xa7\x02\n" +
+	"\abatches\x18\x02 \x03(\v2\x15.allstop.v1.SpanBatchR\abatches*\xc3\x02\n" +
 	"\bSpanKind\x12\x19\n" +
 	"\x15SPAN_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10SPAN_KIND_THREAD\x10\x01\x12\x1a\n" +
@@ -375,7 +379,8 @@ const file_allstop_v1_trace_proto_rawDesc = "" +
 	"\x0fSPAN_KIND_RETRY\x10\t\x12\x14\n" +
 	"\x10SPAN_KIND_WAKEUP\x10\n" +
 	"\x12\x17\n" +
-	"\x13SPAN_KIND_NODE_LOSS\x10\vB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\x13SPAN_KIND_NODE_LOSS\x10\v\x12\x1a\n" +
+	"\x16SPAN_KIND_REGENERATION\x10\fB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_trace_proto_rawDescOnce sync.Once

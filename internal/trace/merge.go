@@ -12,7 +12,7 @@ import (
 const unfinishedDetail = "unfinished"
 
 // hiddenKinds start no span of the timeline.
-var hiddenKinds = []pb.SpanKind{pb.SpanKind_SPAN_KIND_UNSPECIFIED, pb.SpanKind_SPAN_KIND_WAKEUP, pb.SpanKind_SPAN_KIND_NODE_LOSS}
+var hiddenKinds = []pb.SpanKind{pb.SpanKind_SPAN_KIND_UNSPECIFIED, pb.SpanKind_SPAN_KIND_WAKEUP}
 
 // mergedSpan is a span into which its later records are merged.
 type mergedSpan struct {
@@ -89,4 +89,12 @@ type track struct {
 	thread uint32
 }
 
-func (s mergedSpan) getTrack() track { return track{s.node, s.Thread} }
+// regenerationTrackOffset gives a thread's regenerations a track of their own, because they may overlap its commands or follow its end.
+const regenerationTrackOffset = 1_000_000_000
+
+func (s mergedSpan) getTrack() track {
+	if s.Kind == pb.SpanKind_SPAN_KIND_REGENERATION {
+		return track{s.node, regenerationTrackOffset + s.Thread}
+	}
+	return track{s.node, s.Thread}
+}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -68,10 +69,13 @@ func WriteTimeline(output io.Writer, title string, batches []*pb.SpanBatch, endT
 func (s mergedSpan) newEvent(processID int, originUnixUs int64) chromeEvent {
 	event := chromeEvent{
 		Phase: "X", Category: strings.ToLower(strings.TrimPrefix(s.Kind.String(), "SPAN_KIND_")), Name: s.Name,
-		ProcessID: processID, ThreadID: cmp.Or(int(s.Thread), processID), Time: s.StartUnixUs - originUnixUs, Duration: s.EndUnixUs - s.StartUnixUs,
+		ProcessID: processID, ThreadID: cmp.Or(int(s.getTrack().thread), processID), Time: s.StartUnixUs - originUnixUs, Duration: s.EndUnixUs - s.StartUnixUs,
 	}
 	if s.Kind == pb.SpanKind_SPAN_KIND_TRUNCATION {
 		event.Phase, event.Name = "i", "later spans are missing: the trace has reached a size limit"
+	}
+	if s.Kind == pb.SpanKind_SPAN_KIND_NODE_LOSS {
+		event.Phase, event.Name = "i", s.Name+" has failed: its last spans may be missing"
 	}
 	if isDiagnostic(s.Span) {
 		event.Phase, event.Name = "i", event.Category
@@ -88,6 +92,8 @@ func (s mergedSpan) getTrackName() string {
 		return s.Name
 	case pb.SpanKind_SPAN_KIND_EPOCH:
 		return "epochs"
+	case pb.SpanKind_SPAN_KIND_REGENERATION:
+		return fmt.Sprint("regenerations for thread ", s.Thread)
 	}
 	return ""
 }

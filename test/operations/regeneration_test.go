@@ -9,11 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRegenerationBypassesABrokenLink(t *testing.T) {
-	t.Parallel()
-	p := startPool(t, poolOptions{nodeCount: 3, hasProxies: true})
-	consumer, producer := p.nodes[0], p.nodes[1]
-	build := p.submitProgram(`
+const regenerationProgram = `
 def produce():
     return run_command(["sh", "-c", "echo content > out"], outputs = ["out"]).outputs["out"]
 def consume():
@@ -23,7 +19,13 @@ def consume():
     return read_artifact(artifact)
 def main():
     return join_thread(spawn_thread(consume, labels = {"name": "n0"}))
-`)
+`
+
+func TestRegenerationBypassesABrokenLink(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 3, hasProxies: true})
+	consumer, producer := p.nodes[0], p.nodes[1]
+	build := p.submitProgram(regenerationProgram)
 	p.waitForLog(build, "produced")
 	producer.killProcess()
 	require.NoError(t, os.RemoveAll(producer.getDataPath()))

@@ -117,6 +117,22 @@ func TestTraceFollowsAThreadToAnotherNode(t *testing.T) {
 	require.NotEqual(t, spans[0].ProcessID, spans[1].ProcessID)
 }
 
+func TestTraceShowsANodeLossAndItsRegeneration(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, poolOptions{nodeCount: 3})
+	build, producer := p.submitProgram(regenerationProgram), p.nodes[1]
+	p.waitForLog(build, "produced")
+	producer.killProcess()
+	require.NoError(t, os.RemoveAll(producer.getDataPath()))
+	producer.startProcess()
+	p.releaseThreads()
+	p.requireResult(build, `"content\n"`)
+	trace := p.readTrace(build)
+	require.Contains(t, trace.describeSpans("node_loss"), "n1 has failed: its last spans may be missing: ")
+	require.Equal(t, []string{"sh -c echo content > out: exit code 0"}, trace.describeSpans("regeneration"))
+	require.Positive(t, trace.selectSpans("regeneration")[0].Duration)
+}
+
 func TestTraceIsAuthorizedLikeTheLog(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, poolOptions{nodeCount: 2})

@@ -32,6 +32,8 @@ type Host interface {
 	FindShardOwner(id ids.Shard) *pb.Peer
 	// HandleSlotChange is called when the supply of CPU slots, or the demand for them, has changed.
 	HandleSlotChange()
+	// TraceRegeneration sets the handlers of a job that has no thread.
+	TraceRegeneration(job *Job)
 }
 
 // Shared holds what the executors of one node have in common.

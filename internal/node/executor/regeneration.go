@@ -131,8 +131,8 @@ func (e *Executor) followRecipe(ctx context.Context, ref *pb.ArtifactRef, recipe
 	if recipeRef == nil {
 		return nil, errors.New("it has no recipe, because it had been synced")
 	}
-	job := &Job{Request: recipe.GetCommand(), Producer: ref.Producer, HandleStart: func() {}, HandleExit: func(*pb.CommandResult) {}}
-	job.regeneratedArtifact = ref
+	job := &Job{Request: recipe.GetCommand(), Producer: ref.Producer, regeneratedArtifact: ref}
+	e.Host.TraceRegeneration(job)
 	result, err := e.prepareJob(ctx, job, time.Now())
 	if result == nil && err == nil {
 		result, err = e.runStagedJob(ctx, job)
