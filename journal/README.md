@@ -57,6 +57,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [ninja](ninja.md) | Running Ninja manifests: what is out of date, scheduling, and outputs |
 | [cold-builds](cold-builds.md) | Cold Ninja builds: idle nodes, priorities, prefetching, and the cost of interception |
 | [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout |
+| [ninja-fidelity](ninja-fidelity.md) | Concurrent writes, permissions and ignored files in Ninja builds |
 | [action-cache](action-cache.md) | Keys, dependencies and storage of cached results |
 | [security-model](security-model.md) | Identity, authorization and limits |
 | [deployment](deployment.md) | Following the deployment page |

@@ -42,4 +42,10 @@ A clean build got the `__DATE__` and `__TIME__` of an earlier one, where `ninja`
 Searching the inputs for the macros, as `ccache` does, would miss `date` and generators, and would match comments in common headers.
 
 So the outputs are searched for the present date, and for a time of day within the run. That happens only if the command looked up a time zone, which GCC does only when it expands such a macro.
-A false match costs a miss. Seconds since 1970 and binary times are not recognized. Neither are the file times in an archive: to depend on those would make every fresh checkout a miss.
+A false match costs a miss.
+
+A later search also covers seconds since 1970, and the modification times of the command's inputs, which `__TIMESTAMP__` and `date -r` print. An archive holds such times in binary or compressed form.
+To depend on the times themselves would make every fresh checkout a miss, because a compiler calls `fstat` on each header. So the first 4 KiB of each output are compared with the signatures
+of archives and compressors instead. The same check finds a private key, which came back unchanged after it was removed for rotation. libgit2 without its tests still has 182 hits for 182 edges.
+
+What remains cannot be observed: a time or a random number in any other form, and a decision such as `test -nt`.
