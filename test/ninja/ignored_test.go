@@ -56,6 +56,18 @@ build copy: run file
 	p.requireFile("out/copy", "edited")
 }
 
+func TestIgnoreFilesApplyWithoutGit(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.StartCluster(t, 3), "build copy: run ../src/input\n  script = /bin/cp ../src/input copy\n", map[string]string{
+		".git/info/exclude": "token\n", ".gitignore": "/src/*.yaml\n", "token": "private text", "src/secret.yaml": "private text", "src/input": "public text",
+	})
+	command := p.cluster.NewCommand("ninja", "-C", p.getPath("out"))
+	command.Env = append(command.Environ(), "PATH=/nonexistent")
+	harness.RunCommand(t, command).RequireSuccess(t)
+	require.True(t, isStored(t, p.cluster, "public text"))
+	require.False(t, isStored(t, p.cluster, "private text"))
+}
+
 // isStored reports whether an artifact on any node contains text.
 func isStored(t *testing.T, cluster *harness.Cluster, text string) bool {
 	paths, err := filepath.Glob(filepath.Join(cluster.Directory, "data/*/artifacts/objects/*"))
