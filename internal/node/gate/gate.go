@@ -89,10 +89,12 @@ type Gate struct {
 	pendingReport *pendingReport
 }
 
-// New returns a closed gate for a build that lasts until ctx ends.
+// New returns a closed gate for a build that lasts until ctx ends. It freezes the empty group of commands,
+// because a node that joins during a stop can be asked to regenerate an artifact before its gate has ever opened.
 func New(ctx context.Context, config Config) *Gate {
-	g := &Gate{config: config, ctx: ctx, isFrozen: true}
+	g := &Gate{config: config, ctx: ctx}
 	g.timer = wakeup.NewStoppedTimer(func() { config.RunLocked(g.AdvanceStop) })
+	g.freezeCommands()
 	return g
 }
 

@@ -142,3 +142,10 @@ func TestStepAdmitsOneThreadUntilItsHit(t *testing.T) {
 		require.False(t, f.gate.AdmitsThread(7, true))
 	})
 }
+
+func TestNewGateFreezesTheCommands(t *testing.T) {
+	f := &fixture{}
+	gate := New(t.Context(), Config{Freezer: f})
+	require.NotNil(t, f.confirmation)
+	require.False(t, gate.IsFrozen(), "the freeze has not been confirmed")
+}
