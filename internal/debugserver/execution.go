@@ -25,7 +25,7 @@ func (s *Server) Pause(ctx context.Context, user string, request *pb.SessionRequ
 		s.PauseBuild(user, time.Now())
 		if request.Session == "" && s.GetHolder() == "" {
 			s.HoldStop(user)
-			s.saver.holdVersion = s.requestSave()
+			s.saver.stopVersion = s.requestSave()
 		}
 		return nil
 	}
@@ -92,11 +92,9 @@ func (s *Server) GetSnapshot(ctx context.Context) (shown *pb.Snapshot, err error
 }
 
 // Refresh admits the nodes that confirmed late, and returns the resulting revision.
-func (s *Server) Refresh(ctx context.Context) (shown *pb.Snapshot, err error) {
-	err = s.runInStop(ctx, 0, func(*snapshot.Revision) error {
-		s.RefreshStop()
-		shown = s.GetRevision().Snapshot
-		return nil
-	})
-	return shown, err
+func (s *Server) Refresh(ctx context.Context) (*pb.Snapshot, error) {
+	if err := s.runInStop(ctx, 0, func(*snapshot.Revision) error { s.RefreshStop(); return nil }); err != nil {
+		return nil, err
+	}
+	return s.GetSnapshot(ctx)
 }

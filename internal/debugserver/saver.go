@@ -21,8 +21,9 @@ const (
 type saver struct {
 	version      uint64
 	savedVersion uint64
-	// holdVersion is the version that records the present hold.
-	holdVersion uint64
+	// stopVersion is the version that Raft must hold before a client may see the stop: the one that records its holder,
+	// or its latest revision after the first. A successor could otherwise resume the stop, or return to an earlier revision.
+	stopVersion uint64
 	epochLimit  uint64
 	// wake starts a write. HandleTimeout signals it at dueTime, unless that is zero.
 	wake    wakeup.Signal

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -74,6 +75,8 @@ type Server struct {
 	// inspectionCounts holds the number of inspections in progress for each user.
 	inspectionCounts map[string]int
 	saver            saver
+	// areStreamsHeld keeps all queued events from the sessions until Raft holds the latest revision. Their goroutines read it.
+	areStreamsHeld atomic.Bool
 }
 
 // New returns a server that continues from the debug state in config.Record.
@@ -113,6 +116,9 @@ func (s *Server) TakeEffects() Effects {
 	if !s.IsStopped() && !s.IsTakingOver() {
 		s.releaseOutput()
 	}
+	if s.isSaved(s.saver.stopVersion) {
+		s.releaseStreams()
+	}
 	s.requests.retainRevision(s.GetRevision())
 	if s.GetRequiredEpochLimit() > s.saver.epochLimit {
 		s.saver.wake.NotifyReceiver()
@@ -130,6 +136,10 @@ func (s *Server) publishEvent(event *pb.DebugEvent) {
 			s.SendLines(s.output.unsentLines)
 			timing.PublishNs = max(time.Now().UnixNano()-timing.OpenUnixNs, 1)
 			observeStop(stopped)
+		}
+		if stopped.Revision > 1 {
+			s.saver.stopVersion = s.requestSave()
+			s.areStreamsHeld.Store(true)
 		}
 		s.output.isHolding = true
 		if len(stopped.CutViolations) > 0 {
@@ -219,6 +229,7 @@ func (s *Server) FillStatus(result *pb.BuildStatus) {
 // FinishSessions sends the last event to all sessions. EndBuild precedes it.
 func (s *Server) FinishSessions(finalStatus *pb.BuildStatus) {
 	s.finalStatus = finalStatus
+	s.releaseStreams()
 	s.broadcastEvent(s.describeState())
 }
 

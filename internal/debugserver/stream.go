@@ -95,6 +95,17 @@ func (s *Server) enqueueEvent(session *session, event *pb.DebugEvent) {
 	stream.pushEventLocked(s.describeState())
 }
 
+func (s *Server) releaseStreams() {
+	if !s.areStreamsHeld.Swap(false) {
+		return
+	}
+	for _, session := range s.sessions {
+		if session.stream != nil {
+			session.stream.ready.NotifyReceiver()
+		}
+	}
+}
+
 func (s *Server) describeState() *pb.DebugEvent {
 	if s.finalStatus != nil {
 		return &pb.DebugEvent{Kind: &pb.DebugEvent_Ended{Ended: s.finalStatus}}
@@ -133,7 +144,7 @@ func (s *Server) takeEvent(stream *eventStream) (event *pb.DebugEvent, done bool
 	if !stream.finished && wakeup.IsClosed(s.loop.GetStopped()) {
 		return nil, true, eventloop.ErrStopped
 	}
-	if len(stream.events) == 0 {
+	if len(stream.events) == 0 || s.areStreamsHeld.Load() {
 		return nil, stream.finished, stream.endError
 	}
 	event, stream.events[0] = stream.events[0], nil

@@ -57,12 +57,11 @@ func (s *Server) saveChange(ctx context.Context, change func() error) error {
 	return s.runAfterSave(ctx, version, doNothing)
 }
 
-// runAfterStopping waits until an open epoch, if there is one, is published. It also waits until Raft
-// holds the user who paused without a session, since a successor would otherwise resume the build.
+// runAfterStopping waits until an open epoch, if there is one, is published, and Raft holds its stopVersion.
 func (s *Server) runAfterStopping(ctx context.Context, handle func() error) error {
 	// The state machine bounds the wait for nodes, so only the controllers can cause a timeout.
 	return s.runWhen(ctx, "a majority of the controllers to record the stop", func() bool {
-		return s.GetPhase() != epoch.PhaseProbing && s.GetPhase() != epoch.PhaseStopping && s.isSaved(s.saver.holdVersion)
+		return s.GetPhase() != epoch.PhaseProbing && s.GetPhase() != epoch.PhaseStopping && s.isSaved(s.saver.stopVersion)
 	}, handle)
 }
 
