@@ -36,7 +36,13 @@ as 120 copies with the race detector on two cores. Both causes took slowness for
 | A call to a dead node ended at most 1.5 s after it began, while its tunnel was still in its handshakes | 239 | If the verdict is in doubt, a pending tunnel gets 10 s. A real death costs no more than before, since a controller refuses a tunnel to a node without a session at once. It costs the 10 s only beside a silent controller. |
 | The only record that the dead node had answered was its working tunnel, which one late response erased. The search then tried the direct route, once. | 71 | The answer itself is recorded, and for 10 s a search treats that incarnation as alive. |
 
-With both changes, none of 360 runs failed.
+With both changes, none of 360 runs failed. Twelve copies of other tests on two cores showed three more reactions to slowness:
+
+| Reaction | Change | Failures in 36 runs, before; after |
+|---|---|---|
+| A search gave a producer that was wrongly declared dead 500 ms on the direct route, and then reported its only copy lost. | The search also tries the tunnels to the producer. After a failure it does not for a minute, so a real death costs each searching node one handshake with each controller. | 28; 0 |
+| A reader left its parent in a distribution tree during their first handshake. | A first contact gets the 4 s that it had only after a referral. | 8; 0 |
+| A sync whose two peers answered a ping late put a replica on a node with a full disk. | While three other nodes may confirm, an impaired one is asked only after 5 s. | 6; 0 |
 
 ## Overload
 

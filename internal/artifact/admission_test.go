@@ -2,6 +2,7 @@ package artifact
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -24,20 +25,24 @@ func TestReadersOfBusyHolderWaitInTheirTreeAndAskNobodyElse(t *testing.T) {
 	holder := c.nodes[0]
 	large, small := holder.putContent(generateContent(1, 1<<20)), holder.putContent([]byte("small"))
 	release := holder.occupyTransferPermits()
-	result := requireBlocked(t, followTimeout+initialStallTimeout, func() error {
-		var group errgroup.Group
-		for _, n := range c.nodes[1:] {
-			group.Go(func() error { return n.FetchArtifact(c.ctx, testBuild, large) })
-			time.Sleep(20 * time.Millisecond)
-		}
-		return group.Wait()
-	})
+	largeID := contentID{digest(large.GetDigest()), large.GetSize()}
+	var group errgroup.Group
+	for _, n := range c.nodes[1:] {
+		group.Go(func() error { return n.FetchArtifact(c.ctx, testBuild, large) })
+		c.waitUntil("the reader has joined the tree", func() bool {
+			table := &holder.reads.readers
+			table.mutex.Lock()
+			defer table.mutex.Unlock()
+			return table.trees[largeID] != nil && slices.Contains(table.trees[largeID].readers, n.name)
+		})
+	}
+	result := requireBlocked(t, followTimeout+initialStallTimeout, group.Wait)
 	c.nodes[1].requireContent(small, []byte("small"))
 	for _, n := range c.nodes[1:] {
 		require.False(t, n.remote.suspects.containsKey(holder.name))
 	}
 	for _, follower := range c.nodes[1+fanOut:] {
-		require.EqualValues(t, 2, follower.fetches.findTemporary(contentID{digest(large.GetDigest()), large.GetSize()}).queueDepth.Load())
+		require.EqualValues(t, 2, follower.fetches.findTemporary(largeID).queueDepth.Load())
 	}
 	release()
 	require.NoError(t, <-result)

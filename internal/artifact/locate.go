@@ -23,6 +23,8 @@ const (
 	maxSearchCallCount = 8
 	// lossGracePeriod delays a loss report if the pool view itself is uncertain; see isAbsenceUncertain.
 	lossGracePeriod = 10 * time.Second
+	// verdictCheckInterval is how often a node tries the tunnels to a dead producer that does not answer.
+	verdictCheckInterval = time.Minute
 )
 
 var searchCallPermits = semaphore.NewWeighted(maxSearchCallCount)
@@ -103,10 +105,20 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 			}
 		}
 		queries := map[*member][]int{}
+		var disputed *member
 		for _, m := range s.silent {
+			if m.GetName() == s.hint.node && m.isDead() && !s.remote.checkedVerdicts.containsKey(computeFingerprint(m)) {
+				// The producer may have the only copy, so the controllers are asked whether any of them reaches it.
+				m = m.disputeVerdict()
+				disputed = m
+			}
 			queries[m] = indexes
 		}
-		for _, m := range s.queryMembers(ctx, queries, locateTimeout, searchCallPermits) {
+		responders := s.queryMembers(ctx, queries, locateTimeout, searchCallPermits)
+		if disputed != nil && !s.isComplete() && ctx.Err() == nil && !slices.Contains(responders, disputed) {
+			s.remote.checkedVerdicts.addKey(computeFingerprint(disputed), verdictCheckInterval)
+		}
+		for _, m := range responders {
 			answered[computeFingerprint(m)], answerTime = true, time.Now()
 			hasStaleVerdict = hasStaleVerdict || m.isDead()
 			wait.recordProgress()

@@ -18,7 +18,7 @@ type member struct {
 	isDraining bool
 	impairment pb.ImpairmentKind
 	nameHash   uint64
-	// isVerdictDisputed is set by CallNode, whose caller may have heard from another controller that the node is alive.
+	// isVerdictDisputed is set for a call that must not rely on one controller's verdict of death.
 	isVerdictDisputed bool
 }
 

@@ -133,7 +133,11 @@ func (c *contentRead) tryRoute(ctx context.Context, path route) bool {
 		return hasEnded
 	}
 	if parent := c.remote.getView().membersByName[redirect]; parent != nil && c.remote.isResponsive(parent) {
-		if _, hasEnded = c.streamContent(ctx, c.remote.listRoutes(parent)[0], &pb.ReadArtifactRequest{IsRedirected: true}); hasEnded {
+		parentRoute := c.remote.listRoutes(parent)[0]
+		if !c.remote.streams.IsConnected(parentRoute.getTarget()) {
+			c.stallTimeout = max(c.stallTimeout, parentStallTimeout)
+		}
+		if _, hasEnded = c.streamContent(ctx, parentRoute, &pb.ReadArtifactRequest{IsRedirected: true}); hasEnded {
 			return true
 		}
 	}

@@ -31,6 +31,7 @@ type Remote struct {
 	busyNodes       expiringSet[string] // nodes that recently answered a ping during a long call
 	directRetries   expiringSet[string] // nodes that were recently pinged directly, although a tunnel is in use
 	refutedVerdicts expiringSet[uint64] // fingerprints of dead nodes that have recently answered
+	checkedVerdicts expiringSet[uint64] // fingerprints of dead nodes that no tunnel has recently reached
 	failedTunnels   expiringSet[transport.Target]
 	workingTunnels  sync.Map // node name -> controller address
 	pings           singleflight.Group

@@ -66,6 +66,13 @@ func (r *Remote) isResponsive(m *member) bool {
 	return m.isAlive() && !r.suspects.containsKey(m.GetName())
 }
 
+// disputeVerdict returns a copy of m that is called through tunnels even if it is dead.
+func (m *member) disputeVerdict() *member {
+	disputed := *m
+	disputed.isVerdictDisputed = true
+	return &disputed
+}
+
 // isVerdictRefuted reports whether m has answered within lossGracePeriod, although it had been declared dead.
 func (r *Remote) isVerdictRefuted(m *member) bool {
 	return r.refutedVerdicts.containsKey(computeFingerprint(m))
@@ -186,9 +193,7 @@ func CallRemoteNode[Response any](ctx context.Context, r *Remote, name string, c
 	if target == nil {
 		return response, status.Errorf(codes.Unavailable, "the pool view has no node %q", name)
 	}
-	disputed := *target
-	disputed.isVerdictDisputed = true
-	response, _, err = callNode(ctx, r, &disputed, call)
+	response, _, err = callNode(ctx, r, target.disputeVerdict(), call)
 	return response, err
 }
 

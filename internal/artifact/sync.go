@@ -109,6 +109,13 @@ func (t *syncTask) selectTarget(r *Remote, view *poolView) *member {
 	if len(t.listTargets(attemptPending, attemptConfirmed)) >= 2 && !t.isOverdue {
 		return nil
 	}
+	if target := view.selectMember(group, func(m *member) bool { return isUseful(m) && !m.isImpaired() }); target != nil {
+		return target
+	}
+	// While three other nodes may still confirm, an impaired one is not asked before extraCopyDelay.
+	if len(t.listTargets(attemptPending, attemptConfirmed)) >= replicaCount && t.goal <= replicaCount {
+		return nil
+	}
 	return view.selectMember(group, isUseful)
 }
 
