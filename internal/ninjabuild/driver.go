@@ -231,6 +231,7 @@ func (d *Driver) loadGraph() (err error) {
 	d.commandHashes = make([][]byte, len(d.graph.Edges))
 	forEachIndex(len(d.graph.Edges), func(index int) { d.commandHashes[index] = hashCommand(d.graph.Edges[index]) })
 	d.state.examineFiles(d.indexNewNodes(), false)
+	d.examineInterfaces()
 	return nil
 }
 
@@ -277,5 +278,6 @@ func (d *Driver) summarizeEdge(edge *ninja.Edge) *pb.NinjaEdge {
 	return &pb.NinjaEdge{
 		Outputs: ninja.ListPaths(edge.Outputs), CommandHash: d.commandHashes[edge.Index], Restat: edge.HasVariable("restat"),
 		Depfile: d.resolveVariable(edge, "depfile"), RemovesDepfile: edge.HasVariable("deps"), ResponseFile: d.resolveVariable(edge, "rspfile"),
+		LinkedLibraries: d.listLinkedLibraries(edge),
 	}
 }

@@ -40,7 +40,7 @@ func (p *planner) exportRecords() error {
 		if s.HasVariable("deps") {
 			var prerequisites []string
 			for index := range decodeIndexes(record.Dependencies) {
-				if file := p.state.Files[index]; isRegular(file) {
+				if file := p.state.Files[index]; isRegular(file) && !isInterface(file) {
 					prerequisites = append(prerequisites, cmp.Or(spellings[index], file.Path))
 				}
 			}

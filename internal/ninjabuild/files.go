@@ -96,7 +96,7 @@ func (s *state) examineFiles(files []*pb.NinjaFile, needsContent bool) []fs.File
 	var isModified atomic.Bool
 	forEachIndex(len(files), func(index int) {
 		file := files[index]
-		info, _ := os.Lstat(file.Path) // A path that cannot be examined counts as missing.
+		info, _ := os.Lstat(strings.TrimSuffix(file.Path, interfaceSuffix)) // A path that cannot be examined counts as missing.
 		infos[index] = info
 		if computeSignature(info) == file.Signature && (!needsContent || !isRegular(file) || len(file.Content) > 0) {
 			return
@@ -138,7 +138,10 @@ func (s *state) readContent(file *pb.NinjaFile, kind pb.NinjaFileKind, needsDige
 		return []byte(target), err
 	case kind == kindDirectory && isListing(file):
 		return s.hashListing(file.Path)
-	case needsDigest && (kind == kindRegular || kind == kindExecutable):
+	case kind != kindRegular && kind != kindExecutable:
+	case isInterface(file):
+		return hashInterface(strings.TrimSuffix(file.Path, interfaceSuffix))
+	case needsDigest:
 		return hashFile(file)
 	}
 	return nil, nil

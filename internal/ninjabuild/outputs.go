@@ -214,6 +214,9 @@ func (c *collector) applyChange(change *pb.TreeEntry, stagingPath string) (index
 	if listing := c.state.findFile(getParent(change.Path) + "/"); listing != nil && wasListed && info == nil {
 		c.state.examineFiles([]*pb.NinjaFile{listing}, false)
 	}
+	if libraryInterface := c.state.findFile(change.Path + interfaceSuffix); libraryInterface != nil {
+		c.state.examineFiles([]*pb.NinjaFile{libraryInterface}, false)
+	}
 	return index, nil
 }
 
@@ -298,7 +301,7 @@ func (c *collector) recordAccesses(r *report, record *pb.NinjaRecord, isOwn map[
 		}
 		return indexes
 	}
-	dependencies := appendPaths(nil, r.accesses.Found, "")
+	dependencies := c.state.substituteInterfaces(appendPaths(nil, r.accesses.Found, ""), r.edge.LinkedLibraries)
 	isStale := false
 	for _, index := range dependencies {
 		isStale = isStale || c.changeCounts[index] > r.precedingCount

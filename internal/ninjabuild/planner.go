@@ -163,6 +163,10 @@ func (p *planner) evaluateStep(s *step) error {
 	if err := p.visitInputs(s); err != nil {
 		return err
 	}
+	if s.mayChange && p.outcomes[s.GetName()] != outcomeFailed {
+		// If the edge has run in an earlier round, an input has turned out to be out of date since.
+		delete(p.outcomes, s.GetName())
+	}
 	if outcome, hasRun := p.outcomes[s.GetName()]; hasRun {
 		*s = step{Edge: s.Edge, parent: s.parent, newestInput: s.newestInput, isVolatile: s.isVolatile, isBlocked: outcome == outcomeFailed}
 		if outcome == outcomeChanged {

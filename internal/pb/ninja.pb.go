@@ -221,7 +221,7 @@ func (x *NinjaState) GetNeededPaths() map[string]bool {
 // NinjaFile is the last observation of a path.
 type NinjaFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absolute. With a final slash it stands for the names in a directory.
+	// Absolute. With a final slash it stands for the names in a directory, and with "//interface" for what a linker takes from a library.
 	Path string        `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Kind NinjaFileKind `protobuf:"varint,2,opt,name=kind,proto3,enum=allstop.v1.NinjaFileKind" json:"kind,omitempty"`
 	// A hash of the result of lstat, or 0 if an equal result would not prove equal content.
@@ -593,8 +593,10 @@ type NinjaEdge struct {
 	RemovesDepfile bool                   `protobuf:"varint,4,opt,name=removes_depfile,json=removesDepfile,proto3" json:"removes_depfile,omitempty"`
 	Restat         bool                   `protobuf:"varint,5,opt,name=restat,proto3" json:"restat,omitempty"`
 	ResponseFile   string                 `protobuf:"bytes,6,opt,name=response_file,json=responseFile,proto3" json:"response_file,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shared libraries whose symbol files are among its inputs.
+	LinkedLibraries []string `protobuf:"bytes,7,rep,name=linked_libraries,json=linkedLibraries,proto3" json:"linked_libraries,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NinjaEdge) Reset() {
@@ -667,6 +669,13 @@ func (x *NinjaEdge) GetResponseFile() string {
 		return x.ResponseFile
 	}
 	return ""
+}
+
+func (x *NinjaEdge) GetLinkedLibraries() []string {
+	if x != nil {
+		return x.LinkedLibraries
+	}
+	return nil
 }
 
 var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
@@ -749,14 +758,15 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\fplaceholders\x18\b \x03(\v2(.allstop.v1.NinjaRound.PlaceholdersEntryR\fplaceholders\x1a?\n" +
 	"\x11PlaceholdersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\xc8\x01\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\xf3\x01\n" +
 	"\tNinjaEdge\x12\x18\n" +
 	"\aoutputs\x18\x01 \x03(\tR\aoutputs\x12!\n" +
 	"\fcommand_hash\x18\x02 \x01(\fR\vcommandHash\x12\x18\n" +
 	"\adepfile\x18\x03 \x01(\tR\adepfile\x12'\n" +
 	"\x0fremoves_depfile\x18\x04 \x01(\bR\x0eremovesDepfile\x12\x16\n" +
 	"\x06restat\x18\x05 \x01(\bR\x06restat\x12#\n" +
-	"\rresponse_file\x18\x06 \x01(\tR\fresponseFile*\xc1\x01\n" +
+	"\rresponse_file\x18\x06 \x01(\tR\fresponseFile\x12)\n" +
+	"\x10linked_libraries\x18\a \x03(\tR\x0flinkedLibraries*\xc1\x01\n" +
 	"\rNinjaFileKind\x12\x1f\n" +
 	"\x1bNINJA_FILE_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17NINJA_FILE_KIND_REGULAR\x10\x01\x12\x1e\n" +

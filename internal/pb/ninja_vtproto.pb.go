@@ -227,6 +227,11 @@ func (m *NinjaEdge) CloneVT() *NinjaEdge {
 		copy(tmpBytes, rhs)
 		r.CommandHash = tmpBytes
 	}
+	if rhs := m.LinkedLibraries; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LinkedLibraries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -562,6 +567,15 @@ func (this *NinjaEdge) EqualVT(that *NinjaEdge) bool {
 	}
 	if this.ResponseFile != that.ResponseFile {
 		return false
+	}
+	if len(this.LinkedLibraries) != len(that.LinkedLibraries) {
+		return false
+	}
+	for i, vx := range this.LinkedLibraries {
+		vy := that.LinkedLibraries[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1098,6 +1112,15 @@ func (m *NinjaEdge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LinkedLibraries) > 0 {
+		for iNdEx := len(m.LinkedLibraries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LinkedLibraries[iNdEx])
+			copy(dAtA[i:], m.LinkedLibraries[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LinkedLibraries[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if len(m.ResponseFile) > 0 {
 		i -= len(m.ResponseFile)
 		copy(dAtA[i:], m.ResponseFile)
@@ -1400,6 +1423,12 @@ func (m *NinjaEdge) SizeVT() (n int) {
 	l = len(m.ResponseFile)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LinkedLibraries) > 0 {
+		for _, s := range m.LinkedLibraries {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3316,6 +3345,38 @@ func (m *NinjaEdge) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ResponseFile = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkedLibraries", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkedLibraries = append(m.LinkedLibraries, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
