@@ -1,12 +1,14 @@
 package ninjabuild
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"debug/elf"
 	"errors"
 	"fmt"
 	"io"
 	"math/bits"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,30 +16,55 @@ import (
 	"allstop/internal/pb"
 )
 
-// Meson gives a link the symbol file of each shared library as an input, and not the library, so that an edit to a function
+// Meson and GN give a link the symbol file of each shared library as an input, and not the library, so that an edit to a function
 // relinks nothing else. The linker still reads the library. The record of such an edge therefore has the library's interface
 // in place of its content. The action cache always compares the content. journal/ninja-rebuilds.md has the reasons.
 const (
-	symbolFileRule = "SHSYM"
+	// Meson has an edge for each symbol file. In GN it is a second output of the library's edge.
+	mesonSymbolFileRule = "SHSYM"
+	gnSymbolFileSuffix  = ".TOC"
 	// interfaceSuffix follows the path of a library in the pb.NinjaFile of its interface. No clean path contains it.
 	interfaceSuffix = "//interface"
 )
 
+// linkRulePattern excludes the other rules that may have a symbol file as an input, such as GN's actions.
+var linkRulePattern = regexp.MustCompile(`_LINKER(_FOR_BUILD)?(_RSP)?$|(^|_)(link|solink|solink_module)$`)
+
 func isInterface(file *pb.NinjaFile) bool { return strings.HasSuffix(file.Path, interfaceSuffix) }
 
-// findLibrary returns the absolute path of the library whose symbol file edge writes, or "". edge may be nil.
-func (d *Driver) findLibrary(edge *ninja.Edge) string {
-	if edge == nil || edge.Rule.Name != symbolFileRule || len(edge.Inputs) != 1 {
-		return ""
+// findLibrary returns the library of symbolFile, or nil if that is no symbol file.
+func findLibrary(symbolFile *ninja.Node) *ninja.Node {
+	switch edge := symbolFile.Producer; {
+	case edge == nil:
+	case edge.Rule.Name == mesonSymbolFileRule && len(edge.Inputs) == 1:
+		return edge.Inputs[0]
+	case findSymbolOutput(edge) == symbolFile:
+		return edge.Outputs[0]
 	}
-	return d.getFile(edge.Inputs[0]).Path
+	return nil
+}
+
+// findSymbolOutput returns the symbol file that edge writes together with its library, or nil.
+func findSymbolOutput(edge *ninja.Edge) *ninja.Node {
+	if len(edge.Outputs) > 1 && edge.Outputs[1].Path == edge.Outputs[0].Path+gnSymbolFileSuffix {
+		return edge.Outputs[1]
+	}
+	return nil
+}
+
+// getDependencyKind returns how an edge that uses output depends on its producer. Beside a symbol file, restat applies to no other output.
+func getDependencyKind(output *ninja.Node) dependencyKind {
+	if output.Producer != nil && !output.Producer.IsPhony() && cmp.Or(findSymbolOutput(output.Producer), output) != output {
+		return dependsOnRun
+	}
+	return dependsOnOutput
 }
 
 // listLinkedLibraries returns pb.NinjaEdge.LinkedLibraries.
 func (d *Driver) listLinkedLibraries(edge *ninja.Edge) (libraries []string) {
 	for _, input := range edge.ImplicitInputs {
-		if library := d.findLibrary(input.Producer); library != "" {
-			libraries = append(libraries, library)
+		if library := findLibrary(input); library != nil && linkRulePattern.MatchString(edge.Rule.Name) {
+			libraries = append(libraries, d.getFile(library).Path)
 		}
 	}
 	return libraries
@@ -46,9 +73,9 @@ func (d *Driver) listLinkedLibraries(edge *ninja.Edge) (libraries []string) {
 // examineInterfaces makes the interface of each library with a symbol file a dependency.
 func (d *Driver) examineInterfaces() {
 	var files []*pb.NinjaFile
-	for _, edge := range d.graph.Edges {
-		if library := d.findLibrary(edge); library != "" {
-			index := d.state.addFile(library + interfaceSuffix)
+	for _, node := range d.graph.Nodes {
+		if library := findLibrary(node); library != nil {
+			index := d.state.addFile(d.getFile(library).Path + interfaceSuffix)
 			if file := d.state.Files[index]; !file.IsDependency {
 				file.IsDependency, files = true, append(files, file)
 			}

@@ -106,7 +106,9 @@ func (p *planner) newPlan(steps []*step, indexes map[*ninja.Edge]int) *plan {
 			result.Dependencies[kind] = append(result.Dependencies[kind], slices.Compact(producers))
 		}
 		if s.hasCommand() && s.HasVariable("restat") {
-			result.RestatOutputs[index] = p.listAbsolutePaths(s.Outputs)
+			result.RestatOutputs[index] = p.listAbsolutePaths(slices.DeleteFunc(slices.Clone(s.Outputs), func(output *ninja.Node) bool {
+				return getDependencyKind(output) != dependsOnOutput
+			}))
 		}
 	}
 	p.planDyndeps(result, indexes)

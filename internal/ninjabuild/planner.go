@@ -20,7 +20,7 @@ const (
 	dependsOnOrder dependencyKind = "order"
 	// dependsOnOutput applies unless the producer has restat and leaves its declared outputs untouched.
 	dependsOnOutput dependencyKind = "output"
-	// dependsOnRun is for a file that the producer writes without declaring it.
+	// dependsOnRun is for a file that the producer writes without declaring it, or beside a symbol file.
 	dependsOnRun dependencyKind = "run"
 )
 
@@ -101,7 +101,7 @@ func (d *Driver) newPlanner() *planner {
 		}
 		for _, output := range edge.Outputs {
 			if index := d.fileIndexes[output.Index]; !edge.IsPhony() && d.state.Files[index].Kind != kindDirectory {
-				p.producers[index] = producer{edge, dependsOnOutput}
+				p.producers[index] = producer{edge, getDependencyKind(output)}
 			}
 		}
 	}
@@ -221,12 +221,14 @@ func (p *planner) visitInputs(s *step) error {
 			s.addDependency(producer, dependsOnOrder)
 			continue
 		}
-		s.addDependency(producer, dependsOnOutput)
+		s.addDependency(producer, getDependencyKind(input))
 		s.noteInput(p.getFile(input))
 		if producer == nil {
 			continue
 		}
-		s.trigger = cmp.Or(s.trigger, producer.trigger)
+		if findSymbolOutput(producer.Edge) != input {
+			s.trigger = cmp.Or(s.trigger, producer.trigger)
+		}
 		if producer.IsPhony() {
 			s.isVolatile = s.isVolatile || producer.isVolatile
 			s.noteInput(producer.newestInput)
