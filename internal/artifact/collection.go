@@ -63,10 +63,16 @@ func (s *Service) ReclaimSpace(hasEnded func(build uint64) bool) {
 	view := s.remote.getView()
 	ended := s.store.selectBuilds(hasEnded)
 	haveAllEnded := memoizeSets(func(builds buildSet) bool { return builds.removeBuilds(ended).isEmpty() })
+	isPending := map[digest]bool{}
+	for _, pins := range s.pendingReplicas.Range {
+		for _, replica := range pins.([]replicaPins) {
+			isPending[replica.id.digest] = true
+		}
+	}
 	s.store.visitObjects(func(name digest, o *object) {
 		isReplica := slices.ContainsFunc(o.pins, func(p groupPins) bool { return !p.getBuilds(pinSynced).isEmpty() || !p.initiated.isEmpty() })
 		// A file without pins may be a replica whose records were damaged.
-		if o.copy == nil || isReplica || len(o.pins) == 0 {
+		if o.copy == nil || isReplica || isPending[name] || len(o.pins) == 0 {
 			return
 		}
 		isCached := o.copy.source != nil && view.isCurrent(o.copy.source) && time.Since(o.copy.verifiedTime) > minCacheLifetime

@@ -20,8 +20,9 @@ const (
 	writebackInterval = 5 * time.Millisecond
 )
 
-// persistReplicas makes this node a durable holder of replicas, and lists those for which it failed.
-func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactReplica) (*pb.PersistResponse, error) {
+// persistReplicas makes this node a durable holder of the replicas of request, and lists those for which it failed.
+func (s *Service) persistReplicas(ctx context.Context, request *pb.PersistRequest) (*pb.PersistResponse, error) {
+	replicas := request.GetReplicas()
 	pins := make([]replicaPins, len(replicas))
 	for index, replica := range replicas {
 		id, err := parseRef(replica.GetArtifact())
@@ -34,6 +35,8 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 		}
 		pins[index] = replicaPins{id, getHint(replica.GetArtifact()).group, builds}
 	}
+	s.pendingReplicas.Store(request, pins)
+	defer s.pendingReplicas.Delete(request)
 
 	results := make([]error, len(replicas))
 	var volatileIndexes []int
@@ -49,7 +52,9 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 			continue
 		}
 		group.Go(func() error {
-			results[index] = s.obtainCopy(ctx, pins[index].id, pins[index].builds.getNewestBuild(), replica)
+			results[index] = s.admitCopy(pins[index].id, request.GetPurpose(), func() error {
+				return s.obtainCopy(ctx, pins[index].id, pins[index].builds.getNewestBuild(), replica)
+			})
 			return ctx.Err()
 		})
 	}
@@ -74,7 +79,7 @@ func (s *Service) persistReplicas(ctx context.Context, replicas []*pb.ArtifactRe
 	for _, index := range volatileIndexes {
 		if err := cmp.Or(results[index], durabilityError); err != nil {
 			response.Failures = append(response.Failures,
-				&pb.PersistFailure{Index: uint32(index), Lost: errors.Is(err, ErrLost), Message: err.Error()})
+				&pb.PersistFailure{Index: uint32(index), Lost: errors.Is(err, ErrLost), LacksSpace: errors.Is(err, errNoSpace), Message: err.Error()})
 		}
 	}
 	return response, nil

@@ -22,6 +22,8 @@ const (
 	repairTimeout = 10 * time.Second
 	// exclusionDuration is how long placement skips a node whose disk refused a replica.
 	exclusionDuration = 30 * time.Second
+	// maxDecliningCount bounds the rounds in which a large pool of nearly full nodes is searched for free space.
+	maxDecliningCount = 32
 )
 
 // repairer keeps replicaCount copies of every synced artifact that this node holds, and of every
@@ -30,6 +32,7 @@ const (
 type repairer struct {
 	service   *Service
 	excluded  expiringSet[string]
+	declining expiringSet[string] // nodes that have refused an optional request for lack of space
 	isDrained atomic.Bool
 
 	// fingerprint covers the eligible nodes at the last examination of all objects.
@@ -55,9 +58,8 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 		}
 	}
 	// Where the other nodes do not suffice, one that is nearly full is asked until it refuses.
-	if len(view.selectReplicas(digest{}, 1, func(m *member) bool { return plan.isEligible(m) && !slices.Contains(view.fullMembers, m) })) == replicaCount {
-		plan.excluded = append(plan.excluded, view.fullMembers...)
-	}
+	plan.excludeIfUnneeded(view.fullMembers)
+	purpose := r.excludeDecliningNodes(plan)
 	fingerprint := view.fingerprint + membership.MixBits(computeFingerprint(plan.excluded...))
 	names := store.takeChanged()
 	if fingerprint != r.fingerprint {
@@ -80,7 +82,7 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	group.SetLimit(repairConcurrency)
 	for target, replicas := range plan.requests {
 		group.Go(func() error {
-			unconfirmed, err := r.sendRequests(ctx, target, replicas)
+			unconfirmed, err := r.sendRequests(ctx, target, replicas, purpose)
 			for _, replica := range unconfirmed {
 				store.markChanged(digest(replica.GetArtifact().GetDigest()))
 			}
@@ -90,6 +92,21 @@ func (r *repairer) repairReplicas(ctx context.Context) {
 	if err := group.Wait(); err != nil {
 		slog.Debug("artifact repair is incomplete", "error", err)
 	}
+}
+
+// excludeDecliningNodes returns the purpose of the requests of plan. They are optional until so many
+// nodes have declined that the replicas need their reserves.
+func (r *repairer) excludeDecliningNodes(plan *repairPlan) pb.PersistPurpose {
+	var declining []*member
+	for _, m := range plan.view.members {
+		if r.declining.containsKey(m.GetName()) {
+			declining = append(declining, m)
+		}
+	}
+	if len(declining) <= maxDecliningCount && plan.excludeIfUnneeded(declining) {
+		return pb.PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR
+	}
+	return pb.PersistPurpose_PERSIST_PURPOSE_REQUIRED_REPAIR
 }
 
 // repairPlan collects the requests of one round.
@@ -112,6 +129,15 @@ func newRepairPlan(view *poolView, self *member) *repairPlan {
 
 func (plan *repairPlan) isEligible(m *member) bool {
 	return m.acceptsReplicas() && !slices.Contains(plan.excluded, m)
+}
+
+// excludeIfUnneeded excludes members and returns true if the other eligible nodes suffice for a placement.
+func (plan *repairPlan) excludeIfUnneeded(members []*member) bool {
+	if len(plan.view.selectReplicas(digest{}, 1, func(m *member) bool { return plan.isEligible(m) && !slices.Contains(members, m) })) < replicaCount {
+		return false
+	}
+	plan.excluded = append(plan.excluded, members...)
+	return true
 }
 
 // addObject reports whether the object needs any request.
@@ -162,10 +188,10 @@ func (plan *repairPlan) findMissing(name digest, o *object, p *groupPins, builds
 
 // sendRequests returns the replicas that the next round must examine again. A lost artifact is not
 // among them: it waits until the pool changes.
-func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []*pb.ArtifactReplica) (unconfirmed []*pb.ArtifactReplica, err error) {
+func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []*pb.ArtifactReplica, purpose pb.PersistPurpose) (unconfirmed []*pb.ArtifactReplica, err error) {
 	for batch := range slices.Chunk(replicas, repairBatchSize) {
 		callContext, cancel := context.WithTimeout(ctx, repairTimeout+10*estimatePersistTime(batch))
-		response, err := r.service.remote.persistOnNode(callContext, target, batch)
+		response, err := r.service.remote.persistOnNode(callContext, target, &pb.PersistRequest{Replicas: batch, Purpose: purpose})
 		cancel()
 		if err != nil {
 			return append(unconfirmed, replicas...), err
@@ -182,6 +208,10 @@ func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []
 				continue
 			}
 			unconfirmed = append(unconfirmed, replica)
+		}
+		if purpose == pb.PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR && refusal.GetLacksSpace() {
+			r.declining.addKey(target.GetName(), exclusionDuration)
+			return append(unconfirmed, replicas...), nil
 		}
 		if refusal != nil {
 			slog.Warn("node refused an artifact replica", "node", target.GetName(), "error", refusal.GetMessage())

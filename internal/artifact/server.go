@@ -66,7 +66,7 @@ func (s *storeServer) Persist(ctx context.Context, request *pb.PersistRequest) (
 	if _, err := transport.RequireRole(ctx, memberRoles...); err != nil {
 		return nil, err
 	}
-	response, err := s.service.persistReplicas(ctx, request.GetReplicas())
+	response, err := s.service.persistReplicas(ctx, request)
 	return response, convertToStatus(err)
 }
 

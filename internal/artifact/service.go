@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"allstop/internal/membership"
@@ -53,6 +54,13 @@ type Service struct {
 	reads     *readServer
 	// checkPoolHealth is NodePool.CheckHealth.
 	checkPoolHealth func() error
+
+	// hasSpace is the argument of SetSpaceCheck, or nil.
+	hasSpace func(size int64, keepsReserve bool) bool
+	// admittedSize is the size of the copies that admitCopy is obtaining.
+	admittedSize atomic.Int64
+	// pendingReplicas holds the requests in progress, whose copies have no synced pin yet.
+	pendingReplicas sync.Map // *pb.PersistRequest -> []replicaPins
 }
 
 // NewService opens or creates the store, and registers its handlers.

@@ -207,7 +207,7 @@ func (r *Remote) startAttempts(ctx context.Context, view *poolView, tasks []*syn
 			for index, a := range attempts {
 				replicas[index] = a.task.replica
 			}
-			response, err := r.persistOnNode(ctx, target, replicas)
+			response, err := r.persistOnNode(ctx, target, &pb.PersistRequest{Replicas: replicas})
 			select {
 			case outcomes <- persistOutcome{attempts, response, err}:
 			case <-ctx.Done():
@@ -236,16 +236,17 @@ func (o persistOutcome) updateAttempts() error {
 }
 
 // persistOnNode makes a Persist call, and records its confirmations for repair. The indexes of the response's failures are valid.
-func (r *Remote) persistOnNode(ctx context.Context, target *member, replicas []*pb.ArtifactReplica) (*pb.PersistResponse, error) {
+func (r *Remote) persistOnNode(ctx context.Context, target *member, request *pb.PersistRequest) (*pb.PersistResponse, error) {
 	if r.isSelf(target) {
-		return r.local.persistReplicas(ctx, replicas)
+		return r.local.persistReplicas(ctx, request)
 	}
 	response, _, err := callNode(ctx, r, target, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.PersistResponse, error) {
-		return pb.NewArtifactStoreServiceClient(connection).Persist(ctx, &pb.PersistRequest{Replicas: replicas})
+		return pb.NewArtifactStoreServiceClient(connection).Persist(ctx, request)
 	})
 	if err != nil {
 		return nil, err
 	}
+	replicas := request.GetReplicas()
 	hasFailed := make([]bool, len(replicas))
 	for _, failure := range response.GetFailures() {
 		if int(failure.GetIndex()) >= len(replicas) {

@@ -183,6 +183,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	n.health = health.NewMonitor(config.DataDirectory, n.artifacts, n.runner)
 	n.shared.Health = n.health
 	n.artifacts.SetDiskCheck(n.health.CheckDisk)
+	n.artifacts.SetSpaceCheck(n.health.HasSpace)
 	n.shared.Debugger = commanddebug.NewService(commanddebug.Config{
 		NodeName: self.Name, TemporaryDirectory: filepath.Join(config.DataDirectory, "commands"), IsDiskFull: n.health.CheckDisk,
 	})

@@ -23,6 +23,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Decides how much of its disk a node gives to copies that it lacks.
+type PersistPurpose int32
+
+const (
+	// A sync, for which the node attempts every write.
+	PersistPurpose_PERSIST_PURPOSE_UNSPECIFIED PersistPurpose = 0
+	// A repair that needs this node, which refuses only what does not fit.
+	PersistPurpose_PERSIST_PURPOSE_REQUIRED_REPAIR PersistPurpose = 1
+	// A repair for which other nodes would do. The node keeps the space that it needs to take work.
+	PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR PersistPurpose = 2
+)
+
+// Enum value maps for PersistPurpose.
+var (
+	PersistPurpose_name = map[int32]string{
+		0: "PERSIST_PURPOSE_UNSPECIFIED",
+		1: "PERSIST_PURPOSE_REQUIRED_REPAIR",
+		2: "PERSIST_PURPOSE_OPTIONAL_REPAIR",
+	}
+	PersistPurpose_value = map[string]int32{
+		"PERSIST_PURPOSE_UNSPECIFIED":     0,
+		"PERSIST_PURPOSE_REQUIRED_REPAIR": 1,
+		"PERSIST_PURPOSE_OPTIONAL_REPAIR": 2,
+	}
+)
+
+func (x PersistPurpose) Enum() *PersistPurpose {
+	p := new(PersistPurpose)
+	*p = x
+	return p
+}
+
+func (x PersistPurpose) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PersistPurpose) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_artifact_proto_enumTypes[0].Descriptor()
+}
+
+func (PersistPurpose) Type() protoreflect.EnumType {
+	return &file_allstop_v1_artifact_proto_enumTypes[0]
+}
+
+func (x PersistPurpose) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PersistPurpose.Descriptor instead.
+func (PersistPurpose) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{0}
+}
+
 type PingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The callee pings the caller directly before it answers.
@@ -533,6 +586,7 @@ func (x *WriteArtifactRequest) GetContent() []byte {
 type PersistRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replicas      []*ArtifactReplica     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Purpose       PersistPurpose         `protobuf:"varint,3,opt,name=purpose,proto3,enum=allstop.v1.PersistPurpose" json:"purpose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +626,13 @@ func (x *PersistRequest) GetReplicas() []*ArtifactReplica {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *PersistRequest) GetPurpose() PersistPurpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return PersistPurpose_PERSIST_PURPOSE_UNSPECIFIED
 }
 
 type ArtifactReplica struct {
@@ -696,8 +757,10 @@ type PersistFailure struct {
 	// Into PersistRequest.replicas.
 	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// No node has the artifact. Otherwise the answering node's disk failed.
-	Lost          bool   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
-	Message       string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Lost    bool   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// The node has not attempted the copy, because its PersistPurpose leaves too little space.
+	LacksSpace    bool `protobuf:"varint,4,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +814,13 @@ func (x *PersistFailure) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *PersistFailure) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
 }
 
 type UploadRequest struct {
@@ -1147,9 +1217,10 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\x04R\x05build\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\tR\buploadId\x12\x18\n" +
-	"\acontent\x18\x04 \x01(\fR\acontent\"I\n" +
+	"\acontent\x18\x04 \x01(\fR\acontent\"\x7f\n" +
 	"\x0ePersistRequest\x127\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\"\xbf\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\x124\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xbf\x01\n" +
 	"\x0fArtifactReplica\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tbuild_set\x18\x02 \x01(\fR\bbuildSet\x12\x1d\n" +
@@ -1158,11 +1229,13 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\n" +
 	"\b_content\"I\n" +
 	"\x0fPersistResponse\x126\n" +
-	"\bfailures\x18\x01 \x03(\v2\x1a.allstop.v1.PersistFailureR\bfailures\"T\n" +
+	"\bfailures\x18\x01 \x03(\v2\x1a.allstop.v1.PersistFailureR\bfailures\"u\n" +
 	"\x0ePersistFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"h\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
+	"\vlacks_space\x18\x04 \x01(\bR\n" +
+	"lacksSpace\"h\n" +
 	"\rUploadRequest\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\tR\buploadId\x12:\n" +
 	"\tartifacts\x18\x02 \x03(\v2\x1c.allstop.v1.UploadedArtifactR\tartifacts\"a\n" +
@@ -1181,7 +1254,11 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x10ArtifactReferral\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tis_answer\x18\x02 \x01(\bR\bisAnswer\x12\x16\n" +
-	"\x06parent\x18\x03 \x01(\tR\x06parent2\x8f\x02\n" +
+	"\x06parent\x18\x03 \x01(\tR\x06parent*{\n" +
+	"\x0ePersistPurpose\x12\x1f\n" +
+	"\x1bPERSIST_PURPOSE_UNSPECIFIED\x10\x00\x12#\n" +
+	"\x1fPERSIST_PURPOSE_REQUIRED_REPAIR\x10\x01\x12#\n" +
+	"\x1fPERSIST_PURPOSE_OPTIONAL_REPAIR\x10\x022\x8f\x02\n" +
 	"\x14ArtifactStoreService\x122\n" +
 	"\x04Ping\x12\x17.allstop.v1.PingRequest\x1a\x11.allstop.v1.Empty\x12?\n" +
 	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12>\n" +
@@ -1206,63 +1283,66 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_artifact_proto_rawDescData
 }
 
+var file_allstop_v1_artifact_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_allstop_v1_artifact_proto_goTypes = []any{
-	(*PingRequest)(nil),           // 0: allstop.v1.PingRequest
-	(*LocateRequest)(nil),         // 1: allstop.v1.LocateRequest
-	(*LocateResponse)(nil),        // 2: allstop.v1.LocateResponse
-	(*ArtifactLocation)(nil),      // 3: allstop.v1.ArtifactLocation
-	(*ReadArtifactRequest)(nil),   // 4: allstop.v1.ReadArtifactRequest
-	(*ReadArtifactResponse)(nil),  // 5: allstop.v1.ReadArtifactResponse
-	(*ArtifactChunk)(nil),         // 6: allstop.v1.ArtifactChunk
-	(*WriteArtifactRequest)(nil),  // 7: allstop.v1.WriteArtifactRequest
-	(*PersistRequest)(nil),        // 8: allstop.v1.PersistRequest
-	(*ArtifactReplica)(nil),       // 9: allstop.v1.ArtifactReplica
-	(*PersistResponse)(nil),       // 10: allstop.v1.PersistResponse
-	(*PersistFailure)(nil),        // 11: allstop.v1.PersistFailure
-	(*UploadRequest)(nil),         // 12: allstop.v1.UploadRequest
-	(*UploadedArtifact)(nil),      // 13: allstop.v1.UploadedArtifact
-	(*ReuseResponse)(nil),         // 14: allstop.v1.ReuseResponse
-	(*DownloadRequest)(nil),       // 15: allstop.v1.DownloadRequest
-	(*DownloadBatchRequest)(nil),  // 16: allstop.v1.DownloadBatchRequest
-	(*DownloadBatchResponse)(nil), // 17: allstop.v1.DownloadBatchResponse
-	(*ArtifactReferral)(nil),      // 18: allstop.v1.ArtifactReferral
-	(*ArtifactRef)(nil),           // 19: allstop.v1.ArtifactRef
-	(*Empty)(nil),                 // 20: allstop.v1.Empty
+	(PersistPurpose)(0),           // 0: allstop.v1.PersistPurpose
+	(*PingRequest)(nil),           // 1: allstop.v1.PingRequest
+	(*LocateRequest)(nil),         // 2: allstop.v1.LocateRequest
+	(*LocateResponse)(nil),        // 3: allstop.v1.LocateResponse
+	(*ArtifactLocation)(nil),      // 4: allstop.v1.ArtifactLocation
+	(*ReadArtifactRequest)(nil),   // 5: allstop.v1.ReadArtifactRequest
+	(*ReadArtifactResponse)(nil),  // 6: allstop.v1.ReadArtifactResponse
+	(*ArtifactChunk)(nil),         // 7: allstop.v1.ArtifactChunk
+	(*WriteArtifactRequest)(nil),  // 8: allstop.v1.WriteArtifactRequest
+	(*PersistRequest)(nil),        // 9: allstop.v1.PersistRequest
+	(*ArtifactReplica)(nil),       // 10: allstop.v1.ArtifactReplica
+	(*PersistResponse)(nil),       // 11: allstop.v1.PersistResponse
+	(*PersistFailure)(nil),        // 12: allstop.v1.PersistFailure
+	(*UploadRequest)(nil),         // 13: allstop.v1.UploadRequest
+	(*UploadedArtifact)(nil),      // 14: allstop.v1.UploadedArtifact
+	(*ReuseResponse)(nil),         // 15: allstop.v1.ReuseResponse
+	(*DownloadRequest)(nil),       // 16: allstop.v1.DownloadRequest
+	(*DownloadBatchRequest)(nil),  // 17: allstop.v1.DownloadBatchRequest
+	(*DownloadBatchResponse)(nil), // 18: allstop.v1.DownloadBatchResponse
+	(*ArtifactReferral)(nil),      // 19: allstop.v1.ArtifactReferral
+	(*ArtifactRef)(nil),           // 20: allstop.v1.ArtifactRef
+	(*Empty)(nil),                 // 21: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
-	3,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
-	19, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
-	9,  // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
-	19, // 3: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
-	11, // 4: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
-	13, // 5: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	19, // 6: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
-	19, // 7: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	19, // 8: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
-	0,  // 9: allstop.v1.ArtifactStoreService.Ping:input_type -> allstop.v1.PingRequest
-	1,  // 10: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
-	7,  // 11: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
-	8,  // 12: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	12, // 13: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	12, // 14: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	7,  // 15: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	15, // 16: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	16, // 17: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
-	20, // 18: allstop.v1.ArtifactStoreService.Ping:output_type -> allstop.v1.Empty
-	2,  // 19: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	20, // 20: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	10, // 21: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	14, // 22: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	20, // 23: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	20, // 24: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	6,  // 25: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	17, // 26: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
-	18, // [18:27] is the sub-list for method output_type
-	9,  // [9:18] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
+	20, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	10, // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
+	0,  // 3: allstop.v1.PersistRequest.purpose:type_name -> allstop.v1.PersistPurpose
+	20, // 4: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	12, // 5: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
+	14, // 6: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
+	20, // 7: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	20, // 8: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	20, // 9: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
+	1,  // 10: allstop.v1.ArtifactStoreService.Ping:input_type -> allstop.v1.PingRequest
+	2,  // 11: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
+	8,  // 12: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
+	9,  // 13: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
+	13, // 14: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	13, // 15: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	8,  // 16: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	16, // 17: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	17, // 18: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
+	21, // 19: allstop.v1.ArtifactStoreService.Ping:output_type -> allstop.v1.Empty
+	3,  // 20: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	21, // 21: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	11, // 22: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	15, // 23: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	21, // 24: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	21, // 25: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	7,  // 26: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	18, // 27: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_artifact_proto_init() }
@@ -1278,13 +1358,14 @@ func file_allstop_v1_artifact_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_allstop_v1_artifact_proto_goTypes,
 		DependencyIndexes: file_allstop_v1_artifact_proto_depIdxs,
+		EnumInfos:         file_allstop_v1_artifact_proto_enumTypes,
 		MessageInfos:      file_allstop_v1_artifact_proto_msgTypes,
 	}.Build()
 	File_allstop_v1_artifact_proto = out.File

@@ -208,6 +208,7 @@ func (m *PersistRequest) CloneVT() *PersistRequest {
 		return (*PersistRequest)(nil)
 	}
 	r := new(PersistRequest)
+	r.Purpose = m.Purpose
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ArtifactReplica, len(rhs))
 		for k, v := range rhs {
@@ -285,6 +286,7 @@ func (m *PersistFailure) CloneVT() *PersistFailure {
 	r.Index = m.Index
 	r.Lost = m.Lost
 	r.Message = m.Message
+	r.LacksSpace = m.LacksSpace
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -704,6 +706,9 @@ func (this *PersistRequest) EqualVT(that *PersistRequest) bool {
 			}
 		}
 	}
+	if this.Purpose != that.Purpose {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -788,6 +793,9 @@ func (this *PersistFailure) EqualVT(that *PersistFailure) bool {
 		return false
 	}
 	if this.Message != that.Message {
+		return false
+	}
+	if this.LacksSpace != that.LacksSpace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1477,6 +1485,11 @@ func (m *PersistRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Purpose != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Purpose))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Replicas) > 0 {
 		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Replicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1629,6 +1642,16 @@ func (m *PersistFailure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksSpace {
+		i--
+		if m.LacksSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Message) > 0 {
 		i -= len(m.Message)
@@ -2188,6 +2211,9 @@ func (m *PersistRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Purpose != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Purpose))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2248,6 +2274,9 @@ func (m *PersistFailure) SizeVT() (n int) {
 	l = len(m.Message)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LacksSpace {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3528,6 +3557,25 @@ func (m *PersistRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purpose", wireType)
+			}
+			m.Purpose = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Purpose |= PersistPurpose(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3900,6 +3948,26 @@ func (m *PersistFailure) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Message = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,14 +33,8 @@ func (d *daemon) moveToSmallDisk() {
 	d.pool.waitUntilHealthy()
 }
 
-func (d *daemon) resizeDisk(size int) {
-	require.NoError(d.pool.t, unix.Mount("tmpfs", d.getDataPath(), "tmpfs", unix.MS_REMOUNT, fmt.Sprint("size=", size)))
-}
-
 func (d *daemon) fillDisk() {
-	var disk unix.Statfs_t
-	require.NoError(d.pool.t, unix.Statfs(d.getDataPath(), &disk))
-	require.ErrorIs(d.pool.t, os.WriteFile(d.getDataPath("ballast"), make([]byte, disk.Blocks*uint64(disk.Bsize)), 0o600), unix.ENOSPC)
+	require.ErrorIs(d.pool.t, os.WriteFile(d.getDataPath("ballast"), make([]byte, smallDiskSize), 0o600), unix.ENOSPC)
 }
 
 func (d *daemon) removeBallast() {

@@ -65,8 +65,6 @@ def main():
 	}
 	p.requireResult(running, "96")
 
-	// Once the node has space, it receives its share of the replicas, which is 10 MB and would fill it again.
-	full.resizeDisk(4 * smallDiskSize)
 	full.removeBallast()
 	full.fillDisk()
 	harness.WaitUntil(t, "the node is listed as impaired", func() bool {

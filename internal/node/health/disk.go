@@ -45,6 +45,18 @@ func (m *Monitor) CheckDisk() bool {
 	}
 }
 
+// HasSpace reports whether size more bytes fit on the disk. With keepsReserve, they must leave more free than ends a shortage.
+func (m *Monitor) HasSpace(size int64, keepsReserve bool) bool {
+	const keptReserveCount = 3
+	space, inodes, _ := measureDisk(m.directory)
+	neededSize, neededInodeCount := uint64(size), uint64(0)
+	if keepsReserve {
+		neededSize += keptReserveCount * space.getReserve(maxDiskReserve)
+		neededInodeCount = keptReserveCount * inodes.getReserve(maxInodeReserve)
+	}
+	return (space.capacity == 0 || space.free >= neededSize) && inodes.free >= neededInodeCount
+}
+
 func (m *Monitor) mayFillDisk() bool {
 	space, _, _ := measureDisk(m.directory)
 	return space.free < watchedFreeSize && !m.isImpaired(pb.ImpairmentKind_IMPAIRMENT_KIND_DISK)

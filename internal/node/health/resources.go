@@ -19,8 +19,12 @@ type resourceLevel struct {
 	free, capacity uint64
 }
 
+func (l resourceLevel) getReserve(maxReserve uint64) uint64 {
+	return min(l.capacity/reserveDivisor, maxReserve)
+}
+
 func (l resourceLevel) isShort(maxReserve uint64, wasShort bool) bool {
-	reserve := min(l.capacity/reserveDivisor, maxReserve)
+	reserve := l.getReserve(maxReserve)
 	if wasShort {
 		reserve *= 2
 	}
