@@ -7,8 +7,8 @@ import (
 	"testing"
 )
 
-// backgroundProgram sends each node a message every 10 ms. Its threads have too many peers to use shortcuts.
-const backgroundProgram = `
+// BackgroundProgram sends each of node_count nodes a message every 10 ms. Its threads have too many peers to use shortcuts.
+const BackgroundProgram = `
 def exchange(index):
     peers = None
     while not peers:
@@ -42,6 +42,6 @@ func (p *Pool) CountDelayedPackets() float64 {
 // ExhaustPacketBudgets starts a build that keeps the routers at their budgets until the test ends. Without it, a
 // router saves up a second of its budget, and so delays no packet of a workload that sends in bursts.
 func (p *Pool) ExhaustPacketBudgets() {
-	p.Client.SubmitProgram(backgroundProgram, "node_count="+strconv.Itoa(len(p.Nodes)))
+	p.Client.SubmitProgram(BackgroundProgram, "node_count="+strconv.Itoa(len(p.Nodes)))
 	WaitUntil(p.t, "the routers have delayed 20 packets for each node", func() bool { return p.CountDelayedPackets() >= float64(20*len(p.Nodes)) })
 }

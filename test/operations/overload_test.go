@@ -33,8 +33,9 @@ func checkDeathInCongestedPool(t *testing.T, listCandidates func(*pool) []*daemo
 	const nodeCount, packetSeries = 16, "allstop_mesh_packets_total"
 	p := startPool(t, poolOptions{controllerCount: 3, nodeCount: nodeCount, controllerFlags: harness.ListCongestedFlags(nodeCount)})
 	load := p.startLoad()
-	harness.WaitUntil(t, "a router has exceeded its packet budget", func() bool {
-		return sumMetric(p.controllers, "allstop_router_delayed_packets_total") > 0
+	p.runClient("run", harness.WriteProgram(t, harness.BackgroundProgram), "--detach", "--param", fmt.Sprint("node_count=", nodeCount))
+	harness.WaitUntil(t, "the routers have delayed 20 packets for each node", func() bool {
+		return sumMetric(p.controllers, "allstop_router_delayed_packets_total") >= 20*nodeCount
 	})
 	busiest := slices.MaxFunc(listCandidates(p), func(left, right *daemon) int {
 		return cmp.Compare(left.readMetric(packetSeries), right.readMetric(packetSeries))
