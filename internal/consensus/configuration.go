@@ -48,17 +48,22 @@ func (n *Node) RemoveMember(ctx context.Context, name string) error {
 		if _, found := status.FindMember(name); !found {
 			return nil, true, nil
 		}
-		voterCount, readyCount := 0, 0
+		voterCount, readyCount, failedCount := 0, 0, 0
 		for _, member := range status.Members {
 			if member.Name != name && !member.Learner {
 				voterCount++
 				if member.Ready {
 					readyCount++
+				} else if member.Failed {
+					failedCount++
 				}
 			}
 		}
-		if readyCount <= voterCount/2 {
+		if voterCount-failedCount <= voterCount/2 {
 			return nil, false, fmt.Errorf("%w: without %s, %d of %d voters are ready", ErrUnsafeChange, name, readyCount, voterCount)
+		}
+		if readyCount <= voterCount/2 {
+			return nil, false, nil // Each other voter is ready or failed within failureTicks.
 		}
 		return &memberChange{raftpb.ConfChangeRemoveNode, &pb.RaftMember{Name: name}}, false, nil
 	})
