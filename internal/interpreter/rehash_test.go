@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
 )
 
 // isRehashing reports whether some goroutine is inside the interpreter's rehash of a dict or set.
@@ -16,6 +18,7 @@ func isRehashing() bool {
 }
 
 func TestThreadReachesSafePointsDuringARehash(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	for name, statement := range map[string]string{
 		"assignment":    "for key in keys: table[key] = 0",
 		"setdefault":    "for key in keys: table.setdefault(key)",

@@ -105,6 +105,7 @@ def main():
 
 // Each program has threads on one node whose values would together exceed its heap several times.
 func TestThreadsTakeTurnsWithLargeValues(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	const prelude = `
 def spawn(function, *args): return spawn_thread(function, labels = {"os": "windows"}, *args)
 def run(count, function, *args): return set([join_thread(thread) for thread in [spawn(function, *args) for _ in range(count)]])
@@ -159,6 +160,7 @@ def main(): return join_thread(spawn_thread(work, labels = {"os": "windows"}))
 }
 
 func TestCollectedFailuresLeaveMemory(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	cluster := startSmallCluster(t, 3)
 	e2e.RequireResult(t, `[60000]`, cluster.RunProgram(`
 def check(): fail("#" * 60000)

@@ -26,6 +26,7 @@ var (
 // After each edit, the outputs must equal those of running all commands in a copy of the sources. Every file
 // keeps its size and modification time, and the compiler is installed outside the uploaded directories.
 func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const headerCount, unitCount = 4, 5
 	random := rand.New(rand.NewPCG(*editSeed, 0))

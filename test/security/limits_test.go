@@ -116,6 +116,7 @@ func TestLimitsOfWholeBuild(t *testing.T) {
 }
 
 func TestControllersDoNotHoldLargeResults(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const resultSize = 12 << 20
 	p := startPool(t)

@@ -5,9 +5,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
 )
 
 func TestSimulation(t *testing.T) {
+	harness.SkipUnlessLong(t) // It compiles the product and the standard library again.
 	binaryPath, err := buildSimulator(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	options := runOptions{binaryPath: binaryPath, scheduleCount: 40}
