@@ -22,6 +22,7 @@ func listMutants() map[string][]patch {
 		"stop-before-shard-state":    {replaceText(epoch, "len(c.unlistedShards) > 0 && ", "false && ")},
 		"refresh-beside-added-shard": {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
 		"clock-runs-during-stop":     {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
+		"revision-before-save":       {replaceText("allstop/internal/debugserver", "stopped.Revision > 1", "false")},
 		"main-listed-in-first-term": {
 			replaceMatches("allstop/internal/coordinator", `c.threads.PlaceThread\(shard.NewMainInfo.*`, "if c.record.Term == 1 { ${0} }"),
 		},

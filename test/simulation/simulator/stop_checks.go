@@ -42,6 +42,11 @@ type stoppedThread struct {
 func (b *build) checkRevision(revision *debugger.Stop) {
 	s, snapshot := b.stop, revision.GetSnapshot()
 	isFirst := s.revision == nil && snapshot.Revision == 1
+	if s.revision != nil {
+		if previous := s.revision.GetSnapshot(); previous.Epoch == snapshot.Epoch && previous.Revision >= snapshot.Revision {
+			reportViolation("P1 revision order", "revision %d of epoch %d follows revision %d", snapshot.Revision, snapshot.Epoch, previous.Revision)
+		}
+	}
 	s.revision, s.inspection, s.stoppedThreads = revision, nil, map[string]stoppedThread{}
 	listedNames := map[string]bool{}
 	for _, thread := range revision.ListThreads(debugger.Filter{}) {
@@ -163,6 +168,10 @@ func (b *build) checkCommandMayRun(name string) {
 	}
 	if thread := b.stop.stoppedThreads[name]; thread.run != nil && thread.run.process == kernel.GetProcess() {
 		reportViolation("P1 stopped command ran", "%s is shown as stopped on %s, and its command runs", name, thread.Node)
+	}
+	// A regeneration belongs to no listed thread.
+	if node := kernel.GetProcess().Host.Name; b.stop.revision.GetSnapshot().Complete && !b.pool.findMember(node).mayBeFenced() {
+		reportViolation("P1 stopped command ran", "the stop is complete, and a command of %s runs on %s", name, node)
 	}
 }
 
