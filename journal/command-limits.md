@@ -37,7 +37,11 @@ The disk can be full for a moment anyway, since `fallocate` takes no time. So a 
 The test, on a tmpfs of 128 MiB beside a build that cannot move, found two errors in the first version. A command that ended by `ENOSPC` was judged only after its result was made, so it
 counted as a bystander of its own kill, and ran for ever. And the store repeated `write` but not `open`, which is what fails when the inodes are used up.
 
+An audit then filled a disk with deleted files that were only mapped. Reading the code for other uncounted space found two more cases: paths beyond `PATH_MAX`, and deleted files in a tree, whose overlay has its own device number.
+Only root may examine `/proc/PID/map_files`, so another agent estimates from the mappings. That overcounts a sparse file, and undercounts one that is mapped in part.
+
 ## What remains
 
+- Some space is still not counted: a deleted file that only a socket, an `io_uring` or one thread's private descriptor table holds, and a directory that an unprivileged agent may not read. The node then reports a full disk, and its threads move if they can.
 - A command that fills the disk and deletes its files again between two checks, 10 ms apart, can fail a neighbor unnoticed.
 - Artifacts have no quota. A build that syncs them without end fills the pool's disks until they expire.

@@ -1,9 +1,14 @@
 package command
 
 import (
+	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -12,34 +17,112 @@ const blockSize = 512
 
 // measureTree counts blocks, because files may be sparse. It skips what it cannot read.
 func (p *linuxPlatform) measureTree(path string) (usage DiskUsage) {
-	_ = filepath.WalkDir(path, func(child string, _ fs.DirEntry, _ error) error {
-		if status := new(unix.Stat_t); unix.Lstat(child, status) == nil {
-			usage.addUsage(DiskUsage{status.Blocks * blockSize, 1})
-		}
-		return nil
-	})
+	if directory := openDirectoryAt(unix.AT_FDCWD, path); directory != nil {
+		measureDirectory(directory, &usage).Close()
+	}
 	return usage
 }
 
-func (t *supervisedTree) measureUnlinkedFiles() (usage DiskUsage) {
-	var directory, file unix.Stat_t
-	threads, _ := listDescendantThreads(t.supervisor.process.Process.Pid)
-	if unix.Stat(string(t.directory), &directory) != nil {
-		return usage
+// openDirectoryAt returns nil after an error.
+func openDirectoryAt(parent int, name string) *os.File {
+	descriptor, err := unix.Openat(parent, name, unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
 	}
-	isListed, isCounted := map[int]bool{}, map[uint64]bool{}
+	return os.NewFile(uintptr(descriptor), name)
+}
+
+// measureDirectory takes ownership of directory, and returns it opened again, or nil if the command has moved a subdirectory meanwhile.
+// It keeps one directory open and builds no path, so neither RLIMIT_NOFILE nor PATH_MAX limits the depth.
+func measureDirectory(directory *os.File, usage *DiskUsage) *os.File {
+	// After an error, the rest of the directory is skipped.
+	identity, _ := directory.Stat()
+	names, _ := directory.Readdirnames(-1)
+	for _, name := range names {
+		var status unix.Stat_t
+		if unix.Fstatat(int(directory.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW) == nil {
+			usage.addUsage(DiskUsage{status.Blocks * blockSize, 1})
+		}
+		if status.Mode&unix.S_IFMT != unix.S_IFDIR {
+			continue
+		}
+		child := openDirectoryAt(int(directory.Fd()), name)
+		if child == nil {
+			continue
+		}
+		directory.Close()
+		if child = measureDirectory(child, usage); child == nil {
+			return nil
+		}
+		directory = openDirectoryAt(int(child.Fd()), "..")
+		child.Close()
+		if info, _ := directory.Stat(); !os.SameFile(info, identity) {
+			directory.Close()
+			return nil
+		}
+	}
+	return directory
+}
+
+// unlinkedFiles collects the sizes of the files without a name on some devices.
+type unlinkedFiles struct {
+	isCountedDevice map[uint64]bool
+	sizesByInode    map[uint64]int64
+}
+
+func (t *supervisedTree) measureUnlinkedFiles() (usage DiskUsage) {
+	files := unlinkedFiles{map[uint64]bool{}, map[uint64]int64{}}
+	files.addDevice(string(t.directory))
+	threads, _ := listDescendantThreads(t.supervisor.process.Process.Pid)
+	isListed := map[int]bool{}
 	for _, thread := range threads {
 		if thread.state == stateExited || isListed[thread.pid] {
 			continue
 		}
-		isListed[thread.pid] = true
+		if isListed[thread.pid] = true; t.overlay != nil {
+			files.addDevice(thread.getPath() + "root" + t.overlay.Roots[0])
+		}
 		paths, _ := filepath.Glob(thread.getPath() + "fd/*")
 		for _, path := range paths {
-			if unix.Stat(path, &file) == nil && file.Nlink == 0 && file.Dev == directory.Dev && !isCounted[file.Ino] {
-				isCounted[file.Ino] = true
-				usage.addUsage(DiskUsage{file.Blocks * blockSize, 1})
-			}
+			_ = files.addFile(path) // The descriptor may have been closed.
 		}
+		files.addMappedFiles(thread.tid)
+	}
+	for _, size := range files.sizesByInode {
+		usage.addUsage(DiskUsage{size, 1})
 	}
 	return usage
+}
+
+func (u unlinkedFiles) addDevice(path string) {
+	if status := new(unix.Stat_t); unix.Stat(path, status) == nil {
+		u.isCountedDevice[status.Dev] = true
+	}
+}
+
+func (u unlinkedFiles) addFile(path string) error {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	if err == nil && status.Nlink == 0 && u.isCountedDevice[status.Dev] {
+		u.sizesByInode[status.Ino] = status.Blocks * blockSize
+	}
+	return err
+}
+
+// addMappedFiles needs CAP_SYS_ADMIN for exact sizes. Without it, a file counts up to the end of its last mapping.
+func (u unlinkedFiles) addMappedFiles(tid int) {
+	process, err := procfs.NewProc(tid)
+	if err != nil {
+		return
+	}
+	mappings, _ := process.ProcMaps() // A process that has exited has none.
+	for _, mapping := range mappings {
+		if !strings.HasSuffix(mapping.Pathname, " (deleted)") {
+			continue
+		}
+		err := u.addFile(fmt.Sprintf("/proc/%d/map_files/%x-%x", tid, mapping.StartAddr, mapping.EndAddr))
+		if errors.Is(err, fs.ErrPermission) && u.isCountedDevice[mapping.Dev] {
+			u.sizesByInode[mapping.Inode] = max(u.sizesByInode[mapping.Inode], mapping.Offset+int64(mapping.EndAddr-mapping.StartAddr))
+		}
+	}
 }

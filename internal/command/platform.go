@@ -44,7 +44,7 @@ type processTree interface {
 	// killFrozenProcesses is killProcesses for a frozen tree, whose exit may need the thaw that follows.
 	killFrozenProcesses()
 	readOutput() (stdout, stderr []byte)
-	// measureUnlinkedFiles covers the files that exist only because a process has them open.
+	// measureUnlinkedFiles covers the files that exist only because a process has them open or mapped.
 	measureUnlinkedFiles() DiskUsage
 	// releaseResources requires that the tree is thawed, and has exited or was never started.
 	releaseResources()

@@ -30,6 +30,7 @@ type supervisedTree struct {
 	platform   *linuxPlatform
 	directory  commandDirectory
 	program    string
+	overlay    *Overlay
 	supervisor *supervisor
 	tracer     *tracer
 	// stopsReleased is the result of tracer.releaseStops at the last thaw.
@@ -43,7 +44,7 @@ type supervisedTree struct {
 }
 
 func (p *linuxPlatform) prepareTree(directory commandDirectory, process Process) (processTree, error) {
-	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], exit: make(chan Exit, 1)}
+	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, exit: make(chan Exit, 1)}
 	if err := tree.acquireResources(process); err != nil {
 		tree.releaseResources()
 		return nil, err

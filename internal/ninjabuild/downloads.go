@@ -35,7 +35,11 @@ func (d *downloader) addReport(ctx context.Context, r *report) {
 	enqueueDownload := func(ref *pb.ArtifactRef, description string, useContent func([]byte) error) {
 		d.refs, d.queue = append(d.refs, ref), append(d.queue, smallDownload{description, useContent, r.downloadResults})
 	}
-	enqueueDownload(r.accessRef, "the access list of "+r.edge.Outputs[0], r.decodeAccesses)
+	if r.accessRef == nil {
+		r.downloadResults <- nil
+	} else {
+		enqueueDownload(r.accessRef, "the access list of "+r.edge.Outputs[0], r.decodeAccesses)
+	}
 	for index, change := range r.changes {
 		switch ref, path := change.GetFile(), r.getStagingPath(index); {
 		case ref == nil:

@@ -28,7 +28,9 @@ def run_edge(index, rule, command, inputs, implicit_inputs, order_only_inputs, o
     """A debugger shows the parameters as the variables of the edge."""
     result = execute_command(index, command, inputs + implicit_inputs, details)
     output = filter_output(result.stdout + result.stderr, details.include_prefix)
-    report = {"index": index, "accesses": sync_artifact(result.accesses)}
+
+    # A command that was killed for its disk use has no access list.
+    report = {"index": index, "accesses": result.accesses and sync_artifact(result.accesses)}
     if result.exit_code != 0:
         publish_value(report, "FAILED: %s\n%s\n%s" % (" ".join(outputs), command, output))
         problem = "ran out of memory" if result.out_of_memory else "exited with code %d" % result.exit_code

@@ -71,15 +71,39 @@ func TestForkLoopsSpareOtherBuilds(t *testing.T) {
 
 func TestCommandThatFillsTheDiskSparesOtherBuilds(t *testing.T) {
 	t.Parallel()
+	t.Run("own account", func(t *testing.T) { testFullDisk(t, os.Geteuid(), "env") })
+	t.Run("unprivileged", func(t *testing.T) { testFullDisk(t, unprivilegedID, getAccountChange()...) })
+}
+
+// mappingScript fills the disk with files that have neither a name nor a descriptor.
+const mappingScript = `exec python3 -c '
+import ctypes, mmap, os, time
+try:
+    for _ in range(25):
+        descriptor = os.open("data", os.O_RDWR | os.O_CREAT)
+        os.remove("data")
+        os.posix_fallocate(descriptor, 0, 8 << 20)
+        ctypes.CDLL(None).mmap(None, ctypes.c_size_t(8 << 20), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        os.close(descriptor)
+except OSError:
+    os.system("head -c 8M /dev/zero > remainder")
+time.sleep(600)'`
+
+// deepDirectoryScript fills the disk at a path that is longer than PATH_MAX.
+const deepDirectoryScript = `name=$(printf %0200d 0); for _ in {1..30}; do mkdir $name; cd $name; done; head -c 200M /dev/zero > zeros; sleep 600`
+
+func testFullDisk(t *testing.T, ownerID int, wrapper ...string) {
+	t.Parallel()
+	requirePrograms(t, "python3")
 	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "2")
 	directory := cluster.GetMember("node-2").DataDirectory
-	cluster.KillMember("node-2")
+	cluster.StopMembers()
 	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=128M,nr_inodes=20000,mode=755"); err != nil {
 		t.Skipf("mounting a tmpfs needs privilege: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
-	cluster.StartMembers()
-	requireContainedFailures(t, cluster, "the node's disk is nearly full",
+	startWrappedMembers(t, cluster, ownerID, wrapper)
+	requireContainedFailures(t, cluster, "the node's disk is nearly full", mappingScript, deepDirectoryScript,
 		`head -c 200M /dev/zero > zeros`,
 		`head -c 200M /dev/zero > /tmp/zeros; sleep 600`,
 		`exec 3> zeros; rm zeros; head -c 200M /dev/zero >&3; sleep 600`,

@@ -51,12 +51,16 @@ func wrapCommand(t *testing.T, command *exec.Cmd, wrapper []string) *exec.Cmd {
 func startWrappedCluster(t *testing.T, ownerID int, wrapper ...string) *harness.Cluster {
 	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "2")
 	cluster.StopMembers()
+	startWrappedMembers(t, cluster, ownerID, wrapper)
+	return cluster
+}
+
+func startWrappedMembers(t *testing.T, cluster *harness.Cluster, ownerID int, wrapper []string) {
 	testDirectory := filepath.Dir(filepath.Dir(cluster.Directory))
 	script := `chmod 755 "$0" "$(dirname "$1")" && chown -R "$2" "$1"`
 	harness.RunCommand(t, exec.Command("sh", "-c", script, testDirectory, cluster.Directory, strconv.Itoa(ownerID))).RequireSuccess(t)
 	up := harness.NewCommand(harness.NewContext(t), "cluster", "up", "--directory", cluster.Directory)
 	harness.RunCommand(t, wrapCommand(t, up, wrapper)).RequireSuccess(t)
-	return cluster
 }
 
 // runForAccounts runs test on a cluster of the present user, and if that is root, also on one of an unprivileged user.
