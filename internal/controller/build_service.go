@@ -48,7 +48,7 @@ func (s *buildService) GetTrace(request *pb.BuildRequest, stream grpc.ServerStre
 		return err
 	}
 	if access.coordinator == nil {
-		return coordinator.SendSavedTrace(ctx, request.Build, access.record.TraceSegments, c.artifacts, stream.Send)
+		return coordinator.SendSavedTrace(ctx, access.record, c.artifacts, stream.Send)
 	}
 	return access.coordinator.SendTrace(ctx, stream.Send)
 }

@@ -92,7 +92,7 @@ type Coordinator struct {
 	trace             *trace.Collector
 	// pendingEnd is how the build is going to end, and end is set once Raft has recorded that.
 	pendingEnd, end *pb.BuildEnd
-	// awaitedShards holds the shards whose last log lines an ending build waits for.
+	// awaitedShards has the shards whose last state an ending build lacks, with true for those that it waits for.
 	awaitedShards map[ids.Shard]bool
 	// abandonLog cancels the saving of the last log lines.
 	abandonLog context.CancelFunc

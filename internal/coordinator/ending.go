@@ -67,6 +67,9 @@ func (c *Coordinator) completeEnd() {
 		c.pendingEnd.Error += otherFailures
 		c.pendingEnd.OtherFailuresSize = uint32(len(otherFailures))
 	}
+	if len(c.awaitedShards) > 0 {
+		c.trace.AddTruncation()
+	}
 	liveCount, endedCount := c.threads.CountThreads()
 	c.pendingEnd.ThreadCount = uint64(liveCount + endedCount)
 	c.pendingEnd.DroppedMessageCount = c.termination.countDroppedMessages()
@@ -94,7 +97,7 @@ func (c *Coordinator) finishBuild() {
 
 	var writers sync.WaitGroup
 	var update *pb.BuildUpdate
-	writers.Go(func() { update = c.writeLastTraceSegment() })
+	writers.Go(func() { update = c.writeLastTraceSegment(pendingEnd) })
 	if pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
 		writers.Go(func() { pendingEnd.FailureCut = c.writeFailureCut(requestTime) })
 	}
@@ -125,8 +128,8 @@ func (c *Coordinator) finishBuild() {
 	})
 }
 
-// requestLastState asks the nodes for the log lines that are still on their way, and for their parts of a failure cut.
-// A build that succeeds has no such lines, since each shard's passive state follows its lines.
+// requestLastState asks the nodes for the log lines and spans that are still on their way, and for their parts of a failure cut.
+// A build that succeeds has none, since each shard's passive state follows them.
 func (c *Coordinator) requestLastState() {
 	c.debug.EndBuild()
 	if c.pendingEnd.State == pb.BuildState_BUILD_STATE_SUCCEEDED {
@@ -139,7 +142,9 @@ func (c *Coordinator) requestLastState() {
 	// A node answers an assignment that has the program with the whole state of its shards, unless it is still recovering them.
 	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Program: c.record.Program}}}, nodes...)
 	for _, record := range c.shards {
-		c.awaitedShards[ids.Shard(record.Id)] = record.Current.GetGeneration() == record.Active.GetGeneration()
+		if record.Active != nil {
+			c.awaitedShards[ids.Shard(record.Id)] = record.Current.GetGeneration() == record.Active.Generation
+		}
 	}
 }
 

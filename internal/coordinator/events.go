@@ -32,7 +32,7 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 				c.releaseReport(node, m)
 			}
 		})
-	case *pb.NodeFrame_Events, *pb.NodeFrame_Spans, *pb.NodeFrame_LeaseRequest, *pb.NodeFrame_SlotStatus:
+	case *pb.NodeFrame_Events, *pb.NodeFrame_LeaseRequest, *pb.NodeFrame_SlotStatus:
 		c.loop.PostEvent(eventloop.Bulk, func() { c.applyFrame(node, frame) })
 	default:
 		c.loop.PostEvent(eventloop.Control, func() { c.applyFrame(node, frame) })
@@ -41,8 +41,6 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 
 func (c *Coordinator) applyFrame(node string, frame *pb.NodeFrame) {
 	switch m := c.members[node]; {
-	case frame.GetSpans() != nil:
-		c.addSpans(node, frame.GetSpans())
 	case m != nil && frame.GetEvents() != nil:
 		c.applyEvents(node, m, frame.GetEvents())
 	case m != nil && frame.GetLeaseRequest() != nil:
@@ -144,7 +142,7 @@ func (c *Coordinator) applyEvents(node string, m *member, events *pb.BuildEvents
 		c.debug.AdmitLogpointOutput(events.LogpointOutput)
 	}
 	for _, shardEvents := range events.Shards {
-		// A build that is ending takes only a whole state, which has all unsaved lines (requestLastState).
+		// A build that is ending takes only a whole state, which has all unsaved lines and spans (requestLastState).
 		if c.pendingEnd == nil || shardEvents.Full {
 			c.applyShardEvents(node, shardEvents)
 		}
@@ -176,6 +174,7 @@ func (c *Coordinator) applyShardEvents(node string, events *pb.ShardEvents) {
 		c.threads.ApplyEvents(events)
 		c.termination.applyEvents(events)
 		c.appendLines(c.debug.AdmitLines(c.log.receiveLines(events.Lines)))
+		c.addSpans(events)
 		if events.Full {
 			c.acknowledgeLines(shard)
 			c.debug.HandleShardState(shard, time.Now())

@@ -201,7 +201,10 @@ func (c *Coordinator) noteSavedLines(update *pb.BuildUpdate, lines []*pb.LogLine
 
 func (c *Coordinator) acknowledgeLines(shardID ids.Shard) {
 	if count := c.log.savedCounts[uint32(shardID)]; count > 0 {
-		acknowledgement := &pb.LogAcknowledgement{Shard: uint32(shardID), SavedLineCount: count}
-		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_LogAcknowledgement{LogAcknowledgement: acknowledgement}}, c.shards[shardID].Current.GetOwner().GetName())
+		c.sendAcknowledgement(&pb.LogAcknowledgement{Shard: uint32(shardID), SavedLineCount: count})
 	}
+}
+
+func (c *Coordinator) sendAcknowledgement(saved *pb.LogAcknowledgement) {
+	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_LogAcknowledgement{LogAcknowledgement: saved}}, c.shards[saved.Shard].Current.GetOwner().GetName())
 }

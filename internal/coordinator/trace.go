@@ -14,27 +14,22 @@ import (
 )
 
 const (
-	// traceSaveInterval applies to the records of nodes, which keep them until they are saved.
+	// traceSaveInterval applies to the records of shards, which keep them until they are saved.
 	traceSaveInterval = 30 * time.Second
 	// epochSaveDelay keeps the saving of an epoch's span away from the stop and the inspection that
 	// follows it. No node has that span, so a crash within the delay loses it.
 	epochSaveDelay = time.Second
-	// lastTraceTimeout bounds how long the last records can delay the end of a build.
-	lastTraceTimeout = 2 * time.Second
+	// cancelledTraceTimeout bounds how long the last records can delay a kill. Other builds wait beyond a node's verdict.
+	cancelledTraceTimeout = 2 * time.Second
 )
 
-func (c *Coordinator) addSpans(node string, batch *pb.SpanBatch) {
-	batch.Node = node
-	if !c.trace.AddBatch(batch) {
-		c.acknowledgeSpans(node, trace.GetSequenceLimit(batch))
+func (c *Coordinator) addSpans(events *pb.ShardEvents) {
+	if batches := events.Spans; !c.trace.AddShardSpans(events) && len(batches) > 0 {
+		c.sendAcknowledgement(&pb.LogAcknowledgement{Shard: events.Shard, SavedSpanCount: trace.GetSequenceLimit(batches[len(batches)-1])})
 	}
 	if c.trace.IsSegmentFull() {
 		c.traceSignal.NotifyReceiver()
 	}
-}
-
-func (c *Coordinator) acknowledgeSpans(node string, sequenceLimit uint64) {
-	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_SavedSpanLimit{SavedSpanLimit: sequenceLimit}}, node)
 }
 
 func (c *Coordinator) getTraceContent() (segments []*pb.ArtifactRef, tail *pb.TraceSegment) {
@@ -75,16 +70,16 @@ func (c *Coordinator) saveTraceSegment(ctx context.Context, index int, segment *
 	if err := c.updateBuild(c.done, update); err != nil {
 		return err
 	}
-	sequenceLimits := map[string]uint64{}
+	savedCounts := map[uint32]uint64{}
 	for _, batch := range segment.Batches {
-		sequenceLimits[batch.Node] = trace.GetSequenceLimit(batch)
+		if batch.Node != "" {
+			savedCounts[batch.Shard] = trace.GetSequenceLimit(batch)
+		}
 	}
 	c.loop.RunEvent(func() {
 		c.trace.NoteSaved(segment, update.TraceSegment)
-		for node := range c.members {
-			if limit := sequenceLimits[node]; limit > 0 {
-				c.acknowledgeSpans(node, limit)
-			}
+		for shard, count := range savedCounts {
+			c.sendAcknowledgement(&pb.LogAcknowledgement{Shard: shard, SavedSpanCount: count})
 		}
 	})
 	return nil
@@ -100,38 +95,50 @@ func (c *Coordinator) writeTraceSegment(ctx context.Context, index int, segment 
 	return update, err
 }
 
-// writeLastTraceSegment returns the update that completes the trace. The build's end joins that update, so the trace
-// adds no write to Raft.
-func (c *Coordinator) writeLastTraceSegment() *pb.BuildUpdate {
-	ctx, cancel := context.WithTimeout(c.done, lastTraceTimeout)
+// writeLastTraceSegment returns the update that completes the trace, and notes a failure in end. The build's end joins
+// that update, so the trace adds no write to Raft.
+func (c *Coordinator) writeLastTraceSegment(end *pb.BuildEnd) *pb.BuildUpdate {
+	timeout := failedLogTimeout
+	if end.State == pb.BuildState_BUILD_STATE_CANCELLED {
+		timeout = cancelledTraceTimeout
+	}
+	ctx, cancel := context.WithTimeout(c.done, timeout)
 	defer cancel()
 	segments, tail := c.getTraceContent()
 	update, err := c.writeTraceSegment(ctx, len(segments), tail)
-	if err != nil {
+	if end.HasUnsavedSpans = err != nil; end.HasUnsavedSpans {
 		slog.Warn("the last trace records of a build were not saved", "build", c.record.Id, "error", err)
 	}
 	return update
 }
 
+// getEndedTraceTail returns what follows the saved segments of an ended build.
+func getEndedTraceTail(record *pb.BuildRecord) []*pb.SpanBatch {
+	if record.End.GetHasUnsavedSpans() {
+		return []*pb.SpanBatch{trace.NewTruncation(time.UnixMilli(record.End.EndTimeUnixMs))}
+	}
+	return nil
+}
+
 // SendTrace serves BuildService.GetTrace.
 func (c *Coordinator) SendTrace(ctx context.Context, send func(*pb.TraceSegment) error) error {
 	segments, tail := c.getTraceContent()
-	if err := SendSavedTrace(ctx, c.record.Id, segments, c.store.artifacts, send); err != nil {
+	if err := SendSavedTrace(ctx, &pb.BuildRecord{Id: c.record.Id, TraceSegments: segments}, c.store.artifacts, send); err != nil {
 		return err
 	}
 	return send(tail)
 }
 
 // SendSavedTrace serves BuildService.GetTrace for a build that has no coordinator.
-func SendSavedTrace(ctx context.Context, build uint64, segments []*pb.ArtifactRef, artifacts *artifact.Remote, send func(*pb.TraceSegment) error) error {
-	for index, ref := range segments {
+func SendSavedTrace(ctx context.Context, record *pb.BuildRecord, artifacts *artifact.Remote, send func(*pb.TraceSegment) error) error {
+	for index, ref := range record.TraceSegments {
 		segment := &pb.TraceSegment{}
-		if err := (messageStore{artifacts, build}).readMessage(ctx, ref, segment, "trace segment", trace.FormatVersion); err != nil {
+		if err := (messageStore{artifacts, record.Id}).readMessage(ctx, ref, segment, "trace segment", trace.FormatVersion); err != nil {
 			return status.Errorf(getReadErrorCode(err), "read part %d of the build's trace: %v", index+1, err)
 		}
 		if err := send(segment); err != nil {
 			return err
 		}
 	}
-	return nil
+	return send(&pb.TraceSegment{FormatVersion: trace.FormatVersion, Batches: getEndedTraceTail(record)})
 }

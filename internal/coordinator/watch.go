@@ -82,7 +82,7 @@ func WatchEndedBuild(ctx context.Context, record *pb.BuildRecord, artifacts *art
 		}
 	}
 	if request.Spans {
-		if err := w.sendNewSpans(ctx, segmentedList[*pb.SpanBatch]{segments: record.TraceSegments}); err != nil {
+		if err := w.sendNewSpans(ctx, segmentedList[*pb.SpanBatch]{segments: record.TraceSegments, tail: getEndedTraceTail(record)}); err != nil {
 			return err
 		}
 	}

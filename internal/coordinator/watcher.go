@@ -101,7 +101,7 @@ func (w *watcher) sendNewSpans(ctx context.Context, content segmentedList[*pb.Sp
 			slog.Warn("a watcher misses a part of the build's trace", "build", w.store.build, "error", w.traceErr)
 		}
 		w.traceCursor.elementCount = 0
-		return []*pb.SpanBatch{trace.NewTruncation()}, nil
+		return []*pb.SpanBatch{trace.NewTruncation(time.Now())}, nil
 	}
 	return content.sendElements(&w.traceCursor, readSegment, w.sendSpans)
 }

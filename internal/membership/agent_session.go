@@ -55,10 +55,10 @@ func (s *Session) SendFrame(frame *pb.NodeFrame) {
 // isProgressOnly reports whether no thread, stop or successful end of a build waits for frame.
 func isProgressOnly(frame *pb.NodeFrame) bool {
 	shards := frame.GetEvents().GetShards()
-	return frame.GetSpans() != nil || len(shards) > 0 && !slices.ContainsFunc(shards, func(events *pb.ShardEvents) bool {
+	return len(shards) > 0 && !slices.ContainsFunc(shards, func(events *pb.ShardEvents) bool {
 		progress := &pb.ShardEvents{
 			Shard: events.Shard, Generation: events.Generation, DroppedMessageCount: events.DroppedMessageCount,
-			Started: events.Started, Ended: events.Ended,
+			Started: events.Started, Ended: events.Ended, Spans: events.Spans,
 		}
 		if events.Passive.GetThreadCount() > 0 {
 			progress.Passive = events.Passive

@@ -111,7 +111,7 @@ func newBuild(n *node, id uint64) *build {
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
 	b.executor = executor.New(executor.Config{Build: id, Node: n.record, Artifacts: n.artifacts, Commands: b.commands, Host: b, Shared: n.shared})
 	b.segments = segmentStore{ctx: b.ctx, build: id, artifacts: n.artifacts, readPermits: semaphore.NewWeighted(maxChunkReadCount)}
-	b.link = newCoordinatorLink(id, n.record.Peer.Name, firstSequence, &b.buildLock)
+	b.link = newCoordinatorLink(id, n.record.Peer.Name, firstSequence)
 	b.clock = buildclock.New(b.runLocked)
 	b.scheduler = scheduler.New(&b.Mutex, n.interpreterPool, getMemoryBudget())
 	b.gate = gate.New(b.ctx, gate.Config{
@@ -170,10 +170,9 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 		b.balancer.applyMove(kind.Move)
 	case *pb.ControllerFrame_Request:
 		b.answerRequest(kind.Request)
-	case *pb.ControllerFrame_SavedSpanLimit:
-		b.link.trace.DiscardSpans(kind.SavedSpanLimit)
 	case *pb.ControllerFrame_LogAcknowledgement:
 		if host := b.shards.findRunningHost(ids.Shard(kind.LogAcknowledgement.Shard)); host != nil {
+			host.shard.DiscardSpans(kind.LogAcknowledgement.SavedSpanCount)
 			host.discardLines(kind.LogAcknowledgement.SavedLineCount)
 			b.balancer.scheduleStatus()
 		}

@@ -18,7 +18,7 @@ import (
 
 // A successor that got a shard's passive state before its results would end the build without them.
 func TestSuccessorOnTheSameSessionGetsNoEventsBeforeItsAssignment(t *testing.T) {
-	session, link := &membership.Session{}, newCoordinatorLink(1, "node-1", 0, &buildLock{})
+	session, link := &membership.Session{}, newCoordinatorLink(1, "node-1", 0)
 	link.adoptSession(session, 1)
 	link.beginResync()
 
@@ -39,7 +39,7 @@ func (emptyLog) FlushEntries()                        {}
 func TestNewGenerationWakesThreadsThatWaitedForThePreviousLog(t *testing.T) {
 	lock, retryCount := &buildLock{}, 0
 	waiter := scheduler.New(lock, scheduler.NewPool(1), 0).NewTask(nil, func() { retryCount++ })
-	set := newShardSet(shardServices{memory: newSharedMemory(), lock: lock, link: newCoordinatorLink(1, "node-1", 0, lock), notifyCommit: func() {}})
+	set := newShardSet(shardServices{memory: newSharedMemory(), lock: lock, link: newCoordinatorLink(1, "node-1", 0), notifyCommit: func() {}})
 	host := &shardHost{
 		set: set, id: 1, configuration: &pb.LogConfiguration{Generation: 2}, writer: emptyLog{},
 		isRunning: true, congestionWaiters: scheduler.WaitList{waiter},
@@ -55,7 +55,7 @@ func TestEnvelopesAreAcknowledgedBetweenFrequentStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lock, self := &buildLock{}, &pb.Peer{Name: "node-1"}
 		set := newShardSet(shardServices{
-			self: self, memory: newSharedMemory(), lock: lock, link: newCoordinatorLink(1, self.Name, 0, lock), clock: buildclock.New(lock.runLocked),
+			self: self, memory: newSharedMemory(), lock: lock, link: newCoordinatorLink(1, self.Name, 0), clock: buildclock.New(lock.runLocked),
 			notifyCommit: func() {}, startThread: func(*shardHost, *pb.ThreadImage, bool) {},
 		})
 		for id := range ids.Shard(2) {

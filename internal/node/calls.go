@@ -61,6 +61,9 @@ func (t *threadRun) performCall(request *pb.Request) (*pb.Outcome, error) {
 	} else if err != nil {
 		call = &pb.CallRecord{Operation: call.Operation, Outcome: newErrorOutcome(err)}
 	}
+	if call.Operation == pb.Operation_OPERATION_RUN_COMMAND {
+		t.attachSpans()
+	}
 	if content := call.Outcome.GetContent(); len(content) > maxInlineSize {
 		call.Outcome = nil
 		h.applyEffects(h.shard.RecordCall(t.id, call))
@@ -96,6 +99,7 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 		return t.printLine(request, call)
 	case *pb.Request_Command:
 		result, err := t.runCommand(kind.Command)
+		call.WarningHash = t.recordWarning(kind.Command, result)
 		if call.Outcome = (&pb.Outcome{Command: result}); len(result.GetOutputs()) > 0 {
 			call.Request = request
 		}

@@ -24,7 +24,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	}
 	t.recordWakeup()
 	t.commandRunCount = math.MaxUint64
-	span := b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
+	span := t.host.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")
 	job := &executor.Job{Request: request, Producer: t.getProducer(), HasMoved: t.image.Info.Shard != uint32(t.host.id)}
 	if t.image.TrapSiteCount != 0 {
 		job.ForceReason = "its thread stopped at a breakpoint"
@@ -32,11 +32,11 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	job.HandleStart = func() {
 		b.runLocked(func() {
 			t.noteCommandStart()
-			b.link.trace.EndSpan(span, "")
-			span = b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, t.image.Info.Id, trace.DescribeCommand(request.Argv))
+			t.host.trace.EndSpan(span, "")
+			span = t.host.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, t.image.Info.Id, trace.DescribeCommand(request.Argv))
 		})
 	}
-	job.HandleExit = func(result *pb.CommandResult) { b.recordCommandExit(span, result) }
+	job.HandleExit = func(result *pb.CommandResult) { t.host.recordCommandExit(span, result) }
 	b.executor.EnqueueJob(job, !t.hasRunCommand)
 	t.job, t.hasRunCommand = job, true
 	if t.fitsEveryCandidate(request) {
@@ -54,7 +54,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	if t.job = nil; job.NeedsRelease() {
 		t.failedJob = job
 	}
-	t.recordCommandEnd(span, request, result)
+	t.recordCommandEnd(span, result)
 	return result, err
 }
 

@@ -3,15 +3,10 @@ package node
 import (
 	"fmt"
 	"log/slog"
-	"time"
 
 	"allstop/internal/membership"
 	"allstop/internal/pb"
-	"allstop/internal/trace"
 )
-
-// spanSendDelay batches the records of the trace. It is also how much of them a crash of the node loses.
-const spanSendDelay = 250 * time.Millisecond
 
 // coordinatorLink sends the frames of one build to its coordinator. The build's lock guards it.
 //
@@ -23,7 +18,7 @@ type coordinatorLink struct {
 	// session and term are those of the coordinator's last frame.
 	session *membership.Session
 	term    uint64
-	// syncedSession is the session on which the present coordinator got the whole state, or nil. Events and spans are
+	// syncedSession is the session on which the present coordinator got the whole state, or nil. Events are
 	// changes to that state, so they are sent on no other.
 	syncedSession *membership.Session
 	eventSequence uint64
@@ -31,7 +26,6 @@ type coordinatorLink struct {
 	logpointSequence uint64
 
 	fatalError    string
-	trace         *trace.Recorder
 	lastRequestID uint64
 	requests      map[uint64]pendingRequest
 }
@@ -42,10 +36,8 @@ type pendingRequest struct {
 	handleResponse func(*pb.ControllerFrame)
 }
 
-func newCoordinatorLink(build uint64, nodeName string, firstSequence uint64, lock *buildLock) *coordinatorLink {
-	l := &coordinatorLink{build: build, nodeName: nodeName, eventSequence: firstSequence, requests: map[uint64]pendingRequest{}}
-	l.trace = trace.NewRecorder(firstSequence, lock.newDelayedCall(spanSendDelay, l.sendNewSpans))
-	return l
+func newCoordinatorLink(build uint64, nodeName string, firstSequence uint64) *coordinatorLink {
+	return &coordinatorLink{build: build, nodeName: nodeName, eventSequence: firstSequence, requests: map[uint64]pendingRequest{}}
 }
 
 // adoptSession follows the coordinator that has sent a frame with term on session.
@@ -62,7 +54,6 @@ func (l *coordinatorLink) isSynced() bool { return l.session == l.syncedSession 
 // beginResync sends the link's own part of the whole state. The caller sends the rest before it releases the lock.
 func (l *coordinatorLink) beginResync() {
 	l.syncedSession, l.logpointSequence = l.session, 0
-	l.trace.SendUnsavedSpans(l.sendSpanBatch)
 	for _, request := range l.requests {
 		l.sendFrame(request.frame)
 	}
@@ -108,14 +99,4 @@ func (l *coordinatorLink) failBuild(err error) {
 	slog.Error("build cannot continue", "build", l.build, "error", err)
 	l.fatalError = fmt.Sprintf("on %s: %v", l.nodeName, err)
 	l.sendEvents(&pb.BuildEvents{FatalError: l.fatalError})
-}
-
-func (l *coordinatorLink) sendNewSpans() {
-	if l.isSynced() {
-		l.trace.SendNewSpans(l.sendSpanBatch)
-	}
-}
-
-func (l *coordinatorLink) sendSpanBatch(batch *pb.SpanBatch) {
-	l.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_Spans{Spans: batch}})
 }

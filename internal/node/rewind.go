@@ -64,16 +64,20 @@ func (t *threadRun) rewindToLostOutput(cause error) error {
 		o.rewindCounts = map[uint64]int{}
 	}
 	o.rewindCounts[offset]++
-	if t.rewindHistory(&pb.RewindRecord{Offset: offset}) == nil {
+	if t.rewindHistory(&pb.RewindRecord{Offset: offset}, "") == nil {
 		t.interpreter.AbortExecution()
 	}
 	return errInterrupted
 }
 
-// rewindHistory truncates the history at rewind.Offset. Its only error is errInterrupted.
-func (t *thread) rewindHistory(rewind *pb.RewindRecord) error {
+// rewindHistory truncates the history at rewind.Offset. failure is the cause of a retry. Its only error is errInterrupted.
+func (t *thread) rewindHistory(rewind *pb.RewindRecord, failure string) error {
 	if err := shard.PlanRewind(t.image, rewind, threadStore{t}); err != nil {
 		return t.checkStoreError(err)
+	}
+	if rewind.UsesRetry {
+		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_RETRY, failure)
+		t.attachSpans()
 	}
 	t.host.applyEffects(t.host.shard.RewindThread(t.id, rewind))
 	return nil

@@ -8,6 +8,7 @@ import (
 	"allstop/internal/node/scheduler"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
+	"allstop/internal/trace"
 	"allstop/internal/transport"
 )
 
@@ -45,6 +46,7 @@ type shardHost struct {
 	lastOutputIndex uint64
 
 	threads map[ids.Thread]*thread
+	trace   *trace.Recorder
 	// waker is set while envelopes wake threads.
 	waker waker
 	// blockedCount is the number of threads that only another thread can wake.
@@ -94,10 +96,6 @@ func (h *shardHost) applyEffectsFrom(sender ids.Shard, effects shard.Effects) *p
 }
 
 func (h *shardHost) sendEvents(events *pb.ShardEvents) {
-	if events.Passive != nil || len(events.Results) > 0 {
-		// These events may end the build, after which the coordinator takes no spans.
-		h.set.link.sendNewSpans()
-	}
 	events.Shard, events.Generation = uint32(h.id), h.configuration.Generation
 	h.set.link.sendEvents(&pb.BuildEvents{Shards: []*pb.ShardEvents{events}})
 }

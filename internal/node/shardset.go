@@ -12,6 +12,7 @@ import (
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 	"allstop/internal/tieredlog"
+	"allstop/internal/trace"
 )
 
 // shardServices is all that the shards of a build need from the rest of the node.
@@ -51,7 +52,8 @@ type shardSet struct {
 	earlyBatches   []*pb.EnvelopeBatch
 	earlyBatchSize int
 	// scheduleTick arms one timer for all shards, so that their delayed acknowledgements share packets.
-	scheduleTick func()
+	scheduleTick      func()
+	scheduleSpanFlush func()
 	// isTickDue keeps a tick that found the shards closed until they open, because a build may run for less than a tick between its stops.
 	isTickDue bool
 }
@@ -69,6 +71,7 @@ func newShardSet(services shardServices) *shardSet {
 		table:         map[ids.Shard]*pb.Shard{}, hasOpened: map[ids.Shard]bool{}, retainedImages: map[ids.Shard]retainedImage{},
 	}
 	s.scheduleTick = s.lock.newDelayedCall(shard.TickInterval, s.handleTick)
+	s.scheduleSpanFlush = s.lock.newDelayedCall(spanFlushDelay, s.flushSpans)
 	return s
 }
 
@@ -143,6 +146,7 @@ func (s *shardSet) applyRecord(record *pb.Shard) {
 func (s *shardSet) openShard(id ids.Shard, record *pb.Shard) *shardHost {
 	host := &shardHost{set: s, id: id, configuration: record.Current, threads: map[ids.Thread]*thread{}}
 	host.ctx, host.cancel = context.WithCancel(s.ctx)
+	host.trace = trace.NewRecorder(s.self.Name, s.scheduleSpanFlush)
 	s.hosts = append(s.hosts, host)
 	wasLastOwner, hasOpened := s.self.EqualVT(record.Active.Owner), s.hasOpened[id]
 	s.hasOpened[id] = true
@@ -195,6 +199,7 @@ func (s *shardSet) setOpen(isOpen bool) {
 }
 
 func (s *shardSet) resendState() {
+	s.flushSpans()
 	for _, host := range s.hosts {
 		if host.reportLogState(); host.isActive {
 			host.applyEffects(host.shard.ResendState())

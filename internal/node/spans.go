@@ -5,12 +5,29 @@ import (
 	"fmt"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/interpreter"
 	"allstop/internal/limits"
 	"allstop/internal/node/executor"
 	"allstop/internal/pb"
+	"allstop/internal/shard"
 	"allstop/internal/trace"
 )
+
+// spanFlushDelay batches the spans that no record or event takes along, such as the start of a long command.
+const spanFlushDelay = 250 * time.Millisecond
+
+func (s *shardSet) flushSpans() {
+	for host := range s.iterateRunningHosts {
+		host.applyEffects(host.shard.FlushSpans(host.trace.TakeAllSpans()))
+	}
+}
+
+// attachSpans directly precedes each record after which a recovery would not repeat the spans of t:
+// the result of a command, a retry, a move and the thread's end.
+func (t *thread) attachSpans() {
+	t.host.shard.AttachSpans(t.host.trace.TakeThreadSpans(t.image.Info.Id))
+}
 
 // tracedWakeup is the end of a wait for a result or a message of the thread source.
 type tracedWakeup struct {
@@ -26,46 +43,61 @@ func (t *thread) noteWakeup(source uint32) {
 // can be on the critical path, so the trace does not grow with the number of joins and messages.
 func (t *thread) recordWakeup() {
 	if t.lastWakeup.source != 0 {
-		t.build.link.trace.AddWakeup(t.image.Info.Id, t.lastWakeup.source, t.lastWakeup.timeUnixUs)
+		t.host.trace.AddWakeup(t.image.Info.Id, t.lastWakeup.source, t.lastWakeup.timeUnixUs)
 		t.lastWakeup = tracedWakeup{}
 	}
 }
 
 // recordCommandEnd ends span. result is nil if the command was interrupted or could not run.
-func (t *thread) recordCommandEnd(span *pb.Span, request *pb.CommandRequest, result *pb.CommandResult) {
+func (t *thread) recordCommandEnd(span *pb.Span, result *pb.CommandResult) {
 	detail := ""
 	if result.GetCached() {
 		detail = trace.CacheHitDetail
 	}
-	t.build.link.trace.EndSpan(span, detail)
+	t.host.trace.EndSpan(span, detail)
+}
+
+// recordWarning returns the CallRecord.warning_hash of a command.
+func (t *thread) recordWarning(request *pb.CommandRequest, result *pb.CommandResult) uint64 {
 	// The output of any other command is in the failure of its thread.
 	hasSucceeded := result.GetExitCode() == 0 && len(result.GetOutputs()) >= len(request.Outputs)
-	if request.ReportsStderr && hasSucceeded && len(bytes.TrimSpace(result.GetStderr())) > 0 {
+	if !request.ReportsStderr || !hasSucceeded || len(bytes.TrimSpace(result.GetStderr())) == 0 {
+		return 0
+	}
+	hash, isRepeated := shard.HashWarning(t.image, result.Stderr)
+	if !isRepeated {
 		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_WARNING, string(result.Stderr))
 	}
+	return hash
 }
 
 func (t *thread) recordDiagnostic(kind pb.SpanKind, text string) {
-	t.build.link.trace.AddDiagnostic(kind, t.image.Info, t.image.Attempt, interpreter.ShortenText(text, limits.DiagnosticSize))
-	// This precedes the record after which a recovery would not repeat the diagnostic.
-	t.build.link.sendNewSpans()
+	t.host.trace.AddDiagnostic(kind, t.image.Info, t.image.Attempt, interpreter.ShortenText(text, limits.DiagnosticSize))
 }
 
 // TraceRegeneration implements executor.Host.
 func (b *build) TraceRegeneration(job *executor.Job) {
+	var host *shardHost
 	var span *pb.Span
 	job.HandleStart = func() {
 		b.runLocked(func() {
-			span = b.link.trace.StartSpan(pb.SpanKind_SPAN_KIND_REGENERATION, job.Producer.GetId(), trace.DescribeCommand(job.Request.Argv))
+			if host = b.shards.findRunningHost(ids.Shard(job.Producer.GetShard())); host != nil {
+				span = host.trace.StartSpan(pb.SpanKind_SPAN_KIND_REGENERATION, job.Producer.GetId(), trace.DescribeCommand(job.Request.Argv))
+			}
 		})
 	}
 	job.HandleExit = func(result *pb.CommandResult) {
-		b.recordCommandExit(span, result)
-		// No thread of this node may be left to send the span before the build ends.
-		b.runLocked(b.link.sendNewSpans)
+		if host != nil {
+			host.recordCommandExit(span, result)
+			// The shard may be passive, so that the build could end before the span arrives.
+			host.runLocked(func() {
+				b.shards.flushSpans()
+				host.applyEffects(host.shard.WithdrawPassive())
+			})
+		}
 	}
 }
 
-func (b *build) recordCommandExit(span *pb.Span, result *pb.CommandResult) {
-	b.runLocked(func() { b.link.trace.EndSpan(span, fmt.Sprint("exit code ", result.ExitCode)) })
+func (h *shardHost) recordCommandExit(span *pb.Span, result *pb.CommandResult) {
+	h.runLocked(func() { h.trace.EndSpan(span, fmt.Sprint("exit code ", result.ExitCode)) })
 }

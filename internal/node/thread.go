@@ -88,7 +88,7 @@ func (b *build) startThread(host *shardHost, image *pb.ThreadImage, isRecovered 
 		isRecovering: isRecovered, isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
 	}
 	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)
-	t.span = b.link.trace.StartThreadSpan(image.Info)
+	t.span = host.trace.StartThreadSpan(image.Info)
 	b.executor.BeginArrival(t.id)
 	b.threads[t.id], host.threads[t.id] = t, t
 	b.threadCount.Add(1)
@@ -111,7 +111,7 @@ func (t *thread) close() {
 	delete(t.build.threads, t.id)
 	t.build.threadCount.Add(-1)
 	t.recordWakeup()
-	t.build.link.trace.EndSpan(t.span, trace.DepartureDetail)
+	t.host.trace.EndSpan(t.span, trace.DepartureDetail)
 	if t.task.HasStarted() {
 		t.wakeIfRunnable()
 	}
@@ -153,7 +153,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case image.Cancelled:
 		return &pb.ThreadResult{Thread: t.image.Info.Id, Cancelled: true, Error: t.describeThread() + " was cancelled"}
 	case t.isRestartRequested:
-		t.restartAttempt(false)
+		t.restartAttempt("")
 		return nil
 	case t.move != nil:
 		t.moveToShard()
@@ -163,8 +163,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 	case exit.Error == "":
 		return &pb.ThreadResult{Thread: t.image.Info.Id, Value: exit.Value}
 	case image.RetriesLeft > 0:
-		t.recordDiagnostic(pb.SpanKind_SPAN_KIND_RETRY, exit.Error)
-		t.restartAttempt(true)
+		t.restartAttempt(exit.Error)
 		return nil
 	}
 	return t.recordFailure(exit.Error)
@@ -184,9 +183,10 @@ func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 	return t.recordFailure(reason)
 }
 
-func (t *thread) restartAttempt(usesRetry bool) {
+// restartAttempt uses one of the thread's retries, unless failure is empty.
+func (t *thread) restartAttempt(failure string) {
 	t.isRestartRequested, t.move = false, nil
-	err := t.rewindHistory(&pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: usesRetry})
+	err := t.rewindHistory(&pb.RewindRecord{Offset: t.image.CheckpointOffset, NewAttempt: true, UsesRetry: failure != ""}, failure)
 	if err == nil && !t.task.HasPermit() {
 		_ = t.passGate(pb.Activity_ACTIVITY_CODE)
 	}
@@ -194,8 +194,9 @@ func (t *thread) restartAttempt(usesRetry bool) {
 
 func (t *thread) endWithResult(result *pb.ThreadResult) {
 	b := t.build
-	t.build.link.trace.EndSpan(t.span, describeResult(result))
+	t.host.trace.EndSpan(t.span, describeResult(result))
 	t.close()
+	t.attachSpans()
 	t.host.applyEffects(t.host.shard.EndThread(result, t.newRecording(result.Error)))
 	if step := b.participant.GetStep(); step != nil && (b.stepper == t || ids.Thread(step.Thread) == t.id && t.stepID != step.Id) {
 		b.stepper = nil
@@ -229,6 +230,7 @@ func (t *thread) endArrival() {
 // moveToShard hands the thread to another shard, where it replays its history and calls run_command again.
 func (t *thread) moveToShard() {
 	t.close()
+	t.attachSpans()
 	t.host.applyEffects(t.host.shard.MoveThread(t.id, ids.Shard(t.move.ToShard)))
 }
 

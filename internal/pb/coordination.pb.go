@@ -43,7 +43,6 @@ type NodeFrame struct {
 	//	*NodeFrame_HitCountRequest
 	//	*NodeFrame_Ended
 	//	*NodeFrame_SlotStatus
-	//	*NodeFrame_Spans
 	//	*NodeFrame_Cut
 	Kind          isNodeFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -198,15 +197,6 @@ func (x *NodeFrame) GetSlotStatus() *SlotStatus {
 	return nil
 }
 
-func (x *NodeFrame) GetSpans() *SpanBatch {
-	if x != nil {
-		if x, ok := x.Kind.(*NodeFrame_Spans); ok {
-			return x.Spans
-		}
-	}
-	return nil
-}
-
 func (x *NodeFrame) GetCut() *StoredPart {
 	if x != nil {
 		if x, ok := x.Kind.(*NodeFrame_Cut); ok {
@@ -261,10 +251,6 @@ type NodeFrame_SlotStatus struct {
 	SlotStatus *SlotStatus `protobuf:"bytes,16,opt,name=slot_status,json=slotStatus,proto3,oneof"`
 }
 
-type NodeFrame_Spans struct {
-	Spans *SpanBatch `protobuf:"bytes,17,opt,name=spans,proto3,oneof"`
-}
-
 type NodeFrame_Cut struct {
 	// Answers take_cut with a NodeDump. It is empty if the node cannot store one.
 	Cut *StoredPart `protobuf:"bytes,25,opt,name=cut,proto3,oneof"`
@@ -290,8 +276,6 @@ func (*NodeFrame_Ended) isNodeFrame_Kind() {}
 
 func (*NodeFrame_SlotStatus) isNodeFrame_Kind() {}
 
-func (*NodeFrame_Spans) isNodeFrame_Kind() {}
-
 func (*NodeFrame_Cut) isNodeFrame_Kind() {}
 
 // ControllerFrame goes from a build's coordinator to a node. Directives use the control link, the others the bulk link.
@@ -309,7 +293,6 @@ type ControllerFrame struct {
 	//	*ControllerFrame_LogAcknowledgement
 	//	*ControllerFrame_End
 	//	*ControllerFrame_Move
-	//	*ControllerFrame_SavedSpanLimit
 	//	*ControllerFrame_TakeCut
 	//	*ControllerFrame_TunnelOffer
 	Kind          isControllerFrame_Kind `protobuf_oneof:"kind"`
@@ -440,15 +423,6 @@ func (x *ControllerFrame) GetMove() *MoveOrder {
 	return nil
 }
 
-func (x *ControllerFrame) GetSavedSpanLimit() uint64 {
-	if x != nil {
-		if x, ok := x.Kind.(*ControllerFrame_SavedSpanLimit); ok {
-			return x.SavedSpanLimit
-		}
-	}
-	return 0
-}
-
 func (x *ControllerFrame) GetTakeCut() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*ControllerFrame_TakeCut); ok {
@@ -504,11 +478,6 @@ type ControllerFrame_Move struct {
 	Move *MoveOrder `protobuf:"bytes,16,opt,name=move,proto3,oneof"`
 }
 
-type ControllerFrame_SavedSpanLimit struct {
-	// The node may discard its trace records with a lower sequence.
-	SavedSpanLimit uint64 `protobuf:"varint,17,opt,name=saved_span_limit,json=savedSpanLimit,proto3,oneof"`
-}
-
 type ControllerFrame_TakeCut struct {
 	// The build has failed: the node closes its gate for the rest of the term, and answers with its part of the cut.
 	TakeCut bool `protobuf:"varint,25,opt,name=take_cut,json=takeCut,proto3,oneof"`
@@ -534,8 +503,6 @@ func (*ControllerFrame_LogAcknowledgement) isControllerFrame_Kind() {}
 func (*ControllerFrame_End) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Move) isControllerFrame_Kind() {}
-
-func (*ControllerFrame_SavedSpanLimit) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_TakeCut) isControllerFrame_Kind() {}
 
@@ -915,11 +882,12 @@ func (x *MoveOrder) GetToShard() uint32 {
 	return 0
 }
 
-// LogAcknowledgement lets a shard discard the log lines that the coordinator has saved.
+// LogAcknowledgement lets a shard discard the log lines or spans that the coordinator has saved.
 type LogAcknowledgement struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	SavedLineCount uint64                 `protobuf:"varint,2,opt,name=saved_line_count,json=savedLineCount,proto3" json:"saved_line_count,omitempty"`
+	SavedSpanCount uint64                 `protobuf:"varint,3,opt,name=saved_span_count,json=savedSpanCount,proto3" json:"saved_span_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -964,6 +932,13 @@ func (x *LogAcknowledgement) GetShard() uint32 {
 func (x *LogAcknowledgement) GetSavedLineCount() uint64 {
 	if x != nil {
 		return x.SavedLineCount
+	}
+	return 0
+}
+
+func (x *LogAcknowledgement) GetSavedSpanCount() uint64 {
+	if x != nil {
+		return x.SavedSpanCount
 	}
 	return 0
 }
@@ -1067,9 +1042,12 @@ type ShardEvents struct {
 	// Why the owner of this generation could not read the active log.
 	RecoveryError string `protobuf:"bytes,14,opt,name=recovery_error,json=recoveryError,proto3" json:"recovery_error,omitempty"`
 	// Threads that this shard handed to another. A stop must list them even if that shard is silent.
-	Moved         []*MovedThread `protobuf:"bytes,15,rep,name=moved,proto3" json:"moved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Moved []*MovedThread `protobuf:"bytes,15,rep,name=moved,proto3" json:"moved,omitempty"`
+	Spans []*SpanBatch   `protobuf:"bytes,16,rep,name=spans,proto3" json:"spans,omitempty"`
+	// With full: the number of earlier spans, which are left out because a coordinator has saved them.
+	SavedSpanCount uint64 `protobuf:"varint,17,opt,name=saved_span_count,json=savedSpanCount,proto3" json:"saved_span_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardEvents) Reset() {
@@ -1205,6 +1183,20 @@ func (x *ShardEvents) GetMoved() []*MovedThread {
 		return x.Moved
 	}
 	return nil
+}
+
+func (x *ShardEvents) GetSpans() []*SpanBatch {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *ShardEvents) GetSavedSpanCount() uint64 {
+	if x != nil {
+		return x.SavedSpanCount
+	}
+	return 0
 }
 
 // MovedThread is a thread that has left the shard of its address.
@@ -1397,7 +1389,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xe5\x05\n" +
+	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xb6\x05\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -1414,10 +1406,9 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x11hit_count_request\x18\r \x01(\v2\x1b.allstop.v1.HitCountRequestH\x00R\x0fhitCountRequest\x12\x16\n" +
 	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
-	"slotStatus\x12-\n" +
-	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchH\x00R\x05spans\x12*\n" +
+	"slotStatus\x12*\n" +
 	"\x03cut\x18\x19 \x01(\v2\x16.allstop.v1.StoredPartH\x00R\x03cutB\x06\n" +
-	"\x04kind\"\xfd\x04\n" +
+	"\x04kind\"\xd1\x04\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1431,8 +1422,7 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x12hit_count_response\x18\r \x01(\v2\x1c.allstop.v1.HitCountResponseH\x00R\x10hitCountResponse\x12Q\n" +
 	"\x13log_acknowledgement\x18\x0e \x01(\v2\x1e.allstop.v1.LogAcknowledgementH\x00R\x12logAcknowledgement\x12\x12\n" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
-	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12*\n" +
-	"\x10saved_span_limit\x18\x11 \x01(\x04H\x00R\x0esavedSpanLimit\x12\x1b\n" +
+	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12\x1b\n" +
 	"\btake_cut\x18\x19 \x01(\bH\x00R\atakeCut\x12<\n" +
 	"\ftunnel_offer\x18\x1e \x01(\v2\x17.allstop.v1.TunnelOfferH\x00R\vtunnelOfferB\x06\n" +
 	"\x04kind\"R\n" +
@@ -1469,16 +1459,17 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\tMoveOrder\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
-	"\bto_shard\x18\x02 \x01(\rR\atoShard\"T\n" +
+	"\bto_shard\x18\x02 \x01(\rR\atoShard\"~\n" +
 	"\x12LogAcknowledgement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
-	"\x10saved_line_count\x18\x02 \x01(\x04R\x0esavedLineCount\"\xc0\x01\n" +
+	"\x10saved_line_count\x18\x02 \x01(\x04R\x0esavedLineCount\x12(\n" +
+	"\x10saved_span_count\x18\x03 \x01(\x04R\x0esavedSpanCount\"\xc0\x01\n" +
 	"\vBuildEvents\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\x06shards\x18\x02 \x03(\v2\x17.allstop.v1.ShardEventsR\x06shards\x12\x1f\n" +
 	"\vfatal_error\x18\x03 \x01(\tR\n" +
 	"fatalError\x12C\n" +
-	"\x0flogpoint_output\x18\x04 \x01(\v2\x1a.allstop.v1.LogpointOutputR\x0elogpointOutput\"\xb8\x04\n" +
+	"\x0flogpoint_output\x18\x04 \x01(\v2\x1a.allstop.v1.LogpointOutputR\x0elogpointOutput\"\x8f\x05\n" +
 	"\vShardEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +
@@ -1497,7 +1488,9 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x15dropped_message_count\x18\f \x01(\x04R\x13droppedMessageCount\x12\x14\n" +
 	"\x05woken\x18\r \x01(\bR\x05woken\x12%\n" +
 	"\x0erecovery_error\x18\x0e \x01(\tR\rrecoveryError\x12-\n" +
-	"\x05moved\x18\x0f \x03(\v2\x17.allstop.v1.MovedThreadR\x05moved\"T\n" +
+	"\x05moved\x18\x0f \x03(\v2\x17.allstop.v1.MovedThreadR\x05moved\x12+\n" +
+	"\x05spans\x18\x10 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
+	"\x10saved_span_count\x18\x11 \x01(\x04R\x0esavedSpanCount\"T\n" +
 	"\vMovedThread\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12\x19\n" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\"a\n" +
@@ -1547,16 +1540,16 @@ var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*Report)(nil),             // 19: allstop.v1.Report
 	(*NodeResponse)(nil),       // 20: allstop.v1.NodeResponse
 	(*HitCountRequest)(nil),    // 21: allstop.v1.HitCountRequest
-	(*SpanBatch)(nil),          // 22: allstop.v1.SpanBatch
-	(*StoredPart)(nil),         // 23: allstop.v1.StoredPart
-	(*Directive)(nil),          // 24: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 25: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 26: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 27: allstop.v1.Program
-	(*Shard)(nil),              // 28: allstop.v1.Shard
-	(*LogpointOutput)(nil),     // 29: allstop.v1.LogpointOutput
-	(*ThreadInfo)(nil),         // 30: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 31: allstop.v1.LogLine
+	(*StoredPart)(nil),         // 22: allstop.v1.StoredPart
+	(*Directive)(nil),          // 23: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 24: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 25: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 26: allstop.v1.Program
+	(*Shard)(nil),              // 27: allstop.v1.Shard
+	(*LogpointOutput)(nil),     // 28: allstop.v1.LogpointOutput
+	(*ThreadInfo)(nil),         // 29: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 30: allstop.v1.LogLine
+	(*SpanBatch)(nil),          // 31: allstop.v1.SpanBatch
 	(*Value)(nil),              // 32: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
@@ -1569,29 +1562,29 @@ var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	20, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
 	21, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
 	6,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	22, // 9: allstop.v1.NodeFrame.spans:type_name -> allstop.v1.SpanBatch
-	23, // 10: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
-	24, // 11: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	3,  // 12: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	5,  // 13: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	25, // 14: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	26, // 15: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	8,  // 16: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	7,  // 17: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	2,  // 18: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	27, // 19: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	28, // 20: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	14, // 21: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	15, // 22: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	10, // 23: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	29, // 24: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	30, // 25: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	30, // 26: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	13, // 27: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	31, // 28: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	12, // 29: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	11, // 30: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	30, // 31: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	22, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
+	23, // 10: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	3,  // 11: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	5,  // 12: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	24, // 13: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	25, // 14: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	8,  // 15: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	7,  // 16: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	2,  // 17: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	26, // 18: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	27, // 19: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	14, // 20: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	15, // 21: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	10, // 22: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	28, // 23: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	29, // 24: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	29, // 25: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	13, // 26: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	30, // 27: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	12, // 28: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	11, // 29: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	31, // 30: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	29, // 31: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
 	32, // 32: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
 	33, // [33:33] is the sub-list for method output_type
 	33, // [33:33] is the sub-list for method input_type
@@ -1620,7 +1613,6 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_HitCountRequest)(nil),
 		(*NodeFrame_Ended)(nil),
 		(*NodeFrame_SlotStatus)(nil),
-		(*NodeFrame_Spans)(nil),
 		(*NodeFrame_Cut)(nil),
 	}
 	file_allstop_v1_coordination_proto_msgTypes[1].OneofWrappers = []any{
@@ -1632,7 +1624,6 @@ func file_allstop_v1_coordination_proto_init() {
 		(*ControllerFrame_LogAcknowledgement)(nil),
 		(*ControllerFrame_End)(nil),
 		(*ControllerFrame_Move)(nil),
-		(*ControllerFrame_SavedSpanLimit)(nil),
 		(*ControllerFrame_TakeCut)(nil),
 		(*ControllerFrame_TunnelOffer)(nil),
 	}

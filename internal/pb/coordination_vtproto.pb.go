@@ -135,15 +135,6 @@ func (m *NodeFrame_SlotStatus) CloneVT() isNodeFrame_Kind {
 	return r
 }
 
-func (m *NodeFrame_Spans) CloneVT() isNodeFrame_Kind {
-	if m == nil {
-		return (*NodeFrame_Spans)(nil)
-	}
-	r := new(NodeFrame_Spans)
-	r.Spans = m.Spans.CloneVT()
-	return r
-}
-
 func (m *NodeFrame_Cut) CloneVT() isNodeFrame_Kind {
 	if m == nil {
 		return (*NodeFrame_Cut)(nil)
@@ -243,15 +234,6 @@ func (m *ControllerFrame_Move) CloneVT() isControllerFrame_Kind {
 	}
 	r := new(ControllerFrame_Move)
 	r.Move = m.Move.CloneVT()
-	return r
-}
-
-func (m *ControllerFrame_SavedSpanLimit) CloneVT() isControllerFrame_Kind {
-	if m == nil {
-		return (*ControllerFrame_SavedSpanLimit)(nil)
-	}
-	r := new(ControllerFrame_SavedSpanLimit)
-	r.SavedSpanLimit = m.SavedSpanLimit
 	return r
 }
 
@@ -416,6 +398,7 @@ func (m *LogAcknowledgement) CloneVT() *LogAcknowledgement {
 	r := new(LogAcknowledgement)
 	r.Shard = m.Shard
 	r.SavedLineCount = m.SavedLineCount
+	r.SavedSpanCount = m.SavedSpanCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -466,6 +449,7 @@ func (m *ShardEvents) CloneVT() *ShardEvents {
 	r.DroppedMessageCount = m.DroppedMessageCount
 	r.Woken = m.Woken
 	r.RecoveryError = m.RecoveryError
+	r.SavedSpanCount = m.SavedSpanCount
 	if rhs := m.Spawned; rhs != nil {
 		tmpContainer := make([]*ThreadInfo, len(rhs))
 		for k, v := range rhs {
@@ -510,6 +494,13 @@ func (m *ShardEvents) CloneVT() *ShardEvents {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Moved = tmpContainer
+	}
+	if rhs := m.Spans; rhs != nil {
+		tmpContainer := make([]*SpanBatch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Spans = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -866,31 +857,6 @@ func (this *NodeFrame_SlotStatus) EqualVT(thatIface isNodeFrame_Kind) bool {
 	return true
 }
 
-func (this *NodeFrame_Spans) EqualVT(thatIface isNodeFrame_Kind) bool {
-	that, ok := thatIface.(*NodeFrame_Spans)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Spans, that.Spans; p != q {
-		if p == nil {
-			p = &SpanBatch{}
-		}
-		if q == nil {
-			q = &SpanBatch{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *NodeFrame_Cut) EqualVT(thatIface isNodeFrame_Kind) bool {
 	that, ok := thatIface.(*NodeFrame_Cut)
 	if !ok {
@@ -1142,23 +1108,6 @@ func (this *ControllerFrame_Move) EqualVT(thatIface isControllerFrame_Kind) bool
 	return true
 }
 
-func (this *ControllerFrame_SavedSpanLimit) EqualVT(thatIface isControllerFrame_Kind) bool {
-	that, ok := thatIface.(*ControllerFrame_SavedSpanLimit)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if this.SavedSpanLimit != that.SavedSpanLimit {
-		return false
-	}
-	return true
-}
-
 func (this *ControllerFrame_TakeCut) EqualVT(thatIface isControllerFrame_Kind) bool {
 	that, ok := thatIface.(*ControllerFrame_TakeCut)
 	if !ok {
@@ -1401,6 +1350,9 @@ func (this *LogAcknowledgement) EqualVT(that *LogAcknowledgement) bool {
 	if this.SavedLineCount != that.SavedLineCount {
 		return false
 	}
+	if this.SavedSpanCount != that.SavedSpanCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1585,6 +1537,26 @@ func (this *ShardEvents) EqualVT(that *ShardEvents) bool {
 				return false
 			}
 		}
+	}
+	if len(this.Spans) != len(that.Spans) {
+		return false
+	}
+	for i, vx := range this.Spans {
+		vy := that.Spans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SpanBatch{}
+			}
+			if q == nil {
+				q = &SpanBatch{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.SavedSpanCount != that.SavedSpanCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1930,27 +1902,6 @@ func (m *NodeFrame_SlotStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
-func (m *NodeFrame_Spans) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *NodeFrame_Spans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Spans != nil {
-		size, err := m.Spans.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x8a
-	}
-	return len(dAtA) - i, nil
-}
 func (m *NodeFrame_Cut) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2174,20 +2125,6 @@ func (m *ControllerFrame_Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x82
 	}
-	return len(dAtA) - i, nil
-}
-func (m *ControllerFrame_SavedSpanLimit) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ControllerFrame_SavedSpanLimit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedSpanLimit))
-	i--
-	dAtA[i] = 0x1
-	i--
-	dAtA[i] = 0x88
 	return len(dAtA) - i, nil
 }
 func (m *ControllerFrame_TakeCut) MarshalToVT(dAtA []byte) (int, error) {
@@ -2612,6 +2549,11 @@ func (m *LogAcknowledgement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SavedSpanCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedSpanCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.SavedLineCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedLineCount))
 		i--
@@ -2721,6 +2663,27 @@ func (m *ShardEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SavedSpanCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedSpanCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.Spans) > 0 {
+		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Spans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.Moved) > 0 {
 		for iNdEx := len(m.Moved) - 1; iNdEx >= 0; iNdEx-- {
@@ -3205,18 +3168,6 @@ func (m *NodeFrame_SlotStatus) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *NodeFrame_Spans) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Spans != nil {
-		l = m.Spans.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *NodeFrame_Cut) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3339,15 +3290,6 @@ func (m *ControllerFrame_Move) SizeVT() (n int) {
 		l = m.Move.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	return n
-}
-func (m *ControllerFrame_SavedSpanLimit) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedSpanLimit))
 	return n
 }
 func (m *ControllerFrame_TakeCut) SizeVT() (n int) {
@@ -3519,6 +3461,9 @@ func (m *LogAcknowledgement) SizeVT() (n int) {
 	if m.SavedLineCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedLineCount))
 	}
+	if m.SavedSpanCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedSpanCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3625,6 +3570,15 @@ func (m *ShardEvents) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Spans) > 0 {
+		for _, e := range m.Spans {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.SavedSpanCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedSpanCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4151,47 +4105,6 @@ func (m *NodeFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &NodeFrame_SlotStatus{SlotStatus: v}
 			}
 			iNdEx = postIndex
-		case 17:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Spans", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*NodeFrame_Spans); ok {
-				if err := oneof.Spans.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &SpanBatch{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &NodeFrame_Spans{Spans: v}
-			}
-			iNdEx = postIndex
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
@@ -4662,26 +4575,6 @@ func (m *ControllerFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &ControllerFrame_Move{Move: v}
 			}
 			iNdEx = postIndex
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SavedSpanLimit", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Kind = &ControllerFrame_SavedSpanLimit{SavedSpanLimit: v}
 		case 25:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TakeCut", wireType)
@@ -5811,6 +5704,25 @@ func (m *LogAcknowledgement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedSpanCount", wireType)
+			}
+			m.SavedSpanCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedSpanCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6541,6 +6453,59 @@ func (m *ShardEvents) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Spans = append(m.Spans, &SpanBatch{})
+			if err := m.Spans[len(m.Spans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedSpanCount", wireType)
+			}
+			m.SavedSpanCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedSpanCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -999,9 +999,11 @@ type BuildEnd struct {
 	// The size in bytes of the suffix of the full error that describes other failed threads.
 	OtherFailuresSize uint32 `protobuf:"varint,8,opt,name=other_failures_size,json=otherFailuresSize,proto3" json:"other_failures_size,omitempty"`
 	// A FailureCut, if the build has failed and the pool could store one.
-	FailureCut    *ArtifactRef `protobuf:"bytes,15,opt,name=failure_cut,json=failureCut,proto3" json:"failure_cut,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailureCut *ArtifactRef `protobuf:"bytes,15,opt,name=failure_cut,json=failureCut,proto3" json:"failure_cut,omitempty"`
+	// The pool could not store the last segment of the trace.
+	HasUnsavedSpans bool `protobuf:"varint,16,opt,name=has_unsaved_spans,json=hasUnsavedSpans,proto3" json:"has_unsaved_spans,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BuildEnd) Reset() {
@@ -1095,6 +1097,13 @@ func (x *BuildEnd) GetFailureCut() *ArtifactRef {
 		return x.FailureCut
 	}
 	return nil
+}
+
+func (x *BuildEnd) GetHasUnsavedSpans() bool {
+	if x != nil {
+		return x.HasUnsavedSpans
+	}
+	return false
 }
 
 // StoredOutcome is the content of the artifact BuildEnd.stored_outcome.
@@ -1555,7 +1564,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x18cancel_on_session_expiry\x18\x03 \x01(\bR\x15cancelOnSessionExpiry\x12\x19\n" +
 	"\bno_debug\x18\x04 \x01(\bR\anoDebug\x12\x1d\n" +
 	"\n" +
-	"keep_going\x18\x05 \x01(\bR\tkeepGoing\"\xa3\x03\n" +
+	"keep_going\x18\x05 \x01(\bR\tkeepGoing\"\xcf\x03\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +
@@ -1566,7 +1575,8 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x0estored_outcome\x18\a \x01(\v2\x17.allstop.v1.ArtifactRefR\rstoredOutcome\x12.\n" +
 	"\x13other_failures_size\x18\b \x01(\rR\x11otherFailuresSize\x128\n" +
 	"\vfailure_cut\x18\x0f \x01(\v2\x17.allstop.v1.ArtifactRefR\n" +
-	"failureCut\"w\n" +
+	"failureCut\x12*\n" +
+	"\x11has_unsaved_spans\x18\x10 \x01(\bR\x0fhasUnsavedSpans\"w\n" +
 	"\rStoredOutcome\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +

@@ -280,6 +280,7 @@ func (m *BuildEnd) CloneVT() *BuildEnd {
 	r.StoredOutcome = m.StoredOutcome.CloneVT()
 	r.OtherFailuresSize = m.OtherFailuresSize
 	r.FailureCut = m.FailureCut.CloneVT()
+	r.HasUnsavedSpans = m.HasUnsavedSpans
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -830,6 +831,9 @@ func (this *BuildEnd) EqualVT(that *BuildEnd) bool {
 		return false
 	}
 	if !this.FailureCut.EqualVT(that.FailureCut) {
+		return false
+	}
+	if this.HasUnsavedSpans != that.HasUnsavedSpans {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1807,6 +1811,18 @@ func (m *BuildEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnsavedSpans {
+		i--
+		if m.HasUnsavedSpans {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.FailureCut != nil {
 		size, err := m.FailureCut.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2537,6 +2553,9 @@ func (m *BuildEnd) SizeVT() (n int) {
 	if m.FailureCut != nil {
 		l = m.FailureCut.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasUnsavedSpans {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5099,6 +5118,26 @@ func (m *BuildEnd) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnsavedSpans", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnsavedSpans = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

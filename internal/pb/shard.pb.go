@@ -714,7 +714,7 @@ type ThreadImage struct {
 	// Offsets in history: the restart point, and the end of the last step that another thread can observe.
 	CheckpointOffset uint64 `protobuf:"varint,9,opt,name=checkpoint_offset,json=checkpointOffset,proto3" json:"checkpoint_offset,omitempty"`
 	EffectOffset     uint64 `protobuf:"varint,10,opt,name=effect_offset,json=effectOffset,proto3" json:"effect_offset,omitempty"`
-	// After a restart: what remains of earlier attempts, if anything, and the hashes of the lines that they have printed.
+	// After a restart: what remains of earlier attempts, if anything, and the hashes of the lines and warnings that they have printed.
 	Redo    *Redo    `protobuf:"bytes,11,opt,name=redo,proto3" json:"redo,omitempty"`
 	Printed []uint64 `protobuf:"fixed64,12,rep,packed,name=printed,proto3" json:"printed,omitempty"`
 	// ExecutionPoint.site_count of the last hit that the node has reported since the thread's last step, or 0.
@@ -1054,7 +1054,7 @@ type HistoryStep struct {
 	Outcome *Outcome `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// For a receive, instead of outcome.value.
 	Message *ThreadMessage `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
-	// For a print.
+	// For a print, and for a command with a warning.
 	TextHash      uint64 `protobuf:"fixed64,5,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1149,9 +1149,13 @@ type Record struct {
 	// Set in the first record of a log, which may have no image.
 	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// With end: the fields of the thread's recording that its image does not have.
-	Recording     *ThreadRecording `protobuf:"bytes,25,opt,name=recording,proto3" json:"recording,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recording *ThreadRecording `protobuf:"bytes,25,opt,name=recording,proto3" json:"recording,omitempty"`
+	// Spans that are committed together with this record. A record without a kind has only these.
+	Spans *SpanBatch `protobuf:"bytes,17,opt,name=spans,proto3" json:"spans,omitempty"`
+	// With spans: the coordinator has saved this many earlier ones.
+	SavedSpanCount uint64 `protobuf:"varint,18,opt,name=saved_span_count,json=savedSpanCount,proto3" json:"saved_span_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1338,6 +1342,20 @@ func (x *Record) GetRecording() *ThreadRecording {
 	return nil
 }
 
+func (x *Record) GetSpans() *SpanBatch {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Record) GetSavedSpanCount() uint64 {
+	if x != nil {
+		return x.SavedSpanCount
+	}
+	return 0
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -1451,6 +1469,8 @@ type CallRecord struct {
 	CollectsFailure bool `protobuf:"varint,7,opt,name=collects_failure,json=collectsFailure,proto3" json:"collects_failure,omitempty"`
 	// For a checkpoint: the synced artifacts that have a recipe.
 	SyncedDigests [][]byte `protobuf:"bytes,8,rep,name=synced_digests,json=syncedDigests,proto3" json:"synced_digests,omitempty"`
+	// For a command whose stderr is a warning.
+	WarningHash   uint64 `protobuf:"fixed64,9,opt,name=warning_hash,json=warningHash,proto3" json:"warning_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1559,13 @@ func (x *CallRecord) GetSyncedDigests() [][]byte {
 		return x.SyncedDigests
 	}
 	return nil
+}
+
+func (x *CallRecord) GetWarningHash() uint64 {
+	if x != nil {
+		return x.WarningHash
+	}
+	return 0
 }
 
 // RedoRecord moves a redo step back into the history.
@@ -1765,7 +1792,7 @@ type RewindRecord struct {
 	Redo *Redo `protobuf:"bytes,4,opt,name=redo,proto3" json:"redo,omitempty"`
 	// The messages that return to the front of the mailbox.
 	Returned []*ThreadMessage `protobuf:"bytes,5,rep,name=returned,proto3" json:"returned,omitempty"`
-	// The hashes of the lines that the truncated steps have printed.
+	// The hashes of the lines and warnings that the truncated steps have printed.
 	Printed       []uint64 `protobuf:"fixed64,6,rep,packed,name=printed,proto3" json:"printed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1864,6 +1891,9 @@ type ShardImage struct {
 	// The lines that the coordinator has not saved, and the number of all lines.
 	Lines     []*LogLine `protobuf:"bytes,8,rep,name=lines,proto3" json:"lines,omitempty"`
 	LineCount uint64     `protobuf:"varint,9,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	// The same for spans.
+	Spans     []*SpanBatch `protobuf:"bytes,17,rep,name=spans,proto3" json:"spans,omitempty"`
+	SpanCount uint64       `protobuf:"varint,18,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
 	// Request values: commands and writes.
 	Recipes             *TieredLog        `protobuf:"bytes,10,opt,name=recipes,proto3" json:"recipes,omitempty"`
 	RecipeOffsets       []*RecipeOffset   `protobuf:"bytes,16,rep,name=recipe_offsets,json=recipeOffsets,proto3" json:"recipe_offsets,omitempty"`
@@ -1985,6 +2015,20 @@ func (x *ShardImage) GetLines() []*LogLine {
 func (x *ShardImage) GetLineCount() uint64 {
 	if x != nil {
 		return x.LineCount
+	}
+	return 0
+}
+
+func (x *ShardImage) GetSpans() []*SpanBatch {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *ShardImage) GetSpanCount() uint64 {
+	if x != nil {
+		return x.SpanCount
 	}
 	return 0
 }
@@ -2143,7 +2187,7 @@ var File_allstop_v1_shard_proto protoreflect.FileDescriptor
 const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/shard.proto\x12\n" +
-	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x1aallstop/v1/recording.proto\x1a\x1ballstop/v1/tiered_log.proto\"d\n" +
+	"allstop.v1\x1a\x1dallstop/v1/coordination.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x1aallstop/v1/recording.proto\x1a\x1ballstop/v1/tiered_log.proto\x1a\x16allstop/v1/trace.proto\"d\n" +
 	"\x11RegenerateRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifactJ\x04\b\x03\x10\x04\"\xcd\x02\n" +
@@ -2228,7 +2272,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xde\x05\n" +
+	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xb5\x06\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
@@ -2247,8 +2291,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x04move\x18\x0e \x01(\rH\x00R\x04move\x12/\n" +
 	"\x05spill\x18\x10 \x01(\v2\x17.allstop.v1.SpillRecordH\x00R\x05spill\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +
-	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecordingB\x06\n" +
-	"\x04kind\"\xee\x02\n" +
+	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
+	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
+	"\x10saved_span_count\x18\x12 \x01(\x04R\x0esavedSpanCountB\x06\n" +
+	"\x04kind\"\x91\x03\n" +
 	"\n" +
 	"CallRecord\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.allstop.v1.OperationR\toperation\x12-\n" +
@@ -2258,7 +2304,8 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05child\x18\x05 \x01(\v2\x17.allstop.v1.ThreadImageR\x05child\x12'\n" +
 	"\x04line\x18\x06 \x01(\v2\x13.allstop.v1.LogLineR\x04line\x12)\n" +
 	"\x10collects_failure\x18\a \x01(\bR\x0fcollectsFailure\x12%\n" +
-	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\"Z\n" +
+	"\x0esynced_digests\x18\b \x03(\fR\rsyncedDigests\x12!\n" +
+	"\fwarning_hash\x18\t \x01(\x06R\vwarningHash\"Z\n" +
 	"\n" +
 	"RedoRecord\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.allstop.v1.HistoryStepR\x04step\x12\x1f\n" +
@@ -2289,7 +2336,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"uses_retry\x18\x03 \x01(\bR\tusesRetry\x12$\n" +
 	"\x04redo\x18\x04 \x01(\v2\x10.allstop.v1.RedoR\x04redo\x125\n" +
 	"\breturned\x18\x05 \x03(\v2\x19.allstop.v1.ThreadMessageR\breturned\x12\x18\n" +
-	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\xcc\x06\n" +
+	"\aprinted\x18\x06 \x03(\x06R\aprinted\"\x98\a\n" +
 	"\n" +
 	"ShardImage\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
@@ -2304,7 +2351,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x05links\x18\a \x03(\v2\x15.allstop.v1.LinkImageR\x05links\x12)\n" +
 	"\x05lines\x18\b \x03(\v2\x13.allstop.v1.LogLineR\x05lines\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\t \x01(\x04R\tlineCount\x12/\n" +
+	"line_count\x18\t \x01(\x04R\tlineCount\x12+\n" +
+	"\x05spans\x18\x11 \x03(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12\x1d\n" +
+	"\n" +
+	"span_count\x18\x12 \x01(\x04R\tspanCount\x12/\n" +
 	"\arecipes\x18\n" +
 	" \x01(\v2\x15.allstop.v1.TieredLogR\arecipes\x12?\n" +
 	"\x0erecipe_offsets\x18\x10 \x03(\v2\x18.allstop.v1.RecipeOffsetR\rrecipeOffsets\x126\n" +
@@ -2397,8 +2447,9 @@ var file_allstop_v1_shard_proto_goTypes = []any{
 	(*Request)(nil),           // 33: allstop.v1.Request
 	(*Outcome)(nil),           // 34: allstop.v1.Outcome
 	(*ThreadRecording)(nil),   // 35: allstop.v1.ThreadRecording
-	(*LogLine)(nil),           // 36: allstop.v1.LogLine
-	(*RecordingArchive)(nil),  // 37: allstop.v1.RecordingArchive
+	(*SpanBatch)(nil),         // 36: allstop.v1.SpanBatch
+	(*LogLine)(nil),           // 37: allstop.v1.LogLine
+	(*RecordingArchive)(nil),  // 38: allstop.v1.RecordingArchive
 }
 var file_allstop_v1_shard_proto_depIdxs = []int32{
 	25, // 0: allstop.v1.RegenerateRequest.artifact:type_name -> allstop.v1.ArtifactRef
@@ -2433,35 +2484,37 @@ var file_allstop_v1_shard_proto_depIdxs = []int32{
 	8,  // 29: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
 	15, // 30: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
 	35, // 31: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	0,  // 32: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	33, // 33: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	34, // 34: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 35: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	36, // 36: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	11, // 37: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	1,  // 38: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	32, // 39: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 40: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	9,  // 41: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 42: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
-	8,  // 43: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	32, // 44: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	28, // 45: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	20, // 46: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	36, // 47: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	32, // 48: allstop.v1.ShardImage.recipes:type_name -> allstop.v1.TieredLog
-	21, // 49: allstop.v1.ShardImage.recipe_offsets:type_name -> allstop.v1.RecipeOffset
-	37, // 50: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	24, // 51: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	4,  // 52: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	10, // 53: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 54: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	25, // 55: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	55, // [55:56] is the sub-list for method output_type
-	54, // [54:55] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	36, // 32: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 33: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	33, // 34: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	34, // 35: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 36: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	37, // 37: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	11, // 38: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	1,  // 39: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	32, // 40: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 41: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	9,  // 42: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 43: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
+	8,  // 44: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	32, // 45: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	28, // 46: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	20, // 47: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	37, // 48: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	36, // 49: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	32, // 50: allstop.v1.ShardImage.recipes:type_name -> allstop.v1.TieredLog
+	21, // 51: allstop.v1.ShardImage.recipe_offsets:type_name -> allstop.v1.RecipeOffset
+	38, // 52: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	24, // 53: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	4,  // 54: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	10, // 55: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 56: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	25, // 57: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	57, // [57:58] is the sub-list for method output_type
+	56, // [56:57] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -2475,6 +2528,7 @@ func file_allstop_v1_shard_proto_init() {
 	file_allstop_v1_pool_proto_init()
 	file_allstop_v1_recording_proto_init()
 	file_allstop_v1_tiered_log_proto_init()
+	file_allstop_v1_trace_proto_init()
 	file_allstop_v1_shard_proto_msgTypes[2].OneofWrappers = []any{
 		(*Envelope_Message)(nil),
 		(*Envelope_Spawn)(nil),

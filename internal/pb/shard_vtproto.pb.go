@@ -332,6 +332,8 @@ func (m *Record) CloneVT() *Record {
 	r.Thread = m.Thread
 	r.FormatVersion = m.FormatVersion
 	r.Recording = m.Recording.CloneVT()
+	r.Spans = m.Spans.CloneVT()
+	r.SavedSpanCount = m.SavedSpanCount
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isRecord_Kind }).CloneVT()
 	}
@@ -484,6 +486,7 @@ func (m *CallRecord) CloneVT() *CallRecord {
 	r.Child = m.Child.CloneVT()
 	r.Line = m.Line.CloneVT()
 	r.CollectsFailure = m.CollectsFailure
+	r.WarningHash = m.WarningHash
 	if rhs := m.SyncedDigests; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -616,6 +619,7 @@ func (m *ShardImage) CloneVT() *ShardImage {
 	r.FormatVersion = m.FormatVersion
 	r.Results = m.Results.CloneVT()
 	r.LineCount = m.LineCount
+	r.SpanCount = m.SpanCount
 	r.Recipes = m.Recipes.CloneVT()
 	r.Archive = m.Archive.CloneVT()
 	r.DroppedMessageCount = m.DroppedMessageCount
@@ -671,6 +675,13 @@ func (m *ShardImage) CloneVT() *ShardImage {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Lines = tmpContainer
+	}
+	if rhs := m.Spans; rhs != nil {
+		tmpContainer := make([]*SpanBatch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Spans = tmpContainer
 	}
 	if rhs := m.RecipeOffsets; rhs != nil {
 		tmpContainer := make([]*RecipeOffset, len(rhs))
@@ -1301,6 +1312,12 @@ func (this *Record) EqualVT(that *Record) bool {
 	if this.FormatVersion != that.FormatVersion {
 		return false
 	}
+	if !this.Spans.EqualVT(that.Spans) {
+		return false
+	}
+	if this.SavedSpanCount != that.SavedSpanCount {
+		return false
+	}
 	if !this.Recording.EqualVT(that.Recording) {
 		return false
 	}
@@ -1660,6 +1677,9 @@ func (this *CallRecord) EqualVT(that *CallRecord) bool {
 			return false
 		}
 	}
+	if this.WarningHash != that.WarningHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1974,6 +1994,26 @@ func (this *ShardImage) EqualVT(that *ShardImage) bool {
 				return false
 			}
 		}
+	}
+	if len(this.Spans) != len(that.Spans) {
+		return false
+	}
+	for i, vx := range this.Spans {
+		vy := that.Spans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SpanBatch{}
+			}
+			if q == nil {
+				q = &SpanBatch{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.SpanCount != that.SpanCount {
+		return false
 	}
 	if !this.Archive.EqualVT(that.Archive) {
 		return false
@@ -2989,6 +3029,25 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
+	if m.SavedSpanCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedSpanCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.Spans != nil {
+		size, err := m.Spans.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
@@ -3274,6 +3333,12 @@ func (m *CallRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WarningHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WarningHash))
+		i--
+		dAtA[i] = 0x49
 	}
 	if len(m.SyncedDigests) > 0 {
 		for iNdEx := len(m.SyncedDigests) - 1; iNdEx >= 0; iNdEx-- {
@@ -3669,6 +3734,27 @@ func (m *ShardImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xca
+	}
+	if m.SpanCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.Spans) > 0 {
+		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Spans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if len(m.RecipeOffsets) > 0 {
 		for iNdEx := len(m.RecipeOffsets) - 1; iNdEx >= 0; iNdEx-- {
@@ -4373,6 +4459,13 @@ func (m *Record) SizeVT() (n int) {
 	if m.FormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
 	}
+	if m.Spans != nil {
+		l = m.Spans.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SavedSpanCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedSpanCount))
+	}
 	if m.Recording != nil {
 		l = m.Recording.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4570,6 +4663,9 @@ func (m *CallRecord) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WarningHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4769,6 +4865,15 @@ func (m *ShardImage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Spans) > 0 {
+		for _, e := range m.Spans {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.SpanCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpanCount))
 	}
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
@@ -7642,6 +7747,61 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Record_Spill{Spill: v}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Spans == nil {
+				m.Spans = &SpanBatch{}
+			}
+			if err := m.Spans.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedSpanCount", wireType)
+			}
+			m.SavedSpanCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedSpanCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recording", wireType)
@@ -7964,6 +8124,16 @@ func (m *CallRecord) UnmarshalVT(dAtA []byte) error {
 			m.SyncedDigests = append(m.SyncedDigests, make([]byte, postIndex-iNdEx))
 			copy(m.SyncedDigests[len(m.SyncedDigests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WarningHash", wireType)
+			}
+			m.WarningHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WarningHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9432,6 +9602,59 @@ func (m *ShardImage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Spans = append(m.Spans, &SpanBatch{})
+			if err := m.Spans[len(m.Spans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanCount", wireType)
+			}
+			m.SpanCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)

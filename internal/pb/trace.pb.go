@@ -37,7 +37,7 @@ const (
 	SpanKind_SPAN_KIND_EPOCH SpanKind = 4
 	// From the opening of an epoch to its publication.
 	SpanKind_SPAN_KIND_STOPPING SpanKind = 5
-	// Later spans are missing because of a size limit.
+	// Spans are missing, because of a size limit or a failure at the end of the build.
 	SpanKind_SPAN_KIND_TRUNCATION SpanKind = 6
 	// The following kinds have no duration.
 	// The stderr of a command that has succeeded.
@@ -228,14 +228,16 @@ func (x *Span) GetAttempt() uint32 {
 	return 0
 }
 
-// SpanBatch holds consecutive records of one node.
+// SpanBatch holds consecutive records of one shard.
 type SpanBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for the coordinator. The receiver of a frame sets it.
+	// The node that made the records. Empty for the coordinator, whose records have no shard.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Rises on each node, also across its restarts.
+	// The number of earlier records of the shard.
 	FirstSequence uint64  `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	Spans         []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The coordinator sets it.
+	Shard         uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,13 @@ func (x *SpanBatch) GetSpans() []*Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *SpanBatch) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
 }
 
 type TraceSegment struct {
@@ -358,11 +367,12 @@ const file_allstop_v1_trace_proto_rawDesc = "" +
 	"\vend_unix_us\x18\x06 \x01(\x03R\tendUnixUs\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12#\n" +
 	"\rsource_thread\x18\b \x01(\rR\fsourceThread\x12\x18\n" +
-	"\aattempt\x18\t \x01(\rR\aattempt\"n\n" +
+	"\aattempt\x18\t \x01(\rR\aattempt\"\x84\x01\n" +
 	"\tSpanBatch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12&\n" +
-	"\x05spans\x18\x03 \x03(\v2\x10.allstop.v1.SpanR\x05spans\"f\n" +
+	"\x05spans\x18\x03 \x03(\v2\x10.allstop.v1.SpanR\x05spans\x12\x14\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\"f\n" +
 	"\fTraceSegment\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\abatches\x18\x02 \x03(\v2\x15.allstop.v1.SpanBatchR\abatches*\xc3\x02\n" +

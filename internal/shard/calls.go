@@ -2,6 +2,7 @@ package shard
 
 import (
 	"hash/fnv"
+	"slices"
 
 	"allstop/internal/ids"
 	"allstop/internal/pb"
@@ -95,6 +96,9 @@ func (s *state) applyEffect(thread *pb.ThreadImage, call *pb.CallRecord, step *p
 	case pb.Operation_OPERATION_PRINT:
 		step.TextHash = s.printLine(thread, call.Line)
 	case pb.Operation_OPERATION_RUN_COMMAND, pb.Operation_OPERATION_WRITE_ARTIFACT:
+		if step.TextHash = call.WarningHash; step.TextHash != 0 {
+			removePrintedHash(thread, step.TextHash)
+		}
 		if call.Request != nil {
 			s.addRecipe(listArtifacts(step), call.Request)
 		}
@@ -112,18 +116,35 @@ func (s *state) spawnThread(child *pb.ThreadImage, request *pb.SpawnRequest) {
 	s.getEvents().Spawned = []*pb.ThreadInfo{child.Info}
 }
 
+func hashText(text []byte) uint64 {
+	hasher := fnv.New64a()
+	hasher.Write(text)
+	return hasher.Sum64()
+}
+
+// HashWarning returns the CallRecord.warning_hash of text, which differs from the hash of a line with that text.
+// isRepeated is set if thread has shown the warning in steps that it now repeats.
+func HashWarning(thread *pb.ThreadImage, text []byte) (hash uint64, isRepeated bool) {
+	hash = ^hashText(text)
+	return hash, slices.Contains(thread.Printed, hash)
+}
+
+// removePrintedHash removes one occurrence of hash from thread.Printed, and reports whether there was one.
+func removePrintedHash(thread *pb.ThreadImage, hash uint64) bool {
+	index := slices.Index(thread.Printed, hash)
+	if index >= 0 {
+		// The order of the hashes does not matter, and an attempt usually matches the first.
+		thread.Printed[index] = thread.Printed[0]
+		thread.Printed = thread.Printed[1:]
+	}
+	return index >= 0
+}
+
 // printLine emits line, unless an earlier attempt of thread has. It returns the hash of the text.
 func (s *state) printLine(thread *pb.ThreadImage, line *pb.LogLine) uint64 {
-	hasher := fnv.New64a()
-	hasher.Write(line.Text)
-	hash := hasher.Sum64()
-	for index, printed := range thread.Printed {
-		if printed == hash {
-			// The order of the hashes does not matter, and an attempt usually matches the first.
-			thread.Printed[index] = thread.Printed[0]
-			thread.Printed = thread.Printed[1:]
-			return hash
-		}
+	hash := hashText(line.Text)
+	if removePrintedHash(thread, hash) {
+		return hash
 	}
 	s.lineCount++
 	line.Shard, line.Sequence, line.Thread, line.ThreadName = uint32(s.id), s.lineCount, thread.Info.Id, thread.Info.Name

@@ -20,11 +20,12 @@ func (s *Shard) ResendState() Effects {
 
 func (s *Shard) sendFullState() {
 	events := &pb.ShardEvents{
-		Full:      true,
-		Ended:     slices.Clone(s.state.ended),
-		Collected: encodeSet(s.state.collected),
-		Results:   slices.Clone(s.state.reportedResults),
-		Lines:     slices.Clone(s.state.lines),
+		Full:           true,
+		Ended:          slices.Clone(s.state.ended),
+		Collected:      encodeSet(s.state.collected),
+		Results:        slices.Clone(s.state.reportedResults),
+		Lines:          slices.Clone(s.state.lines),
+		SavedSpanCount: s.countSavedSpans(),
 	}
 	for _, thread := range s.state.threads {
 		events.Started = append(events.Started, thread.Info)
@@ -40,7 +41,7 @@ func (s *Shard) sendFullState() {
 			}
 		}
 	}
-	s.pendingEvents = nil
+	s.pendingEvents, s.unsentSpans = nil, slices.Clone(s.state.spans[s.state.countSavedBatches(events.SavedSpanCount):])
 	s.changeCount++
 	s.sendAfterCommit(events)
 }
@@ -60,9 +61,10 @@ func (s *Shard) reportPassive() {
 	s.sendAfterCommit(&pb.ShardEvents{Passive: passive})
 }
 
-// WithdrawPassive notifies the coordinator that a debugger has woken a thread. That only delays the end
-// of the build, so it needs no commit.
+// WithdrawPassive notifies the coordinator that the shard has changed without an envelope, as when a debugger wakes a
+// thread. That only delays the end of the build until the next passive state, so it needs no commit.
 func (s *Shard) WithdrawPassive() Effects {
+	s.changeCount++
 	for _, pending := range s.pendingEvents {
 		pending.events.Passive = nil
 	}
@@ -70,8 +72,14 @@ func (s *Shard) WithdrawPassive() Effects {
 	return s.takeEffects()
 }
 
-func (s *Shard) sendAfterCommit(events *pb.ShardEvents) {
+// queueEvents adds the unsent spans to events, and holds them until the last record is committed.
+func (s *Shard) queueEvents(events *pb.ShardEvents) {
+	events.Spans, s.unsentSpans = s.unsentSpans, nil
 	s.pendingEvents = append(s.pendingEvents, pendingEvent{index: s.lastIndex, events: events})
+}
+
+func (s *Shard) sendAfterCommit(events *pb.ShardEvents) {
+	s.queueEvents(events)
 	if s.lastIndex > s.backedUpIndex {
 		s.effects.NeedsFlush = true
 	}
@@ -96,6 +104,7 @@ func (s *Shard) releaseEvents() {
 		merged.Results = append(merged.Results, events.Results...)
 		merged.Collected = append(merged.Collected, events.Collected...)
 		merged.Lines = append(merged.Lines, events.Lines...)
+		merged.Spans = append(merged.Spans, events.Spans...)
 		if events.Passive != nil {
 			merged.Passive = events.Passive
 		}

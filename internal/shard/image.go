@@ -77,6 +77,7 @@ func (s *state) loadImage(image *pb.ShardImage) {
 	for _, recipe := range image.RecipeOffsets {
 		s.recipeOffsets[string(recipe.Digest)] = recipe.Offset
 	}
+	s.spans, s.spanCount = image.Spans, image.SpanCount
 	s.droppedMessageCount = image.DroppedMessageCount
 }
 
@@ -97,6 +98,8 @@ func (s *state) buildImage() *pb.ShardImage {
 		Links:               s.links,
 		Lines:               s.lines,
 		LineCount:           s.lineCount,
+		Spans:               s.spans,
+		SpanCount:           s.spanCount,
 		DroppedMessageCount: s.droppedMessageCount,
 	}
 	for thread, toShard := range s.forwards {

@@ -52,8 +52,8 @@ func (s *Shard) CommitRecords(count uint64) Effects {
 	return s.takeEffects()
 }
 
-// GetLastIndex returns the index of the last record.
-func (s *Shard) GetLastIndex() uint64 { return s.lastIndex }
+// GetLastIndex returns the index of the last record on which anything that a debugger shows may depend.
+func (s *Shard) GetLastIndex() uint64 { return s.lastVisibleIndex }
 
 // IsCommitted reports whether recovery would restore the record at index.
 func (s *Shard) IsCommitted(index uint64) bool { return index <= s.committedIndex }

@@ -15,7 +15,7 @@ func PlanRewind(thread *pb.ThreadImage, rewind *pb.RewindRecord, store tieredlog
 	err := visitAllAttempts(thread, rewind.Offset, store, func(step *pb.HistoryStep, _ uint64) error {
 		switch {
 		case step.Outcome.GetError() != "":
-		case step.Operation == pb.Operation_OPERATION_PRINT:
+		case step.TextHash != 0:
 			rewind.Printed = append(rewind.Printed, step.TextHash)
 		case isRequiredInRedo(step.Operation) || isOptionalInRedo(step.Operation):
 			return appendRedoStep(redo, step, store)

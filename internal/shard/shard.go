@@ -45,12 +45,18 @@ type Shard struct {
 	// Records have indexes from 1, across the generations of the event log. The present log began with the image
 	// after imageIndex, and a backup holds it up to backedUpIndex. Recovery would restore the records up to committedIndex.
 	lastIndex, imageIndex, backedUpIndex, committedIndex uint64
+	// lastVisibleIndex leaves out the records that have only spans.
+	lastVisibleIndex uint64
 	// changeCount rises whenever the passive state may change. The other two are its values at the last tick and at
 	// the last report of that state.
 	changeCount, tickChangeCount, reportedChangeCount uint64
 	// pendingEnvelopes and pendingEvents wait for a commit, in order of index.
 	pendingEnvelopes []pendingEnvelope
 	pendingEvents    []pendingEvent
+	// attachedSpans waits for the next record, and unsentSpans for the next event.
+	attachedSpans  *pb.SpanBatch
+	unsentSpans    []*pb.SpanBatch
+	savedSpanCount uint64
 
 	// peers is indexed by the other shard's id.
 	peers []peer
@@ -196,8 +202,14 @@ func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
 	if s.lastIndex == s.imageIndex {
 		record.FormatVersion = imageFormatVersion
 	}
-	if s.lastIndex++; record.GetAcknowledge() == nil {
-		s.changeCount++
+	if s.lastIndex++; record.Kind != nil {
+		if s.lastVisibleIndex = s.lastIndex; record.GetAcknowledge() == nil {
+			s.changeCount++
+		}
+	}
+	if s.attachedSpans != nil {
+		record.Spans, record.SavedSpanCount = s.attachedSpans, s.savedSpanCount
+		s.attachedSpans, s.unsentSpans = nil, append(s.unsentSpans, record.Spans)
 	}
 	s.appendToLog(record)
 	s.state.applyRecord(record)
@@ -209,7 +221,7 @@ func (s *Shard) appendRecord(record *pb.Record) *pb.Outcome {
 		}
 	}
 	if changes.events != nil {
-		s.pendingEvents = append(s.pendingEvents, pendingEvent{index: s.lastIndex, events: changes.events})
+		s.queueEvents(changes.events)
 		s.effects.NeedsFlush = true
 	}
 	if changes.started != nil {

@@ -22,6 +22,9 @@ func (s *Shard) EstimateMemory() int {
 	for _, result := range state.reportedResults {
 		encodedSize += result.SizeVT()
 	}
+	for _, batch := range state.spans {
+		encodedSize += batch.SizeVT()
+	}
 	addEnvelopes := func(envelopes []*pb.Envelope) {
 		messageCount += len(envelopes)
 		for _, envelope := range envelopes {

@@ -43,6 +43,9 @@ type state struct {
 	lineCount           uint64
 	unsavedLogSize      int
 	droppedMessageCount uint64
+	// spans has the last of the shard's spanCount spans, including all that the coordinator has not saved.
+	spans     []*pb.SpanBatch
+	spanCount uint64
 	// recipeOffsets maps a digest to its offset in recipes.
 	recipes       *pb.TieredLog
 	recipeOffsets map[string]uint64
@@ -88,6 +91,9 @@ func newState(id ids.Shard) *state {
 // applyRecord changes the state by one record and sets s.changes.
 func (s *state) applyRecord(record *pb.Record) {
 	s.changes = changes{sentTo: s.changes.sentTo[:0]}
+	if record.Spans != nil {
+		s.applySpans(record)
+	}
 	thread := s.threads[ids.Thread(record.Thread)]
 	switch kind := record.Kind.(type) {
 	case *pb.Record_Call:

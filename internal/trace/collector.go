@@ -19,6 +19,8 @@ const (
 	fullSegmentSize = 1 << 20
 	// maxSegmentSize ends a segment. A node holds all of a segment in memory twice while it receives it.
 	maxSegmentSize = 2 << 20
+	// maxJoinedSpanCount keeps a joined batch under about 1 MiB.
+	maxJoinedSpanCount = 4000
 )
 
 // Collector holds a build's trace on its coordinator: saved segments, followed by a tail in memory.
@@ -30,36 +32,49 @@ type Collector struct {
 	lastSegment []*pb.SpanBatch
 	// diagnosticSize counts towards limits.TraceDiagnosticSize.
 	diagnosticSize int
-	// sequenceLimits holds, for each node, the sequence after that of its last record.
-	sequenceLimits map[string]uint64
+	// sequenceLimits holds, for each shard, the sequence after that of its last record.
+	sequenceLimits map[uint32]uint64
 	isTruncated    bool
 }
 
 // NewCollector returns a collector that continues the trace in segments.
 func NewCollector(segments []*pb.ArtifactRef) *Collector {
-	c := &Collector{segments: slices.Clip(segments), sequenceLimits: map[string]uint64{}}
+	c := &Collector{segments: slices.Clip(segments), sequenceLimits: map[uint32]uint64{}}
 	for _, segment := range segments {
 		c.savedSize += int(segment.Size) + segmentOverhead
 	}
 	return c
 }
 
-// AddBatch takes ownership of batch and keeps its new records. It returns false once the trace has
-// reached limits.TraceSize; the node may then discard them.
-func (c *Collector) AddBatch(batch *pb.SpanBatch) bool {
-	if limit := c.sequenceLimits[batch.Node]; limit > batch.FirstSequence {
-		repeatedCount := min(limit-batch.FirstSequence, uint64(len(batch.Spans)))
-		batch.FirstSequence, batch.Spans = batch.FirstSequence+repeatedCount, batch.Spans[repeatedCount:]
-	}
-	if len(batch.Spans) > 0 {
-		c.sequenceLimits[batch.Node] = GetSequenceLimit(batch)
+// AddShardSpans takes ownership of the spans in events, and keeps those that are next in their shard's sequence. It returns
+// false once the trace has reached limits.TraceSize; the shard may then discard them.
+func (c *Collector) AddShardSpans(events *pb.ShardEvents) bool {
+	sequence := max(c.sequenceLimits[events.Shard], events.SavedSpanCount)
+	// A shard has a batch for each command and thread, so joining them saves much of the trace's size.
+	var joined []*pb.SpanBatch
+	for _, batch := range events.Spans {
+		if batch.FirstSequence != sequence {
+			continue
+		}
+		batch.Shard, sequence = events.Shard, GetSequenceLimit(batch)
 		for _, span := range batch.Spans {
 			c.diagnosticSize += limitDiagnostic(span, limits.TraceDiagnosticSize-c.diagnosticSize)
 		}
+		if last := len(joined) - 1; last >= 0 && joined[last].Node == batch.Node && len(joined[last].Spans) < maxJoinedSpanCount {
+			joined[last].Spans = append(joined[last].Spans, batch.Spans...)
+		} else {
+			joined = append(joined, batch)
+		}
+	}
+	c.sequenceLimits[events.Shard] = sequence
+	for _, batch := range joined {
 		c.appendBatch(batch)
 	}
 	return !c.isTruncated
 }
+
+// AddTruncation records that spans may be missing.
+func (c *Collector) AddTruncation() { c.appendBatch(NewTruncation(time.Now())) }
 
 // AddDebugEvent records the start or the end of an epoch. It ignores other events.
 func (c *Collector) AddDebugEvent(event *pb.DebugEvent) {
@@ -103,16 +118,15 @@ func (c *Collector) appendBatch(batch *pb.SpanBatch) {
 	}
 	size := batch.SizeVT()
 	if c.savedSize+c.tailSize+size > limits.TraceSize {
-		batch = NewTruncation()
+		batch = NewTruncation(time.Now())
 		size, c.isTruncated = batch.SizeVT(), true
 	}
 	c.tail, c.tailSize = append(c.tail, batch), c.tailSize+size
 }
 
 // NewTruncation returns the marker for missing records.
-func NewTruncation() *pb.SpanBatch {
-	now := time.Now().UnixMicro()
-	return &pb.SpanBatch{Spans: []*pb.Span{{Kind: pb.SpanKind_SPAN_KIND_TRUNCATION, StartUnixUs: now, EndUnixUs: now}}}
+func NewTruncation(markerTime time.Time) *pb.SpanBatch {
+	return &pb.SpanBatch{Spans: []*pb.Span{{Kind: pb.SpanKind_SPAN_KIND_TRUNCATION, StartUnixUs: markerTime.UnixMicro(), EndUnixUs: markerTime.UnixMicro()}}}
 }
 
 // GetLastSegment returns the batches of the last saved segment, or nil if only its artifact has them.
@@ -148,7 +162,7 @@ func (c *Collector) NoteSaved(tail *pb.TraceSegment, ref *pb.ArtifactRef) {
 	c.lastSegment = tail.Batches
 }
 
-// GetSequenceLimit returns the argument of Recorder.DiscardSpans that discards batch.
+// GetSequenceLimit returns the number of records that the shard of batch has made up to its end.
 func GetSequenceLimit(batch *pb.SpanBatch) uint64 {
 	return batch.FirstSequence + uint64(len(batch.Spans))
 }

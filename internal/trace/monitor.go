@@ -12,7 +12,7 @@ import (
 const (
 	// SucceededDetail ends the span of a thread that has returned.
 	SucceededDetail = "succeeded"
-	// DepartureDetail ends the span of a thread that leaves a live node.
+	// DepartureDetail ends the span of a thread that moves to another shard.
 	DepartureDetail = "left the node"
 	// CacheHitDetail ends the wait of a command that the cache has answered.
 	CacheHitDetail = "cache hit"
@@ -74,6 +74,7 @@ func (m *Monitor) AddBatches(batches []*pb.SpanBatch) (diagnostics []Diagnostic)
 	for _, batch := range batches {
 		for _, record := range batch.Spans {
 			key := spanKey{batch.Node, record.Id}
+			wasOpen := m.spans[key].GetEndUnixUs() == 0
 			if m.spans[key] == nil && record.Kind != pb.SpanKind_SPAN_KIND_UNSPECIFIED {
 				m.startSpan(key, mergedSpan{record, batch.Node})
 				if isDiagnostic(record) {
@@ -82,7 +83,7 @@ func (m *Monitor) AddBatches(batches []*pb.SpanBatch) (diagnostics []Diagnostic)
 			}
 			if span := m.spans[key]; span != nil && record.EndUnixUs != 0 {
 				mergeEnd(span, record)
-				if _, wasOpen := m.openCommands[key]; wasOpen && span.Detail == CacheHitDetail {
+				if wasOpen && span.Kind == pb.SpanKind_SPAN_KIND_COMMAND_WAIT && span.Detail == CacheHitDetail {
 					m.cacheHitCount++
 				}
 				delete(m.openCommands, key)

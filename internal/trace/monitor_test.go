@@ -35,7 +35,7 @@ func TestActivityLeavesOutStopsAndCommandsOfDeadNodes(t *testing.T) {
 	require.Zero(t, monitor.GetActivity(time.UnixMicro(1000), 5))
 
 	startCommand("third", 200)
-	monitor.AddBatches([]*pb.SpanBatch{NewTruncation()})
+	monitor.AddBatches([]*pb.SpanBatch{NewTruncation(time.Now())})
 	require.Zero(t, monitor.GetActivity(time.UnixMicro(1000), 5))
 }
 
@@ -51,18 +51,15 @@ func TestLongestChainFollowsDependenciesAndNotTheSchedule(t *testing.T) {
 	require.Equal(t, []string{"long", "link"}, []string{chain[0].ThreadName, chain[1].ThreadName})
 }
 
-func TestWakeupCausesNoFrame(t *testing.T) {
-	var scheduleCount int
-	var batchSizes []int
-	recorder := NewRecorder(1, func() { scheduleCount++ })
-	send := func(batch *pb.SpanBatch) { batchSizes = append(batchSizes, len(batch.Spans)) }
-	recorder.AddWakeup(1, 2, 1)
-	recorder.SendNewSpans(send)
-	require.Zero(t, scheduleCount)
-	recorder.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, 1, "cc")
-	recorder.SendNewSpans(send)
-	require.Equal(t, 1, scheduleCount)
-	require.Equal(t, []int{2}, batchSizes)
+func TestCacheHitCountsOnceIfItArrivesAfterTheLossOfItsNode(t *testing.T) {
+	monitor := NewMonitor()
+	monitor.AddBatches(newBatch("dead", &pb.Span{Id: 1, Kind: pb.SpanKind_SPAN_KIND_COMMAND_WAIT, Thread: 2}))
+	monitor.AddBatches(newBatch("", &pb.Span{Id: 1, Kind: pb.SpanKind_SPAN_KIND_NODE_LOSS, Name: "dead"}))
+	for range 2 {
+		monitor.AddBatches(newBatch("dead", &pb.Span{Id: 1, EndUnixUs: 1, Detail: CacheHitDetail}))
+	}
+	_, cacheHitCount := monitor.CountCommands()
+	require.Equal(t, 1, cacheHitCount)
 }
 
 func TestWarningsDoNotTruncateTheTrace(t *testing.T) {
@@ -70,7 +67,7 @@ func TestWarningsDoNotTruncateTheTrace(t *testing.T) {
 	var span *pb.Span
 	for id := range uint64(2 * limits.TraceSize / limits.DiagnosticSize) {
 		span = &pb.Span{Id: id, Kind: pb.SpanKind_SPAN_KIND_WARNING, Detail: text}
-		require.True(t, collector.AddBatch(&pb.SpanBatch{Node: "node", FirstSequence: id, Spans: []*pb.Span{span}}))
+		require.True(t, collector.AddShardSpans(&pb.ShardEvents{Spans: []*pb.SpanBatch{{Node: "node", FirstSequence: id, Spans: []*pb.Span{span}}}}))
 	}
 	require.Equal(t, omittedDetail, span.Detail)
 }

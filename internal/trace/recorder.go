@@ -1,14 +1,14 @@
 // Package trace collects the timeline of a build: the spans of its threads, commands and epochs.
 //
-// A node's Recorder keeps each record until the coordinator's Collector has saved it, and sends it
-// again on a new node session, so the spans of nodes survive a coordinator failover. Spans bypass
-// the event logs: those that a node had not sent when it died are lost. WriteTimeline merges the
-// records, which may be repeated or lack their end, and renders them. A Monitor follows them as they arrive.
+// A Recorder makes the records of one shard, whose event log keeps them until the coordinator's Collector has
+// saved them. WriteTimeline merges the records, which may be repeated after a coordinator failover or lack their
+// end, and renders them. A Monitor follows them as they arrive.
 //
 // The package has no I/O, and its types are not safe for concurrent use.
 package trace
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -17,125 +17,96 @@ import (
 	"allstop/internal/pb"
 )
 
-const (
-	// maxUnsavedSpanCount bounds a Recorder's memory while no coordinator saves its records.
-	maxUnsavedSpanCount = 100_000
-	// maxBatchSpanCount keeps a frame under about 1 MiB.
-	maxBatchSpanCount = 4000
-	maxNameSize       = 200
-)
+const maxNameSize = 200
 
-// Recorder holds the records of one build on one node.
+// Recorder holds the records of one shard on one node until they are taken into its event log.
 type Recorder struct {
-	// spans[0] has firstSequence. The first sentCount of them have been sent.
-	spans         []*pb.Span
-	firstSequence uint64
-	sentCount     int
-	isTruncated   bool
-	// isSendDue is set from a call of scheduleSend until the records are sent.
-	isSendDue    bool
-	scheduleSend func()
+	node string
+	// lastID starts at a random number, so that the recorders of a node do not share ids.
+	lastID uint64
+	// records is keyed by thread.
+	records       map[uint32][]*pb.Span
+	scheduleFlush func()
 	// diagnosticSize counts towards limits.TraceDiagnosticSize.
 	diagnosticSize int
 }
 
-// NewRecorder returns a recorder that calls scheduleSend when it starts to have unsent records.
-// firstSequence must exceed the sequences of all earlier recorders of the build on the node.
-func NewRecorder(firstSequence uint64, scheduleSend func()) *Recorder {
-	return &Recorder{firstSequence: firstSequence, scheduleSend: scheduleSend}
+// NewRecorder returns a recorder that calls scheduleFlush for each new record.
+func NewRecorder(node string, scheduleFlush func()) *Recorder {
+	return &Recorder{node: node, lastID: rand.Uint64N(1 << 62), records: map[uint32][]*pb.Span{}, scheduleFlush: scheduleFlush}
 }
 
-// StartSpan opens a span. It returns nil, which EndSpan accepts, if too many records are unsaved.
+// StartSpan opens a span.
 func (r *Recorder) StartSpan(kind pb.SpanKind, thread uint32, name string) *pb.Span {
-	defer r.requestSend()
-	return r.addSpan(&pb.Span{Kind: kind, Thread: thread, Name: shortenName(name), StartUnixUs: time.Now().UnixMicro()})
+	r.lastID++
+	span := &pb.Span{Id: r.lastID, Kind: kind, Thread: thread, Name: shortenName(name), StartUnixUs: time.Now().UnixMicro()}
+	r.addRecord(thread, span)
+	return span
 }
 
 // StartThreadSpan is StartSpan for a thread's time on this node.
 func (r *Recorder) StartThreadSpan(thread *pb.ThreadInfo) *pb.Span {
 	span := r.StartSpan(pb.SpanKind_SPAN_KIND_THREAD, thread.Id, thread.Name)
-	if span != nil {
-		span.SourceThread = thread.Parent
-	}
+	span.SourceThread = thread.Parent
 	return span
 }
 
 // AddDiagnostic records a warning, a failure or a retry. text must be valid UTF-8.
 func (r *Recorder) AddDiagnostic(kind pb.SpanKind, thread *pb.ThreadInfo, attempt uint32, text string) {
-	if span := r.StartSpan(kind, thread.Id, thread.Name); span != nil {
-		span.EndUnixUs, span.Attempt, span.Detail = span.StartUnixUs, attempt, text
-		r.diagnosticSize += limitDiagnostic(span, limits.TraceDiagnosticSize-r.diagnosticSize)
-	}
+	span := r.StartSpan(kind, thread.Id, thread.Name)
+	span.EndUnixUs, span.Attempt, span.Detail = span.StartUnixUs, attempt, text
+	r.diagnosticSize += limitDiagnostic(span, limits.TraceDiagnosticSize-r.diagnosticSize)
 }
 
-// AddWakeup records that source ended a wait of thread. The record causes no frame, and leaves with the next one.
+// AddWakeup records that source ended a wait of thread.
 func (r *Recorder) AddWakeup(thread, source uint32, timeUnixUs int64) {
-	r.addSpan(&pb.Span{Kind: pb.SpanKind_SPAN_KIND_WAKEUP, Thread: thread, SourceThread: source, StartUnixUs: timeUnixUs, EndUnixUs: timeUnixUs})
-}
-
-// addSpan gives span its id. It returns nil if too many records are unsaved.
-func (r *Recorder) addSpan(span *pb.Span) *pb.Span {
-	span.Id = r.firstSequence + uint64(len(r.spans))
-	wasTruncated := r.isTruncated
-	if r.isTruncated = len(r.spans) >= maxUnsavedSpanCount; !r.isTruncated {
-		r.spans = append(r.spans, span)
-		return span
-	}
-	if !wasTruncated {
-		r.spans = append(r.spans, &pb.Span{Id: span.Id, Kind: pb.SpanKind_SPAN_KIND_TRUNCATION, StartUnixUs: span.StartUnixUs, EndUnixUs: span.StartUnixUs})
-	}
-	return nil
+	span := r.StartSpan(pb.SpanKind_SPAN_KIND_WAKEUP, thread, "")
+	span.SourceThread, span.StartUnixUs, span.EndUnixUs = source, timeUnixUs, timeUnixUs
 }
 
 // EndSpan ends span, unless it has ended.
 func (r *Recorder) EndSpan(span *pb.Span, detail string) {
-	if span == nil || span.EndUnixUs != 0 {
+	if span.EndUnixUs != 0 {
 		return
 	}
 	span.EndUnixUs, span.Detail = time.Now().UnixMicro(), detail
-	if wasSent := span.Id < r.firstSequence+uint64(r.sentCount); wasSent {
-		r.spans = append(r.spans, &pb.Span{Id: span.Id, EndUnixUs: span.EndUnixUs, Detail: detail})
-		r.requestSend()
+	if wasTaken := !slices.Contains(r.records[span.Thread], span); wasTaken {
+		r.addRecord(span.Thread, &pb.Span{Id: span.Id, EndUnixUs: span.EndUnixUs, Detail: detail})
 	}
 }
 
-func (r *Recorder) requestSend() {
-	if !r.isSendDue && len(r.spans) > r.sentCount {
-		r.isSendDue = true
-		r.scheduleSend()
-	}
+func (r *Recorder) addRecord(thread uint32, record *pb.Span) {
+	r.records[thread] = append(r.records[thread], record)
+	r.scheduleFlush()
 }
 
-// SendNewSpans passes the unsent records to send, which must not keep the batch. It does nothing if all are wakeups.
-func (r *Recorder) SendNewSpans(send func(*pb.SpanBatch)) {
-	if r.isSendDue {
-		r.sendSpans(r.sentCount, send)
-	}
+// TakeThreadSpans removes the records of thread, and returns them, or nil if there are none.
+func (r *Recorder) TakeThreadSpans(thread uint32) *pb.SpanBatch {
+	defer delete(r.records, thread)
+	return r.newBatch(r.records[thread])
 }
 
-// SendUnsavedSpans is SendNewSpans for a coordinator that may have none of the unsaved records.
-func (r *Recorder) SendUnsavedSpans(send func(*pb.SpanBatch)) {
-	r.sendSpans(0, send)
+// TakeAllSpans is TakeThreadSpans for all threads.
+func (r *Recorder) TakeAllSpans() *pb.SpanBatch {
+	var all []*pb.Span
+	for _, records := range r.records {
+		all = append(all, records...)
+	}
+	r.records = map[uint32][]*pb.Span{}
+	return r.newBatch(all)
 }
 
-func (r *Recorder) sendSpans(startIndex int, send func(*pb.SpanBatch)) {
-	sequence := r.firstSequence + uint64(startIndex)
-	for spans := range slices.Chunk(r.spans[startIndex:], maxBatchSpanCount) {
-		send(&pb.SpanBatch{FirstSequence: sequence, Spans: spans})
-		sequence += uint64(len(spans))
+// newBatch copies the open spans among records, which EndSpan will change.
+func (r *Recorder) newBatch(records []*pb.Span) *pb.SpanBatch {
+	if len(records) == 0 {
+		return nil
 	}
-	r.sentCount, r.isSendDue = len(r.spans), false
-}
-
-// DiscardSpans drops the sent records with a sequence below limit, which the coordinator has saved.
-func (r *Recorder) DiscardSpans(limit uint64) {
-	if limit <= r.firstSequence {
-		return
+	for index, record := range records {
+		if record.EndUnixUs == 0 {
+			records[index] = record.CloneVT()
+		}
 	}
-	count := int(min(limit-r.firstSequence, uint64(r.sentCount)))
-	r.spans = slices.Clone(r.spans[count:])
-	r.firstSequence += uint64(count)
-	r.sentCount -= count
+	return &pb.SpanBatch{Node: r.node, Spans: records}
 }
 
 // DescribeCommand returns the name of a span for argv.

@@ -72,7 +72,7 @@ func (s mergedSpan) newEvent(processID int, originUnixUs int64) chromeEvent {
 		ProcessID: processID, ThreadID: cmp.Or(int(s.getTrack().thread), processID), Time: s.StartUnixUs - originUnixUs, Duration: s.EndUnixUs - s.StartUnixUs,
 	}
 	if s.Kind == pb.SpanKind_SPAN_KIND_TRUNCATION {
-		event.Phase, event.Name = "i", "later spans are missing: the trace has reached a size limit"
+		event.Phase, event.Name = "i", "spans are missing, because of a size limit or a failure at the end of the build"
 	}
 	if s.Kind == pb.SpanKind_SPAN_KIND_NODE_LOSS {
 		event.Phase, event.Name = "i", s.Name+" has failed: its last spans may be missing"

@@ -16,31 +16,38 @@ import (
 	"allstop/internal/pb"
 )
 
-// pipeline connects one recorder to a collector, and stores the collector's segments.
+// pipeline connects one recorder to a collector through a model of the shard, and stores the collector's segments.
 type pipeline struct {
 	recorder  *Recorder
 	collector *Collector
-	saved     []*pb.SpanBatch
+	// logged is the whole state of the shard.
+	logged                *pb.ShardEvents
+	spanCount, savedCount uint64
+	saved                 []*pb.SpanBatch
 }
 
 func newPipeline() *pipeline {
-	return &pipeline{recorder: NewRecorder(1000, func() {}), collector: NewCollector(nil)}
+	return &pipeline{recorder: NewRecorder("node", func() {}), collector: NewCollector(nil), logged: &pb.ShardEvents{}}
 }
 
-func (p *pipeline) deliverBatch(batch *pb.SpanBatch) {
-	batch = batch.CloneVT()
-	batch.Node = "node"
-	p.collector.AddBatch(batch)
+// logBatch returns the events that carry batch.
+func (p *pipeline) logBatch(batch *pb.SpanBatch) *pb.ShardEvents {
+	if batch == nil {
+		return &pb.ShardEvents{}
+	}
+	batch.FirstSequence = p.spanCount
+	p.logged.Spans, p.spanCount = append(p.logged.Spans, batch), GetSequenceLimit(batch)
+	return &pb.ShardEvents{Spans: []*pb.SpanBatch{batch.CloneVT()}}
 }
 
-// saveSegment returns the sequence limit to acknowledge.
-func (p *pipeline) saveSegment() (limit uint64) {
+func (p *pipeline) resendState() { p.collector.AddShardSpans(p.logged.CloneVT()) }
+
+func (p *pipeline) saveSegment() {
 	_, tail := p.collector.GetContent()
 	p.collector.NoteSaved(tail, &pb.ArtifactRef{Size: int64(tail.SizeVT())})
 	for _, batch := range tail.Batches {
-		p.saved, limit = append(p.saved, batch), GetSequenceLimit(batch)
+		p.saved, p.savedCount = append(p.saved, batch), max(p.savedCount, GetSequenceLimit(batch))
 	}
-	return limit
 }
 
 func TestEverySpanArrivesOnceAcrossLossesAndFailovers(t *testing.T) {
@@ -56,20 +63,24 @@ func TestEverySpanArrivesOnceAcrossLossesAndFailovers(t *testing.T) {
 					p.recorder.EndSpan(started[rapid.IntRange(0, len(started)-1).Draw(t, "index")], "ended")
 				}
 			},
-			"send":                     func(*rapid.T) { p.recorder.SendNewSpans(p.deliverBatch) },
-			"save":                     func(*rapid.T) { p.recorder.DiscardSpans(p.saveSegment()) },
-			"save, no acknowledgement": func(*rapid.T) { p.saveSegment() },
-			"lose a batch with its session": func(*rapid.T) {
-				p.recorder.SendNewSpans(func(*pb.SpanBatch) {})
-				p.recorder.SendUnsavedSpans(p.deliverBatch)
+			"send all": func(*rapid.T) { p.collector.AddShardSpans(p.logBatch(p.recorder.TakeAllSpans())) },
+			"send one thread": func(t *rapid.T) {
+				p.collector.AddShardSpans(p.logBatch(p.recorder.TakeThreadSpans(rapid.Uint32Max(uint32(len(started))).Draw(t, "thread"))))
 			},
+			"save": func(*rapid.T) { p.saveSegment() },
+			"acknowledge": func(*rapid.T) {
+				p.logged.SavedSpanCount = p.savedCount
+				p.logged.Spans = slices.DeleteFunc(p.logged.Spans, func(batch *pb.SpanBatch) bool { return batch.FirstSequence < p.savedCount })
+			},
+			"lose a batch": func(*rapid.T) { p.logBatch(p.recorder.TakeAllSpans()) },
+			"reconnect":    func(*rapid.T) { p.resendState() },
 			"fail over": func(*rapid.T) {
 				segments, _ := p.collector.GetContent()
 				p.collector = NewCollector(segments)
-				p.recorder.SendUnsavedSpans(p.deliverBatch)
 			},
 		})
-		p.recorder.SendNewSpans(p.deliverBatch)
+		p.collector.AddShardSpans(p.logBatch(p.recorder.TakeAllSpans()))
+		p.resendState()
 		p.saveSegment()
 		merged := mergeSpans(p.saved, 0)
 		require.Len(t, merged, len(started))
@@ -79,19 +90,17 @@ func TestEverySpanArrivesOnceAcrossLossesAndFailovers(t *testing.T) {
 	})
 }
 
-func TestRecorderAndCollectorAreBounded(t *testing.T) {
+func TestCollectorIsBounded(t *testing.T) {
 	p, name := newPipeline(), strings.Repeat("é", 1000)
-	for range 4 {
-		for range maxUnsavedSpanCount + 10 {
-			p.recorder.EndSpan(p.recorder.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, 1, name), "")
+	for range 400 {
+		for thread := range uint32(1000) {
+			p.recorder.EndSpan(p.recorder.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND, thread, name), "")
 		}
-		require.Len(t, p.recorder.spans, maxUnsavedSpanCount+1)
-		require.Equal(t, pb.SpanKind_SPAN_KIND_TRUNCATION, p.recorder.spans[maxUnsavedSpanCount].Kind)
-		p.recorder.SendNewSpans(p.deliverBatch)
-		p.recorder.DiscardSpans(p.saveSegment())
+		p.collector.AddShardSpans(p.logBatch(p.recorder.TakeAllSpans()))
+		p.saveSegment()
 	}
 	require.InDelta(t, limits.TraceSize, p.collector.savedSize, 1<<20)
-	require.False(t, p.collector.AddBatch(&pb.SpanBatch{}))
+	require.False(t, p.collector.AddShardSpans(&pb.ShardEvents{}))
 	require.Equal(t, pb.SpanKind_SPAN_KIND_TRUNCATION, p.saved[len(p.saved)-1].Spans[0].Kind)
 }
 
@@ -120,13 +129,10 @@ func TestOpenSpansOfADeadNodeEndWhereTheThreadRecovers(t *testing.T) {
 }
 
 func BenchmarkRecordSpan(b *testing.B) {
-	recorder := NewRecorder(1, func() {})
+	recorder := NewRecorder("node", func() {})
 	for b.Loop() {
 		recorder.EndSpan(recorder.StartSpan(pb.SpanKind_SPAN_KIND_THREAD, 1, "src/main.c"), "succeeded")
-		if len(recorder.spans) == maxBatchSpanCount {
-			recorder.SendNewSpans(func(batch *pb.SpanBatch) { _, _ = batch.MarshalVT() })
-			recorder.DiscardSpans(recorder.firstSequence + maxBatchSpanCount)
-		}
+		_, _ = recorder.TakeThreadSpans(1).MarshalVT()
 	}
 }
 
