@@ -33,7 +33,9 @@ type job struct {
 	firstExit chan supervisorReply
 	// hasProcess is set once the first process has executed its program.
 	hasProcess atomic.Bool
-	memory     memoryMonitor
+	// hasKernelThreadLimit is set once the kernel refuses forks just above the command's limit.
+	hasKernelThreadLimit atomic.Bool
+	memory               memoryMonitor
 }
 
 func (h *helper) beginJob(request *prepareRequest, outputs []*os.File) *job {

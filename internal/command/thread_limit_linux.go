@@ -72,7 +72,7 @@ func (j *job) limitThreads() error {
 	// On an older kernel, the file sets the limit of the whole host.
 	if j.IsIsolated && hasKernelVersion(6, 14) {
 		// The kernel refuses fewer than 8 ids for each CPU, and then keeps a higher limit.
-		_ = writeKernelFile("/proc/sys/kernel/pid_max", strconv.Itoa(idCount))
+		j.hasKernelThreadLimit.Store(writeKernelFile("/proc/sys/kernel/pid_max", strconv.Itoa(idCount)) == nil)
 	}
 	switch {
 	case j.request.Account != nil:
@@ -80,12 +80,17 @@ func (j *job) limitThreads() error {
 	case j.IsIsolated && os.Geteuid() != 0 && hasKernelVersion(5, 14):
 		// The kernel counts the threads of the supervisor's user namespace.
 		accountLimit.Cur = min(accountLimit.Max, uint64(j.request.ThreadLimits.Command+firstProcessID))
+		j.hasKernelThreadLimit.Store(true)
 	}
 	return resourceLimits{unix.RLIMIT_NPROC: accountLimit}.applyLimits()
 }
 
-// getThreadSampleInterval returns the time in which a command with threadCount threads can reach its limit.
+// getThreadSampleInterval returns the time in which a command with threadCount threads can reach its limit,
+// or the longest interval if the kernel keeps it from going much further.
 func (j *job) getThreadSampleInterval(threadCount int) time.Duration {
+	if j.hasKernelThreadLimit.Load() {
+		return maxSampleInterval
+	}
 	return max(time.Duration(j.request.ThreadLimits.Command-threadCount)*time.Second/maxForkRate, 2*minSampleInterval)
 }
 
