@@ -50,6 +50,14 @@ func TestRepairLeavesThirdCopyToProducerWhileItLives(t *testing.T) {
 	require.Zero(t, second.countPendingRepairs())
 	require.Equal(t, 1, producer.countPendingRepairs())
 
+	// The sync has not waited for third, where its request could still succeed and replace the later delegation.
+	c.waitUntil("third has refused its copy", func() bool {
+		isRefused := third.freeSize.Load() < 0
+		for range third.pendingReplicas.Range {
+			return false
+		}
+		return isRefused
+	})
 	third.freeSize.Store(1 << 30)
 	producer.restartNode(t.TempDir())
 	second.startMaintenance()
