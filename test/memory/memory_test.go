@@ -224,6 +224,7 @@ def main(): `
 }
 
 func TestWaitAnyLoopIsAboutLinear(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	cluster := harness.StartCluster(t, 3)
 	// The quadratic loop took 40 times as long as spawning and joining the same number of threads.
 	e2e.RequireResult(t, `[true, true, [2, 0, 1]]`, cluster.RunProgram(`

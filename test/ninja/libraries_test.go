@@ -31,6 +31,7 @@ build copy: run lib.so
 `
 
 func TestProgramIsRelinkedOnlyIfTheLibraryInterfaceChanges(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"Meson": func(t *testing.T, cluster *harness.Cluster) {
 			testLibraryEdits(t, cluster, "build lib.so: run ../lib.c\n  script = $compile\nbuild lib.so.TOC: SHSYM lib.so\n", "lib.so", "lib.so.TOC")

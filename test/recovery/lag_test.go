@@ -14,6 +14,7 @@ import (
 )
 
 func TestThreadsLeaveALaggingNodeWhileItIsAlive(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 5)
 	build := cluster.SubmitProgram(`

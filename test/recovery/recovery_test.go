@@ -206,6 +206,7 @@ def main():
 }
 
 func TestThreadThatKillsItsNodesFails(t *testing.T) {
+	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, 8, "--slots", "2"), t.TempDir()
 	build := cluster.SubmitProgram(`
