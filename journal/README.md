@@ -72,4 +72,5 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [outside-assumptions](outside-assumptions.md) | The code against the documents that it relies on |
 | [design-review](design-review.md) | The review of structure and vocabulary |
 | [test-reliability](test-reliability.md) | Intermittent test failures and their causes |
+| [suite-time](suite-time.md) | The time of `go test ./...` on two cores |
 | [client-exits](client-exits.md) | Cleanup after a dead client, slow links, and what editors send |

@@ -21,6 +21,10 @@ With systemd's `pid_max` it is usually the maximum of 4,096. The nodes of a loca
 A sample reads the namespace's `/proc` and the link count of each `task` directory. The listing for memory opens three files for each thread, which is too slow for a supervisor that competes with a fork loop.
 For the same reason, the kill now precedes that listing. `dash` exits at its first failed fork, before any sample, so the supervisor also counts when the first process fails.
 
+The time between samples was at first the time in which 20,000 forks a second reach the limit: 10 ms on a node with 100 slots. In a profile of 300 idle commands, counting threads took three times as long as
+measuring memory, and the supervisors together took 2.4 of six contended cores, at the agent's priority. `TestDeadlockAmong300Commands` timed out in three of three runs on five or six shared cores.
+Where a kernel limit applies, the interval is now 250 ms, and that test took 14 and 27 s on three cores. Without a kernel limit the short interval and its cost remain.
+
 ## Disk
 
 | Option | Verdict |

@@ -132,7 +132,9 @@ Reading did not suffice for the congested pools: only their counters showed that
 
 The timing and workload of `test/faults` are unchanged without `--network`. Many of these tests now run only with `ALLSTOP_LONG_TESTS=1`, which `.ci/run` sets.
 
-## Eight minutes on two cores: not reached
+## Eight minutes on two cores: the first attempt
+
+[suite-time.md](suite-time.md) has the second.
 
 The suite is bound by the processor, not by its waits. At e7cbfb9 its packages used at least 1,980 s of processor time without compilation, and eight minutes on two cores allow 960 s.
 Two tests that slept were replaced by checks of the [simulation](simulation.md), which saved about 10 s. Forty-five slow tests now run, unchanged, only with
@@ -181,3 +183,32 @@ A check ran 64 commands on one or two busy cores, and required each to see the p
 
 So the number is not what remains, and only the first pid is promised. No failure of this check had a wrong first pid, but a thread can in principle still take it.
 `clone3` with `set_tid` would exclude that, and Go's `ForkExec` does not offer it. `BenchmarkRun/signal` took 23, 48 and 28 ms before and 24, 23 and 23 ms after, which is too noisy to show a cost.
+
+## Repeated runs on two to five cores (from 053e287)
+
+[suite-time.md](suite-time.md) lists the runs. These failures were defects of the product:
+
+| Failure | Cause | Change |
+|---|---|---|
+| A controller listed a killed node as alive | It has no verdicts for two seconds after it starts or regains its quorum | It uses those of the other controllers. The test moved to the packet network, because its socket filter also delayed the controllers' own connections, and it now restarts the controller. |
+| `TestCollectedFailuresLeaveMemory` exceeded the heap limit | Many failures at once made one trace segment of 16 MiB, which each receiver held twice | Segments have 2 MiB. |
+| A node's peak memory was too high with 100,000 threads | A descheduled node accepted 46,000 spawns at once, whose stacks took 180 MB before the census had the build's lock | Goroutines start 2,048 at a time. |
+| The same, after the build had failed | Its cut was copied three times on the way to the compressor | It is compressed in chunks. |
+| The same, in the next build | That could take the whole limit while the ended one was still in memory | The census waits for the collection. |
+| A small build failed beside a large one | The large one's memory was in temporary values, which no census finds | No build fails while such values could change the ranking, unless the heap is critical. |
+| `TestDeadlockAmong300Commands` timed out | [Idle supervisors used over two cores](command-limits.md). I first blamed the other packages, and then the test's polling, which kept the commands frozen. A longer pause between polls did not help. | They sample less often. |
+| A temporary cluster was not removed | The work directory of an overlay mount has no permissions, which stops every user but root | The removal restores them. |
+| A safe removal of a controller was refused | Both other voters were late, and so neither ready nor failed (from reading) | The removal waits until they are one or the other. |
+
+These were defects of tests:
+
+| Failure | Cause | Change |
+|---|---|---|
+| Four seeds in five did not replay | Timers with one deadline, and the keys of a `sync.Map`, had an order that depended on garbage collection | The simulated runtime orders both. |
+| Both tests of a congested pool timed out before their fault | Their load rarely exceeded a router's budget any more | A background build exhausts the budgets, and they wait for 320 delayed packets instead of one. They take 10 to 18 s. |
+| A node took no work after its disk was freed | Its share of the replicas, about 10 MB, filled the disk of 8 MiB again | The disk has 32 MiB for the last filling, after the builds have ended. |
+| `TestCommandsDieWithAgent` did not find four processes | The agent froze a child between its `echo` and its `exec` (from reading) | It waits for the `exec`. |
+| A third copy was never delegated | The producer's request was still under way when the test freed the disk, and replaced the later delegation (from reading; 400 repetitions did not reproduce it) | The test waits for the refusal. |
+| 1,025 Raft commands timed out | They shared one timeout of 30 s | Each has its own. |
+
+The two Raft failures came from a run with `-race -parallel=32` on five cores, where `TestStalledDisksOfAllMembersDelayOnlyCommands` also lost its leader. On one core, those flags fail most of the package before any group has connected.

@@ -1,0 +1,44 @@
+# The test suite's time on two cores
+
+## Problem
+
+The README's `go test ./...` should take under eight minutes on two cores, in a new clone, with only the README's example in Go's build cache.
+That allows 960 core-seconds. At 053e287 it took 1,224: 623 in user mode, 374 in the kernel and 227 idle.
+
+All runs were as `nobody`, under `taskset`, on a 32-core virtual machine whose other cores had load averages of 100 to 600. That load alone changes the
+processor time of a package by a third or more, so a difference of less than a minute between single runs means little.
+
+## Where the time goes
+
+`time` does not count detached daemons, so each test binary ran under a subreaper (`go test -exec`). `-debug-actiongraph` gave the tools' share, and `/proc/stat` the idle time.
+One run after the first change below had:
+
+| Part | Core-seconds |
+|---|---|
+| Compiling, vetting and linking 78 test binaries | 79, 39 and 60 |
+| The simulation | 108, of which about 70 compile 452 packages for the patched runtime |
+| All other tests | 623. Of 251 tests with real processes, six took over 10 s each when run alone. |
+| Idle | 141 |
+
+The profile is flat: apart from the idle loop, no function has 4% of the samples. Page faults have 12%.
+The cores are idle because `go test` runs two packages at a time, and both may wait for a timeout.
+
+## Changes
+
+| Change | Effect | Suite |
+|---|---|---|
+| | | 612 s |
+| The harness gets the binary from `go run -exec cp`, whose result Go caches, instead of linking it in each package. Four cluster tests run at a time, and more tests are parallel. | Idle time fell to 130 and 141 s | 542 and 531 s |
+| Metrics are registered only by processes that serve them. The adapter's tests reuse clusters. `cluster down` polls only its own processes. | None that the noise lets me see: `test/dap` took 43 s of processor time before, and 33 to 47 s after. Other changes added tests meanwhile. | 610 s |
+| Six tests became long, and nine more are parallel | About 140 core-seconds less work, and less idle time | 510 s |
+| The simulation and seven load tests became long | About 120 less, at a load average of 600. One test waited 30 s for a timeout. | 468 s |
+| Six more tests became long, and supervisors [count threads less often](command-limits.md) | Not measured separately | See below |
+
+**Most of the gain comes from running fewer tests by default.** Those 20 tests are unchanged, and `.ci/run` runs them.
+I first tried to keep the simulation, since it is the only default test with random faults. That would have made about 25 more tests long, most of them the only
+tests of a fault with real processes.
+
+Not built:
+
+- `go test -p 4` in the README would fill the idle time, but would also put up to 16 clusters on two cores.
+- Data directories in `/dev/shm` would avoid slow deletions on ext4, but a container has only 64 MB there.
