@@ -148,3 +148,12 @@ func BenchmarkLimitLoopback(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkSyncForNewBuild syncs an artifact whose replicas exist, as a hit in the action cache does.
+func BenchmarkSyncForNewBuild(b *testing.B) {
+	c := startCluster(b, 3)
+	ref := c.nodes[0].syncContent(generateContent(1, 300_000))
+	for build := uint64(testBuild + 1); b.Loop(); build++ {
+		require.NoError(b, c.nodes[0].SyncArtifact(c.ctx, build, ref))
+	}
+}
