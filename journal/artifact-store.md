@@ -227,3 +227,39 @@ be faster, and only with idle cores and more than 6 Gbit/s.
 
 **A log for small synced artifacts** was not built. On this ext4 without a journal, an append of 4 KB with `fsync` took 0.6 ms and a new file with
 `fsync` 3.1 ms, so it is the way to the benchmark's limit. It would write content twice, and needs a test with real power loss.
+
+## Fourth round: a regression against the release
+
+On an idle 32-core host, an input of 300 MB had come to take 837 to 906 ms, against 412 to 450 at 575ed13, and its sync 527 to 668 against 383 to 436. Each change below was
+timed by itself with `bench artifacts --nodes 8 --count 1 --readers 2`, alternately, on six cores of a host with a load average of 90 to 280. Milliseconds for the input of 300 MB; 575ed13 took 399; 412; 508 in the same series.
+
+| Cause | Change | Without | With |
+|---|---|---|---|
+| Bulk work waited for each 1 ms probe of the turnstile, also on an idle machine. | The probe runs beside the work (0930fb0). The sync fell too, from 1,114; 1,581; 1,536 to 487; 380; 599. | 1,231; 1,257; 1,351 | 698; 778; 684 |
+| The hash and the writes of a large transfer waited for each other. | The hash and each file have their own queue (af84fb7). The sync did not gain, and may have lost: 363; 413; 683 before, 609; 858; 511 after. | 665; 817; 728 | 536; 604; 600 |
+| Inputs are fetched before their command has a slot, so the command's copy needed a second read and hash. | The prefetch writes that copy too, and keeps it for 2 s (3d715cb). | 554; 564; 608 | 593; 328; 370 |
+| ext4 reserves blocks at every write. | `fallocate` before the first write (e9494a1). It shows no gain in elapsed time here. | 515; 361; 346 | 593; 328; 370 |
+
+On the idle host the input now takes 417 to 432 ms against the release's 385 to 427, and the sync 407 to 425 against 381 to 391.
+
+A sync for a new build, as after a hit in the action cache, sent small content to nodes that had it. Without the content (2f8ade4), 300 KB take 1.7; 1.6; 1.8 ms instead of 2.7; 3.0; 2.9 (`BenchmarkSyncForNewBuild`).
+
+**300 readers are still slower than at 575ed13**, and three guesses at the cause were wrong. Milliseconds for 6.4 MB to 300 readers on 7 nodes, on the same six cores:
+
+| Variant | Times |
+|---|---|
+| 575ed13 | 806; 800; 786; 921; 778 |
+| The present code | 1,250; 1,034; 2,136; 1,865; 1,352 |
+| Without the turnstile | 1,232; 1,544; 1,492; 2,888; 1,812 |
+| Hash and writes on the caller's processor | 1,471; 1,084; 1,272; 1,165; 1,823 |
+| That only while the turnstile's probe is late; not kept | 1,212; 1,066; 1,360; 1,374; 2,437 |
+
+Each reader of the benchmark is a command. The same commands without an input show most of the difference, so it lies in the start of a command, which is now [isolated](command-isolation.md):
+
+| `run_command(["true"])`, ms | 575ed13 | The present code |
+|---|---|---|
+| 300 on 7 nodes, after a first round | 238 to 300 | 393 to 610 |
+| The same with the input | 663 to 1,037 | 972 to 1,156, and twice over 2,000 |
+| The first one on each of 100 nodes | 410 to 529 | 992 to 1,386 |
+| A later one on each of them | 125 to 202 | 165 to 322 |
+| A later one with the input | 654 to 838 | 752 to 929 |

@@ -23,6 +23,21 @@ These choices were made by reasoning, and the alternatives were not built.
 
 `TestBuildsSucceedBesideNodeWithFullDisk` fills the disk under a running build; that build and ten new ones succeed.
 
+## Repair on a small disk
+
+Placement ignores the size of disks. In an idle pool of five with 320 MB of synced artifacts, a node with 64 MiB received replicas until its disk was full, deleted them, and received
+them again. Its store cycled between 12 and 60 MB, and it was impaired in 24 of 30 samples. A copy gets its synced pin only at the end of its batch, so until then it looks like the
+unsynced copy of an ended build, which a full node reclaims. The loop first showed as an intermittent failure of the test above, and a larger disk in that test hid it; the test has its small disk again.
+
+| Option | Verdict |
+|---|---|
+| Only keep reclamation away from batches in progress | Done, but not enough by reasoning. The node would stay full, and so take no work, for copies that three other nodes have. |
+| Weight the placement by free space | Rejected by reasoning. Readers compute the placement, so it must not change with every write. |
+| Refuse all repair below a reserve | Rejected by reasoning. A pool whose disks are all nearly full would not restore its replicas. |
+| The sender says whether other nodes would do, and only then does the receiver keep a reserve | Chosen. A refusal transfers no content, and is repeated every 30 s. |
+
+The same node now settles at 56 MB, and was impaired in none of 30 samples (one run). The two changes were not tried apart.
+
 ## Pins
 
 A node held one entry for each object and build, with its own list of confirmations.

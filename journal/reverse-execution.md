@@ -21,11 +21,30 @@ Only the last one was built. The figures of the others are estimates from that r
 Each statement saves its frames' locals. The rerun then ends, and its values are moved back and forth in place, so aliases, closures and bound methods need no code, and
 queries and conditions run unchanged. No goroutine stays behind.
 
-A step inside the window takes 43 µs with its locals, and 1–2 ms through the adapter. The first one in a live stop pays for the rerun, 3.2–3.5 s, and misses the goal. In a cut the
-first variables pay instead. Starting the rerun in the background at every stop would hide that, but would download histories that nobody asked for.
+A step inside the window takes 43 µs with its locals, and 1–2 ms through the adapter. The first one in a live stop paid for the rerun, 3.2–3.5 s; [see below](#the-first-step). In a cut the
+first variables pay instead.
 
 Appends, assignments and insertions of keys save one element. A removal saves the whole dict or set, because inserting a key again does not restore the order. The window has a budget of 2 million elements.
 When that is spent, the same rerun drops its log and starts a shorter one closer to the target. A loop that pops from a dict of 150,000 entries so took 3.7 s for 40 steps.
+
+## The first step
+
+A rerun in the background at every stop was first rejected, because it downloads histories that nobody asked for. It is now done within limits: only for the focus thread, only once a stop has lasted
+a second, and only up to 20 s, 64 MiB of downloads and 512 MiB of heap. A step back that comes meanwhile joins the rerun, and lifts the limits.
+
+`bench replay --nodes 16`, three runs on six cores of a shared host, in ms:
+
+| | Times |
+|---|---|
+| First step back, at once | 2,847; 2,494; 2,312 |
+| First step back, 5 s into the stop | 3.1; 2.1; 2.4 |
+| p99 of the stack and locals during those 5 s | 8.3; 3.0; 2.5 |
+| First locals of an ended build | 3,243; 2,613; 2,515 |
+
+So the goal is met after about 4 s in a stop, and is still missed by an earlier step, and by one in another thread.
+
+Decoding the history on a second goroutine gained nothing over decoding in the interpreter's goroutine into one reused message (3d63ded). `BenchmarkMillionEvents/rerun` takes 2.45; 2.42; 2.38 s
+with the goroutine, and 2.51; 2.65; 2.25 s without. The latter allocates 942 MB instead of 1,126, and is less code.
 
 ## What the tests found
 
