@@ -135,7 +135,19 @@ func (t *Task) WakeGoroutine(isFresh bool) {
 	}
 	t.wakeup, t.isStarting = make(chan struct{}, 1), true
 	t.scheduler.startingCount++
-	go t.run()
+	go func() {
+		growStack(0)
+		t.run()
+	}()
+}
+
+// growStack makes the runtime enlarge the stack to the 8 KiB that any call of a Starlark function needs. Copying a stack
+// takes time for each of its frames, so that is cheapest while it has one. index only keeps the compiler from removing the array.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [5 << 10]byte
+	return frame[index]
 }
 
 // MayStart is false if the task has no goroutine, and too many others wait for their first time slice.
