@@ -63,6 +63,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [deployment](deployment.md) | Following the deployment page |
 | [trace](trace.md) | The timeline of a build |
 | [build-output](build-output.md) | Warnings, progress and the critical path from the trace |
+| [logged-spans](logged-spans.md) | Warnings and spans exactly once, through the event log |
 | [model-checking](model-checking.md) | Simulations and Promela models |
 | [simulation](simulation.md) | The real daemons under a seeded scheduler, and what that found |
 | [fault-suite](fault-suite.md) | The independent fault suite, its mutants and its runs |

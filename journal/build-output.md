@@ -13,7 +13,7 @@ invisible. Nothing named a slow command, and a command in a queue looked like on
 | The coordinator derives progress from spans | Not built. It sends clients the fewest bytes, but adds work for each span to the loop that serves stops, and needs a second path for failovers and ended builds. |
 | The client follows the trace | Chosen. The coordinator only forwards batches, and one `Monitor` serves `run`, `wait`, `ninja` and reconnects. |
 
-The price is that spans bypass the event log. With a node killed during 200 commands that each warn, 198 warnings appeared, none twice.
+The price was that spans bypassed the event log, [which they no longer do](logged-spans.md). With a node killed during 200 commands that each warn, 198 warnings appeared, none twice.
 
 Before and after, alternately, on four local nodes with two slots each. The host was shared, with a load of up to 300 on 32 cores, so the wall times show only that no cost stands out of the noise.
 

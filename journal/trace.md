@@ -7,7 +7,7 @@ across a coordinator failover, without adding work to a stop or a message.
 
 ## Options
 
-Only the last one was built. The others were rejected by reading the code.
+Only the last one was built. The others were rejected by reading the code. It lost spans behind a cut link, and was [replaced](logged-spans.md) by a form of the first.
 
 | Option | Why not |
 |---|---|
