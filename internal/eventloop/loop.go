@@ -12,6 +12,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"allstop/internal/wakeup"
 )
 
 // ErrStopped means that the loop has stopped, because the build has ended or has another coordinator.
@@ -26,10 +28,15 @@ const (
 	Bulk
 )
 
+// queueCapacities lets the reports of the largest stop wait in the queue. The sender of a Bulk event
+// always waits, so one goroutine's events run in order at any priority.
+var queueCapacities = [...]int{Control: 1024, Bulk: 0}
+
 // Machine is the state that a loop owns.
 type Machine interface {
 	// ExecuteEffects follows every event. It returns the time at which HandleTimeout is due; zero if it is not.
 	ExecuteEffects() (deadline time.Time)
+	// HandleTimeout may also be called for a deadline that has since been withdrawn.
 	HandleTimeout()
 }
 
@@ -49,10 +56,20 @@ type waiter struct {
 	result chan error
 }
 
+// event is a queued event. taken closes when it leaves the queue; it is nil if its sender does not wait for that.
+type event struct {
+	handle func()
+	taken  chan struct{}
+}
+
 // Loop is an event loop. An event must not call the methods of its own loop.
 type Loop struct {
-	// The queues are unbuffered, so one goroutine's events run in order at any priority, and a busy loop slows its senders.
-	queues  [2]chan func()
+	// queueMutex guards queues. They are not channels, because a loop that competes with hundreds of senders
+	// for a channel's lock at each event falls behind by milliseconds. See journal/coordinator-loop.md.
+	queueMutex sync.Mutex
+	queues     [2][]event
+	wake       wakeup.Signal
+
 	waiters []*waiter
 	stopped chan struct{}
 	// stoppedMutex serializes RunEvent once stopped is closed.
@@ -60,39 +77,57 @@ type Loop struct {
 }
 
 // New returns a loop whose events wait for ServeEvents.
-func New() *Loop {
-	return &Loop{queues: [2]chan func(){make(chan func()), make(chan func())}, stopped: make(chan struct{})}
-}
+func New() *Loop { return &Loop{wake: wakeup.NewSignal(), stopped: make(chan struct{})} }
 
 // ServeEvents runs events until ctx ends.
 func (l *Loop) ServeEvents(ctx context.Context, machine Machine) {
 	defer close(l.stopped)
-	var timeout <-chan time.Time
 	var timerDeadline time.Time
+	timer := wakeup.NewStoppedTimer(func() {
+		l.PostEvent(Control, func() {
+			timerDeadline = time.Time{}
+			machine.HandleTimeout()
+		})
+	})
+	defer timer.Stop()
+	var batch []event
 	for deadline := l.runWaiters(machine); ctx.Err() == nil; deadline = l.runWaiters(machine) {
 		if !deadline.Equal(timerDeadline) {
-			if timerDeadline, timeout = deadline, nil; !deadline.IsZero() {
-				timeout = time.After(time.Until(deadline))
+			timer.Stop()
+			if timerDeadline = deadline; !deadline.IsZero() {
+				timer.Reset(time.Until(deadline))
 			}
 		}
-		var handle func()
-		select {
-		case handle = <-l.queues[Control]:
-		case <-timeout:
-		default:
-			select {
-			case handle = <-l.queues[Control]:
-			case handle = <-l.queues[Bulk]:
-			case <-timeout:
-			case <-ctx.Done():
+		for len(batch) == 0 {
+			if !l.wake.WaitForNotification(ctx, nil) {
 				return
 			}
+			batch = l.takeEvents()
 		}
-		if handle == nil {
-			handle, timerDeadline = machine.HandleTimeout, time.Time{}
-		}
+		handle := batch[0].handle
+		batch[0], batch = event{}, batch[1:]
 		handle()
 	}
+}
+
+// takeEvents removes all Control events from their queue or, if there is none, one Bulk event.
+func (l *Loop) takeEvents() (batch []event) {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	batch, l.queues[Control] = l.queues[Control], nil
+	if bulk := l.queues[Bulk]; len(batch) == 0 && len(bulk) > 0 {
+		batch = []event{bulk[0]}
+		l.queues[Bulk] = slices.Delete(bulk, 0, 1)
+	}
+	if len(l.queues[Bulk]) > 0 {
+		l.wake.NotifyReceiver()
+	}
+	for _, e := range batch {
+		if e.taken != nil {
+			close(e.taken)
+		}
+	}
+	return batch
 }
 
 // runWaiters executes the effects of the last event, and then runs each waiter whose condition is met, oldest first.
@@ -114,13 +149,25 @@ func (l *Loop) runWaiters(machine Machine) (deadline time.Time) {
 // GetStopped returns a channel that closes when ServeEvents has returned.
 func (l *Loop) GetStopped() <-chan struct{} { return l.stopped }
 
-// PostEvent returns true once the loop has begun to run handle, and false if the loop has stopped.
-func (l *Loop) PostEvent(priority Priority, handle func()) bool {
-	select {
-	case l.queues[priority] <- handle:
-		return true
-	case <-l.stopped:
-		return false
+// PostEvent queues handle, which does not run if the loop stops first. If the queue is at its capacity,
+// PostEvent waits until the loop takes the event, so a busy loop slows its senders.
+func (l *Loop) PostEvent(priority Priority, handle func()) {
+	if wakeup.IsClosed(l.stopped) {
+		return
+	}
+	e := event{handle: handle}
+	l.queueMutex.Lock()
+	if len(l.queues[priority]) >= queueCapacities[priority] {
+		e.taken = make(chan struct{})
+	}
+	l.queues[priority] = append(l.queues[priority], e)
+	l.queueMutex.Unlock()
+	l.wake.NotifyReceiver()
+	if e.taken != nil {
+		select {
+		case <-e.taken:
+		case <-l.stopped:
+		}
 	}
 }
 
@@ -128,13 +175,16 @@ func (l *Loop) PostEvent(priority Priority, handle func()) bool {
 // After the loop has stopped, handle runs without effects, and can read the final state.
 func (l *Loop) RunEvent(handle func()) {
 	w := &waiter{func() bool { return true }, func() error { handle(); return nil }, make(chan error, 1)}
-	if l.addWaiter(w) {
-		<-w.result //nolint:errcheck // The result is always nil.
-		return
+	l.addWaiter(w)
+	select {
+	case <-w.result: //nolint:errcheck // The result is always nil.
+	case <-l.stopped:
+		if len(w.result) == 0 {
+			l.stoppedMutex.Lock()
+			defer l.stoppedMutex.Unlock()
+			handle()
+		}
 	}
-	l.stoppedMutex.Lock()
-	defer l.stoppedMutex.Unlock()
-	handle()
 }
 
 // RunEventWhen runs handle as soon as condition is met, and returns its error once its effects are executed.
@@ -169,6 +219,6 @@ func (l *Loop) WaitUntil(ctx context.Context, condition Condition) error {
 	return l.RunEventWhen(ctx, condition, func() error { return nil })
 }
 
-func (l *Loop) addWaiter(w *waiter) bool {
-	return l.PostEvent(Control, func() { l.waiters = append(l.waiters, w) })
+func (l *Loop) addWaiter(w *waiter) {
+	l.PostEvent(Control, func() { l.waiters = append(l.waiters, w) })
 }

@@ -2,6 +2,7 @@ package eventloop_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,5 +76,26 @@ func TestStoppedLoopRefusesEventsButKeepsItsState(t *testing.T) {
 		var events []string
 		r.RunEvent(func() { events = r.events })
 		require.Equal(t, []string{"early"}, events)
+	})
+}
+
+func TestEventsOfOneSenderKeepTheirOrderAndABusyLoopSlowsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRecorder(t.Context())
+		r.PostEvent(eventloop.Bulk, func() { time.Sleep(time.Second) })
+		startTime := time.Now()
+		var expected []string
+		for index := range 4000 {
+			name, priority := strconv.Itoa(index), eventloop.Control
+			if index == 2000 {
+				require.Equal(t, time.Second, time.Since(startTime))
+			} else if index > 2000 && index%3 == 0 {
+				priority = eventloop.Bulk
+			}
+			expected = append(expected, name)
+			r.PostEvent(priority, func() { r.events = append(r.events, name) })
+		}
+		r.RunEvent(func() {})
+		require.Equal(t, expected, r.events)
 	})
 }
