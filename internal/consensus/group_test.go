@@ -232,10 +232,10 @@ func (m *testMember) requireNoProgress() {
 
 func (m *testMember) proposeCommands(commands ...string) {
 	m.group.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	defer cancel()
 	for _, command := range commands {
-		ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
-		_, err := m.node.ProposeCommand(ctx, []byte(command))
-		if cancel(); err != nil {
+		if _, err := m.node.ProposeCommand(ctx, []byte(command)); err != nil {
 			require.ErrorIs(m.group.t, err, ErrResultLost)
 		}
 	}
