@@ -74,6 +74,9 @@ So a user could resume, kill or share a build and leave no record.
 | An entry before every action | Built in 8dc8a84, and measured below. |
 | **The same, except that a debugger's execution control runs beside its write** | Chosen |
 
+The first version of that choice let no debug request wait, and its test was changed to crash only after a later write. A review rejected that test. Requests other than
+a session's pause, resume and step now answer only after their record, which costs little, since most of them wait for Raft anyway. The original test is back.
+
 A change of the pool, such as a submission or a share, has its record in the same entry, and costs nothing more. Whether the debug server refuses
 a request is known only afterwards, so a second entry then withdraws the record.
 

@@ -108,9 +108,14 @@ func (c *controller) auditAccess(ctx context.Context, access buildAccess, action
 	return c.saveAuditRecord(ctx, newAuditRecord(access.user, action, access.record.Id, detail))
 }
 
-// auditCall writes a record while call runs, and does not wait for that. It withdraws the record if call is refused.
-// A call that was interrupted may have taken effect, so its record stays.
-func (c *controller) auditCall(access buildAccess, action, detail string, call func() error) error {
+// auditCall is auditExecutionControl for a caller that waits for the record.
+func (c *controller) auditCall(ctx context.Context, access buildAccess, action, detail string, call func() error) error {
+	return c.auditExecutionControl(ctx, access, "", action, detail, call)
+}
+
+// auditExecutionControl writes a record while call runs, and withdraws it if call is refused. A call that was interrupted may have
+// taken effect, so its record stays. Success waits for the write, except in a session, whose next stop would wait with it.
+func (c *controller) auditExecutionControl(ctx context.Context, access buildAccess, session, action, detail string, call func() error) error {
 	record := newAuditRecord(access.user, action, access.record.Id, detail)
 	saved := c.startAuditWrite(newAuditCommand(record), nil)
 	err := call()
@@ -119,6 +124,9 @@ func (c *controller) auditCall(access buildAccess, action, detail string, call f
 		go logAuditRecord(record) // The log may be on a disk too.
 	default:
 		c.startAuditWrite(&pb.PoolCommand{Kind: &pb.PoolCommand_WithdrawAuditRecord{WithdrawAuditRecord: record}}, saved)
+	}
+	if err == nil && session == "" {
+		return c.waitForAuditWrite(ctx, saved)
 	}
 	return err
 }

@@ -84,7 +84,7 @@ func (s *debugService) Detach(ctx context.Context, request *pb.DetachRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, s.controller.auditCall(access.buildAccess, "detach", "", func() error {
+	return &pb.Empty{}, s.controller.auditCall(ctx, access.buildAccess, "detach", "", func() error {
 		return access.server.Detach(ctx, access.user.Name, request)
 	})
 }
@@ -95,7 +95,7 @@ func (s *debugService) SetBreakpoints(ctx context.Context, request *pb.SetBreakp
 		return nil, err
 	}
 	var response *pb.SetBreakpointsResponse
-	err = s.controller.auditCall(access.buildAccess, "set breakpoints", fmt.Sprintf("count %d", len(request.Breakpoints)), func() (err error) {
+	err = s.controller.auditCall(ctx, access.buildAccess, "set breakpoints", fmt.Sprintf("count %d", len(request.Breakpoints)), func() (err error) {
 		response, err = access.server.SetBreakpoints(ctx, access.user.Name, request)
 		return err
 	})
@@ -116,7 +116,7 @@ func (s *debugService) Pause(ctx context.Context, request *pb.SessionRequest) (*
 		return nil, err
 	}
 	var snapshot *pb.Snapshot
-	err = s.controller.auditCall(access.buildAccess, "pause", "", func() (err error) {
+	err = s.controller.auditExecutionControl(ctx, access.buildAccess, request.Session, "pause", "", func() (err error) {
 		snapshot, err = access.server.Pause(ctx, access.user.Name, request)
 		return err
 	})
@@ -135,7 +135,7 @@ func (s *debugService) Resume(ctx context.Context, request *pb.ResumeRequest) (*
 	if request.StepThread != 0 {
 		action, detail = "step", fmt.Sprintf("thread %d", request.StepThread)
 	}
-	return &pb.Empty{}, s.controller.auditCall(access.buildAccess, action, detail, func() error {
+	return &pb.Empty{}, s.controller.auditExecutionControl(ctx, access.buildAccess, request.Session, action, detail, func() error {
 		return access.server.Resume(ctx, access.user.Name, request)
 	})
 }
@@ -177,7 +177,7 @@ func (s *debugService) RestartThread(ctx context.Context, request *pb.RestartThr
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, s.controller.auditCall(access.buildAccess, "restart", fmt.Sprintf("thread %d", request.Thread), func() error {
+	return &pb.Empty{}, s.controller.auditCall(ctx, access.buildAccess, "restart", fmt.Sprintf("thread %d", request.Thread), func() error {
 		return access.server.RestartThread(ctx, access.user.Name, request)
 	})
 }

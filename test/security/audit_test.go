@@ -16,8 +16,8 @@ func TestAuditRecordsSurviveACrashAfterTheirActions(t *testing.T) {
 	build, _ := p.submitIdleBuild(p.ConfigPath)
 	expected := []string{"submit"}
 	for _, calls := range [][][]string{
-		{{"pause", build}, {"restart", build, "1"}, {"resume", build}, {"share", build, "guest"}},
-		{{"share", build, "guest", "--remove"}, {"kill", build}},
+		{{"pause", build}, {"restart", build, "1"}, {"resume", build}},
+		{{"share", build, "guest"}, {"share", build, "guest", "--remove"}, {"kill", build}},
 	} {
 		for _, arguments := range calls {
 			p.RunAllstop(arguments...).RequireSuccess(t)
