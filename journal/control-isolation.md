@@ -1,7 +1,7 @@
 # Keeping stops on time under any load
 
 The machines and the caveats are those of [the message path](message-path.md). A row is one run, and times are p50 / p99 in milliseconds.
-There were four separate queues in which a stop waited behind data. Each became visible only once the one before was gone.
+There were five separate queues in which a stop waited behind data. Each became visible only once the one before was gone.
 
 ## 1. Go's run queue on a node
 
@@ -44,7 +44,7 @@ That left 24 of 443 stops incomplete. Each controller's interface had dropped 26
 | Bulk charged by size; control at 6,500 packets a second instead of 8,000; frames replace heartbeats; a pause gets a summary, and its snapshot once (10a7ebd) | 0 of 551 | 99 / 202 | 88 / 184 | 415 / 1,216 |
 
 After the second row the interface dropped nothing. The changes within a row were not timed apart, because 600 machines cost 11 core-hours a minute.
-Charging bulk by size has a cost: while 40 builds start at once, a request for variables waits behind their programs, for up to 1.6 s.
+Charging bulk by size had a cost: while 40 builds started at once, a request for variables waited behind their programs, for up to 1.6 s. Queries, leases and hit counts now skip that budget (3327cec); the gain was not measured on real machines.
 
 What is left is the limit of the design on these machines. A stop, a resume and an edit each cost 300 packets out and 300 in, and TCP adds acknowledgements. At 22 stops a second, each of three
 controllers is at about two thirds of its packet rate. Five controllers would be the next step.
@@ -57,6 +57,55 @@ The turnstile that had ranked transfers last relied on `runtime.Gosched`, which 
 
 Readers now ask for their parent through the routers, and the turnstile pauses when a sleep of 1 ms ends late (bfcfb9f). On 200 machines with about the same load on each, 1 of 452 stops was incomplete, in a run in which the barrier had a round of 259 ms.
 The two changes were not timed apart. A fixed limit on bandwidth was rejected, since it would be wrong for any other network. The cost is that large transfers are slower on a saturated one-core machine.
+
+## 5. Threads of stopping builds
+
+A thread that is woken during coalescing needs a permit for its time slice. At first such threads skipped the queue of permits altogether, so that a stop would not wait for other builds. With 20 builds that stop every second,
+several then ran Starlark at once, and used up the spare processors of section 1.
+
+Six nodes were each pinned to one core of a shared host, under `bench pool --builds 20 --traffic messages --load 50 --stacks 1 --stop-interval 1s`, for 25 to 30 s a run:
+
+| Variant | Incomplete stops |
+|---|---|
+| Skipping the queue | 30 of 542, 13 of 573, 19 of 467 |
+| The same with `GOGC=off` | 17 of 586 |
+| The same, and a permit is taken back from a long call only after 200 ms | 7 of 467 |
+| The same, with one packet handled at a time | 32 of 386 |
+| The same, with a reader of the control link that never waits for a build's lock | 16 of 477 |
+| Stopping builds go first in the queue | 1 of 467 |
+| That, with the reader that never waits | 3 of 508 |
+| That, with 4 processors | 0, 1, 15 and 3 of about 500 |
+| That, with the 200 ms and `GOGC=off` | 0 of 499 |
+| **That, and a stopping build passes its permit to its own next thread** (17612eb) | 4 of 477, 6 of 470, 1 of 496, 3 of 506 |
+
+So the rate fell from about 4% to 0.7%. Single runs cannot rank the variants with priority. Kernel time slices of 0.3 ms again gained nothing, and neither did writing a packet in the goroutine that filled it.
+Traces attribute the rest to the collector: its idle workers fill all eight processors, and a mark phase lasts 320 to 520 ms on one core. Go has no setting for those workers.
+At `--load 2`, none of 946 stops was incomplete, with a p99 of 41 ms. With compile traffic at `--load 30` it was none of 563, and 42 ms.
+
+## The Pool after these changes
+
+600 one-core machines, three 8-core controllers, eight 4-core routers and one client, with `bench pool`. Each row is one run. The bare barrier, at the same time, had a p50 of 40 to 50 ms, and its slowest rounds took 157 to 195 ms.
+Every build of the first five rows had the right result.
+
+| Commit | Traffic | Incomplete stops | p50 / p99, ms | Slowest attach, ms |
+|---|---|---|---|---|
+| 32df8aa | Messages, 50 s, on a pool that had run builds before | 0 of 1,181 | 92 / 181 | 633 |
+| 32df8aa | Mixed, 52 s, cold | 14 of 1,220, all in the first 10 s | 94 / miss | 928 |
+| ae88cfc | Mixed, 48 s, cold; one machine died by itself | 4 of 1,121 | 92 / 191 | 1,223 |
+| ae88cfc | Messages at twice the load, 20 s | 0 of 424 | 100 / 234 | 755 |
+| ae88cfc | Messages, 44 s; a machine destroyed and a controller killed | 70 of 1,012: 53 by that machine, 12 by one other | 99 / miss; 271 if every stop counts by its time | 782 |
+| 575ed13 | Messages, 20 s | 15 of 331 | 170 / miss | 4,800 |
+
+32df8aa paces packets only while builds compete for them. ae88cfc lets the readers of small outputs find their parents through the routers too, which was aimed at the misses of the cold start.
+The run of 575ed13 was much milder than the collapse in [overload](overload.md); it was also much shorter. The machine time ran out before three alternating runs, so none of these differences is more than one pair.
+
+On one host, 20 attaches from a client with two cores took 1.1 s each, nearly all of it for starting 20 processes at once. The slowest attach of a cold start may have that cause too. Several client machines would settle it.
+
+### A run without a result
+
+The 1,000 storms on Fleet, with a snapshot fetched at each stop, became slower as they went: 214, 336, 385 and 555 s for each 500 epochs. The machine time ended just before the result, so there is no figure.
+The cause was a defect. A shard's tick was a timer of 100 ms, and one that fired during a stop was dropped and started again at the resume. A build that ran for less than 100 ms between longer stops never acknowledged an envelope,
+and its reports grew to about a million headers, or 135 MB at the coordinator. A tick that finds its shards closed now runs when they open (f3de8f2). I should have rehearsed the full length on one host first.
 
 ## Lagging nodes
 

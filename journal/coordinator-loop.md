@@ -14,7 +14,7 @@ A mutex also has no priorities, so a report queued behind the log lines of up to
 | A pure state machine, with each client's request as a pair of events | Requests such as attach wait two or three times, and each wait would become a stored state. |
 | One goroutine, with requests that wait for conditions in it | **Chosen**, and the only one built. |
 
-`eventloop` has a control queue and a bulk queue, both unbuffered. So one link's frames keep their order whatever their priority, and a busy loop slows the readers instead of growing a queue.
+`eventloop` has a control queue and a bulk queue. The sender of a bulk event waits for the loop, so one link's frames keep their order whatever their priority, and a busy loop slows the readers instead of growing a queue.
 Effects are executed in one function, after every event. Priority applies only between events: a report can still wait for one placement round or one large frame.
 Decoding and flattening a report stay in the link's goroutine.
 
@@ -37,10 +37,42 @@ The host's load moved the figures more than the loop or the rule did, so this sh
 Encoding once gained nothing visible: queueing the directives took 1.7, 3.2 and 2.0 ms before, and 1.5, 1.6 and 2.2 after. Each link still needs its own goroutine, encryption and system call.
 This workload has few log lines, so the gain from the priorities is unmeasured; a unit test shows only the order.
 
+## The channel that cost 3 ms
+
+The first queues were unbuffered channels. On an idle 32-core host, a stop of 4,000 blocked threads on 300 nodes then took 9.7 to 10.3 ms at p50, against 7.1 to 7.6 at 575ed13.
+With 40 nodes there was no difference, and the loaded host above had hidden it.
+
+I first blamed the coalescing window, but 575ed13 has the same one. A profile then blamed the nodes, which use half as much CPU time again for each cycle of stop and resume. That was true, and not the cause.
+The phases of the stop gave the hint: the median report was handled at 8.0 ms and the last at 8.9, where 575ed13 had 4.4 and 5.7. Timestamps taken earlier on the path showed the rest:
+
+| Milliseconds from the opening of the epoch, p50 | The report that the loop handled in the middle | The one that it handled last |
+|---|---|---|
+| Its node received the directive | 3.1 | 2.2 |
+| It was decoded at the coordinator | 4.6 | 3.1 |
+| The loop handled it | 8.0 | 8.9 |
+
+The last report to be handled had been among the first to arrive, which a first-in, first-out queue cannot do. I infer that its goroutine, and the loop too, slept on the runtime's lock of the
+channel, which is not fair, while hundreds of senders took it. I did not trace the lock itself.
+
+Now a sender appends to a slice and goes on, and the loop takes all control events at once (00085ad). Three alternating runs of `bench spawns --stops 100`, on a host whose other tenants were busy:
+
+| | Channels | Batches |
+|---|---|---|
+| Stop p50, ms | 12.9, 13.4, 16.1 | 7.7, 6.8, 10.0 |
+| The same after 60,000 threads have ended | 11.9, 11.0, 10.8 | 7.2, 6.3, 7.5 |
+| Spawns and joins a second | 15,700, 20,400, 15,400 | 32,400, 32,900, 33,700 |
+
+In the last pair of those runs the host withheld about a sixth of the processors' time, and `bench storms` split most storms with either version: 163 and 141 of about 200 epochs had part of one.
+The 50 ms of coalescing do not survive a machine that stalls for longer.
+
 ## Size
 
 I had hoped for under 5,200 lines in `coordinator`, `debugserver` and `epoch`, from 6,030. They had 5,753 after this change, and about 280 more had moved to `eventloop` and to the thread table in `snapshot`.
 So the total did not shrink. The locking was hard to reason about, but it was not long: most of the lines are placement, logs, sessions and failover.
+
+A later pass removed duplicate state from these packages and from `transport`, and moved code of the cache and of views out of the node (5472616, b311156, a87154b, 50d01b5).
+`node`, `coordinator`, `debugserver`, `epoch` and `transport` then had 11,778 lines without tests, against 12,402 at 575ed13. That flatters the result: the packages under `node`, which did not exist before,
+had another 3,323. About 1,200 of those are new features in packages of their own, and the rest is the gate, the scheduler, the clock and the executor. Dumps, reverse execution and isolation added more than the simplification removed.
 
 ## A defect that the simulation found
 

@@ -81,7 +81,44 @@ it makes a timeout inconclusive. Of 21,856 checks, 11 failed. None was a check o
 | A dump shows each activity as the live stop | 41 | A node had not confirmed the stop. |
 | Three cases of a failed build after faults, and one storm, complete | 41 (two), 42 (two) | The checker raised an exception. |
 
-Load may explain these, but none was repeated on an idle host, so all are open. The seven aborted cases did not run their remaining checks.
+The seven aborted cases did not run their remaining checks.
+
+## The third pass
+
+A different auditor, again without reading the implementation, repeated the checks on eight cores of their own. Seven new suites covered the limits of commands, audit records, router credentials,
+flooding, warnings, frequent stops and overload.
+
+| Commit | Seed | Checks | Failed | Faults injected |
+|---|---|---|---|---|
+| 17612eb, earlier suites only | 101 | 11,230 | 1 | 112 |
+| 535c465 | 202 | 22,571 | 3 | 249 |
+| 3cc118c | 303 | 22,277 | 4 | 267 |
+| c723bda | 404 | 21,933 | 1, a fault of the checker | 267 |
+
+Four checks were wrong, and were replaced. The crashing program raced with itself, and left an empty file in 4 of 200 runs without Allstop. A pause could arrive after the build's end.
+The bounds of the isolation and memory cases measured the contention among the checks: alone they take 3 and 1.8 s.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| 40 of 240 warnings vanished while one node's link to the coordinator was cut | Spans were sent once, and results take another path | Spans are in the event log, like log lines (c723bda) |
+| A session saw the revisions 1, 2, 1, 2 of one epoch | An isolated coordinator announced a revision that it could not save, and its successor restored the saved one | A later revision is saved before anyone sees it (9d0e08d) |
+| Repair filled and emptied a small disk for ever | A node accepted replicas up to the point at which it evicts them | Repair leaves a reserve (8003f94) |
+| Deleted files that stayed mapped filled a disk, and another build failed | The limit counted only open descriptors | It counts mappings (0c5d62c) |
+
+For revisions there were two other options. Blocks of numbers for each term, as for epochs, would make a number unique, but it could still fall. Withholding verdicts in a controller without a leader would leave the
+case of a crash just after a real failure. Waiting has a cost: if a majority of the controllers' disks stall while a node fails, the new revision waits with them. The first revision of a stop never waits.
+The simulation had not compared the numbers of revisions. With that check, it finds the old behavior in 5 of 32 seeds.
+
+The review of fault tests found three that had been changed so as to pass: a disk had grown from 8 to 32 MiB, which hid the third fault; a timeout for a batch of Raft commands had become one for each command;
+and a crash had moved behind a later write. All three are back as they were.
+
+### A falsely complete stop, found by reading
+
+A reader who had written none of the code followed a stop through it, in order to say why it is complete, and found a case in which it was not. A new gate said that its commands were frozen, since it had none, but nothing had frozen their group.
+A node that joined a build during a stop, to recover a shard without threads, could be asked to regenerate an artifact, and ran the command while the stop was shown as complete. A new gate now freezes its group (`TestNodeThatJoinsDuringAStopRunsNoRegeneration`).
+
+The million schedules could not have found it: they checked only the commands of listed threads, and a regeneration has none. The simulation now forbids any command during a complete stop,
+but still misses the defect in 2,700 schedules with a failure each, so it lacks the schedule too.
 
 ## Wrong guesses
 

@@ -48,3 +48,6 @@ and 70 ms with two, but the second run had visibly worse steal time, so that sho
 interface takes about 35 µs a packet, a burst of 300 and its acknowledgements occupies it for about 20 ms, and any stop that meets one waits. Idle controllers
 passed 2,600 packets a second each way. Now the controller answers each node's heartbeat, which spreads the packets and
 lets the answer carry TCP's acknowledgement, and the interval is 400 ms. Its gain was not measured apart from the raw calls.
+
+**After routers and health checks.** An idle node used 6.3 ms of CPU time a second, against 2.0 at 575ed13. Each timer costs about 0.25 ms here, and every link to a router or backup had its own tick, in a random phase.
+Aligning those ticks left 5.2 ms (b67f30e). The rest is the ticks themselves and two health checks a second. Arming a tick only while a request is unanswered was not tried.
