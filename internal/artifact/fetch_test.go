@@ -33,6 +33,9 @@ func TestDamagedCopyIsDiscardedAndNeverServed(t *testing.T) {
 			content := generateContent(1, 3*chunkSize)
 			ref := c.nodes[0].putContent(content)
 			c.nodes[1].requireContent(ref, content)
+			// After a slow first contact, the reader would turn to the intact copy without reading the damaged one.
+			c.nodes[2].requireContent(c.nodes[0].putContent([]byte("contact")), []byte("contact"))
+			c.waitUntil("the reader prefers the producer", func() bool { return !c.nodes[2].remote.suspects.containsKey(c.nodes[0].name) })
 
 			damageFile(c.nodes[0], ref)
 			c.nodes[2].requireContent(ref, content)

@@ -46,11 +46,11 @@ func TestRepairLeavesThirdCopyToProducerWhileItLives(t *testing.T) {
 	c := startCluster(t, 3)
 	producer, second, third := c.nodes[0], c.nodes[1], c.nodes[2]
 	third.freeSize.Store(0)
-	ref := producer.syncContent([]byte("content"))
-	require.Zero(t, second.countPendingRepairs())
-	require.Equal(t, 1, producer.countPendingRepairs())
-
-	// The sync has not waited for third, where its request could still succeed and replace the later delegation.
+	ref := producer.putContent([]byte("content"))
+	// A complete sync would not wait for third. Its request could be cancelled, or succeed later and replace the delegation.
+	second.syncGate.Lock()
+	result := make(chan error, 1)
+	go func() { result <- producer.SyncArtifact(c.ctx, testBuild, ref) }()
 	c.waitUntil("third has refused its copy", func() bool {
 		isRefused := third.freeSize.Load() < 0
 		for range third.pendingReplicas.Range {
@@ -58,6 +58,11 @@ func TestRepairLeavesThirdCopyToProducerWhileItLives(t *testing.T) {
 		}
 		return isRefused
 	})
+	second.syncGate.Unlock()
+	require.NoError(t, <-result)
+	require.Zero(t, second.countPendingRepairs())
+	require.Equal(t, 1, producer.countPendingRepairs())
+
 	third.freeSize.Store(1 << 30)
 	producer.restartNode(t.TempDir())
 	second.startMaintenance()
