@@ -44,6 +44,9 @@ With both changes, none of 360 runs failed. Twelve copies of other tests on two 
 | A reader left its parent in a distribution tree during their first handshake. | A first contact gets the 4 s that it had only after a referral. | 8; 0 |
 | A sync whose two peers answered a ping late put a replica on a node with a full disk. | While three other nodes may confirm, an impaired one is asked only after 5 s. | 6; 0 |
 
+A run of the whole package on 32 cores then showed a third cause for the first test, which waited its full 10 s: a node with a backlog of handshakes ignored the offer of a tunnel, on the guess that the caller's
+direct connection was in that backlog. It now accepts such offers one at a time. That test failed in 1 of 3 such runs before, and in none of 9 after. The cost to an overloaded holder was not measured.
+
 ## Overload
 
 Reading the code showed four reactions to slowness that added load: a call slower than 500 ms was repeated through two relays, a slow sync asked one more node every

@@ -32,6 +32,9 @@ type Server struct {
 	// These fields are constant once ServeConnections has been called.
 	services        map[Lane]service
 	streamListeners []net.Listener
+
+	// tunnelMutex serializes dialTunnelCaller.
+	tunnelMutex sync.Mutex
 }
 
 type service struct {

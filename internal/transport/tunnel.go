@@ -41,16 +41,26 @@ func (s *Server) HandleTunnels(offerTunnel func(node, token string) bool) {
 
 // AcceptTunnel dials the controller at address, and serves the caller that waits there under token.
 func (s *Server) AcceptTunnel(ctx context.Context, dialer *Dialer, address, token string) {
-	// The caller's direct connection is then most likely in the backlog, which a tunnel would only lengthen.
-	if hasHandshakeBacklog() {
-		return
-	}
-	c, err := dialer.dialTunnelEnd(ctx, address, laneTunnelCallee, token)
+	c, err := s.dialTunnelCaller(ctx, dialer, address, token)
 	if err != nil {
 		slog.Debug("cannot accept a tunnel", "controller_address", address, "error", err)
 		return
 	}
 	s.serveSocket(c)
+}
+
+// dialTunnelCaller dials for one caller at a time while there is a backlog of handshakes. Most callers then
+// have a direct connection in that backlog, but for some the tunnel is the only route.
+func (s *Server) dialTunnelCaller(ctx context.Context, dialer *Dialer, address, token string) (net.Conn, error) {
+	if hasHandshakeBacklog() {
+		offerTime := time.Now()
+		s.tunnelMutex.Lock()
+		defer s.tunnelMutex.Unlock()
+		if time.Since(offerTime) > handshakeTimeout {
+			return nil, errors.New("the offer has expired during a backlog of handshakes")
+		}
+	}
+	return dialer.dialTunnelEnd(ctx, address, laneTunnelCallee, token)
 }
 
 // openSocket returns the connection on which the TLS handshake with target runs.
