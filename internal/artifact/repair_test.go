@@ -202,6 +202,7 @@ func TestCollectionTakesOnlyWhatNoBuildPins(t *testing.T) {
 	require.NoError(t, c.nodes[1].SyncArtifact(c.ctx, otherBuild, refs[1]))
 	require.NoError(t, c.nodes[2].FetchArtifact(c.ctx, otherBuild, refs[2]))
 	c.waitForReplicas(refs...)
+	c.waitUntil("the other build has pinned its third replica", func() bool { return len(c.listHolders(refs[1], otherBuild)) == replicaCount })
 	countFiles := func(ref *pb.ArtifactRef) int {
 		return len(slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return !n.hasIntactFile(ref) }))
 	}
