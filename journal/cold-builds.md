@@ -82,4 +82,4 @@ The price of the tools is one transfer to every node, up to 512 MiB. Running all
 | Letting `newfstatat` with `AT_EMPTY_PATH` pass, up to 8% of the calls | The filter cannot see the path, and the kernel looks up one that is not empty despite the flag. |
 
 A filter sees only registers, so it cannot know that a call repeats an earlier one. The target of 1.05 needs [code inside the command](command-views.md#the-budget-is-missed-for-short-compilations),
-and an upload that overlaps the first commands.
+and an upload that overlaps the first commands. Such code was [built and removed](preloaded-library.md).
