@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type linuxPlatform struct {
 	slotCount, threadCapacity int
 	// supervisors counts the supervisors that have not been closed.
 	supervisors sync.WaitGroup
+	// startPermits admits one starting supervisor for each core. With far more slots than cores, they would starve the agent.
+	startPermits chan struct{}
 
 	mutex sync.Mutex
 	// idle is a stack, so that surplus supervisors reach their timeout.
@@ -47,6 +50,7 @@ func newPlatform(config Config) (platform, error) {
 		return nil, err
 	}
 	p := &linuxPlatform{directory: config.Directory, slotCount: config.Slots, threadCapacity: measureThreadCapacity()}
+	p.startPermits = make(chan struct{}, runtime.NumCPU())
 	var err error
 	if p.account, err = lookUpAccount(config.User); err != nil {
 		return nil, err
@@ -163,7 +167,9 @@ func (p *linuxPlatform) acquireSupervisor() (*supervisor, error) {
 		}
 		p.closeSupervisor(s)
 	}
+	p.startPermits <- struct{}{}
 	s, err := startSupervisor(p.cgroups, p.sandbox)
+	<-p.startPermits
 	if err != nil {
 		return nil, fmt.Errorf("start a command supervisor: %w", err)
 	}
