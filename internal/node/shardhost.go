@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"allstop/internal/ids"
 	"allstop/internal/node/scheduler"
@@ -53,6 +54,8 @@ type shardHost struct {
 	blockedCount int
 	// congestionWaiters wait until isCongested is false, and lineWaiters until the coordinator has saved log lines.
 	congestionWaiters, lineWaiters scheduler.WaitList
+	// imageRefusalTime is when the heap last had no room for a compaction of the log.
+	imageRefusalTime time.Time
 }
 
 // applyEffects must get the result of every method that changes the shard. It returns effects.Outcome.

@@ -8,6 +8,7 @@ import (
 
 	"allstop/internal/eventlog"
 	"allstop/internal/ids"
+	"allstop/internal/interpreter/guard"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
 )
@@ -108,9 +109,28 @@ func (h *shardHost) appendRecord(record *pb.Record) { h.writer.AppendEntry(recor
 func (h *shardHost) handleCommit(count uint64) {
 	h.applyEffects(h.shard.CommitRecords(count))
 	h.runCommitWaiters()
-	if h.writer.ShouldCompact() {
+	if h.writer.ShouldCompact() && h.hasRoomForImage() {
 		h.writer.CompactLog(h.shard.EncodeImage())
 	}
+}
+
+// hasRoomForImage reports whether the heap stays within its limit with a copy of the shard. Measuring
+// the shard takes linear time, so a refusal stands for retryInterval.
+func (h *shardHost) hasRoomForImage() bool {
+	const retryInterval = time.Second
+	liveSize, limit := guard.GetLiveSize(), guard.GetHeapLimit()
+	if liveSize <= limit/4 {
+		return true
+	}
+	if time.Since(h.imageRefusalTime) < retryInterval {
+		return false
+	}
+	// The estimate counts two copies. The second stands for the growth since liveSize was measured.
+	hasRoom := liveSize+h.shard.EstimateMemory() <= limit
+	if !hasRoom {
+		h.imageRefusalTime = time.Now()
+	}
+	return hasRoom
 }
 
 // commitWaiter waits for the commit of the record at index.
