@@ -42,3 +42,27 @@ Not built:
 
 - `go test -p 4` in the README would fill the idle time, but would also put up to 16 clusters on two cores.
 - Data directories in `/dev/shm` would avoid slow deletions on ext4, but a container has only 64 MB there.
+
+## Ten runs
+
+Each run is the README's two commands as `nobody`, in a new clone, on two cores, with an empty build cache and the modules already downloaded.
+The example always succeeded, in 71 to 76 s. Two runs went at a time, and the host's load average at their ends was 39 to 402.
+
+| Commit | `go test ./...` | Result |
+|---|---|---|
+| 1e478e7 | 435 and 435 s | Both passed |
+| e346814 | 399 and 403 s | Both passed |
+| bd535a6 | 595 s | `TestReleasedPoolOpensWhole` failed after a timeout of 180 s |
+| bd535a6 | 446 s | `TestEachBuildIsChargedForItsOwnMemory` failed |
+| c0f3a5a | 388 s | Passed |
+| 0f97938 | 388, 385 and 391 s | All passed |
+
+[test-reliability.md](test-reliability.md#two-failures-in-the-last-ten-runs) describes both failures. The tests of `.ci/run` ran as root on four or five cores:
+
+| Command | Commit | Time | Failures |
+|---|---|---|---|
+| Long tests | 1d238c3 | 790 s | `TestDeadlockAmong300Commands`. I interrupted `test/operations`. |
+| | 3cc118c | 1,057 s | The same test, and a congested pool |
+| | 1e478e7 and 5448b59 | 796 and 998 s | The same test |
+| `-race -parallel=32` | 77b7cc7 | 317 s | Three tests of `internal/consensus` |
+| `-race` | 1e478e7, bd535a6 and e7920b2 | 196, 205 and 170 s | None |

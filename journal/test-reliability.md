@@ -161,7 +161,7 @@ After the changes (f7d4b69), at load averages near 25, `go test -p 8 ./...` pass
 |---|---|---|
 | An error counted 1,486 of 1,492 failed threads | The coordinator wrote it when `main` failed, before other nodes' results had arrived | It is written after every shard has sent its state. |
 | A command's first pid was 101, or its second thread was 102 | The Go runtime of the supervisor created a thread in the command's PID namespace | See below. |
-| `TestDeadlockAmong300Commands` timed out | On one shared core, 300 simultaneous starts starved the nodes until they were declared dead, and each recovery started the commands again | It is a long test. **Open:** a node with far more slots than cores does not pace its starts. |
+| `TestDeadlockAmong300Commands` timed out | On one shared core, 300 simultaneous starts starved the nodes until they were declared dead, and each recovery started the commands again | It is a long test. A later section paces the starts. |
 | Storms took 27 and 31 epochs, where the tests under faults allow 26 | Not established. Both were at load averages near 200. In 29 runs with a probe on the drain's 50 ms timeout, no storm split and the timeout never expired. | None |
 | A node's peak was 313 MiB of the allowed 300, with 100,000 threads | Not established; once, at a load average near 300 | None |
 | A controller listed a killed node as alive | It had lost its quorum for 2 and 4 s in two runs, after the test reset its connections, and therefore discarded its verdicts. Why the quorum took so long is not established. | See below. |
@@ -197,6 +197,7 @@ So the number is not what remains, and only the first pid is promised. No failur
 | The same, in the next build | That could take the whole limit while the ended one was still in memory | The census waits for the collection. |
 | A small build failed beside a large one | The large one's memory was in temporary values, which no census finds | No build fails while such values could change the ranking, unless the heap is critical. |
 | `TestDeadlockAmong300Commands` timed out | [Idle supervisors used over two cores](command-limits.md). I first blamed the other packages, and then the test's polling, which kept the commands frozen. A longer pause between polls did not help. | They sample less often. |
+| The same test again, with 275 of its 300 commands running | Simultaneous starts of supervisors starved the nodes until they were declared dead. The survivors then had more threads than slots. | A node starts one supervisor for each core at a time. With four nodes on one core, alternating, 1, 4 and 5 shards were recovered before, and none in three runs after. |
 | A temporary cluster was not removed | The work directory of an overlay mount has no permissions, which stops every user but root | The removal restores them. |
 | A safe removal of a controller was refused | Both other voters were late, and so neither ready nor failed (from reading) | The removal waits until they are one or the other. |
 
@@ -212,3 +213,23 @@ These were defects of tests:
 | 1,025 Raft commands timed out | They shared one timeout of 30 s | Each has its own. |
 
 The two Raft failures came from a run with `-race -parallel=32` on five cores, where `TestStalledDisksOfAllMembersDelayOnlyCommands` also lost its leader. On one core, those flags fail most of the package before any group has connected.
+
+### Two failures in the last ten runs
+
+**A node's peak was 345 MiB of the allowed 300**, in the build after the one that floods a mailbox. I alternated those two programs on nodes with a heap limit of 144 MiB, and read the peak after each.
+That never reached 345 MiB, but the flood came close to the bound. Heap profiles showed an image of 73 MB, which the compaction of the event log had made of the mailbox.
+
+| Change | Peak of the flood | Builds |
+|---|---|---|
+| None | 217 to 299 MiB | 17 |
+| A thread that allocates many small values waits for room | 218 to 295 MiB | 7 |
+| A lower limit for the cut of the failed build | 220 to 303 MiB | 6 |
+| No compaction while the heap is over its limit | 216 to 298 MiB | 17 |
+| No compaction without room for twice the last image. A shard that has shrunk might never compact again. | 211 to 249 MiB | 17 |
+| **No compaction without room for twice the shard's present size** | 211 to 227 MiB | 17 |
+
+Only the last change was kept. Its cost is that a shard that holds over a third of the heap limit is not compacted, so its log grows on its backups' disks until the shard shrinks or the build ends.
+Whether it removes the failure itself is not known.
+
+**A node did not start, because its first supervisor received SIGKILL** before it had read its configuration. I found no code that sends that signal at that time.
+The host reuses its 32,768 pids quickly, and other fault tests ran on it. The cause is not established, and nothing was changed.
