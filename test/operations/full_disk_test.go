@@ -34,7 +34,11 @@ func (d *daemon) moveToSmallDisk() {
 }
 
 func (d *daemon) fillDisk() {
-	require.ErrorIs(d.pool.t, os.WriteFile(d.getDataPath("ballast"), make([]byte, smallDiskSize), 0o600), unix.ENOSPC)
+	ballast, err := os.OpenFile(d.getDataPath("ballast"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(d.pool.t, err)
+	defer ballast.Close()
+	_, err = ballast.Write(make([]byte, smallDiskSize))
+	require.ErrorIs(d.pool.t, err, unix.ENOSPC)
 }
 
 func (d *daemon) removeBallast() {

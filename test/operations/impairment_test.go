@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,15 +66,13 @@ def main():
 	}
 	p.requireResult(running, "96")
 
-	full.removeBallast()
-	full.fillDisk()
-	harness.WaitUntil(t, "the node is listed as impaired", func() bool {
+	harness.WaitUntil(t, "both listings and the metric show the node as impaired", func() bool {
+		full.fillDisk() // The node may have reclaimed the space of the ended builds.
 		kind, _ := p.getImpairment(full.name)
-		return kind == "disk"
+		return kind == "disk" && full.readMetric(diskImpairmentSeries) == 1 &&
+			strings.Contains(p.runClient("nodes"), "alive, impaired: the disk of "+full.getDataPath()+" is nearly full")
 	})
-	require.Contains(t, p.runClient("nodes"), "alive, impaired: the disk of "+full.getDataPath()+" is nearly full")
 	require.Contains(t, full.readLog(), "node takes no work")
-	require.EqualValues(t, 1, full.readMetric(diskImpairmentSeries))
 
 	full.removeBallast()
 	harness.WaitUntil(t, "the node takes work again", func() bool {
