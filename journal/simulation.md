@@ -98,3 +98,11 @@ Together they had 1,022,342 schedules, 2.2 million faults (34,298 of them failur
 
 No complete stop in these runs omitted a thread. The million was not repeated after the last fix. A fix changes the schedule, so a seed that then passes
 proves little, and each fix has a unit test instead.
+
+## A clock that ran through the stops
+
+A later run at c8517b3, with `--seed 7001 --seeds 500 --failure-interval 2`, had 49,935 schedules and one failure: a sleep of under 100 ms took 55 s. A node that has lost its shards gets no directives, so its build clock ran on
+through every stop. When the node joined again, its clock stood still until the others had caught up, and so did the sleeps and timeouts of its new threads. After a pause of 30 minutes that would look like a hang.
+
+A node without threads now sets its clock back to the directive's. With a temporary check for a lead of more than 8 s, 12 of 40 seeds failed before that change and none after it. So the defect was common,
+and only one seed in 500 reported it, because the simulation requires that timers do not fire early, and has no bound on how late they fire.

@@ -246,20 +246,20 @@ func (c *Coordinator) newDirective(variant directiveVariant, now time.Time) *pb.
 	if variant.mode == pb.Mode_MODE_PROBE {
 		return directive
 	}
-	directive.ConsumedHitId = variant.consumedHitID
+	directive.ConsumedHitId, directive.ClockNs = variant.consumedHitID, c.clock.readNs(now)
 	if c.step != nil {
 		directive.Step = c.step.request
 	}
 	if variant.needsBreakpoints {
 		directive.Breakpoints = c.breakpoints
 	}
-	switch {
-	case variant.mode != pb.Mode_MODE_STOP:
-		directive.ClockNs = c.clock.readNs(now)
-	case c.phase == PhaseStepping:
+	if variant.mode != pb.Mode_MODE_STOP {
+		return directive
+	}
+	if c.phase == PhaseStepping {
 		// A node that joins now is stopped for the epoch that the step leads to.
 		directive.Epoch = c.nextEpoch
-	default:
+	} else {
 		directive.Epoch = c.stop.epoch
 		if request := c.stop.coalescedRequest; request != nil {
 			directive.Coalesce, directive.ClockNs, directive.WakerShard = true, request.ClockNs, request.WakerShard

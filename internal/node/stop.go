@@ -111,6 +111,8 @@ type waker struct {
 	isSet bool
 }
 
+func (b *build) HasThreads() bool { return len(b.threads) > 0 }
+
 func (b *build) HostsShard(id ids.Shard) bool { return b.shards.findHost(id) != nil }
 
 func (b *build) HasUnreleasedEnvelopes() bool {

@@ -280,7 +280,7 @@ type Directive struct {
 	Mode     Mode   `protobuf:"varint,2,opt,name=mode,proto3,enum=allstop.v1.Mode" json:"mode,omitempty"`
 	// MODE_STOP: the epoch to stop in. Otherwise the last epoch that ended.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The node advances its build clock to at least this value.
+	// The build clock. A node that is to run advances its own to at least this value, and one without threads also sets it back.
 	ClockNs int64 `protobuf:"varint,4,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// This node's hits with an id up to this value are consumed.
 	ConsumedHitId uint64 `protobuf:"varint,5,opt,name=consumed_hit_id,json=consumedHitId,proto3" json:"consumed_hit_id,omitempty"`

@@ -17,7 +17,7 @@ const maxClockSkew = 250 * time.Millisecond
 
 const treeDegree = 16
 
-// Clock is the build clock of one node. It stands still during an epoch and never runs backwards.
+// Clock is the build clock of one node. It stands still during an epoch and no thread sees it run backwards.
 // The build's lock guards it.
 type Clock struct {
 	// baseNs is the reading until startTime, which is zero while the clock is stopped.
@@ -73,6 +73,23 @@ func (c *Clock) StopClock() {
 func (c *Clock) AdvanceTo(readingNs int64) {
 	if lagNs := readingNs - c.ReadNs(); lagNs > 0 {
 		c.baseNs += lagNs
+		c.FireAlarms()
+	}
+}
+
+// DropLead sets the clock back to the build's readingNs, if it is ahead by maxClockSkew or more. Alarms keep their delays.
+// No thread may have read the clock.
+func (c *Clock) DropLead(readingNs int64) {
+	leadNs := c.ReadNs() - readingNs
+	if leadNs < int64(maxClockSkew) {
+		return
+	}
+	c.alarms.Ascend(func(a *Alarm) bool {
+		a.deadlineNs -= leadNs
+		return true
+	})
+	if c.baseNs = readingNs; !c.startTime.IsZero() {
+		c.startTime = time.Now()
 		c.FireAlarms()
 	}
 }

@@ -39,6 +39,8 @@ type Host interface {
 	AcceptDirective(directive *pb.Directive, consumed []*pb.Hit)
 	// ApplyPhase is called whenever the phase is set, before the threads that waited for the gate are woken.
 	ApplyPhase(phase Phase)
+	// HasThreads reports whether any thread is on this node.
+	HasThreads() bool
 	// HostsShard reports whether the shard is on this node.
 	HostsShard(id ids.Shard) bool
 	// HasUnreleasedEnvelopes reports whether an envelope waits for the commit of its event log.

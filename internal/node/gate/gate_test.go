@@ -23,6 +23,7 @@ type fixture struct {
 	// confirmation belongs to the last freeze.
 	confirmation  chan struct{}
 	hasHeldOutput bool
+	hasThreads    bool
 	reportCount   int
 	// The node hosts shard 0.
 	hasUnreleasedEnvelopes bool
@@ -31,6 +32,7 @@ type fixture struct {
 
 func (f *fixture) AcceptDirective(*pb.Directive, []*pb.Hit) {}
 func (f *fixture) ApplyPhase(Phase)                         {}
+func (f *fixture) HasThreads() bool                         { return f.hasThreads }
 func (f *fixture) CanReport() bool                          { return !f.hasHeldOutput }
 func (f *fixture) DescribeState(*pb.Report)                 {}
 func (f *fixture) ThawCommands()                            {}
@@ -148,4 +150,28 @@ func TestNewGateFreezesTheCommands(t *testing.T) {
 	gate := New(t.Context(), Config{Freezer: f})
 	require.NotNil(t, f.confirmation)
 	require.False(t, gate.IsFrozen(), "the freeze has not been confirmed")
+}
+
+func TestNodeThatMissedAStopReturnsToTheBuildClockUnlessAThreadCouldSeeThat(t *testing.T) {
+	const missedDuration = 30 * time.Minute
+	for _, mode := range []pb.Mode{pb.Mode_MODE_RUN, pb.Mode_MODE_STOP} {
+		runGateTest(t, func(t *testing.T, f *fixture) {
+			clock := f.gate.config.Clock
+			f.hasThreads = true
+			f.passTime(missedDuration)
+			f.sendDirective(mode, nil)
+			require.EqualValues(t, missedDuration, clock.ReadNs())
+
+			f.hasThreads = false
+			alarm := clock.SetAlarm(int64(time.Second), func() {})
+			f.sendDirective(mode, nil)
+			f.hasThreads = true
+			f.sendDirective(pb.Mode_MODE_RUN, nil)
+			f.passTime(time.Second - 1)
+			require.False(t, alarm.HasFired())
+			f.passTime(1)
+			require.True(t, alarm.HasFired())
+			require.EqualValues(t, time.Second, clock.ReadNs())
+		})
+	}
 }

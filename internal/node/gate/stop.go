@@ -62,6 +62,10 @@ func (g *Gate) ApplyDirective(term uint64, directive *pb.Directive, hostsStep bo
 	}
 	g.config.Host.AcceptDirective(directive, effects.Consumed)
 	if directive.Mode != pb.Mode_MODE_PROBE {
+		if !g.config.Host.HasThreads() {
+			// A node without a shard gets no directives, so its clock runs through the stops until it joins again.
+			g.config.Clock.DropLead(directive.ClockNs)
+		}
 		g.pendingReport = nil
 		if effects.ReportDue {
 			g.pendingReport = &pendingReport{receiveTime: receiveTime}
