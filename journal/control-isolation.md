@@ -101,11 +101,15 @@ The run of 575ed13 was much milder than the collapse in [overload](overload.md);
 
 On one host, 20 attaches from a client with two cores took 1.1 s each, nearly all of it for starting 20 processes at once. The slowest attach of a cold start may have that cause too. Several client machines would settle it.
 
+At 846e7f6 only 50 machines were left to use. From a cold start with mixed traffic, none of 904 stops was incomplete. When a machine was destroyed, 22 stops lacked it, and two other machines were unconfirmed 4 and 2 times,
+as one had been 12 times on 600. They may have been recovering its shards; I did not establish that.
+
 ### A run without a result
 
 The 1,000 storms on Fleet, with a snapshot fetched at each stop, became slower as they went: 214, 336, 385 and 555 s for each 500 epochs. The machine time ended just before the result, so there is no figure.
 The cause was a defect. A shard's tick was a timer of 100 ms, and one that fired during a stop was dropped and started again at the resume. A build that ran for less than 100 ms between longer stops never acknowledged an envelope,
 and its reports grew to about a million headers, or 135 MB at the coordinator. A tick that finds its shards closed now runs when they open (f3de8f2). I should have rehearsed the full length on one host first.
+At 846e7f6, on 24 cores of one host, the same run takes 78, 69, 62 and 61 s for each 500 epochs, and has the right result.
 
 ## Lagging nodes
 

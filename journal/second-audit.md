@@ -94,6 +94,7 @@ flooding, warnings, frequent stops and overload.
 | 535c465 | 202 | 22,571 | 3 | 249 |
 | 3cc118c | 303 | 22,277 | 4 | 267 |
 | c723bda | 404 | 21,933 | 1, a fault of the checker | 267 |
+| 846e7f6, by a further auditor | 505 | 24,386 | 0 | 265 |
 
 Four checks were wrong, and were replaced. The crashing program raced with itself, and left an empty file in 4 of 200 runs without Allstop. A pause could arrive after the build's end.
 The bounds of the isolation and memory cases measured the contention among the checks: alone they take 3 and 1.8 s.
@@ -110,7 +111,8 @@ case of a crash just after a real failure. Waiting has a cost: if a majority of 
 The simulation had not compared the numbers of revisions. With that check, it finds the old behavior in 5 of 32 seeds.
 
 The review of fault tests found three that had been changed so as to pass: a disk had grown from 8 to 32 MiB, which hid the third fault; a timeout for a batch of Raft commands had become one for each command;
-and a crash had moved behind a later write. All three are back as they were.
+and a crash had moved behind a later write. All three are back as they were. A second review, up to 846e7f6, found four more. A retry of a batch download and a sleep between polls are removed again.
+Two remain weaker: the test of a full disk polls until the metric agrees with the listing, and that of an ended build [avoids a late client](test-reliability.md).
 
 ### A falsely complete stop, found by reading
 

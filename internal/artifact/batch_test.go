@@ -56,11 +56,7 @@ func TestDownloadBatchReturnsOnlyIntactAndReadableContent(t *testing.T) {
 	alice, bob := c.connectAs(identity.RoleUser, "alice", target), c.connectAs(identity.RoleUser, "bob", target)
 	refs := []*pb.ArtifactRef{c.nodes[0].syncContent([]byte("intact")), c.nodes[1].putContent([]byte("corrupt")), computeID([]byte("absent")).newRef("")}
 	c.nodes[1].corruptFile(refs[1])
-	// A batch omits an artifact whose holders are slow.
 	contents, err := DownloadBatch(c.ctx, alice, refs)
-	for err == nil && !slices.ContainsFunc(contents, func(content []byte) bool { return content != nil }) {
-		contents, err = DownloadBatch(c.ctx, alice, refs)
-	}
 	require.NoError(t, err)
 	require.Equal(t, [][]byte{[]byte("intact"), nil, nil}, contents)
 	contents, err = DownloadBatch(c.ctx, bob, refs)

@@ -33,7 +33,6 @@ func requirePrograms(t testing.TB, names ...string) {
 // pauseAtReport leaves build stopped once a report of inspect contains each of expectedTexts, and returns the report.
 func pauseAtReport(t testing.TB, cluster *harness.Cluster, build, reportName string, expectedTexts ...string) (report string) {
 	harness.WaitUntil(t, fmt.Sprintf("the report %s contains %q", reportName, expectedTexts), func() bool {
-		pauseTime := time.Now()
 		cluster.RunAllstop("pause", build).RequireSuccess(t)
 		// No refresh admits a late node that has spawned on a new shard, so a stop that stays incomplete is repeated.
 		for deadline := time.Now().Add(10 * time.Second); !cluster.InspectBuild(build).Complete; cluster.RunAllstop("refresh", build).RequireSuccess(t) {
@@ -48,7 +47,6 @@ func pauseAtReport(t testing.TB, cluster *harness.Cluster, build, reportName str
 			if !strings.Contains(report, text) {
 				t.Logf("the report lacks %q: %.300q", text, regexp.MustCompile(`(?m)^\S.*`).FindAllString(report, 6))
 				cluster.RunAllstop("resume", build).RequireSuccess(t)
-				time.Sleep(time.Since(pauseTime)) // A slow report must not keep the commands frozen for most of the time.
 				return false
 			}
 		}
