@@ -107,6 +107,12 @@ func (a *adapter) handleInitialize(_ *request, arguments initializeArguments) (a
 		profile: profiles[strings.ToLower(arguments.ClientID)], supportsInvalidated: arguments.SupportsInvalidatedEvent,
 		firstLine: getFirstIndex(arguments.LinesStartAt1), firstColumn: getFirstIndex(arguments.ColumnsStartAt1),
 	}
+	a.scheduleConfigurationRequest()
+	return capabilities, nil
+}
+
+// scheduleConfigurationRequest sends the initialized event after configurationDelay, unless a build is being opened then.
+func (a *adapter) scheduleConfigurationRequest() {
 	time.AfterFunc(configurationDelay, func() {
 		a.updateState(func() {
 			if !a.isBuildRequested {
@@ -114,7 +120,6 @@ func (a *adapter) handleInitialize(_ *request, arguments initializeArguments) (a
 			}
 		})
 	})
-	return capabilities, nil
 }
 
 // requestConfiguration sends the initialized event, once.

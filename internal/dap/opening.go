@@ -109,6 +109,7 @@ func (a *adapter) finishOpening(ctx context.Context, o *opening) error {
 		a.adoptSession(o)
 	} else {
 		a.isBuildRequested = a.hasEnded
+		a.scheduleConfigurationRequest()
 	}
 	a.mutex.Unlock()
 	defer close(o.adopted)
