@@ -95,6 +95,7 @@ flooding, warnings, frequent stops and overload.
 | 3cc118c | 303 | 22,277 | 4 | 267 |
 | c723bda | 404 | 21,933 | 1, a fault of the checker | 267 |
 | 846e7f6, by a further auditor | 505 | 24,386 | 0 | 265 |
+| b18adc1 | 606 | 24,765 | 0 | 267 |
 
 Four checks were wrong, and were replaced. The crashing program raced with itself, and left an empty file in 4 of 200 runs without Allstop. A pause could arrive after the build's end.
 The bounds of the isolation and memory cases measured the contention among the checks: alone they take 3 and 1.8 s.

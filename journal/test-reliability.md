@@ -235,3 +235,14 @@ Whether it removes the failure itself is not known.
 
 **A node did not start, because its first supervisor received SIGKILL** before it had read its configuration. I found no code that sends that signal at that time.
 The host reuses its 32,768 pids quickly, and other fault tests ran on it. The cause is not established, and nothing was changed.
+
+## Eight suites at once
+
+Eight copies of `go test ./...` at b18adc1 started at the same moment, as one unprivileged user, on two cores each and beside the audit, all on one disk. They took 424 to 484 s, and only one passed.
+Earlier runs had not started together, and so had not found these:
+
+| Failure | Runs | Cause | Change |
+|---|---|---|---|
+| A regenerated object had another digest, without namespaces | 3 | Two local clusters ran the same command of the same build number, so one took the next free directory, and its regeneration did not | The path also derives from the pool's authority. |
+| `initialized` never came after a refused launch | 1 | Its timer fired while the launch was pending, and nothing repeated it | A refusal starts the timer again. |
+| Tests in `test/recovery` paused a build that had ended, or nearly | 4 | Their program runs for about 2 s, and they pause it once a line has been saved. I suppose that the shared disk took longer. | None. A program that waits for the test would no longer be paused in the middle of its traffic. |

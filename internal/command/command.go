@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 
 	"allstop/internal/intercept"
@@ -94,7 +95,8 @@ func (c *Command) CreateDirectory(getKey func() []byte) (err error) {
 	if wakeup.IsClosed(c.killed) {
 		return ErrKilled
 	}
-	if c.directory, c.unlockDirectory, err = c.group.runner.platform.createDirectory(getKey); err != nil {
+	getPoolKey := func() []byte { return slices.Concat(c.group.runner.poolID, getKey()) }
+	if c.directory, c.unlockDirectory, err = c.group.runner.platform.createDirectory(getPoolKey); err != nil {
 		return fmt.Errorf("create the directory of a command of %s: %w", c.group.name, err)
 	}
 	return nil

@@ -61,6 +61,8 @@ type Config struct {
 	Directory string
 	// AgentName distinguishes agents that share a cgroup and have the same Directory in different mount namespaces.
 	AgentName string
+	// PoolID distinguishes the pools of one account, which share a directory on a host without namespaces.
+	PoolID []byte
 	// Freezer is FreezerAuto (also if empty), FreezerCgroup or FreezerSignal.
 	Freezer string
 	// Slots is the number of CPU slots, at least 1.
@@ -78,6 +80,7 @@ type Config struct {
 // Runner runs the commands of one agent. All methods are safe for concurrent use.
 type Runner struct {
 	directory string
+	poolID    []byte
 	platform  platform
 
 	// mutex also guards the mutable fields of every Group and Command.
@@ -112,10 +115,10 @@ func NewRunner(config Config) (*Runner, error) {
 		return nil, fmt.Errorf("remove the commands of an earlier agent: %w", err)
 	}
 	return &Runner{
-		directory: directory,
-		platform:  platform,
-		slots:     newSlotScheduler(config.Slots),
-		groups:    map[*Group]struct{}{},
+		poolID: config.PoolID, directory: directory,
+		platform: platform,
+		slots:    newSlotScheduler(config.Slots),
+		groups:   map[*Group]struct{}{},
 	}, nil
 }
 

@@ -153,7 +153,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	n.runner, err = command.NewRunner(command.Config{
-		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name,
+		Directory: filepath.Join(config.DataDirectory, "commands"), AgentName: self.Name, PoolID: credentials.GetCertificate().Leaf.AuthorityKeyId,
 		Freezer: config.Freezer, Slots: config.Slots, User: config.CommandUser, Isolation: config.Isolation,
 		HiddenPaths: append(config.HiddenPaths, config.DataDirectory), CredentialsFile: config.CredentialsFile,
 	})

@@ -85,6 +85,15 @@ func TestLocalClusterWithoutNamespacesSurvivesNodeLoss(t *testing.T) {
 	require.Len(t, buildWithNodeLoss(t, cluster, path, linkLine), 64)
 }
 
+func TestLocalClustersWithoutNamespacesDoNotCompeteForADirectory(t *testing.T) {
+	t.Parallel()
+	getDirectory := func() string {
+		return evaluateExpression[string](t, startWrappedCluster(t, os.Geteuid(), getNamespaceDenial()...), `run_shell("pwd")`)
+	}
+	firstDirectory := getDirectory()
+	require.NotEqual(t, firstDirectory, getDirectory())
+}
+
 // stateProgram returns what a command sees of its process and its files, and the digest of an archive of them.
 const stateProgram = shellFunction + `
 SCRIPT = """
