@@ -117,7 +117,7 @@ func (r *Remote) recordSuccess(path route) {
 	if path.target.isDead() {
 		r.refutedVerdicts.addKey(computeFingerprint(path.target), lossGracePeriod)
 	}
-	if path.tunnelAddress == "" {
+	if !path.isTunnel() {
 		r.workingTunnels.Delete(name)
 		return
 	}
@@ -135,7 +135,7 @@ func (r *Remote) recordSuccess(path route) {
 
 func (r *Remote) recordFailure(path route) {
 	r.suspects.addKey(path.target.GetName(), suspicionDuration)
-	if path.tunnelAddress != "" {
+	if path.isTunnel() {
 		r.failedTunnels.addKey(path.getTarget(), tunnelRetryDelay)
 		r.workingTunnels.CompareAndDelete(path.target.GetName(), path.tunnelAddress)
 	}

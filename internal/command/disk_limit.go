@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+
+	"allstop/internal/wakeup"
 )
 
 // DiskUsage is what files take of a file system.
@@ -61,9 +63,7 @@ func (c *Command) listWritablePaths() []string {
 }
 
 func (c *Command) measureWrittenFiles() (usage DiskUsage) {
-	select {
-	case <-c.done:
-	default:
+	if !wakeup.IsClosed(c.done) {
 		usage = c.tree.measureUnlinkedFiles()
 	}
 	for _, path := range c.listWritablePaths() {

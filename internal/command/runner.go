@@ -115,10 +115,11 @@ func NewRunner(config Config) (*Runner, error) {
 		return nil, fmt.Errorf("remove the commands of an earlier agent: %w", err)
 	}
 	return &Runner{
-		poolID: config.PoolID, directory: directory,
-		platform: platform,
-		slots:    newSlotScheduler(config.Slots),
-		groups:   map[*Group]struct{}{},
+		directory: directory,
+		poolID:    config.PoolID,
+		platform:  platform,
+		slots:     newSlotScheduler(config.Slots),
+		groups:    map[*Group]struct{}{},
 	}, nil
 }
 

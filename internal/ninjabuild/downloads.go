@@ -22,8 +22,8 @@ type smallDownload struct {
 // downloader fetches the artifacts of reports. One goroutine uses it.
 type downloader struct {
 	pool Pool
-	// slots has an element for each request in flight.
-	slots chan struct{}
+	// permits has an element for each request in flight.
+	permits chan struct{}
 	// refs is parallel to queue, which holds the downloads that startBatches has yet to start.
 	refs  []*pb.ArtifactRef
 	queue []smallDownload
@@ -55,9 +55,9 @@ func (d *downloader) addReport(ctx context.Context, r *report) {
 }
 
 func (d *downloader) startRequest(request func()) {
-	d.slots <- struct{}{}
+	d.permits <- struct{}{}
 	go func() {
-		defer func() { <-d.slots }()
+		defer func() { <-d.permits }()
 		request()
 	}()
 }

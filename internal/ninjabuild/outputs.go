@@ -75,7 +75,7 @@ func (c *collector) receiveReports(ctx context.Context, pool Pool, reports chan<
 		return err
 	}
 	durablefile.SpreadSubdirectories(c.state.getPath("staging"))
-	downloads := &downloader{pool: pool, slots: make(chan struct{}, concurrentDownloadCount)}
+	downloads := &downloader{pool: pool, permits: make(chan struct{}, concurrentDownloadCount)}
 	var decodeErr error
 	_, err := pool.WatchBuild(ctx, &pb.WatchBuildRequest{Build: c.summary.Build, Logs: true, Follow: true}, func(progress *pb.BuildProgress) {
 		var batch []*report
