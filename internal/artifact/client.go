@@ -96,7 +96,18 @@ type Source struct {
 // what the pool lacks, so it may be repeated after the gRPC code UNAVAILABLE. It returns ErrCorrupt
 // if the content of a source does not match its reference.
 func UploadSources(ctx context.Context, connection grpc.ClientConnInterface, uploadID string, sources []Source) error {
-	u := &uploader{pb.NewArtifactGatewayServiceClient(connection), uploadID}
+	return (&uploader{client: pb.NewArtifactGatewayServiceClient(connection), uploadID: uploadID}).uploadSources(ctx, sources)
+}
+
+// UploadInputs is UploadSources for a running build, and returns a handle for each source.
+func UploadInputs(ctx context.Context, connection grpc.ClientConnInterface, build uint64, sources []Source) (refs []*pb.ArtifactRef, err error) {
+	for _, source := range sources {
+		refs = append(refs, source.Artifact.CloneVT())
+	}
+	return refs, (&uploader{client: pb.NewArtifactGatewayServiceClient(connection), build: build}).uploadSources(ctx, sources)
+}
+
+func (u *uploader) uploadSources(ctx context.Context, sources []Source) error {
 	var distinct []Source
 	var totalSize int64
 	seen := map[contentID]bool{}
@@ -124,6 +135,7 @@ func UploadSources(ctx context.Context, connection grpc.ClientConnInterface, upl
 type uploader struct {
 	client   pb.ArtifactGatewayServiceClient
 	uploadID string
+	build    uint64
 }
 
 // reuseSources returns the sources that the pool could not reuse.
@@ -134,7 +146,7 @@ func (u *uploader) reuseSources(ctx context.Context, sources []Source) ([]Source
 	missing := make([][]Source, len(batches))
 	for batchIndex, batch := range batches {
 		group.Go(func() error {
-			request := &pb.UploadRequest{UploadId: u.uploadID}
+			request := &pb.UploadRequest{UploadId: u.uploadID, Build: u.build}
 			for _, source := range batch {
 				request.Artifacts = append(request.Artifacts, &pb.UploadedArtifact{Artifact: source.Artifact})
 			}
@@ -176,7 +188,7 @@ func (u *uploader) sendSources(ctx context.Context, sources []Source) error {
 }
 
 func (u *uploader) sendBatch(ctx context.Context, sources []Source) error {
-	request := &pb.UploadRequest{UploadId: u.uploadID}
+	request := &pb.UploadRequest{UploadId: u.uploadID, Build: u.build}
 	for _, source := range sources {
 		uploaded := &pb.UploadedArtifact{Artifact: source.Artifact}
 		err := readSource(source, func(content io.Reader) error {
@@ -200,7 +212,7 @@ func (u *uploader) sendStream(ctx context.Context, source Source) error {
 		if err != nil {
 			return err
 		}
-		return sendArtifact(stream, &pb.WriteArtifactRequest{Artifact: source.Artifact, UploadId: u.uploadID}, content)
+		return sendArtifact(stream, &pb.WriteArtifactRequest{Artifact: source.Artifact, UploadId: u.uploadID, Build: u.build}, content)
 	})
 }
 

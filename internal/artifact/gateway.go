@@ -35,6 +35,8 @@ type Access interface {
 	ReserveBuild(ctx context.Context, user identity.Identity, uploadID string) (build uint64, err error)
 	// CanReadBuild reports whether user may download, or reuse without uploading, what build pins.
 	CanReadBuild(user identity.Identity, build uint64) bool
+	// IsBuildOwner reports whether user has submitted build.
+	IsBuildOwner(user identity.Identity, build uint64) bool
 }
 
 // RegisterGateway adds the users' artifact service to a controller's server.
@@ -63,8 +65,18 @@ func (g *gateway) admitUpload(ctx context.Context, request *pb.UploadRequest) (u
 	if count := len(request.GetArtifacts()); count > reuseBatchCount {
 		return user, 0, status.Errorf(codes.InvalidArgument, "request lists %d artifacts, the limit is %d", count, reuseBatchCount)
 	}
-	build, err = g.access.ReserveBuild(ctx, user, request.GetUploadId())
+	build, err = g.findBuild(ctx, user, request.GetUploadId(), request.GetBuild())
 	return user, build, err
+}
+
+func (g *gateway) findBuild(ctx context.Context, user identity.Identity, uploadID string, build uint64) (uint64, error) {
+	if build == 0 {
+		return g.access.ReserveBuild(ctx, user, uploadID)
+	}
+	if !g.access.IsBuildOwner(user, build) {
+		return 0, status.Errorf(codes.PermissionDenied, "%s does not own build %d", user.Name, build)
+	}
+	return build, nil
 }
 
 func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.ReuseResponse, error) {
@@ -145,7 +157,7 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 	if err != nil {
 		return convertToStatus(err)
 	}
-	build, err := g.access.ReserveBuild(ctx, user, header.GetUploadId())
+	build, err := g.findBuild(ctx, user, header.GetUploadId(), header.GetBuild())
 	if err != nil {
 		return err
 	}

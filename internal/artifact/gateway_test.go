@@ -34,6 +34,10 @@ func (testAccess) CanReadBuild(user identity.Identity, build uint64) bool {
 	return (user.Name == "alice") == (build < 100)
 }
 
+func (a testAccess) IsBuildOwner(user identity.Identity, build uint64) bool {
+	return a.CanReadBuild(user, build)
+}
+
 func (c *testCluster) startGateway() transport.Target {
 	member := c.pool.NewMember(identity.RoleController, "controller")
 	RegisterGateway(member.Server, c.newRemote(), testAccess{})
@@ -136,7 +140,7 @@ func TestRepeatedUploadAvoidsFailedNode(t *testing.T) {
 	}
 	alice := c.connectAs(identity.RoleUser, "alice", c.startGateway())
 	// The request for reuse, which UploadSources begins with, would reveal the failure before the upload.
-	upload := &uploader{pb.NewArtifactGatewayServiceClient(alice), "1"}
+	upload := &uploader{client: pb.NewArtifactGatewayServiceClient(alice), uploadID: "1"}
 	require.Equal(t, codes.Unavailable, status.Code(upload.sendStream(c.ctx, source)))
 	require.NoError(t, UploadSources(c.ctx, alice, "1", []Source{source}))
 }

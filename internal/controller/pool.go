@@ -129,6 +129,11 @@ func (c *controller) CanReadBuild(user identity.Identity, build uint64) bool {
 	return user.Role == identity.RoleAdministrator || user.Role == identity.RoleUser && c.state.IsOwnedOrShared(build, user.Name)
 }
 
+func (c *controller) IsBuildOwner(user identity.Identity, build uint64) bool {
+	record, err := c.state.FindBuild(build)
+	return err == nil && record.GetOwner() == user.Name
+}
+
 func checkUploadID(uploadID string) error {
 	if uploadID == "" || len(uploadID) > maxUploadIDLength {
 		return status.Errorf(codes.InvalidArgument, "upload id has %d bytes; expected 1 to %d", len(uploadID), maxUploadIDLength)

@@ -824,9 +824,11 @@ func (x *PersistFailure) GetLacksSpace() bool {
 }
 
 type UploadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UploadId      string                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	Artifacts     []*UploadedArtifact    `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	UploadId  string                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Artifacts []*UploadedArtifact    `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	// Instead of upload_id: a build that the user owns.
+	Build         uint64 `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +875,13 @@ func (x *UploadRequest) GetArtifacts() []*UploadedArtifact {
 		return x.Artifacts
 	}
 	return nil
+}
+
+func (x *UploadRequest) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
 }
 
 type UploadedArtifact struct {
@@ -1235,10 +1244,11 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
 	"\vlacks_space\x18\x04 \x01(\bR\n" +
-	"lacksSpace\"h\n" +
+	"lacksSpace\"~\n" +
 	"\rUploadRequest\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\tR\buploadId\x12:\n" +
-	"\tartifacts\x18\x02 \x03(\v2\x1c.allstop.v1.UploadedArtifactR\tartifacts\"a\n" +
+	"\tartifacts\x18\x02 \x03(\v2\x1c.allstop.v1.UploadedArtifactR\tartifacts\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\x04R\x05build\"a\n" +
 	"\x10UploadedArtifact\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"8\n" +

@@ -304,6 +304,7 @@ func (m *UploadRequest) CloneVT() *UploadRequest {
 	}
 	r := new(UploadRequest)
 	r.UploadId = m.UploadId
+	r.Build = m.Build
 	if rhs := m.Artifacts; rhs != nil {
 		tmpContainer := make([]*UploadedArtifact, len(rhs))
 		for k, v := range rhs {
@@ -833,6 +834,9 @@ func (this *UploadRequest) EqualVT(that *UploadRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.Build != that.Build {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1708,6 +1712,11 @@ func (m *UploadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Build != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Build))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Artifacts) > 0 {
 		for iNdEx := len(m.Artifacts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Artifacts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2297,6 +2306,9 @@ func (m *UploadRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Build != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Build))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4085,6 +4097,25 @@ func (m *UploadRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
+			}
+			m.Build = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Build |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

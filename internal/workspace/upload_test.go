@@ -25,6 +25,8 @@ func (*testPool) ListControllerAddresses() []string           { return nil }
 func (*testPool) CheckHealth() error                          { return nil }
 func (*testPool) IsPinExpired(uint64) bool                    { return false }
 func (*testPool) SynchronizeState(context.Context) error      { return nil }
+func (*testPool) IsBuildOwner(identity.Identity, uint64) bool { return true }
+
 func (*testPool) CanReadBuild(identity.Identity, uint64) bool { return true }
 func (*testPool) ReserveBuild(_ context.Context, _ identity.Identity, uploadID string) (uint64, error) {
 	return strconv.ParseUint(uploadID, 10, 64)
