@@ -1,0 +1,124 @@
+package ninjabuild
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"allstop/internal/ninja"
+)
+
+// ErrUnavailable is wrapped by an error of Executor.BeginPlan to make the engine print that error and run all
+// remaining plans with a LocalExecutor.
+var ErrUnavailable = errors.New("the pool is unavailable")
+
+// Executor runs the commands of a build. The engine decides which, prints their results and writes the logs.
+type Executor interface {
+	// BeginPlan precedes the first job of a plan, and is not called if there is no work. An invocation has one plan for
+	// each regeneration of the manifest, and then one for the targets.
+	BeginPlan(ctx context.Context, plan *Plan) error
+	// ReserveJob reports whether one more job may start, in which case RunJob follows. activeCount is the number of jobs
+	// that have neither returned nor released their dependents. The engine asks whenever a job is ready and -j and
+	// Ninja's pools admit it, and after a refusal asks again when activeCount falls. It must be true for an activeCount of 0.
+	ReserveJob(activeCount int) bool
+	// RunJob is called on one goroutine for each job, and returns once the outputs and the depfile are on disk. A failed
+	// command is a Result; an error ends the build. When ctx ends, RunJob ends the command and returns an error.
+	RunJob(ctx context.Context, job *Job) (*Result, error)
+	// RunEffect calls effect, and waits first while the build is stopped. Between BeginPlan and EndPlan the engine prints
+	// and writes only inside effects, one at a time. An error means that effect was not called, and ends the build.
+	RunEffect(ctx context.Context, effect func()) error
+	// EndPlan follows a successful BeginPlan once every RunJob has returned. outcome is nil if the plan is complete, a
+	// *FailureError if commands have failed, and otherwise the cause of the end. ctx outlives an interrupt.
+	EndPlan(ctx context.Context, outcome error) error
+}
+
+// Plan lists the edges that may run. restat can remove some, and dyndep files can add others.
+type Plan struct {
+	// Directory is the build directory: absolute, and without symbolic links. Relative paths start there.
+	Directory string
+	// Graph may be read only during BeginPlan, because dyndep files change it. The position, rule and name of an edge are constant.
+	Graph *ninja.Graph
+	// IsRegeneration is set if the plan brings the manifest up to date.
+	IsRegeneration bool
+	// Edges has each edge after those that it waits for. It includes phony and up-to-date edges that lie between others.
+	Edges []*PlannedEdge
+	// Environment is the whole environment of local commands, which includes Options.Env.
+	Environment []string
+	// LocalSlots limits the commands that run on this machine.
+	LocalSlots *Slots
+	// ReadFileClock returns the modification time that a file in the build directory would get now. It may lag behind
+	// time.Now. It is safe for concurrent use, and writes Ninja's lock file.
+	ReadFileClock func() time.Time
+}
+
+// PlannedEdge is an edge of a plan.
+type PlannedEdge struct {
+	*ninja.Edge
+	// HasCommand is false for an edge that is phony or up to date, and only passes on the order of others.
+	HasCommand bool
+	// Parent is the first edge that needed this one, or nil for a target.
+	Parent *PlannedEdge
+	// Producers lists the edges of the plan that this one waits for.
+	Producers []*PlannedEdge
+	// Duration is that of the last run, or an estimate. CriticalPath adds the longest chain of edges that wait for this one.
+	Duration, CriticalPath time.Duration
+	// HasOutputs is set if all outputs exist.
+	HasOutputs bool
+}
+
+// Job is one run of an edge's command. The directories of its outputs and its response file exist.
+// Paths are spelled as in the manifest: absolute, or relative to Plan.Directory.
+type Job struct {
+	// Edge is constant while the job runs, but Node.Producer of its nodes is not.
+	Edge *ninja.Edge
+	// Command is the argument of /bin/sh -c.
+	Command string
+	// Inputs has the explicit and implicit inputs. DiscoveredInputs are those in the depfile of the last run.
+	Inputs, OrderOnlyInputs, DiscoveredInputs, Outputs []string
+	// Depfile and ResponseFile may be empty. The engine reads and removes them.
+	Depfile, ResponseFile, ResponseFileContent string
+	UsesConsole                                bool
+	// IsRestat is set if the engine compares the modification times of the outputs before and after the command.
+	IsRestat bool
+	// CriticalPath is as in PlannedEdge. The job with the longest should run first.
+	CriticalPath time.Duration
+	// Reason says why the edge is out of date.
+	Reason string
+	// StartTime is Plan.ReadFileClock just before RunJob.
+	StartTime time.Time
+	// ReleaseDependents declares that the command has succeeded, although its outputs are not on disk yet, so that the engine
+	// may start the jobs that need them. The executor must then order those jobs' use of the disk, and RunJob must return
+	// success or an error. For an edge with restat or one that writes a dyndep file, it only frees the job's slot.
+	// It does not block, and may be called once, during RunJob.
+	ReleaseDependents func()
+}
+
+// Result is the end of a command.
+type Result struct {
+	// ExitCode is 128 plus the number of the signal for a command that was killed.
+	ExitCode int
+	// Output is stdout and stderr, merged. It is empty for a console job.
+	Output []byte
+	// IsRemote is set if the outputs come from the pool, and IsCached if no command ran there.
+	IsRemote, IsCached bool
+	// InputTime, unless zero, replaces Job.StartTime in Ninja's log: the outputs reflect every change of an input until then.
+	// The edge stays out of date if an input has a later modification time, so it must not precede that of an installed input.
+	InputTime time.Time
+	// Duration, unless zero, is how long the command took without waiting for a slot. It orders the next build.
+	Duration time.Duration
+	// UsedPaths and MissedPaths are the absolute paths that a remote command found and did not find. The edge is out of
+	// date once one of them changes. The engine ignores the job's own outputs, depfile and response file among them.
+	UsedPaths, MissedPaths []string
+}
+
+// FailureError is the outcome of a plan in which commands have failed.
+type FailureError struct {
+	// Reason is Ninja's, such as "subcommand failed".
+	Reason string
+	// Outputs has the first output of each edge that failed.
+	Outputs []string
+	// ExitCode is that of the last command that failed.
+	ExitCode int
+}
+
+func (e *FailureError) Error() string { return e.Reason }
