@@ -35,6 +35,7 @@ var scenarios = map[string]scenario{
 	"round-trips": defineRoundTrips,
 	"spawns":      defineSpawns,
 	"makespan":    defineMakespan,
+	"compile":     defineCompile,
 	"ninja":       defineNinja,
 	"artifacts":   defineArtifacts,
 	"replay":      defineReplay,

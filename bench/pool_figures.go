@@ -170,14 +170,7 @@ func (f *poolFigures) printFigures(builds []*poolBuild, duration, elapsed time.D
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	fmt.Printf("%d of %d builds had the right result, after %.0f s\n", f.rightCount, len(builds), elapsed.Seconds())
-	fmt.Printf("1  %d stops: %d incomplete, %d missing; with those as misses p50 %s, p99 %s, max %s; %d further stops were not requested\n", f.countStops(),
-		f.incompleteCount, f.missingCount, f.formatStopQuantile(0.5), f.formatStopQuantile(0.99), f.formatStopQuantile(1), f.unrequestedCount)
-	for _, label := range []string{
-		stopLabel, pauseLabel, continueLabel, hitLabel, broadcastLabel, medianReportLabel, lastReportLabel, publicationLabel, parkLabel, freezeLabel, reportLabel,
-		listedLabel, listingLabel, attachLabel, editLabel, resumeLabel,
-	} {
-		f.samples[label].printRow(label)
-	}
+	sessionErr := f.printStops()
 	offeredRate := 0
 	for _, build := range builds {
 		offeredRate += build.offeredRate
@@ -187,15 +180,27 @@ func (f *poolFigures) printFigures(builds []*poolBuild, duration, elapsed time.D
 			f.messageCount, float64(f.messageCount)/duration.Seconds(), offeredRate, float64(f.messageCount)/elapsed.Seconds())
 		fmt.Printf("%-52s p50 %7d  p99 %7d  max %7d ms\n", deliveryLabel, f.getDeliveryQuantile(0.5), f.getDeliveryQuantile(0.99), f.getDeliveryQuantile(1))
 	}
-	fmt.Printf("   nodes unconfirmed in a stop: %s\n", f.unconfirmedNodes.formatLargest())
-	fmt.Printf("   nodes slowest in a complete stop: %s\n", f.slowestNodes.formatLargest())
 	fmt.Printf("1  nodes dead in %d listings, of which %d failed: %s\n", f.pollCount, f.failedPollCount, f.deadNodes.formatLargest())
 	fmt.Printf("   nodes unreachable in those listings: %s\n", f.unreachableNodes.formatLargest())
-	err := errors.Join(f.failures[:min(len(f.failures), listedCount)]...)
-	if len(f.sessionErrors) > 0 {
-		err = errors.Join(err, fmt.Errorf("%d session errors; distinct ones: %s", f.sessionErrors.sumCounts(), f.sessionErrors.formatLargest()))
+	return errors.Join(errors.Join(f.failures[:min(len(f.failures), listedCount)]...), sessionErr)
+}
+
+// printStops returns an error if a session has failed. The caller holds f.mu, or all sessions have ended.
+func (f *poolFigures) printStops() error {
+	fmt.Printf("1  %d stops: %d incomplete, %d missing; with those as misses p50 %s, p99 %s, max %s; %d further stops were not requested\n", f.countStops(),
+		f.incompleteCount, f.missingCount, f.formatStopQuantile(0.5), f.formatStopQuantile(0.99), f.formatStopQuantile(1), f.unrequestedCount)
+	for _, label := range []string{
+		stopLabel, pauseLabel, continueLabel, hitLabel, broadcastLabel, medianReportLabel, lastReportLabel, publicationLabel, parkLabel, freezeLabel, reportLabel,
+		listedLabel, listingLabel, attachLabel, editLabel, resumeLabel,
+	} {
+		f.samples[label].printRow(label)
 	}
-	return err
+	fmt.Printf("   nodes unconfirmed in a stop: %s\n", f.unconfirmedNodes.formatLargest())
+	fmt.Printf("   nodes slowest in a complete stop: %s\n", f.slowestNodes.formatLargest())
+	if len(f.sessionErrors) > 0 {
+		return fmt.Errorf("%d session errors; distinct ones: %s", f.sessionErrors.sumCounts(), f.sessionErrors.formatLargest())
+	}
+	return nil
 }
 
 func (f *poolFigures) getDeliveryQuantile(quantile float64) (delayMs int) {

@@ -174,7 +174,7 @@ func (s *poolSession) measureStop(ctx context.Context, label string, request fun
 		stopped, err = s.waitForNewStop(stopCtx)
 	}
 	if err != nil {
-		if ctx.Err() == nil {
+		if !s.hasBuildEnded(ctx) {
 			s.figures.recordMissingStop()
 		}
 		return stopped, fmt.Errorf("%s: %w", strings.TrimSpace(label), err)
@@ -193,6 +193,12 @@ func (s *poolSession) measureStop(ctx context.Context, label string, request fun
 		s.printLateConfirmation(ctx)
 	}
 	return stopped, err
+}
+
+// hasBuildEnded is also true once ctx has ended. A request that meets the end of its build fails, which is no fault.
+func (s *poolSession) hasBuildEnded(ctx context.Context) bool {
+	builds, err := s.env.listBuilds(ctx)
+	return ctx.Err() != nil || err == nil && !slices.ContainsFunc(builds, func(build buildStatus) bool { return build.Build == s.build && build.isActive() })
 }
 
 // printLateConfirmation prints the notice that tells a slow node from a slow path to it.

@@ -35,15 +35,24 @@ func (e *environment) countSlots(ctx context.Context) (slotCount int, err error)
 	return slotCount, err
 }
 
+// buildStatus is an element of the output of `allstop ps`.
+type buildStatus struct{ Build, Name, State, Coordinator string }
+
+func (b buildStatus) isActive() bool { return b.State == "running" || b.State == "stopped" }
+
+func (e *environment) listBuilds(ctx context.Context) ([]buildStatus, error) {
+	var output struct{ Builds []buildStatus }
+	err := e.runClient(ctx, &output, "ps", "--json")
+	return output.Builds, err
+}
+
 // getCoordinator returns the name of the controller that coordinates build.
 func (e *environment) getCoordinator(ctx context.Context, build string) (string, error) {
-	var output struct {
-		Builds []struct{ Build, Coordinator string }
-	}
-	if err := e.runClient(ctx, &output, "ps", "--json"); err != nil {
+	builds, err := e.listBuilds(ctx)
+	if err != nil {
 		return "", err
 	}
-	for _, status := range output.Builds {
+	for _, status := range builds {
 		if status.Build == build {
 			return status.Coordinator, nil
 		}
