@@ -240,7 +240,9 @@ func (c *command) convertResult(result *pb.CommandResult) (starlark.Value, error
 		"cached":        starlark.Bool(result.GetCached()),
 		"reason":        starlark.String(result.GetRunReason()),
 	}
-	if c.request.View != nil {
+	if len(c.request.View.GetHints()) > 0 {
+		fields["report"] = starlark.Bytes(result.GetReport())
+	} else if c.request.View != nil {
 		fields["changes"], fields["accesses"] = convertViewResult(result)
 		tools := make(starlark.Tuple, len(result.GetTools()))
 		for index, path := range result.GetTools() {

@@ -1,6 +1,7 @@
 package interpreter
 
 import (
+	"errors"
 	"fmt"
 
 	"go.starlark.net/starlark"
@@ -52,15 +53,9 @@ func runInTree(t *Thread, c call) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	command, err := newCommand(c, shared)
+	view.Tree = tree.Ref
+	command, err := newViewCommand(c, shared, view, cwd, force)
 	if err != nil {
-		return nil, err
-	}
-	view.Tree, command.request.View = tree.Ref, view
-	if command.request.Cwd, err = convertAbsolutePath("cwd", cwd); err != nil {
-		return nil, err
-	}
-	if command.request.ForceReason, err = convertString("force", force); err != nil {
 		return nil, err
 	}
 	if view.Changes, err = convertChanges(changes); err != nil {
@@ -73,6 +68,39 @@ func runInTree(t *Thread, c call) (starlark.Value, error) {
 		return nil, err
 	}
 	return command.performRequest(t)
+}
+
+func runOnUserFiles(t *Thread, c call) (starlark.Value, error) {
+	var cwd starlark.Value
+	var hints starlark.Bytes
+	var force starlark.Value = starlark.String("")
+	view, shared := &pb.CommandView{}, commandArguments{cpuCount: 1, cache: true}
+	err := c.unpackArguments("argv", &shared.argv, "cwd", &cwd, "hints", &hints, "env??", &shared.env, "cpus?", &shared.cpuCount,
+		"memory_mib??", &shared.memory, "timeout_ms??", &shared.timeout, "priority?", &view.Priority, "cache?", &shared.cache, "force??", &force)
+	if err != nil {
+		return nil, err
+	}
+	if view.Hints = []byte(hints); hints == "" {
+		return nil, errors.New("hints is empty; expected bytes from the build's client")
+	}
+	command, err := newViewCommand(c, shared, view, cwd, force)
+	if err != nil {
+		return nil, err
+	}
+	return command.performRequest(t)
+}
+
+func newViewCommand(c call, shared commandArguments, view *pb.CommandView, cwd, force starlark.Value) (*command, error) {
+	command, err := newCommand(c, shared)
+	if err != nil {
+		return nil, err
+	}
+	command.request.View = view
+	if command.request.Cwd, err = convertAbsolutePath("cwd", cwd); err != nil {
+		return nil, err
+	}
+	command.request.ForceReason, err = convertString("force", force)
+	return command, err
 }
 
 func convertAbsolutePath(parameter string, v starlark.Value) (string, error) {

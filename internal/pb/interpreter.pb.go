@@ -1753,7 +1753,9 @@ type CommandView struct {
 	// Among the waiting commands of a build, one with a higher priority gets its CPU slots first.
 	Priority uint32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Absolute paths that later commands are expected to read. The command does not wait for them.
-	Tools         []string `protobuf:"bytes,6,rep,name=tools,proto3" json:"tools,omitempty"`
+	Tools []string `protobuf:"bytes,6,rep,name=tools,proto3" json:"tools,omitempty"`
+	// Set by run_on_user_files instead of all but priority: compressed FileHints.
+	Hints         []byte `protobuf:"bytes,7,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1826,6 +1828,13 @@ func (x *CommandView) GetPriority() uint32 {
 func (x *CommandView) GetTools() []string {
 	if x != nil {
 		return x.Tools
+	}
+	return nil
+}
+
+func (x *CommandView) GetHints() []byte {
+	if x != nil {
+		return x.Hints
 	}
 	return nil
 }
@@ -2061,8 +2070,10 @@ type CommandResult struct {
 	// Why the cache did not answer a request that allowed it.
 	RunReason string `protobuf:"bytes,19,opt,name=run_reason,json=runReason,proto3" json:"run_reason,omitempty"`
 	// The large programs and shared libraries that the command read in the first layer of its view. Empty if cached.
-	Tools         []string      `protobuf:"bytes,24,rep,name=tools,proto3" json:"tools,omitempty"`
-	Updates       []*FileUpdate `protobuf:"bytes,25,rep,name=updates,proto3" json:"updates,omitempty"`
+	Tools   []string      `protobuf:"bytes,24,rep,name=tools,proto3" json:"tools,omitempty"`
+	Updates []*FileUpdate `protobuf:"bytes,25,rep,name=updates,proto3" json:"updates,omitempty"`
+	// For run_on_user_files: a compressed FileReport. stdout then includes stderr, and there are no outputs or changes.
+	Report        []byte `protobuf:"bytes,26,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2184,6 +2195,13 @@ func (x *CommandResult) GetTools() []string {
 func (x *CommandResult) GetUpdates() []*FileUpdate {
 	if x != nil {
 		return x.Updates
+	}
+	return nil
+}
+
+func (x *CommandResult) GetReport() []byte {
+	if x != nil {
+		return x.Report
 	}
 	return nil
 }
@@ -3025,14 +3043,15 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x05cache\x18\n" +
 	" \x01(\bR\x05cache\x12!\n" +
 	"\fforce_reason\x18\v \x01(\tR\vforceReason\x12%\n" +
-	"\x0ereports_stderr\x18\f \x01(\bR\rreportsStderr\"\xe0\x01\n" +
+	"\x0ereports_stderr\x18\f \x01(\bR\rreportsStderr\"\xf6\x01\n" +
 	"\vCommandView\x12+\n" +
 	"\x04tree\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\x04tree\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.allstop.v1.TreeEntryR\achanges\x12\x1a\n" +
 	"\bprefetch\x18\x03 \x03(\tR\bprefetch\x12%\n" +
 	"\x0elists_accesses\x18\x04 \x01(\bR\rlistsAccesses\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\rR\bpriority\x12\x14\n" +
-	"\x05tools\x18\x06 \x03(\tR\x05tools\"V\n" +
+	"\x05tools\x18\x06 \x03(\tR\x05tools\x12\x14\n" +
+	"\x05hints\x18\a \x01(\fR\x05hints\"V\n" +
 	"\vCommandFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x123\n" +
 	"\bartifact\x18\x02 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\"\xc0\x02\n" +
@@ -3049,7 +3068,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\vpack_offset\x18\b \x01(\rR\n" +
 	"packOffset\x123\n" +
 	"\x15directory_permissions\x18\t \x01(\rR\x14directoryPermissionsB\x06\n" +
-	"\x04kind\"\xbe\x03\n" +
+	"\x04kind\"\xd6\x03\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +
 	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\x12\x16\n" +
@@ -3064,7 +3083,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\n" +
 	"run_reason\x18\x13 \x01(\tR\trunReason\x12\x14\n" +
 	"\x05tools\x18\x18 \x03(\tR\x05tools\x120\n" +
-	"\aupdates\x18\x19 \x03(\v2\x16.allstop.v1.FileUpdateR\aupdates\"\\\n" +
+	"\aupdates\x18\x19 \x03(\v2\x16.allstop.v1.FileUpdateR\aupdates\x12\x16\n" +
+	"\x06report\x18\x1a \x01(\fR\x06report\"\\\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12(\n" +
