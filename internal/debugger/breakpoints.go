@@ -32,12 +32,17 @@ func (s *Session) ResolveBreakpoint(breakpoint *pb.Breakpoint) (*pb.Breakpoint, 
 			return nil, err
 		}
 	}
-	line, err := interpreter.ResolveBreakpoint(s.program, breakpoint)
+	resolved := breakpoint.CloneVT()
+	if err := resolveTargetBreakpoint(s.program, resolved); err != nil {
+		return nil, err
+	}
+	line, err := interpreter.ResolveBreakpoint(s.program, resolved)
 	if err != nil {
 		return nil, err
 	}
-	resolved := breakpoint.CloneVT()
-	resolved.Line = line
+	if resolved.TargetRanges == nil {
+		resolved.Line = line
+	}
 	return resolved, nil
 }
 

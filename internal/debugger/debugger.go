@@ -110,7 +110,7 @@ func fetchProgram(ctx context.Context, caller Caller, build uint64) (*pb.Program
 	if err != nil {
 		return nil, err
 	}
-	return program, addTargetFiles(ctx, caller, build, program)
+	return program, loadTargets(ctx, caller, build, program)
 }
 
 func fetchStop[Request any](ctx context.Context, caller Caller, build uint64, method unaryMethod[Request, *pb.Snapshot], request Request) (*Stop, error) {

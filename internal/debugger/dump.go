@@ -41,7 +41,7 @@ func openFailureCut(ctx context.Context, caller Caller, buildStatus *pb.BuildSta
 	}
 	opened, err := dump.OpenFailureCut(ctx, buildStatus, ref, newArtifactReader(caller, build, new(atomic.Int64)))
 	if err == nil {
-		err = addTargetFiles(ctx, caller, build, opened.Content.Program)
+		err = loadTargets(ctx, caller, build, opened.Content.Program)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the cut of the failure of build %s: %w", client.FormatBuildID(build), err)

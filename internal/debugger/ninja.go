@@ -5,16 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-
-	"allstop/internal/artifact"
 	"allstop/internal/client"
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
@@ -80,56 +73,5 @@ func (s *Session) submitRound(ctx context.Context, driver *ninjabuild.Driver, op
 		return nil, err
 	}
 	s.program, s.workspace = round.Build.Program, round.Build.Workspace
-	return round, addTargetFiles(ctx, s.pool, s.GetBuild(), s.program)
-}
-
-// addTargetFiles downloads the Ninja files of program, if it has any, and adds them to its modules.
-func addTargetFiles(ctx context.Context, caller Caller, build uint64, program *pb.Program) error {
-	const concurrentDownloadCount = 16
-	files := program.GetTargetMap().GetFiles()
-	if len(files) == 0 || program.Modules[len(program.Modules)-1].IsTargetFile {
-		return nil
-	}
-	directory, err := os.MkdirTemp("", "allstop-targets-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentDownloadCount)
-	for index, file := range files {
-		module, copyPath := &pb.Module{Path: file.Path, IsTargetFile: true}, filepath.Join(directory, strconv.Itoa(index))
-		program.Modules = append(program.Modules, module)
-		group.Go(func() error {
-			err := caller.CallBuild(ctx, build, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-				return artifact.DownloadFile(ctx, connection, file.Artifact, copyPath)
-			})
-			if err == nil {
-				module.Source, err = os.ReadFile(copyPath)
-			}
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-// GetMainFile returns the file that the user submitted.
-func GetMainFile(program *pb.Program) string {
-	return cmp.Or(getElement(program.GetTargetMap().GetFiles(), 0).GetPath(), program.MainFile)
-}
-
-// FindTarget returns the statement of the output or rule called name, if program runs a Ninja manifest.
-func FindTarget(program *pb.Program, name string) (location Frame, found bool) {
-	targets := program.GetTargetMap().GetTargets()
-	for index, function := range program.Functions[max(len(program.Functions)-len(targets), 0):] {
-		if function.Name == name || slices.Contains(targets[index].OtherOutputs, name) {
-			return Frame{Function: name, File: function.File, Line: function.Line}, true
-		}
-	}
-	for _, rule := range program.GetTargetMap().GetRules() {
-		if rule.Name == name {
-			return Frame{Function: name, File: rule.File, Line: rule.Line}, true
-		}
-	}
-	return Frame{}, false
+	return round, loadTargets(ctx, s.pool, s.GetBuild(), s.program)
 }

@@ -34,6 +34,8 @@ func formatStatus(thread *Thread) string {
 type mergedStack struct {
 	key    stackKey
 	frames []Frame
+	// target is that of the innermost frame, or nil.
+	target *pb.Target
 }
 
 // stackKey has either the index of a stack, or the rule and parent of a pb.Target.
@@ -41,14 +43,14 @@ type stackKey struct{ index, rule, parent uint32 }
 
 // newMergedStack replaces the innermost target of a Ninja build, which differs in every thread, with its rule.
 func (s *Stop) newMergedStack(index int, frames []Frame) mergedStack {
-	targets := s.program.GetTargetMap().GetTargets()
-	target := getElement(targets, getElement(s.snapshot.Stacks[index].Frames, 0)-uint32(len(s.program.GetFunctions())-len(targets)))
-	if target.GetRule() == 0 {
-		return mergedStack{stackKey{index: uint32(index)}, frames}
+	targetIndex := findTargetIndex(s.program, s.snapshot.Stacks[index].Frames)
+	if targetIndex < 0 {
+		return mergedStack{key: stackKey{index: uint32(index)}, frames: frames}
 	}
+	target := s.program.TargetMap.Targets[targetIndex]
 	rule := getElement(s.program.TargetMap.Rules, target.Rule-1)
 	ruleFrame := Frame{Function: "rule " + rule.GetName(), File: rule.GetFile(), Line: rule.GetLine()}
-	return mergedStack{stackKey{rule: target.Rule, parent: target.Parent}, append([]Frame{ruleFrame}, frames[1:]...)}
+	return mergedStack{stackKey{rule: target.Rule, parent: target.Parent}, append([]Frame{ruleFrame}, frames[1:]...), target}
 }
 
 // MergeStacks groups threads of one Stop, the largest group first.

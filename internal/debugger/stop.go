@@ -196,9 +196,7 @@ func (s *Stop) decodeThreads() {
 	stacks := make([][]Frame, len(s.snapshot.Stacks))
 	mergedStacks := make([]mergedStack, len(stacks))
 	for index, stack := range s.snapshot.Stacks {
-		for pair := stack.Frames; len(pair) >= 2; pair = pair[2:] {
-			stacks[index] = append(stacks[index], s.decodeFrame(pair[0], pair[1]))
-		}
+		stacks[index] = s.decodeStack(stack.Frames)
 		mergedStacks[index] = s.newMergedStack(index, stacks[index])
 	}
 	storage := make([]Thread, len(s.snapshot.Threads))
@@ -222,6 +220,16 @@ func (s *Stop) decodeThreads() {
 
 // HasSpawnSite reports whether SpawnSite is set.
 func (t *Thread) HasSpawnSite() bool { return t.SpawnSite != Frame{} }
+
+func (s *Stop) decodeStack(pairs []uint32) (frames []Frame) {
+	if target := findTargetIndex(s.program, pairs); target >= 0 {
+		return listTargetFrames(s.program, target)
+	}
+	for ; len(pairs) >= 2; pairs = pairs[2:] {
+		frames = append(frames, s.decodeFrame(pairs[0], pairs[1]))
+	}
+	return frames
+}
 
 func (s *Stop) decodeFrame(functionIndex, line uint32) Frame {
 	function := getElement(s.program.Functions, functionIndex)

@@ -107,6 +107,9 @@ func (s *Stop) runQuery(ctx context.Context, selector Selector, query *pb.Query)
 	if err != nil {
 		return nil, err
 	}
+	if result := s.queryTarget(thread, selector.Scope, query); result != nil {
+		return result, nil
+	}
 	switch selector.Scope {
 	case ScopeBuild:
 		return s.queryTree(s.newBuildTree(thread), query), nil

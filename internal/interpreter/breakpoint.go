@@ -20,8 +20,8 @@ type breakpoint struct {
 	hasHitCondition bool
 	// condition and message are nil if absent. A breakpoint with a message is a logpoint.
 	condition, message *siteExpression
-	// targets, unless it is nil, holds the only targets whose threads stop.
-	targets map[int]bool
+	// targetRanges is as in pb.Breakpoint.
+	targetRanges []uint32
 }
 
 // ResolveBreakpoint returns the line of the statement at which a breakpoint stops, or the reason
@@ -36,11 +36,7 @@ func ResolveBreakpoint(program *pb.Program, breakpoint *pb.Breakpoint) (line uin
 	if err != nil {
 		return 0, err
 	}
-	targets, err := newTargetTable(program)
-	if err != nil {
-		return 0, err
-	}
-	resolved, _, err := targets.resolveBreakpoint(index, breakpoint)
+	resolved, err := resolveInSource(index, program.GetTargetMap(), breakpoint)
 	return resolved.Line, err
 }
 
@@ -54,7 +50,7 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 	}
 	armedSites := map[int][]*breakpoint{}
 	for _, definition := range set.GetBreakpoints() {
-		resolved, targets, err := p.targets.resolveBreakpoint(p.index, definition)
+		resolved, err := resolveInSource(p.index, p.targets, definition)
 		if err != nil {
 			continue
 		}
@@ -64,7 +60,7 @@ func (p *Program) SetBreakpoints(set *pb.BreakpointSet) {
 				hasHitCondition: definition.GetHitCondition() != "",
 				condition:       newSiteExpression(strings.TrimSpace(definition.GetCondition())),
 				message:         newSiteExpression(resolved.Message),
-				targets:         targets,
+				targetRanges:    definition.GetTargetRanges(),
 			})
 		}
 	}
@@ -108,7 +104,7 @@ func (t *Thread) trapAtSite(site int, breakpoints *[]*breakpoint) error {
 
 // applyBreakpoint reports whether b stops the thread, or the error of its condition.
 func (t *Thread) applyBreakpoint(b *breakpoint) (isHit bool, err error) {
-	if b.targets != nil && !b.targets[t.target] {
+	if len(b.targetRanges) > 0 && !containsTarget(b.targetRanges, t.target) {
 		return false, nil
 	}
 	if b.condition != nil {

@@ -30,7 +30,8 @@ func (t *Thread) listFrames() iter.Seq[guard.Frame] {
 // limits.ReportedFrameCount frames. It appends nothing before RunEntry.
 func (t *Thread) AppendFrames(frames []uint32) []uint32 {
 	if t.target >= 0 {
-		return t.program.targets.appendFrames(frames, t.target)
+		// The debugger has the line of the target, and the targets that need it.
+		return append(frames, uint32(len(t.program.index.Functions)+t.target), 0)
 	}
 	end := len(frames) + 2*limits.ReportedFrameCount
 	for frame := range t.listFrames() {

@@ -39,7 +39,7 @@ type Program struct {
 	index     *source.Index
 	modules   map[string]*module
 	functions functionTable
-	targets   targetTable
+	targets   *pb.TargetMap
 	mainIndex uint32
 	// topLevelNumbers is as in pb.Program.
 	topLevelNumbers []float64
@@ -101,12 +101,9 @@ func LoadProgram(ctx context.Context, program *pb.Program, workspace Workspace) 
 	if err != nil {
 		return nil, err
 	}
-	targets, err := newTargetTable(program)
-	if err != nil {
-		return nil, err
-	}
-	if len(index.Functions) != targets.firstFunction {
-		return nil, fmt.Errorf("the program lists %d functions, but its source has %d", targets.firstFunction, len(index.Functions))
+	targets := program.GetTargetMap()
+	if listedCount := len(program.GetFunctions()) - len(targets.GetTargets()); len(index.Functions) != listedCount {
+		return nil, fmt.Errorf("the program lists %d functions, but its source has %d", listedCount, len(index.Functions))
 	}
 	p := &Program{
 		params:           program.GetParams(),

@@ -31,7 +31,8 @@ func (t *Thread) AnswerQuery(query *pb.Query) *pb.QueryResult {
 func (t *Thread) findRoot(query *pb.Query) (value.Variable, error) {
 	frames := slices.Collect(t.listFrames())
 	if t.target >= 0 && len(frames) > 0 {
-		return t.findTargetRoot(query, frames[len(frames)-1])
+		// The variables of a target are those of its entry function.
+		frames = frames[len(frames)-1:]
 	}
 	return t.findRootInFrames(query, frames)
 }

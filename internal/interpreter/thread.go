@@ -142,7 +142,7 @@ func (t *Thread) callEntry() (*pb.Value, error) {
 		return nil, fmt.Errorf("cannot decode the arguments of %s: %w", function.Name(), err)
 	}
 	arguments, _ := decoded.(starlark.Tuple)
-	t.target = t.program.targets.getTarget(function, arguments)
+	t.target = getTarget(t.program.targets, function, arguments)
 	result, err := starlark.Call(&t.meter.Thread, function, arguments, nil)
 	if err != nil {
 		return nil, err

@@ -240,7 +240,8 @@ func (x *Program) GetTopLevelNumbers() []float64 {
 	return nil
 }
 
-// TargetMap lets a debugger show a program's threads as the targets of another build language.
+// TargetMap lets a debugger show a program's threads as the targets of another build language. A submitted one has
+// table in place of targets, rules and files, which only debuggers need. They add the content of table to their copy of the program.
 type TargetMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The absolute directory that the files of targets and rules are relative to.
@@ -251,7 +252,9 @@ type TargetMap struct {
 	// The function with which the thread of a target starts. Its first argument is the index of the target.
 	EntryFunction string `protobuf:"bytes,4,opt,name=entry_function,json=entryFunction,proto3" json:"entry_function,omitempty"`
 	// The manifest, and then the other files of the targets and rules.
-	Files         []*WorkspaceFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	Files []*WorkspaceFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	// An encoded TargetTable, which is in the workspace.
+	Table         *ArtifactRef `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +324,92 @@ func (x *TargetMap) GetFiles() []*WorkspaceFile {
 	return nil
 }
 
+func (x *TargetMap) GetTable() *ArtifactRef {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+// TargetTable has fields of TargetMap, and the functions that its targets add to the program.
+type TargetTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The targets of one rule are adjacent, so that a breakpoint on it has one range.
+	Targets       []*Target        `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
+	Rules         []*Rule          `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
+	Functions     []*Function      `protobuf:"bytes,4,rep,name=functions,proto3" json:"functions,omitempty"`
+	Files         []*WorkspaceFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TargetTable) Reset() {
+	*x = TargetTable{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TargetTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TargetTable) ProtoMessage() {}
+
+func (x *TargetTable) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TargetTable.ProtoReflect.Descriptor instead.
+func (*TargetTable) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TargetTable) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *TargetTable) GetTargets() []*Target {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *TargetTable) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *TargetTable) GetFunctions() []*Function {
+	if x != nil {
+		return x.Functions
+	}
+	return nil
+}
+
+func (x *TargetTable) GetFiles() []*WorkspaceFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type Target struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last line of the statement.
@@ -337,7 +426,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[2]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +438,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[2]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +451,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Target) GetEndLine() uint32 {
@@ -405,7 +494,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[3]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +506,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[3]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +519,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rule) GetName() string {
@@ -473,7 +562,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[4]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +574,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[4]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +587,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Module) GetPath() string {
@@ -533,7 +622,7 @@ type Function struct {
 
 func (x *Function) Reset() {
 	*x = Function{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[5]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +634,7 @@ func (x *Function) String() string {
 func (*Function) ProtoMessage() {}
 
 func (x *Function) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[5]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +647,7 @@ func (x *Function) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Function.ProtoReflect.Descriptor instead.
 func (*Function) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Function) GetName() string {
@@ -594,7 +683,7 @@ type WorkspaceManifest struct {
 
 func (x *WorkspaceManifest) Reset() {
 	*x = WorkspaceManifest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[6]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +695,7 @@ func (x *WorkspaceManifest) String() string {
 func (*WorkspaceManifest) ProtoMessage() {}
 
 func (x *WorkspaceManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[6]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +708,7 @@ func (x *WorkspaceManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceManifest.ProtoReflect.Descriptor instead.
 func (*WorkspaceManifest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkspaceManifest) GetFormatVersion() uint32 {
@@ -646,7 +735,7 @@ type WorkspaceFile struct {
 
 func (x *WorkspaceFile) Reset() {
 	*x = WorkspaceFile{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[7]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +747,7 @@ func (x *WorkspaceFile) String() string {
 func (*WorkspaceFile) ProtoMessage() {}
 
 func (x *WorkspaceFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[7]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +760,7 @@ func (x *WorkspaceFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceFile.ProtoReflect.Descriptor instead.
 func (*WorkspaceFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WorkspaceFile) GetPath() string {
@@ -699,7 +788,7 @@ type ThreadRef struct {
 
 func (x *ThreadRef) Reset() {
 	*x = ThreadRef{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[8]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +800,7 @@ func (x *ThreadRef) String() string {
 func (*ThreadRef) ProtoMessage() {}
 
 func (x *ThreadRef) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[8]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +813,7 @@ func (x *ThreadRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadRef.ProtoReflect.Descriptor instead.
 func (*ThreadRef) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ThreadRef) GetId() uint32 {
@@ -762,7 +851,7 @@ type ArtifactRef struct {
 
 func (x *ArtifactRef) Reset() {
 	*x = ArtifactRef{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[9]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +863,7 @@ func (x *ArtifactRef) String() string {
 func (*ArtifactRef) ProtoMessage() {}
 
 func (x *ArtifactRef) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[9]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +876,7 @@ func (x *ArtifactRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactRef.ProtoReflect.Descriptor instead.
 func (*ArtifactRef) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArtifactRef) GetDigest() []byte {
@@ -858,7 +947,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[10]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +959,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[10]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +972,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Value) GetData() []byte {
@@ -913,7 +1002,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[11]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1014,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[11]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1027,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetFunction() uint32 {
@@ -988,7 +1077,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[12]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1089,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[12]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1102,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -1342,7 +1431,7 @@ type SpawnRequest struct {
 
 func (x *SpawnRequest) Reset() {
 	*x = SpawnRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[13]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1443,7 @@ func (x *SpawnRequest) String() string {
 func (*SpawnRequest) ProtoMessage() {}
 
 func (x *SpawnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[13]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1456,7 @@ func (x *SpawnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnRequest.ProtoReflect.Descriptor instead.
 func (*SpawnRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SpawnRequest) GetEntry() *Entry {
@@ -1407,7 +1496,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1508,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1521,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinRequest) GetThread() *ThreadRef {
@@ -1454,7 +1543,7 @@ type WaitAnyRequest struct {
 
 func (x *WaitAnyRequest) Reset() {
 	*x = WaitAnyRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1555,7 @@ func (x *WaitAnyRequest) String() string {
 func (*WaitAnyRequest) ProtoMessage() {}
 
 func (x *WaitAnyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1568,7 @@ func (x *WaitAnyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitAnyRequest.ProtoReflect.Descriptor instead.
 func (*WaitAnyRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WaitAnyRequest) GetThreads() []*ThreadRef {
@@ -1513,7 +1602,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1614,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1627,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SendRequest) GetTo() *ThreadRef {
@@ -1565,7 +1654,7 @@ type ReceiveRequest struct {
 
 func (x *ReceiveRequest) Reset() {
 	*x = ReceiveRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1666,7 @@ func (x *ReceiveRequest) String() string {
 func (*ReceiveRequest) ProtoMessage() {}
 
 func (x *ReceiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1679,7 @@ func (x *ReceiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveRequest.ProtoReflect.Descriptor instead.
 func (*ReceiveRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReceiveRequest) GetTimeoutNs() int64 {
@@ -1628,7 +1717,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1729,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1742,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommandRequest) GetArgv() []string {
@@ -1762,7 +1851,7 @@ type CommandView struct {
 
 func (x *CommandView) Reset() {
 	*x = CommandView{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1863,7 @@ func (x *CommandView) String() string {
 func (*CommandView) ProtoMessage() {}
 
 func (x *CommandView) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1876,7 @@ func (x *CommandView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandView.ProtoReflect.Descriptor instead.
 func (*CommandView) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommandView) GetTree() *ArtifactRef {
@@ -1849,7 +1938,7 @@ type CommandFile struct {
 
 func (x *CommandFile) Reset() {
 	*x = CommandFile{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1950,7 @@ func (x *CommandFile) String() string {
 func (*CommandFile) ProtoMessage() {}
 
 func (x *CommandFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1963,7 @@ func (x *CommandFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandFile.ProtoReflect.Descriptor instead.
 func (*CommandFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommandFile) GetPath() string {
@@ -1915,7 +2004,7 @@ type TreeEntry struct {
 
 func (x *TreeEntry) Reset() {
 	*x = TreeEntry{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2016,7 @@ func (x *TreeEntry) String() string {
 func (*TreeEntry) ProtoMessage() {}
 
 func (x *TreeEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2029,7 @@ func (x *TreeEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeEntry.ProtoReflect.Descriptor instead.
 func (*TreeEntry) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TreeEntry) GetPath() string {
@@ -2080,7 +2169,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2181,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2194,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommandResult) GetExitCode() int32 {
@@ -2218,7 +2307,7 @@ type FileUpdate struct {
 
 func (x *FileUpdate) Reset() {
 	*x = FileUpdate{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2319,7 @@ func (x *FileUpdate) String() string {
 func (*FileUpdate) ProtoMessage() {}
 
 func (x *FileUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2332,7 @@ func (x *FileUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileUpdate.ProtoReflect.Descriptor instead.
 func (*FileUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FileUpdate) GetPath() string {
@@ -2282,7 +2371,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2383,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2396,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{24}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetError() string {
@@ -2402,7 +2491,7 @@ type BreakpointSet struct {
 
 func (x *BreakpointSet) Reset() {
 	*x = BreakpointSet{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2503,7 @@ func (x *BreakpointSet) String() string {
 func (*BreakpointSet) ProtoMessage() {}
 
 func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2516,7 @@ func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakpointSet.ProtoReflect.Descriptor instead.
 func (*BreakpointSet) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{25}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BreakpointSet) GetAttached() bool {
@@ -2470,14 +2559,16 @@ type Breakpoint struct {
 	// Evaluated by the coordinator, which counts the hits of all threads.
 	HitCondition string `protobuf:"bytes,6,opt,name=hit_condition,json=hitCondition,proto3" json:"hit_condition,omitempty"`
 	// Makes this a logpoint. Expressions in braces are interpolated.
-	LogMessage    string `protobuf:"bytes,7,opt,name=log_message,json=logMessage,proto3" json:"log_message,omitempty"`
+	LogMessage string `protobuf:"bytes,7,opt,name=log_message,json=logMessage,proto3" json:"log_message,omitempty"`
+	// Pairs of a first index of TargetMap.targets and one past the last. If set, the breakpoint stops at the start of those targets.
+	TargetRanges  []uint32 `protobuf:"varint,8,rep,packed,name=target_ranges,json=targetRanges,proto3" json:"target_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Breakpoint) Reset() {
 	*x = Breakpoint{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2580,7 @@ func (x *Breakpoint) String() string {
 func (*Breakpoint) ProtoMessage() {}
 
 func (x *Breakpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2593,7 @@ func (x *Breakpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breakpoint.ProtoReflect.Descriptor instead.
 func (*Breakpoint) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{26}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Breakpoint) GetId() uint32 {
@@ -2554,6 +2645,13 @@ func (x *Breakpoint) GetLogMessage() string {
 	return ""
 }
 
+func (x *Breakpoint) GetTargetRanges() []uint32 {
+	if x != nil {
+		return x.TargetRanges
+	}
+	return nil
+}
+
 // Query reads values of a stopped thread. It is stateless: a root and a path of child indexes name a value.
 type Query struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2581,7 +2679,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2691,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2704,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{27}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Query) GetThread() uint32 {
@@ -2767,7 +2865,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2877,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2890,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{28}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *QueryResult) GetError() string {
@@ -2835,7 +2933,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2945,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2958,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Variable) GetName() string {
@@ -2930,12 +3028,19 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\x11top_level_numbers\x18\x0e \x03(\x01R\x0ftopLevelNumbers\x1a9\n" +
 	"\vParamsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x02\n" +
 	"\tTargetMap\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12,\n" +
 	"\atargets\x18\x02 \x03(\v2\x12.allstop.v1.TargetR\atargets\x12&\n" +
 	"\x05rules\x18\x03 \x03(\v2\x10.allstop.v1.RuleR\x05rules\x12%\n" +
 	"\x0eentry_function\x18\x04 \x01(\tR\rentryFunction\x12/\n" +
+	"\x05files\x18\x05 \x03(\v2\x19.allstop.v1.WorkspaceFileR\x05files\x12-\n" +
+	"\x05table\x18\x06 \x01(\v2\x17.allstop.v1.ArtifactRefR\x05table\"\xef\x01\n" +
+	"\vTargetTable\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
+	"\atargets\x18\x02 \x03(\v2\x12.allstop.v1.TargetR\atargets\x12&\n" +
+	"\x05rules\x18\x03 \x03(\v2\x10.allstop.v1.RuleR\x05rules\x122\n" +
+	"\tfunctions\x18\x04 \x03(\v2\x14.allstop.v1.FunctionR\tfunctions\x12/\n" +
 	"\x05files\x18\x05 \x03(\v2\x19.allstop.v1.WorkspaceFileR\x05files\"t\n" +
 	"\x06Target\x12\x19\n" +
 	"\bend_line\x18\x01 \x01(\rR\aendLine\x12\x16\n" +
@@ -3111,7 +3216,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\battached\x18\x01 \x01(\bR\battached\x12&\n" +
 	"\x0fstop_on_failure\x18\x02 \x01(\bR\rstopOnFailure\x12\"\n" +
 	"\rstop_on_entry\x18\x03 \x01(\bR\vstopOnEntry\x128\n" +
-	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xc4\x01\n" +
+	"\vbreakpoints\x18\x04 \x03(\v2\x16.allstop.v1.BreakpointR\vbreakpoints\"\xe9\x01\n" +
 	"\n" +
 	"Breakpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3121,7 +3226,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\tcondition\x18\x05 \x01(\tR\tcondition\x12#\n" +
 	"\rhit_condition\x18\x06 \x01(\tR\fhitCondition\x12\x1f\n" +
 	"\vlog_message\x18\a \x01(\tR\n" +
-	"logMessage\"\xce\x02\n" +
+	"logMessage\x12#\n" +
+	"\rtarget_ranges\x18\b \x03(\rR\ftargetRanges\"\xce\x02\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12\x14\n" +
 	"\x05frame\x18\x02 \x01(\rR\x05frame\x12\x18\n" +
@@ -3179,99 +3285,105 @@ func file_allstop_v1_interpreter_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_interpreter_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(ArtifactKind)(0),         // 0: allstop.v1.ArtifactKind
 	(StepKind)(0),             // 1: allstop.v1.StepKind
 	(*Program)(nil),           // 2: allstop.v1.Program
 	(*TargetMap)(nil),         // 3: allstop.v1.TargetMap
-	(*Target)(nil),            // 4: allstop.v1.Target
-	(*Rule)(nil),              // 5: allstop.v1.Rule
-	(*Module)(nil),            // 6: allstop.v1.Module
-	(*Function)(nil),          // 7: allstop.v1.Function
-	(*WorkspaceManifest)(nil), // 8: allstop.v1.WorkspaceManifest
-	(*WorkspaceFile)(nil),     // 9: allstop.v1.WorkspaceFile
-	(*ThreadRef)(nil),         // 10: allstop.v1.ThreadRef
-	(*ArtifactRef)(nil),       // 11: allstop.v1.ArtifactRef
-	(*Value)(nil),             // 12: allstop.v1.Value
-	(*Entry)(nil),             // 13: allstop.v1.Entry
-	(*Request)(nil),           // 14: allstop.v1.Request
-	(*SpawnRequest)(nil),      // 15: allstop.v1.SpawnRequest
-	(*JoinRequest)(nil),       // 16: allstop.v1.JoinRequest
-	(*WaitAnyRequest)(nil),    // 17: allstop.v1.WaitAnyRequest
-	(*SendRequest)(nil),       // 18: allstop.v1.SendRequest
-	(*ReceiveRequest)(nil),    // 19: allstop.v1.ReceiveRequest
-	(*CommandRequest)(nil),    // 20: allstop.v1.CommandRequest
-	(*CommandView)(nil),       // 21: allstop.v1.CommandView
-	(*CommandFile)(nil),       // 22: allstop.v1.CommandFile
-	(*TreeEntry)(nil),         // 23: allstop.v1.TreeEntry
-	(*CommandResult)(nil),     // 24: allstop.v1.CommandResult
-	(*FileUpdate)(nil),        // 25: allstop.v1.FileUpdate
-	(*Outcome)(nil),           // 26: allstop.v1.Outcome
-	(*BreakpointSet)(nil),     // 27: allstop.v1.BreakpointSet
-	(*Breakpoint)(nil),        // 28: allstop.v1.Breakpoint
-	(*Query)(nil),             // 29: allstop.v1.Query
-	(*QueryResult)(nil),       // 30: allstop.v1.QueryResult
-	(*Variable)(nil),          // 31: allstop.v1.Variable
-	nil,                       // 32: allstop.v1.Program.ParamsEntry
-	nil,                       // 33: allstop.v1.SpawnRequest.LabelsEntry
-	nil,                       // 34: allstop.v1.Outcome.NodeLabelsEntry
+	(*TargetTable)(nil),       // 4: allstop.v1.TargetTable
+	(*Target)(nil),            // 5: allstop.v1.Target
+	(*Rule)(nil),              // 6: allstop.v1.Rule
+	(*Module)(nil),            // 7: allstop.v1.Module
+	(*Function)(nil),          // 8: allstop.v1.Function
+	(*WorkspaceManifest)(nil), // 9: allstop.v1.WorkspaceManifest
+	(*WorkspaceFile)(nil),     // 10: allstop.v1.WorkspaceFile
+	(*ThreadRef)(nil),         // 11: allstop.v1.ThreadRef
+	(*ArtifactRef)(nil),       // 12: allstop.v1.ArtifactRef
+	(*Value)(nil),             // 13: allstop.v1.Value
+	(*Entry)(nil),             // 14: allstop.v1.Entry
+	(*Request)(nil),           // 15: allstop.v1.Request
+	(*SpawnRequest)(nil),      // 16: allstop.v1.SpawnRequest
+	(*JoinRequest)(nil),       // 17: allstop.v1.JoinRequest
+	(*WaitAnyRequest)(nil),    // 18: allstop.v1.WaitAnyRequest
+	(*SendRequest)(nil),       // 19: allstop.v1.SendRequest
+	(*ReceiveRequest)(nil),    // 20: allstop.v1.ReceiveRequest
+	(*CommandRequest)(nil),    // 21: allstop.v1.CommandRequest
+	(*CommandView)(nil),       // 22: allstop.v1.CommandView
+	(*CommandFile)(nil),       // 23: allstop.v1.CommandFile
+	(*TreeEntry)(nil),         // 24: allstop.v1.TreeEntry
+	(*CommandResult)(nil),     // 25: allstop.v1.CommandResult
+	(*FileUpdate)(nil),        // 26: allstop.v1.FileUpdate
+	(*Outcome)(nil),           // 27: allstop.v1.Outcome
+	(*BreakpointSet)(nil),     // 28: allstop.v1.BreakpointSet
+	(*Breakpoint)(nil),        // 29: allstop.v1.Breakpoint
+	(*Query)(nil),             // 30: allstop.v1.Query
+	(*QueryResult)(nil),       // 31: allstop.v1.QueryResult
+	(*Variable)(nil),          // 32: allstop.v1.Variable
+	nil,                       // 33: allstop.v1.Program.ParamsEntry
+	nil,                       // 34: allstop.v1.SpawnRequest.LabelsEntry
+	nil,                       // 35: allstop.v1.Outcome.NodeLabelsEntry
 }
 var file_allstop_v1_interpreter_proto_depIdxs = []int32{
-	6,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
-	7,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
-	32, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
-	11, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
+	7,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
+	8,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
+	33, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
+	12, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
 	3,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
-	4,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
-	5,  // 6: allstop.v1.TargetMap.rules:type_name -> allstop.v1.Rule
-	9,  // 7: allstop.v1.TargetMap.files:type_name -> allstop.v1.WorkspaceFile
-	9,  // 8: allstop.v1.WorkspaceManifest.files:type_name -> allstop.v1.WorkspaceFile
-	11, // 9: allstop.v1.WorkspaceFile.artifact:type_name -> allstop.v1.ArtifactRef
-	10, // 10: allstop.v1.ArtifactRef.producer:type_name -> allstop.v1.ThreadRef
-	0,  // 11: allstop.v1.ArtifactRef.kind:type_name -> allstop.v1.ArtifactKind
-	11, // 12: allstop.v1.Value.artifacts:type_name -> allstop.v1.ArtifactRef
-	12, // 13: allstop.v1.Entry.arguments:type_name -> allstop.v1.Value
-	15, // 14: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
-	16, // 15: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
-	17, // 16: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
-	10, // 17: allstop.v1.Request.cancel:type_name -> allstop.v1.ThreadRef
-	18, // 18: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
-	19, // 19: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
-	20, // 20: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
-	11, // 21: allstop.v1.Request.flush_artifact:type_name -> allstop.v1.ArtifactRef
-	11, // 22: allstop.v1.Request.sync_artifact:type_name -> allstop.v1.ArtifactRef
-	11, // 23: allstop.v1.Request.read_artifact:type_name -> allstop.v1.ArtifactRef
-	13, // 24: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
-	12, // 25: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
-	13, // 26: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	33, // 27: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
-	10, // 28: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
-	10, // 29: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
-	10, // 30: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
-	12, // 31: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
-	22, // 32: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
-	21, // 33: allstop.v1.CommandRequest.view:type_name -> allstop.v1.CommandView
-	11, // 34: allstop.v1.CommandView.tree:type_name -> allstop.v1.ArtifactRef
-	23, // 35: allstop.v1.CommandView.changes:type_name -> allstop.v1.TreeEntry
-	11, // 36: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
-	11, // 37: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
-	22, // 38: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
-	23, // 39: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
-	25, // 40: allstop.v1.CommandResult.updates:type_name -> allstop.v1.FileUpdate
-	12, // 41: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
-	10, // 42: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
-	11, // 43: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
-	24, // 44: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	34, // 45: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
-	28, // 46: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	31, // 47: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	31, // 48: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	5,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
+	6,  // 6: allstop.v1.TargetMap.rules:type_name -> allstop.v1.Rule
+	10, // 7: allstop.v1.TargetMap.files:type_name -> allstop.v1.WorkspaceFile
+	12, // 8: allstop.v1.TargetMap.table:type_name -> allstop.v1.ArtifactRef
+	5,  // 9: allstop.v1.TargetTable.targets:type_name -> allstop.v1.Target
+	6,  // 10: allstop.v1.TargetTable.rules:type_name -> allstop.v1.Rule
+	8,  // 11: allstop.v1.TargetTable.functions:type_name -> allstop.v1.Function
+	10, // 12: allstop.v1.TargetTable.files:type_name -> allstop.v1.WorkspaceFile
+	10, // 13: allstop.v1.WorkspaceManifest.files:type_name -> allstop.v1.WorkspaceFile
+	12, // 14: allstop.v1.WorkspaceFile.artifact:type_name -> allstop.v1.ArtifactRef
+	11, // 15: allstop.v1.ArtifactRef.producer:type_name -> allstop.v1.ThreadRef
+	0,  // 16: allstop.v1.ArtifactRef.kind:type_name -> allstop.v1.ArtifactKind
+	12, // 17: allstop.v1.Value.artifacts:type_name -> allstop.v1.ArtifactRef
+	13, // 18: allstop.v1.Entry.arguments:type_name -> allstop.v1.Value
+	16, // 19: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
+	17, // 20: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
+	18, // 21: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
+	11, // 22: allstop.v1.Request.cancel:type_name -> allstop.v1.ThreadRef
+	19, // 23: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
+	20, // 24: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
+	21, // 25: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
+	12, // 26: allstop.v1.Request.flush_artifact:type_name -> allstop.v1.ArtifactRef
+	12, // 27: allstop.v1.Request.sync_artifact:type_name -> allstop.v1.ArtifactRef
+	12, // 28: allstop.v1.Request.read_artifact:type_name -> allstop.v1.ArtifactRef
+	14, // 29: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
+	13, // 30: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
+	14, // 31: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
+	34, // 32: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	11, // 33: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
+	11, // 34: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
+	11, // 35: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
+	13, // 36: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
+	23, // 37: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
+	22, // 38: allstop.v1.CommandRequest.view:type_name -> allstop.v1.CommandView
+	12, // 39: allstop.v1.CommandView.tree:type_name -> allstop.v1.ArtifactRef
+	24, // 40: allstop.v1.CommandView.changes:type_name -> allstop.v1.TreeEntry
+	12, // 41: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
+	12, // 42: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
+	23, // 43: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
+	24, // 44: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
+	26, // 45: allstop.v1.CommandResult.updates:type_name -> allstop.v1.FileUpdate
+	13, // 46: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
+	11, // 47: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
+	12, // 48: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
+	25, // 49: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
+	35, // 50: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	29, // 51: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
+	32, // 52: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	32, // 53: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }
@@ -3279,7 +3391,7 @@ func file_allstop_v1_interpreter_proto_init() {
 	if File_allstop_v1_interpreter_proto != nil {
 		return
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[12].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[13].OneofWrappers = []any{
 		(*Request_Spawn)(nil),
 		(*Request_Join)(nil),
 		(*Request_WaitAny)(nil),
@@ -3300,14 +3412,14 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*Request_RecordNumber)(nil),
 		(*Request_SleepUntilNs)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[21].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[22].OneofWrappers = []any{
 		(*TreeEntry_File)(nil),
 		(*TreeEntry_Link)(nil),
 		(*TreeEntry_Directory)(nil),
 		(*TreeEntry_Deleted)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[23].OneofWrappers = []any{}
-	file_allstop_v1_interpreter_proto_msgTypes[27].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[24].OneofWrappers = []any{}
+	file_allstop_v1_interpreter_proto_msgTypes[28].OneofWrappers = []any{
 		(*Query_Locals)(nil),
 		(*Query_Globals)(nil),
 		(*Query_Expression)(nil),
@@ -3321,7 +3433,7 @@ func file_allstop_v1_interpreter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_interpreter_proto_rawDesc), len(file_allstop_v1_interpreter_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
