@@ -81,6 +81,15 @@ func BenchmarkRun(b *testing.B) {
 		}
 	})
 	for _, freezer := range []string{FreezerCgroup, FreezerSignal} {
+		b.Run("in place/"+freezer, func(b *testing.B) {
+			group := newInPlaceGroup(b, freezer)
+			for b.Loop() {
+				command, err := startInPlace(group, Process{Argv: []string{"/bin/true"}})
+				require.NoError(b, err)
+				<-command.Done()
+				command.Close()
+			}
+		})
 		b.Run(freezer, func(b *testing.B) {
 			group := newTestRunner(b, Config{Freezer: freezer, Slots: 1}).NewGroup("build")
 			for b.Loop() {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 
 	"allstop/internal/intercept"
 	"allstop/internal/removal"
@@ -22,6 +23,11 @@ type Process struct {
 	Env []string
 	// MemoryLimit bounds the bytes of all processes together. It is 0 for no limit.
 	MemoryLimit int64
+	// MergesOutput gives the command one pipe as stdout and stderr, which ReadOutput returns as stdout. As under Ninja, the
+	// command then ends only when its first process has exited and no process has the pipe open.
+	MergesOutput bool
+	// IsConsole gives an in-place command the stdin, stdout, stderr and process group of this process. It ends with its first process.
+	IsConsole bool
 	// HandlePrepared, unless nil, is called once the sandbox is ready and only the execution of the program remains.
 	HandlePrepared func()
 	// WorkPath is where the process starts: an absolute path, or one relative to the command's working directory.
@@ -50,6 +56,10 @@ type Exit struct {
 	// Code is the exit code of the first process, or 128 plus the number of the signal that ended it.
 	// It is -1 if the command never ran.
 	Code int
+	// Signal is the signal that ended the first process, or 0.
+	Signal syscall.Signal
+	// IsOutputTruncated is set if ReadOutput omits a part of a stream.
+	IsOutputTruncated bool
 	// IsOutOfMemory is set if the command was killed at its memory limit, or by the kernel for lack of memory.
 	IsOutOfMemory bool
 	// Survivors describes the processes that were killed and have not exited, and is usually empty. They run no user code.
@@ -70,6 +80,7 @@ type Command struct {
 	held          chan struct{}
 	// freezeRequested notifies controlTree that Group.freeze may have been set.
 	freezeRequested wakeup.Signal
+	signals         chan syscall.Signal
 	killed          chan struct{}
 	done            chan struct{}
 	closeOnce       sync.Once
@@ -218,6 +229,8 @@ func (c *Command) controlTree(tree processTree) Exit {
 		case <-c.killed:
 			tree.killProcesses()
 			return <-tree.getExit()
+		case signal := <-c.signals:
+			tree.signalProcesses(signal)
 		case <-c.freezeRequested:
 			if request := c.group.getFreezeRequest(); request != nil {
 				if exit, hasExited := c.holdFrozen(tree, request.thawed, func() { c.group.confirmFreezeLocked(request, c) }); hasExited {

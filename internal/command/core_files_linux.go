@@ -97,6 +97,10 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 	if result.notice, _ = state.saveFailure.Load().(string); len(result.processes) > 0 || result.notice != "" {
 		return result, nil
 	}
+	if p.isInPlace {
+		result.notice = "the command ran in place, where Allstop keeps no core files"
+		return result, nil
+	}
 	root, err := os.OpenRoot(string(c.directory))
 	if err != nil {
 		return nil, err

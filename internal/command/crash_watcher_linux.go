@@ -1,14 +1,12 @@
 package command
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -82,9 +80,7 @@ func (w *crashWatcher) handleStop(stop traceStop) (isCrash bool) {
 		return false
 	}
 	status := readThreadStatus(stop.tid)
-	var ignoredSet, caughtSet uint64
-	_, sets, _ := bytes.Cut(status, []byte("\nSigIgn:"))
-	if _, err := fmt.Sscanf(string(sets), "%x\nSigCgt: %x", &ignoredSet, &caughtSet); err != nil || (ignoredSet|caughtSet)>>(signal-1)&1 != 0 {
+	if status == nil || hasSignal(status, "SigIgn:", signal) || hasSignal(status, "SigCgt:", signal) {
 		return false
 	}
 	w.writers.Go(func() {
@@ -159,20 +155,9 @@ type watchedObserver struct {
 func (o watchedObserver) HandleTraceCall() { o.detachThreads() }
 
 // detachThreads ends the watch before the command's first call of ptrace, because a thread has only one tracer.
-// A thread in vfork cannot stop yet, and is detached before it runs again.
 func (w *crashWatcher) detachThreads() {
 	w.tracer.setWatcher(nil)
-	for startTime, isTraced := time.Now(), true; isTraced; sleepBetweenPolls(time.Since(startTime)) {
-		isTraced = false
-		<-w.tracer.submitOperation(func() {
-			threads, _ := listDescendantThreads(w.tracer.supervisorPID)
-			for _, thread := range threads {
-				if unix.PtraceInterrupt(thread.tid) == nil && thread.state != stateInVfork && thread.state != stateExited {
-					isTraced = true
-				}
-			}
-		})
-	}
+	w.tracer.detachThreads()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.failure = errors.New("the command has used ptrace, so the agent has stopped watching it")

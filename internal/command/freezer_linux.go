@@ -61,8 +61,8 @@ func (f *cgroupFreezer) thawProcesses() error {
 	return f.cgroup.writeFile("cgroup.freeze", "0")
 }
 
-// signalFreezer needs no cgroup. It holds each thread with ptrace. One that cannot be traced, because it has a
-// tracer or the host forbids it, gets SIGSTOP and SIGCONT, which its process and its parent can observe.
+// signalFreezer needs no cgroup. It holds each thread with ptrace. One that has a tracer within the command is
+// held by that. Any other that cannot be traced gets SIGSTOP and SIGCONT, which its process and its parent can observe.
 type signalFreezer struct {
 	supervisorPID int
 	// batchDone is nil unless the tracer is asking threads to stop.
@@ -97,6 +97,7 @@ func (f *signalFreezer) advanceFreeze(t *tracer) (bool, []int, error) {
 // A process gets SIGSTOP only once its ancestors have stopped. A parent inside waitpid with WUNTRACED, such
 // as a shell with job control, would otherwise learn of the stop and act on it after the thaw.
 func (f *signalFreezer) stopThreads(t *tracer, threads []threadStatus) (isSettled bool, tids []int, err error) {
+	allThreads := threads
 	threads = slices.DeleteFunc(slices.Clone(threads), func(thread threadStatus) bool {
 		return thread.state == stateStopped || thread.state == stateExited
 	})
@@ -115,7 +116,7 @@ func (f *signalFreezer) stopThreads(t *tracer, threads []threadStatus) (isSettle
 		blocksChildren[thread.pid] = blocksChildren[thread.pid] || isDeferred || thread.mayRun()
 		isAsked := outcomes[thread.tid]
 		if _, wasTried := earlierOutcomes[thread.tid]; wasTried && !isAsked && !isDeferred {
-			if err := f.signalThread(thread); err != nil {
+			if err := f.signalThread(thread, allThreads); err != nil {
 				return false, nil, err
 			}
 			isAsked = true
@@ -143,7 +144,20 @@ func (f *signalFreezer) interruptThreads(t *tracer, tids []int) {
 }
 
 // signalThread addresses the thread, because a signal to its process might go to one that cannot take it, such as one in vfork.
-func (f *signalFreezer) signalThread(thread threadStatus) error {
+func (f *signalFreezer) signalThread(thread threadStatus, allThreads []threadStatus) error {
+	status := readThreadStatus(thread.tid)
+	tracerTID := int(parseField(status, "TracerPid:"))
+	if index := slices.IndexFunc(allThreads, func(other threadStatus) bool { return other.tid == tracerTID }); index >= 0 {
+		if allThreads[index].mayRun() {
+			return nil
+		}
+		// GDB would report SIGSTOP. A traced thread waits for its tracer at any signal, and debuggers pass these on in silence.
+		for _, signal := range []unix.Signal{unix.SIGURG, unix.SIGWINCH} {
+			if !hasSignal(status, "SigBlk:", signal) && !hasSignal(status, "SigCgt:", signal) {
+				return sendThreadSignal(thread, signal)
+			}
+		}
+	}
 	if !f.signalledPIDs[thread.pid] {
 		process, err := os.FindProcess(thread.pid)
 		if err != nil {
@@ -152,7 +166,11 @@ func (f *signalFreezer) signalThread(thread threadStatus) error {
 		f.signalled = append(f.signalled, process)
 		f.signalledPIDs[thread.pid] = true
 	}
-	if err := unix.Tgkill(thread.pid, thread.tid, unix.SIGSTOP); err != nil && !isProcessGone(err) {
+	return sendThreadSignal(thread, unix.SIGSTOP)
+}
+
+func sendThreadSignal(thread threadStatus, signal unix.Signal) error {
+	if err := unix.Tgkill(thread.pid, thread.tid, signal); err != nil && !isProcessGone(err) {
 		return os.NewSyscallError("tgkill", err)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 
 	"allstop/internal/wakeup"
 )
@@ -121,6 +122,7 @@ func (g *Group) NewCommand() (*Command, error) {
 		freezeRequested:    wakeup.NewSignal(),
 		holdRequested:      wakeup.NewSignal(),
 		held:               make(chan struct{}),
+		signals:            make(chan syscall.Signal, 1),
 		directoryUserCount: 1,
 		killed:             make(chan struct{}),
 		done:               make(chan struct{}),

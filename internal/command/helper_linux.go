@@ -9,18 +9,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// supervisorName is argv[0] of a supervisor.
-	supervisorName = "allstop-supervisor"
-	// supervisorSocketDescriptor is the supervisor's end of the socket to the agent.
-	supervisorSocketDescriptor = 3
-)
+// supervisorName is argv[0] of a supervisor.
+const supervisorName = "allstop-supervisor"
 
 // helper is the state of a supervisor process.
 type helper struct {
 	supervisorConfig
 	socket *messageSocket
 	limits resourceLimits
+	// nullDevice is the stdin of most commands.
+	nullDevice *os.File
+	// hasDaemons is set once an in-place command has ended and left processes, which must outlive the supervisor.
+	hasDaemons bool
 	// cgroupDirectory is nil with the signal freezer.
 	cgroupDirectory *os.File
 	// launcher is the thread that forks the next command, and launcherReady delivers the result of its setup.
@@ -47,14 +47,23 @@ func RunHelperIfRequested() {
 // runSupervisor runs commands, one at a time, until the agent closes the socket or dies.
 func runSupervisor() (err error) {
 	h := &helper{}
-	if h.socket, err = newMessageSocket(os.NewFile(supervisorSocketDescriptor, "agent socket")); err != nil {
+	if h.socket, err = newMessageSocket(os.Stdin); err != nil {
 		return fmt.Errorf("open the socket to the agent: %w", err)
+	}
+	// This takes descriptor 0, which the socket has left.
+	if h.nullDevice, err = os.Open(os.DevNull); err != nil {
+		return err
 	}
 	if err := h.socket.receiveMessage(&h.supervisorConfig); err != nil {
 		return fmt.Errorf("receive the configuration: %w", err)
 	}
 	if h.Cgroup != "" {
-		defer func() { err = errors.Join(err, h.Cgroup.removeTree()) }()
+		defer func() {
+			if h.hasDaemons {
+				err = errors.Join(err, h.Cgroup.releaseProcesses())
+			}
+			err = errors.Join(err, h.Cgroup.removeTree())
+		}()
 	}
 	if err := h.initializeProcess(); err != nil {
 		return h.socket.sendMessage(supervisorReply{Error: err.Error()})
@@ -71,6 +80,15 @@ func (h *helper) initializeProcess() (err error) {
 	}
 	// The name would be "exe" in process listings.
 	_ = writeKernelFile("/proc/self/comm", supervisorName)
+	if h.Cgroup != "" {
+		if h.cgroupDirectory, err = os.Open(string(h.Cgroup)); err != nil {
+			return err
+		}
+	}
+	if h.IsInPlace {
+		handleInterruptions()
+		return nil
+	}
 	if err := resetProcessState(); err != nil {
 		return err
 	}
@@ -81,14 +99,9 @@ func (h *helper) initializeProcess() (err error) {
 		return err
 	}
 	if h.IsIsolated {
-		if err := h.Sandbox.replaceRoot(); err != nil {
-			return err
-		}
+		return h.Sandbox.replaceRoot()
 	}
-	if h.Cgroup != "" {
-		h.cgroupDirectory, err = os.Open(string(h.Cgroup))
-	}
-	return err
+	return nil
 }
 
 // startLauncher creates the next command's namespaces while the agent still handles the previous one.
@@ -98,6 +111,9 @@ func (h *helper) startLauncher() {
 	}
 	h.launcher = startDisposableThread()
 	h.launcherReady = h.launcher.submitOperation(func() error {
+		if h.IsInPlace {
+			return nil
+		}
 		if h.IsIsolated {
 			reserveThreads()
 			if err := enterNamespaces(); err != nil {
@@ -129,13 +145,16 @@ func (h *helper) serveRequests() {
 		if h.socket.receiveMessage(&request) != nil {
 			return
 		}
-		if request.Start {
+		switch {
+		case request.Start:
 			close(current.started)
-			continue
-		}
-		endJob()
-		if request.Prepare != nil {
+		case request.Signal != 0:
+			current.signalProcessGroup(request.Signal)
+		case request.Prepare != nil:
+			endJob()
 			current = h.beginJob(request.Prepare, h.socket.takeFiles())
+		default:
+			endJob()
 		}
 	}
 }

@@ -157,6 +157,11 @@ func (c *Command) SaveProcesses(ctx context.Context) error {
 	if err != nil || state.tree == nil {
 		return err
 	}
+	if c.directory == "" {
+		if err := c.CreateDirectory(func() []byte { return nil }); err != nil {
+			return err
+		}
+	}
 	saved, err := c.group.runner.platform.saveProcesses(ctx, c, state)
 	if err = state.checkStable(err); err == nil {
 		c.group.runner.mutex.Lock()
@@ -226,7 +231,7 @@ func (c *Command) MoveCoreFiles(outputs []string) error {
 func (c *Command) RetainDirectory() (release func(), err error) {
 	c.directoryMutex.Lock()
 	defer c.directoryMutex.Unlock()
-	if c.directory == "" || c.directoryUserCount == 0 {
+	if c.directory == "" && !c.group.runner.isInPlace || c.directoryUserCount == 0 {
 		return nil, ErrKilled
 	}
 	c.directoryUserCount++

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/wakeup"
 )
 
 const (
@@ -21,28 +23,33 @@ const (
 type job struct {
 	*helper
 	request *prepareRequest
-	// outputs are stdout and stderr, followed by the stdin of a session.
-	outputs []*os.File
+	// streams are stdout and stderr, followed by stdin unless that is the null device.
+	streams []*os.File
+	// outputReader is nil unless request.AwaitsOutputEnd is set. It is never read.
+	outputReader *os.File
 	// replyFiles accompany the reply to the preparation.
 	replyFiles []*os.File
 	// launcherTID is supervisorReply.LauncherTID.
 	launcherTID int
 	// started and killed close at the agent's request, and done after the last reply.
 	started, killed, done chan struct{}
-	// firstExit delivers the end of the first process, or the failure to create it.
-	firstExit chan supervisorReply
-	// hasProcess is set once the first process has executed its program.
-	hasProcess atomic.Bool
+	// finished delivers the end of the first process once the output has ended too, or the failure to create that process.
+	finished chan supervisorReply
+	// firstPID is 0 until the first process has executed its program.
+	firstPID atomic.Int64
 	// hasKernelThreadLimit is set once the kernel refuses forks just above the command's limit.
 	hasKernelThreadLimit atomic.Bool
 	memory               memoryMonitor
 }
 
-func (h *helper) beginJob(request *prepareRequest, outputs []*os.File) *job {
+func (h *helper) beginJob(request *prepareRequest, streams []*os.File) *job {
 	j := &job{
-		helper: h, request: request, outputs: outputs, memory: memoryMonitor{limit: request.MemoryLimit},
+		helper: h, request: request, streams: streams, memory: memoryMonitor{limit: request.MemoryLimit},
 		started: make(chan struct{}), killed: make(chan struct{}), done: make(chan struct{}),
-		firstExit: make(chan supervisorReply, 1),
+		finished: make(chan supervisorReply, 1),
+	}
+	if request.AwaitsOutputEnd {
+		j.streams, j.outputReader = streams[:2], streams[2]
 	}
 	go j.superviseCommand()
 	return j
@@ -51,9 +58,8 @@ func (h *helper) beginJob(request *prepareRequest, outputs []*os.File) *job {
 func (j *job) superviseCommand() {
 	defer close(j.done)
 	defer j.memory.close()
-	for _, output := range j.outputs {
-		defer output.Close()
-	}
+	defer j.outputReader.Close()
+	defer closeFiles(j.streams)
 	launcher := j.launcher
 	var reply supervisorReply
 	defer func() {
@@ -94,17 +100,45 @@ func (j *job) superviseCommand() {
 	})
 	go func() {
 		if err := <-launched; err != nil {
-			j.firstExit <- supervisorReply{Error: err.Error(), Exit: Exit{Code: getShellExitCode(err)}}
+			j.finished <- supervisorReply{Error: err.Error(), Exit: Exit{Code: getShellExitCode(err)}}
 			return
 		}
-		j.hasProcess.Store(true)
+		j.firstPID.Store(int64(pid))
 		j.sendReply(supervisorReply{PID: pid})
-		j.firstExit <- supervisorReply{Exit: Exit{Code: reapUntilExit(pid)}}
+		closeFiles(j.streams)
+		exit := reapUntilExit(pid)
+		j.awaitOutputEnd()
+		j.finished <- supervisorReply{Exit: exit}
 	}()
-	reply = j.awaitEnd()
+	if j.IsInPlace {
+		reply = j.awaitInPlaceEnd()
+	} else {
+		reply = j.awaitEnd()
+	}
 	reply.HasEnded = true
-	reply.IsUnusable = reply.HasSurvivors || j.limits.applyLimits() != nil
+	reply.IsUnusable = reply.HasSurvivors || reply.HasDaemons || j.limits.applyLimits() != nil
 	j.sendReply(reply)
+}
+
+// awaitOutputEnd returns once the pipe of j.outputReader has no writer, or that file is closed.
+func (j *job) awaitOutputEnd() {
+	// Both calls fail only if the file is nil or closed.
+	if connection, err := j.outputReader.SyscallConn(); err == nil {
+		_ = connection.Read(func(descriptor uintptr) bool {
+			events := []unix.PollFd{{Fd: int32(descriptor)}}
+			for {
+				if _, err := unix.Poll(events, 0); !errors.Is(err, unix.EINTR) {
+					return events[0].Revents&unix.POLLHUP != 0
+				}
+			}
+		})
+	}
+}
+
+func (j *job) signalProcessGroup(signal unix.Signal) {
+	if pid := int(j.firstPID.Load()); pid != 0 && !wakeup.IsClosed(j.done) {
+		_ = unix.Kill(-pid, signal) // A console command has no group of its own.
+	}
 }
 
 func (j *job) mountView() error {
@@ -131,7 +165,7 @@ func (j *job) awaitEnd() supervisorReply {
 	defer threadTimer.Stop()
 	for {
 		select {
-		case reply := <-j.firstExit:
+		case reply := <-j.finished:
 			reply.Exit.IsOutOfMemory = reply.Exit.Code == KilledExitCode && j.memory.hasKernelKilled()
 			// The first process may have given up at the kernel's limit, before the next sample.
 			if reply.Exit.Code != 0 && j.countThreads() >= j.request.ThreadLimits.Command {
@@ -144,7 +178,7 @@ func (j *job) awaitEnd() supervisorReply {
 			if j.memory.isOverLimit() {
 				reply := j.killDescendants(nil)
 				// The first process may have outlived a killed child for long enough to report success.
-				reply.Exit.Code, reply.Exit.IsOutOfMemory = KilledExitCode, true
+				reply.Exit = Exit{Code: KilledExitCode, IsOutOfMemory: true}
 				return reply
 			}
 			timer.Reset(j.memory.getInterval())
@@ -159,8 +193,10 @@ func (j *job) awaitEnd() supervisorReply {
 }
 
 // killDescendants returns when this process has no child, which for a subreaper means no descendant, or when
-// one has resisted for killTimeout. reply is nil unless j.firstExit has delivered it.
+// one has resisted for killTimeout. reply is nil unless j.finished has delivered it.
 func (j *job) killDescendants(reply *supervisorReply) supervisorReply {
+	// A process outside the command may have been given the pipe.
+	j.outputReader.Close()
 	for startTime := time.Now(); reply == nil || hasChildren(); {
 		if os.Getpid() == 1 {
 			// In a PID namespace this reaches all other processes at once, however fast they fork.
@@ -168,11 +204,9 @@ func (j *job) killDescendants(reply *supervisorReply) supervisorReply {
 		}
 		// The next iteration finds what a failed or outdated listing has missed.
 		threads, _ := listDescendantThreads(os.Getpid())
-		if !j.IsIsolated {
-			killThreads(threads)
-		}
+		isRefused := !j.IsIsolated && errors.Is(killThreads(threads), unix.EPERM)
 		// Without a process, the launcher itself is blocked, for example in the search of PATH.
-		isBlocked := reply == nil && !j.hasProcess.Load() ||
+		isBlocked := isRefused || reply == nil && j.firstPID.Load() == 0 ||
 			slices.ContainsFunc(threads, func(thread threadStatus) bool { return thread.state == stateUninterruptible })
 		if elapsed := time.Since(startTime); isBlocked && elapsed > killTimeout {
 			if reply == nil {
@@ -182,7 +216,7 @@ func (j *job) killDescendants(reply *supervisorReply) supervisorReply {
 			break
 		}
 		select {
-		case first := <-j.firstExit:
+		case first := <-j.finished:
 			reply = &first
 		case <-time.After(time.Millisecond + time.Since(startTime)/16):
 		}
@@ -190,10 +224,12 @@ func (j *job) killDescendants(reply *supervisorReply) supervisorReply {
 	return *reply
 }
 
-func killThreads(threads []threadStatus) {
+// killThreads fails with EPERM if an in-place command has changed its account, as sudo does.
+func killThreads(threads []threadStatus) (err error) {
 	for _, thread := range threads {
-		_ = unix.Tgkill(thread.pid, thread.tid, unix.SIGKILL)
+		err = errors.Join(err, unix.Tgkill(thread.pid, thread.tid, unix.SIGKILL))
 	}
+	return err
 }
 
 // hasChildren reaps the children that have exited, and reports whether any is left.
@@ -205,8 +241,8 @@ func hasChildren() bool {
 	}
 }
 
-// reapUntilExit reaps children, adopted ones included, until firstPID exits, and returns its exit code.
-func reapUntilExit(firstPID int) int {
+// reapUntilExit reaps children, adopted ones included, until firstPID exits.
+func reapUntilExit(firstPID int) Exit {
 	for {
 		// The only possible error is EINTR, because firstPID is a child.
 		var status unix.WaitStatus
@@ -215,9 +251,9 @@ func reapUntilExit(firstPID int) int {
 		}
 		switch {
 		case status.Signaled():
-			return signalExitBase + int(status.Signal())
+			return Exit{Code: signalExitBase + int(status.Signal()), Signal: status.Signal()}
 		case status.Exited():
-			return status.ExitStatus()
+			return Exit{Code: status.ExitStatus()}
 		}
 	}
 }

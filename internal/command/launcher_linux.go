@@ -24,21 +24,26 @@ func (j *job) startProcess() (pid int, err error) {
 	attributes := &syscall.ProcAttr{
 		Dir:   request.WorkPath,
 		Env:   request.Env,
-		Files: []uintptr{os.Stdin.Fd(), j.outputs[0].Fd(), j.outputs[1].Fd()},
-		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL, Credential: (*syscall.Credential)(request.Account)},
+		Files: []uintptr{j.nullDevice.Fd(), j.streams[0].Fd(), j.streams[1].Fd()},
+		Sys:   &syscall.SysProcAttr{Setpgid: true, Pgid: request.ProcessGroupID, Pdeathsig: syscall.SIGKILL, Credential: (*syscall.Credential)(request.Account)},
 	}
 	if j.cgroupDirectory != nil {
 		attributes.Sys.UseCgroupFD, attributes.Sys.CgroupFD = true, int(j.cgroupDirectory.Fd())
 	}
-	if request.Session != nil {
-		j.configureSession(attributes)
+	if len(j.streams) > 2 {
+		attributes.Files[0] = j.streams[2].Fd()
+	}
+	if request.Session != nil && request.Session.IsTerminal {
+		attributes.Sys.Setpgid, attributes.Sys.Setsid, attributes.Sys.Setctty = false, true, true
 	}
 	path, err := resolveProgram(request)
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(lowerPriority(unix.Gettid()), j.limitCoreSize(), j.limitThreads()); err != nil {
-		return 0, err
+	if !j.IsInPlace {
+		if err := errors.Join(lowerPriority(unix.Gettid()), j.limitCoreSize(), j.limitThreads()); err != nil {
+			return 0, err
+		}
 	}
 	err = retryWhile(unix.ETXTBSY, busyExecutableTimeout, func() (err error) {
 		if j.IsIsolated {

@@ -36,6 +36,8 @@ func TestMain(m *testing.M) {
 		runAgent(os.Args[1], os.Args[2], os.Args[3] == "frozen")
 	case "allocator":
 		runAllocator(os.Args[1])
+	case "client":
+		runClient(os.Args[1], os.Args[2], os.Args[3])
 	case "executor":
 		runExecutor()
 	}
@@ -75,15 +77,17 @@ func newTestRunner(t testing.TB, config Config) *Runner {
 	if config.Directory == "" {
 		config.Directory = filepath.Join(t.TempDir(), "commands")
 	}
-	if config.Freezer == FreezerCgroup {
-		if _, err := newCgroupFactory(Config{Directory: t.TempDir()}); err != nil {
-			t.Skipf("the cgroup freezer needs a delegated cgroup: %v", err)
-		}
-	}
+	requireFreezer(t, config.Freezer)
 	runner, err := NewRunner(config)
 	require.NoError(t, err)
 	t.Cleanup(runner.Close)
 	return runner
+}
+
+func requireFreezer(t testing.TB, freezer string) {
+	if _, err := selectCgroups(Config{Freezer: freezer, Directory: t.TempDir()}); err != nil {
+		t.Skip(err)
+	}
 }
 
 func newTestCommand(t testing.TB, group *Group) *Command {

@@ -3,29 +3,30 @@ package command
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"allstop/internal/limits"
 )
 
 const (
 	// outputTailSize is how much of the end of a truncated stream is kept, where errors usually are.
 	outputTailSize = 64 << 10
-	// outputHeadSize leaves room for the tail and the truncation notice.
-	outputHeadSize = limits.CommandOutputSize - outputTailSize - 128
+	// truncationNoticeSize bounds the line that replaces the middle of a truncated stream.
+	truncationNoticeSize = 128
+	unlimitedOutputSize  = math.MaxInt
 	// pipeCapacity is the most that a pipe holds: the default of /proc/sys/fs/pipe-max-size.
 	pipeCapacity = 1 << 20
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
 
-// outputPipe captures one output stream of a command in bounded memory.
+// outputPipe captures one output stream of a command in bounded memory. A nil outputPipe is empty.
 type outputPipe struct {
+	sizeLimit  int
 	reader     *os.File
 	connection syscall.RawConn
 	// writer is the command's end, which blocks as programs expect.
@@ -37,15 +38,16 @@ type outputPipe struct {
 	totalSize  int64
 }
 
-func newOutputPipe() (*outputPipe, error) {
+func newOutputPipe(sizeLimit int) (*outputPipe, error) {
 	var descriptors [2]int
 	if err := unix.Pipe2(descriptors[:], unix.O_CLOEXEC); err != nil {
 		return nil, fmt.Errorf("create output pipe: %w", err)
 	}
 	err := unix.SetNonblock(descriptors[0], true)
 	pipe := &outputPipe{
-		reader: os.NewFile(uintptr(descriptors[0]), "output reader"),
-		writer: os.NewFile(uintptr(descriptors[1]), "output writer"),
+		sizeLimit: sizeLimit,
+		reader:    os.NewFile(uintptr(descriptors[0]), "output reader"),
+		writer:    os.NewFile(uintptr(descriptors[1]), "output writer"),
 	}
 	if err == nil {
 		pipe.connection, err = pipe.reader.SyscallConn()
@@ -85,7 +87,7 @@ func (p *outputPipe) captureChunk(descriptor uintptr) (int, error) {
 
 func (p *outputPipe) appendChunkLocked(chunk []byte) {
 	p.totalSize += int64(len(chunk))
-	headSize := min(len(chunk), outputHeadSize-len(p.head))
+	headSize := min(len(chunk), p.sizeLimit-outputTailSize-truncationNoticeSize-len(p.head))
 	p.head = append(p.head, chunk[:headSize]...)
 	p.tail = append(p.tail, chunk[headSize:]...)
 	if excess := len(p.tail) - outputTailSize; excess > 0 {
@@ -109,19 +111,35 @@ func (p *outputPipe) capturePending() {
 
 // readContent returns everything that the command has written, or its head and tail.
 func (p *outputPipe) readContent() []byte {
+	if p == nil {
+		return nil
+	}
 	p.capturePending()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var notice []byte
 	if omittedSize := p.totalSize - int64(len(p.head)+len(p.tail)); omittedSize > 0 {
 		notice = fmt.Appendf(nil, "\n[allstop: %d bytes omitted; the limit of an output stream is %d bytes]\n",
-			omittedSize, limits.CommandOutputSize)
+			omittedSize, p.sizeLimit)
 	}
 	return slices.Concat(p.head, notice, p.tail)
 }
 
+func (p *outputPipe) isTruncated() bool {
+	if p == nil {
+		return false
+	}
+	p.capturePending()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.totalSize > int64(len(p.head)+len(p.tail))
+}
+
 // appendNotice adds a line from the agent to the stream.
 func (p *outputPipe) appendNotice(text string) {
+	if p == nil {
+		return
+	}
 	p.capturePending()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -129,6 +147,9 @@ func (p *outputPipe) appendNotice(text string) {
 }
 
 func (p *outputPipe) close() {
+	if p == nil {
+		return
+	}
 	p.capturePending()
 	p.writer.Close()
 	p.reader.Close()

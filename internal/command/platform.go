@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 	"io/fs"
+	"syscall"
 
 	"allstop/internal/pb"
 )
@@ -40,6 +41,7 @@ type processTree interface {
 	// doing so once thawed or killed has closed, or the tree has exited. A call of thawProcesses must follow.
 	freezeProcesses(thawed, killed <-chan struct{}, confirm func())
 	thawProcesses()
+	signalProcesses(signal syscall.Signal)
 	killProcesses()
 	// killFrozenProcesses is killProcesses for a frozen tree, whose exit may need the thaw that follows.
 	killFrozenProcesses()

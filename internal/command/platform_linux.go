@@ -20,6 +20,7 @@ const supervisorIdleTimeout = 10 * time.Second
 
 // linuxPlatform keeps a pool of supervisors, because starting one costs more than a short command.
 type linuxPlatform struct {
+	isInPlace bool
 	// cgroups is nil with the signal freezer.
 	cgroups *cgroupFactory
 	// account is nil if commands run as the agent's user.
@@ -55,18 +56,11 @@ func newPlatform(config Config) (platform, error) {
 	if p.account, err = lookUpAccount(config.User); err != nil {
 		return nil, err
 	}
-	switch config.Freezer {
-	case FreezerSignal:
-	case FreezerCgroup:
-		if p.cgroups, err = newCgroupFactory(config); err != nil {
-			return nil, fmt.Errorf("freezer %q is unavailable, use %q: %w", FreezerCgroup, FreezerSignal, err)
-		}
-	case FreezerAuto, "":
-		if p.cgroups, err = newCgroupFactory(config); err != nil {
-			slog.Info("commands are frozen by signals, because cgroups are unavailable", "reason", err)
-		}
-	default:
-		return nil, fmt.Errorf("freezer is %q, expected %q, %q or %q", config.Freezer, FreezerAuto, FreezerCgroup, FreezerSignal)
+	if p.cgroups, err = selectCgroups(config); err != nil {
+		return nil, err
+	}
+	if p.cgroups == nil && config.Freezer != FreezerSignal {
+		slog.Info("commands are frozen with ptrace, because cgroups are unavailable; --freezer cgroup gives the reason")
 	}
 	if p.sandbox, err = newSandbox(config, p.account); err != nil {
 		return nil, err
@@ -83,6 +77,21 @@ func newPlatform(config Config) (platform, error) {
 		}
 	}
 	return p, nil
+}
+
+// selectCgroups returns nil for the signal freezer.
+func selectCgroups(config Config) (*cgroupFactory, error) {
+	switch config.Freezer {
+	case FreezerSignal:
+		return nil, nil
+	case FreezerCgroup, FreezerAuto, "":
+		cgroups, err := newCgroupFactory(config)
+		if err != nil && config.Freezer == FreezerCgroup {
+			return nil, fmt.Errorf("freezer %q is unavailable, use %q: %w", FreezerCgroup, FreezerSignal, err)
+		}
+		return cgroups, nil
+	}
+	return nil, fmt.Errorf("freezer is %q, expected %q, %q or %q", config.Freezer, FreezerAuto, FreezerCgroup, FreezerSignal)
 }
 
 func newSandbox(config Config, commandAccount *account) (*sandbox, error) {
@@ -135,6 +144,14 @@ func (p *linuxPlatform) checkIsolation() error {
 }
 
 func (p *linuxPlatform) createDirectory(getKey func() []byte) (directory commandDirectory, unlock func(), err error) {
+	if p.isInPlace {
+		// Only core files need a directory, so few clients get here.
+		directories, err := openStableDirectories()
+		if err != nil {
+			return "", nil, err
+		}
+		return directories.createDirectory(getKey())
+	}
 	if !p.isIsolated() {
 		return p.stableDirectories.createDirectory(getKey())
 	}
@@ -168,7 +185,7 @@ func (p *linuxPlatform) acquireSupervisor() (*supervisor, error) {
 		p.closeSupervisor(s)
 	}
 	p.startPermits <- struct{}{}
-	s, err := startSupervisor(p.cgroups, p.sandbox)
+	s, err := p.startSupervisor()
 	<-p.startPermits
 	if err != nil {
 		return nil, fmt.Errorf("start a command supervisor: %w", err)

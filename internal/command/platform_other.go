@@ -13,3 +13,7 @@ func RunHelperIfRequested() {}
 func newPlatform(Config) (platform, error) {
 	return nil, fmt.Errorf("nodes run on Linux only, and this system is %s", runtime.GOOS)
 }
+
+func newInPlacePlatform(string) (platform, error) {
+	return nil, fmt.Errorf("commands can be frozen on Linux only, and this system is %s", runtime.GOOS)
+}

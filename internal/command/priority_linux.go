@@ -76,13 +76,16 @@ func (b *priorityBoost) raisePriorities(tids []int) {
 }
 
 // restorePriorities also covers descendants of supervisorPID that have inherited the boost from a fork that was under way.
-func (b *priorityBoost) restorePriorities(supervisorPID int) {
+func (b *priorityBoost) restorePriorities(supervisorPID int, isInPlace bool) {
 	if !b.isActive() {
 		return
 	}
 	// A failed listing leaves the threads that were raised directly.
 	threads, _ := listDescendantThreads(supervisorPID)
 	processNices := map[int]int{supervisorPID: getCommandNice()}
+	if isInPlace {
+		processNices[supervisorPID] = readNice(supervisorPID)
+	}
 	for _, thread := range threads {
 		if _, isKnown := processNices[thread.pid]; !isKnown {
 			processNices[thread.pid] = processNices[thread.parentPID]

@@ -138,6 +138,14 @@ func readThreadState(path string) (threadState, error) {
 	return stateRunning, nil
 }
 
+// hasSignal reports whether the set in the line name of a status file has signal.
+func hasSignal(status []byte, name string, signal unix.Signal) bool {
+	var set uint64
+	_, rest, _ := bytes.Cut(status, []byte("\n"+name))
+	_, _ = fmt.Sscanf(string(rest), "%x", &set)
+	return set>>(signal-1)&1 != 0
+}
+
 func isWaitingForVfork(path string) bool {
 	function, _ := readKernelFile(path + "wchan")
 	return slices.Contains([]string{"kernel_clone", "wait_for_vfork_done", "_do_fork"}, string(function))

@@ -17,21 +17,27 @@ import (
 
 type supervisorConfig struct {
 	// Cgroup is empty with the signal freezer.
-	Cgroup     cgroup
-	IsIsolated bool
-	Sandbox    sandbox
+	Cgroup                cgroup
+	IsIsolated, IsInPlace bool
+	Sandbox               sandbox
 }
 
-// supervisorRequest prepares a command or starts it. The zero value kills or discards it.
+// supervisorRequest prepares, starts or signals a command. The zero value kills or discards it.
 type supervisorRequest struct {
 	Prepare *prepareRequest
 	Start   bool
+	Signal  unix.Signal
 }
 
-// prepareRequest is accompanied by the descriptors of stdout and stderr, and for a session by that of stdin.
+// prepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with
+// AwaitsOutputEnd, by the reading end of stdout.
 type prepareRequest struct {
-	Argv, Env []string
-	Directory commandDirectory
+	// AwaitsOutputEnd makes the command last until no process has stdout open.
+	AwaitsOutputEnd bool
+	// ProcessGroupID is the group that the first process joins, or 0 for a new one.
+	ProcessGroupID int
+	Argv, Env      []string
+	Directory      commandDirectory
 	// WorkPath is the working directory, as the command sees it.
 	WorkPath     string
 	Account      *account
@@ -58,6 +64,8 @@ type supervisorReply struct {
 	Notice string
 	// HasSurvivors is set if killed processes have not exited.
 	HasSurvivors bool
+	// HasDaemons is set if an in-place command has left processes.
+	HasDaemons bool
 	// IsUnusable is set if the supervisor must not run another command.
 	IsUnusable bool
 }

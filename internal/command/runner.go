@@ -10,6 +10,8 @@
 //   - An isolated command sees the same paths on every node, and no process or file of the agent or of another command.
 //   - Runner.mutex is never held during a system call, so FreezeCommands and ThawCommands never block.
 //
+// The commands of NewInPlaceRunner freeze and are killed in the same way, but are otherwise plain child processes.
+//
 // Each running command has a supervisor: a helper process that builds its sandbox, watches its memory, and kills
 // it when the agent's socket closes. Supervisors are reused, and an idle Runner has none.
 package command
@@ -82,6 +84,7 @@ type Runner struct {
 	directory string
 	poolID    []byte
 	platform  platform
+	isInPlace bool
 
 	// mutex also guards the mutable fields of every Group and Command.
 	mutex  sync.Mutex

@@ -8,6 +8,7 @@ import (
 
 // Session describes a program that examines a frozen or ended command. It runs as a command of its own, with the account,
 // environment and memory limit of the examined one, in a copy-on-write view of its files, and cannot see its processes.
+// The session of an in-place command runs in place too.
 type Session struct {
 	// Argv is the program. With IsDebugger, it holds further arguments of GDB.
 	Argv []string

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -25,6 +24,8 @@ func (p *linuxPlatform) prepareSession(ctx context.Context, c *Command, state *s
 	viewPath := sandboxPath
 	if !p.isIsolated() {
 		viewPath = string(directory)
+	}
+	if !p.isIsolated() && c.directory != "" {
 		output, err := exec.CommandContext(ctx, "cp", "-a", "--", string(c.directory)+"/.", viewPath).CombinedOutput()
 		if err != nil {
 			return nil, fmt.Errorf("copy the command's directory: %w: %.500s", err, output)
@@ -139,14 +140,6 @@ func (j *job) completeSessionView() error {
 		j.replyFiles = append(j.replyFiles, root)
 	}
 	return err
-}
-
-// configureSession gives the first process of a session its stdin and terminal.
-func (j *job) configureSession(attributes *syscall.ProcAttr) {
-	attributes.Files[0] = j.outputs[2].Fd()
-	if j.request.Session.IsTerminal {
-		attributes.Sys.Setpgid, attributes.Sys.Setsid, attributes.Sys.Setctty = false, true, true
-	}
 }
 
 // openEndedView returns the root directory that the ended command c had, whose mounts last until release.

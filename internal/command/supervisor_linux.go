@@ -20,9 +20,8 @@ type supervisor struct {
 	freezer freezer
 }
 
-// startSupervisor uses the signal freezer if cgroups is nil, and no namespaces if view is nil.
-func startSupervisor(cgroups *cgroupFactory, view *sandbox) (*supervisor, error) {
-	s := &supervisor{}
+func (p *linuxPlatform) startSupervisor() (*supervisor, error) {
+	s, cgroups, view := &supervisor{}, p.cgroups, p.sandbox
 	if cgroups != nil {
 		var err error
 		if s.cgroup, err = cgroups.createCgroup(); err != nil {
@@ -37,7 +36,7 @@ func startSupervisor(cgroups *cgroupFactory, view *sandbox) (*supervisor, error)
 	} else {
 		s.freezer = &signalFreezer{supervisorPID: s.process.Process.Pid, signalledPIDs: map[int]bool{}}
 	}
-	config := supervisorConfig{Cgroup: s.cgroup, IsIsolated: view != nil}
+	config := supervisorConfig{Cgroup: s.cgroup, IsIsolated: view != nil, IsInPlace: p.isInPlace}
 	if view != nil {
 		config.Sandbox = *view
 	}
@@ -86,7 +85,8 @@ func (s *supervisor) startProcess(isIsolated bool) (err error) {
 	return err
 }
 
-// startHelper runs this executable under name, and returns the agent's end of its socket.
+// startHelper runs this executable under name, and returns the agent's end of its socket. The other end is
+// stdin, because an in-place command inherits the descriptors from 3 on, such as those of a jobserver.
 func startHelper(name string, attributes *syscall.SysProcAttr, env ...string) (*exec.Cmd, *messageSocket, error) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -105,7 +105,7 @@ func startHelper(name string, attributes *syscall.SysProcAttr, env ...string) (*
 		Env:         env,
 		Dir:         "/",
 		Stderr:      os.Stderr,
-		ExtraFiles:  []*os.File{helperEnd},
+		Stdin:       helperEnd,
 		SysProcAttr: attributes,
 	}
 	if err := process.Start(); err != nil {

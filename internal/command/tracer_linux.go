@@ -235,6 +235,21 @@ func (t *tracer) getOutcomes() map[int]bool {
 	return maps.Clone(t.outcomes)
 }
 
+// detachThreads returns once no thread is traced. One in vfork cannot stop yet, and is detached before it runs again.
+func (t *tracer) detachThreads() {
+	for startTime, isTraced := time.Now(), true; isTraced; sleepBetweenPolls(time.Since(startTime)) {
+		isTraced = false
+		<-t.submitOperation(func() {
+			threads, _ := listDescendantThreads(t.supervisorPID)
+			for _, thread := range threads {
+				if unix.PtraceInterrupt(thread.tid) == nil && thread.state != stateInVfork && thread.state != stateExited {
+					isTraced = true
+				}
+			}
+		})
+	}
+}
+
 // close kills the threads of the command that are still traced.
 func (t *tracer) close() {
 	t.mutex.Lock()

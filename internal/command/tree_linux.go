@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"allstop/internal/limits"
 	"allstop/internal/wakeup"
 
 	"golang.org/x/sys/unix"
@@ -36,48 +37,72 @@ type supervisedTree struct {
 	// stopsReleased is the result of tracer.releaseStops at the last thaw.
 	stopsReleased <-chan struct{}
 	// watcher is nil if the kernel writes the core files, or nobody does.
-	watcher        *crashWatcher
+	watcher *crashWatcher
+	// stderr is nil if the output is merged, and both are if the command has the caller's streams.
 	stdout, stderr *outputPipe
 	exit           chan Exit
-	// isSupervisorBroken and hasSurvivors are set before startProcess fails or exit delivers.
-	isSupervisorBroken, hasSurvivors bool
+	// The following are set before startProcess fails or exit delivers.
+	isSupervisorBroken, hasSurvivors, hasDaemons bool
 }
 
 func (p *linuxPlatform) prepareTree(directory commandDirectory, process Process) (processTree, error) {
 	tree := &supervisedTree{platform: p, directory: directory, program: process.Argv[0], overlay: process.Overlay, exit: make(chan Exit, 1)}
-	if err := tree.acquireResources(process); err != nil {
+	prepare := tree.prepareSandboxed
+	if p.isInPlace {
+		prepare = tree.prepareInPlace
+	}
+	if err := prepare(process); err != nil {
 		tree.releaseResources()
 		return nil, err
 	}
 	return tree, nil
 }
 
-func (t *supervisedTree) acquireResources(process Process) (err error) {
-	if err := normalizeDirectory(t.directory, t.platform.account); err != nil {
-		return fmt.Errorf("set the modes and times of the command's files: %w", err)
+// openStreams returns the descriptors that accompany request.
+func (t *supervisedTree) openStreams(process Process, request *prepareRequest, sizeLimit int) (streams []*os.File, err error) {
+	if process.streams != nil {
+		return process.streams, nil
 	}
-	if t.stdout, err = newOutputPipe(); err != nil {
-		return err
+	if t.stdout, err = newOutputPipe(sizeLimit); err != nil {
+		return nil, err
 	}
-	if t.stderr, err = newOutputPipe(); err != nil {
-		return err
+	if request.AwaitsOutputEnd = process.MergesOutput; process.MergesOutput {
+		return []*os.File{t.stdout.writer, t.stdout.writer, t.stdout.reader}, nil
 	}
-	streams := process.streams
-	if streams == nil {
-		streams = []*os.File{t.stdout.writer, t.stderr.writer}
+	if t.stderr, err = newOutputPipe(sizeLimit); err != nil {
+		return nil, err
 	}
+	return []*os.File{t.stdout.writer, t.stderr.writer}, nil
+}
+
+// sendPreparation passes request to a supervisor from the pool.
+func (t *supervisedTree) sendPreparation(request *prepareRequest, streams []*os.File) (reply supervisorReply, err error) {
 	if account := t.platform.account; account != nil {
 		// Only the owner of a pipe can open it as /dev/stdout.
 		for _, stream := range streams {
 			if err := stream.Chown(int(account.Uid), int(account.Gid)); err != nil {
-				return fmt.Errorf("give the command's pipes to uid %d: %w", account.Uid, err)
+				return reply, fmt.Errorf("give the command's pipes to uid %d: %w", account.Uid, err)
 			}
 		}
 	}
 	if t.supervisor, err = t.platform.acquireSupervisor(); err != nil {
-		return err
+		return reply, err
 	}
 	t.tracer = newTracer(t.supervisor.process.Process.Pid)
+	if reply, err = t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, streams...); err != nil {
+		t.isSupervisorBroken = true
+		return reply, fmt.Errorf("prepare %q: %w", t.program, err)
+	}
+	if request.AwaitsOutputEnd {
+		t.stdout.writer.Close()
+	}
+	return reply, nil
+}
+
+func (t *supervisedTree) prepareSandboxed(process Process) error {
+	if err := normalizeDirectory(t.directory, t.platform.account); err != nil {
+		return fmt.Errorf("set the modes and times of the command's files: %w", err)
+	}
 	view := t.directory.getView(t.platform.isIsolated())
 	request := &prepareRequest{
 		Argv: process.Argv, Env: view.buildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
@@ -88,10 +113,13 @@ func (t *supervisedTree) acquireResources(process Process) (err error) {
 	if !filepath.IsAbs(request.WorkPath) {
 		request.WorkPath = filepath.Join(view.workPath, request.WorkPath)
 	}
-	reply, err := t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, streams...)
+	streams, err := t.openStreams(process, request, limits.CommandOutputSize)
 	if err != nil {
-		t.isSupervisorBroken = true
-		return fmt.Errorf("prepare %q: %w", t.program, err)
+		return err
+	}
+	reply, err := t.sendPreparation(request, streams)
+	if err != nil {
+		return err
 	}
 	if reply.LauncherTID != 0 {
 		t.watcher = watchCrashes(t.tracer, t.directory, reply.LauncherTID)
@@ -143,14 +171,15 @@ func (t *supervisedTree) receiveReplies(started chan<- error) {
 		reply = supervisorReply{Exit: Exit{Code: KilledExitCode}, IsUnusable: true, Notice: "its supervisor process ended"}
 	}
 	if reply.Notice != "" {
-		t.stderr.appendNotice("the command was killed, because " + reply.Notice)
+		cmp.Or(t.stderr, t.stdout).appendNotice("the command was killed, because " + reply.Notice)
 	}
-	t.isSupervisorBroken, t.hasSurvivors = reply.IsUnusable, reply.HasSurvivors
+	t.isSupervisorBroken, t.hasSurvivors, t.hasDaemons = reply.IsUnusable, reply.HasSurvivors, reply.HasDaemons
 	if reply.HasSurvivors {
 		reply.Exit.Survivors = t.describeSurvivors()
-		t.stderr.appendNotice(reply.Exit.Survivors)
+		cmp.Or(t.stderr, t.stdout).appendNotice(reply.Exit.Survivors)
 		slog.Warn("a killed command has not exited", "program", t.program, "reason", reply.Exit.Survivors)
 	}
+	reply.Exit.IsOutputTruncated = t.stdout.isTruncated() || t.stderr.isTruncated()
 	t.exit <- reply.Exit
 }
 
@@ -193,7 +222,7 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 	}
 	t.tracer.holdStops()
 	var boost priorityBoost
-	defer boost.restorePriorities(t.supervisor.process.Process.Pid)
+	defer boost.restorePriorities(t.supervisor.process.Process.Pid, t.platform.isInPlace)
 	hasLogged := false
 	for startTime := time.Now(); ; {
 		isFrozen, tids, err := t.supervisor.freezer.advanceFreeze(t.tracer)
@@ -222,6 +251,11 @@ func (t *supervisedTree) thawProcesses() {
 	}
 }
 
+func (t *supervisedTree) signalProcesses(signal unix.Signal) {
+	// If the supervisor is gone, receiveReplies notices.
+	_ = t.supervisor.socket.sendMessage(supervisorRequest{Signal: signal})
+}
+
 func (t *supervisedTree) killProcesses() {
 	// If the supervisor is gone, receiveReplies notices.
 	_ = t.supervisor.socket.sendMessage(supervisorRequest{})
@@ -231,7 +265,7 @@ func (t *supervisedTree) killFrozenProcesses() {
 	t.killProcesses()
 	// The supervisor acts later, and no process must run between the thaw and its death.
 	threads, _ := listDescendantThreads(t.supervisor.process.Process.Pid)
-	killThreads(threads)
+	_ = killThreads(threads) // The supervisor reports those that survive.
 }
 
 func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
@@ -239,6 +273,9 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 }
 
 func (t *supervisedTree) releaseResources() {
+	if t.hasDaemons {
+		t.tracer.detachThreads()
+	}
 	if t.tracer != nil {
 		t.tracer.close()
 	}
@@ -253,9 +290,6 @@ func (t *supervisedTree) releaseResources() {
 	case t.supervisor != nil:
 		t.platform.releaseSupervisor(t.supervisor)
 	}
-	for _, pipe := range []*outputPipe{t.stdout, t.stderr} {
-		if pipe != nil {
-			pipe.close()
-		}
-	}
+	t.stdout.close()
+	t.stderr.close()
 }

@@ -139,6 +139,9 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 		}
 	}
 	request := unwinderRequest{KnownSources: map[string]bool{}, WorkPath: c.directory.getView(p.isIsolated()).workPath}
+	if p.isInPlace {
+		request.WorkPath = c.process.WorkPath
+	}
 	if detail == pb.NativeDetail_NATIVE_DETAIL_SOURCES {
 		request.SourceSizeLimit, report.Sources = limits.NativeSourceSize, map[string][]byte{}
 	}
@@ -163,7 +166,7 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 
 // runUnwinder answers requests until the agent closes the socket.
 func runUnwinder() error {
-	socket, err := newMessageSocket(os.NewFile(supervisorSocketDescriptor, "agent socket"))
+	socket, err := newMessageSocket(os.Stdin)
 	if err != nil {
 		return err
 	}
