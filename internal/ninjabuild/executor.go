@@ -3,6 +3,7 @@ package ninjabuild
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"allstop/internal/ninja"
@@ -17,10 +18,11 @@ type Executor interface {
 	// BeginPlan precedes the first job of a plan, and is not called if there is no work. An invocation has one plan for
 	// each regeneration of the manifest, and then one for the targets.
 	BeginPlan(ctx context.Context, plan *Plan) error
-	// ReserveJob reports whether one more job may start, in which case RunJob follows. activeCount is the number of jobs
-	// that have neither returned nor released their dependents. The engine asks whenever a job is ready and -j and
-	// Ninja's pools admit it, and after a refusal asks again when activeCount falls. It must be true for an activeCount of 0.
-	ReserveJob(activeCount int) bool
+	// ChooseQueue is called once for each job, on the engine's goroutine, when all that it needs has been released. The job has no
+	// DiscoveredInputs and StartTime yet.
+	ChooseQueue(job *Job) Queue
+	// GetRemoteCapacity returns how many jobs of RemoteQueue may hold a slot, at least 1. It is asked before each start.
+	GetRemoteCapacity() int
 	// RunJob is called on one goroutine for each job, and returns once the outputs and the depfile are on disk. A failed
 	// command is a Result; an error ends the build. When ctx ends, RunJob ends the command and returns an error.
 	RunJob(ctx context.Context, job *Job) (*Result, error)
@@ -31,6 +33,16 @@ type Executor interface {
 	// *FailureError if commands have failed, and otherwise the cause of the end. ctx outlives an interrupt.
 	EndPlan(ctx context.Context, outcome error) error
 }
+
+// Queue selects what a job waits for. -j and Ninja's pools bound the jobs of both queues together.
+type Queue int
+
+const (
+	// LocalQueue starts a job once its prerequisites are on disk, and holds one of Plan.LocalSlots for it.
+	LocalQueue Queue = iota
+	// RemoteQueue starts a job once its prerequisites are released, within Executor.GetRemoteCapacity.
+	RemoteQueue
+)
 
 // Plan lists the edges that may run. restat can remove some, and dyndep files can add others.
 type Plan struct {
@@ -44,7 +56,7 @@ type Plan struct {
 	Edges []*PlannedEdge
 	// Environment is the whole environment of local commands, which includes Options.Env.
 	Environment []string
-	// LocalSlots limits the commands that run on this machine.
+	// LocalSlots limits the commands on this machine. A job of RemoteQueue that runs here after all must acquire one.
 	LocalSlots *Slots
 	// ReadFileClock returns the modification time that a file in the build directory would get now. It may lag behind
 	// time.Now. It is safe for concurrent use, and writes Ninja's lock file.
@@ -87,15 +99,20 @@ type Job struct {
 	// StartTime is Plan.ReadFileClock just before RunJob.
 	StartTime time.Time
 	// ReleaseDependents declares that the command has succeeded, although its outputs are not on disk yet, so that the engine
-	// may start the jobs that need them. The executor must then order those jobs' use of the disk, and RunJob must return
-	// success or an error. For an edge with restat or one that writes a dyndep file, it only frees the job's slot.
+	// may start the jobs that need them. The executor must then return success or an error from RunJob.
+	// It also frees the job's slot, and does only that for an edge with restat or one that writes a dyndep file.
 	// It does not block, and may be called once, during RunJob.
 	ReleaseDependents func()
+	// WaitForPrerequisites returns once every edge that this one needs is on disk and logged, or else the error of ctx.
+	WaitForPrerequisites func(ctx context.Context) error
+	// ListPrerequisites returns the jobs that this one needs, directly or through edges that do not run, and that have been
+	// released but not logged. It may be called only during ChooseQueue.
+	ListPrerequisites func() []*Job
 }
 
 // Result is the end of a command.
 type Result struct {
-	// ExitCode is 128 plus the number of the signal for a command that was killed.
+	// ExitCode is that of GetExitCode. 130 interrupts the build.
 	ExitCode int
 	// Output is stdout and stderr, merged. It is empty for a console job.
 	Output []byte
@@ -122,3 +139,18 @@ type FailureError struct {
 }
 
 func (e *FailureError) Error() string { return e.Reason }
+
+// exitInterrupted is the shell's code for SIGINT.
+const exitInterrupted = 130
+
+// GetExitCode returns Ninja's code for the end of a command: 130 after SIGINT, SIGTERM or SIGHUP, and 128 plus any other signal.
+func GetExitCode(status syscall.WaitStatus) int {
+	switch signal := status.Signal(); {
+	case !status.Signaled():
+		return status.ExitStatus()
+	case signal == syscall.SIGINT || signal == syscall.SIGTERM || signal == syscall.SIGHUP:
+		return exitInterrupted
+	default:
+		return 128 + int(signal)
+	}
+}
