@@ -46,8 +46,14 @@ type Command struct {
 
 	// Text is the command for the pool, without compiler caches.
 	Text string
-	// Directories lists the absolute directories that the command searches or works in.
-	Directories []string
+	// Programs has the paths of the programs that it runs, and Arguments its other words, with those in response files.
+	Programs, Arguments []string
+	// ReplacedPaths are the absolute paths of the files that it writes or removes before it could read them.
+	ReplacedPaths []string
+	// HasAddedProgram is set if a pattern has made the command remote.
+	HasAddedProgram bool
+	// IsCompilation is set if the only tool is a compiler with -c, to which any words after Text would go.
+	IsCompilation bool
 	// UncachedReason is set if the result depends on the clock or on chance.
 	UncachedReason string
 	// UsesFileTimes is set if the result depends on the modification times of inputs.
@@ -123,6 +129,7 @@ type analysis struct {
 	workingDirectory string
 	// firstUtility is the first program that is neither a tool nor built into the shell.
 	firstUtility string
+	toolCount    int
 	// edits are in ascending order.
 	edits []edit
 }
@@ -147,10 +154,27 @@ func (a *analysis) resolvePath(name string) string {
 	return path.Join(a.workingDirectory, name)
 }
 
-func (a *analysis) addDirectory(name string) {
-	if name != "" {
-		a.result.Directories = append(a.result.Directories, a.resolvePath(name))
+// addArguments also adds the absolute form of those that may be paths relative to another directory than the command's.
+func (a *analysis) addArguments(arguments ...string) {
+	a.result.Arguments = append(a.result.Arguments, arguments...)
+	for _, argument := range arguments {
+		if a.workingDirectory != a.directory && !hasAnyPrefix(argument, "-", "/") {
+			a.result.Arguments = append(a.result.Arguments, a.resolvePath(argument))
+		}
 	}
+}
+
+// namingFlags precede a name that the tool does not read.
+var namingFlags = []string{"-o", "-MF", "-MT", "-MQ", "-soname", "-h"}
+
+// addReplacedPath does nothing if one of the arguments so far may read name.
+func (a *analysis) addReplacedPath(name string) {
+	for index, argument := range a.result.Arguments {
+		if strings.HasSuffix(argument, path.Base(name)) && (index == 0 || !slices.Contains(namingFlags, a.result.Arguments[index-1])) {
+			return
+		}
+	}
+	a.result.ReplacedPaths = append(a.result.ReplacedPaths, a.resolvePath(name))
 }
 
 func (a *analysis) disableCache(reason string) {

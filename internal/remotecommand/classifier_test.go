@@ -138,11 +138,26 @@ func TestUsesOfTimeAreReported(t *testing.T) {
 	require.True(t, classifier.ClassifyCommand(Request{Command: `clang -include a.h -c a.c`, HasPrecompiledInput: true}).UsesFileTimes)
 }
 
-func TestNamedDirectoriesAreListed(t *testing.T) {
+func TestNamedPathsAreListed(t *testing.T) {
 	classifier, root := newTestClassifier(t, Config{})
-	result := classifier.ClassifyCommand(Request{Command: `(cd sub && gcc -I../a -isystem /b --sysroot=/c a.c) && ld.lld -L "d e" a.o`})
-	expected := []string{root + "/build/sub", root + "/tools", root + "/build/a", "/b", "/c", root + "/tools", root + "/build/d e"}
-	require.Equal(t, expected, result.Directories)
+	result := classifier.ClassifyCommand(Request{Command: `(cd sub && gcc -c ../a.c) && ld.lld -L "d e" @a.rsp`, ResponseFile: "a.rsp", ResponseContent: "a.o"})
+	require.Equal(t, []string{root + "/tools/bin/gcc", root + "/tools/bin/ld.lld"}, result.Programs)
+	require.Subset(t, result.Arguments, []string{"sub", root + "/build/a.c", "d e", "a.o"})
+
+	for command, expected := range map[string][]string{
+		`gcc -MT a.o -MF a.d -o a.o -c a.c`:        {root + "/build/a.d", root + "/build/a.o"},
+		`cmake -E rm -f a.a && llvm-ar qc a.a a.o`: {root + "/build/a.a"},
+		`g++ -Wl,-soname,a.so -o lib/a.so a.o`:     {root + "/build/lib/a.so"},
+		`ld.lld -r -o a.o b.o ./a.o`:               nil,
+		`cp a.o old.o && gcc -o a.o -c a.c`:        nil,
+	} {
+		require.Equal(t, expected, classifier.ClassifyCommand(Request{Command: command}).ReplacedPaths, command)
+	}
+	for command, expected := range map[string]bool{
+		`cd a && ccache gcc -c a.c `: true, `gcc a.o`: false, `gcc -c a.c && :`: false, `gcc -c a.c && gcc -c b.c`: false, `gcc -c a.c >log`: false,
+	} {
+		require.Equal(t, expected, classifier.ClassifyCommand(Request{Command: command}).IsCompilation, command)
+	}
 }
 
 func TestMissingPatternsMakeACommandRemote(t *testing.T) {

@@ -2,7 +2,6 @@ package remotecommand
 
 import (
 	"os"
-	"path"
 	"slices"
 	"strings"
 )
@@ -74,12 +73,7 @@ func splitResponseFile(content string) (arguments []string) {
 }
 
 var (
-	// directoryFlags have a directory as their next argument, or directly after them. Of two that overlap, the longer comes first.
-	directoryFlags = []string{
-		"-I", "-L", "-B", "-J", "-isystem", "-iquote", "-idirafter", "-isysroot", "--sysroot", "--gcc-toolchain", "-resource-dir", "-rpath-link",
-		"-fprebuilt-module-path",
-	}
-	// pluginFlags load or run code that the table of tools does not cover. Its path follows like the directory of directoryFlags.
+	// pluginFlags load or run code that the table of tools does not cover. Its path is the rest of the argument, or the next one.
 	pluginFlags = []string{"-fplugin=", "-fpass-plugin=", "-load", "--load-pass-plugin", "-wrapper"}
 	// sharedStateFlags make concurrent commands share a directory or a server.
 	sharedStateFlags = []string{
@@ -114,32 +108,40 @@ func (t toolCall) checkCompilerFlags(arguments []string) error {
 	usesPrecompilation := t.request.HasPrecompiledInput
 	t.checkTarget(t.name)
 	for index, argument := range arguments {
-		if argument[0] != '-' {
-			if isMachineFile(argument) {
-				return newLocalError(t.name, "it uses %s", argument)
-			}
-			usesPrecompilation = usesPrecompilation || IsPrecompiledFile(argument) || index > 0 && arguments[index-1] == "-x" && strings.HasSuffix(argument, "-header")
-			if index > 0 && arguments[index-1] == "-target" {
-				t.checkTarget(argument)
-			}
-		} else if strings.HasPrefix(argument, "-D") {
-			if containsAny(argument, "__DATE__", "__TIME__", "__TIMESTAMP__") && !hasAnyPrefix(argument[2:], "__DATE__=", "__TIME__=", "__TIMESTAMP__=") {
-				t.disableCache(argument + " uses the clock")
-				t.result.UsesFileTimes = t.result.UsesFileTimes || strings.Contains(argument, "__TIMESTAMP__")
-			}
-		} else if directory, found := cutFlag(arguments[index:], directoryFlags); found {
-			t.addDirectory(directory)
+		previous := arguments[max(index-1, 0)]
+		switch {
+		case strings.HasPrefix(argument, "-D"):
+			t.checkDefinition(argument[2:])
+		case argument[0] == '-':
 			usesPrecompilation = usesPrecompilation || hasAnyPrefix(argument, precompilationFlags...)
-		} else if err := t.checkOtherFlag(arguments, index); err != nil {
-			return err
-		} else {
-			usesPrecompilation = usesPrecompilation || hasAnyPrefix(argument, precompilationFlags...)
+			if err := t.checkOtherFlag(arguments, index); err != nil {
+				return err
+			}
+		case isMachineFile(argument):
+			return newLocalError(t.name, "it uses %s", argument)
+		case previous == "-target":
+			t.checkTarget(argument)
+		case previous == "-D":
+			t.checkDefinition(argument)
+		case previous == "-o" || previous == "-MF":
+			t.addReplacedPath(argument)
+			fallthrough
+		default:
+			usesPrecompilation = usesPrecompilation || IsPrecompiledFile(argument) || previous == "-x" && strings.HasSuffix(argument, "-header")
 		}
 	}
 	if usesPrecompilation && (t.executable == nil || strings.Contains(t.name+t.executable.targetName, "clang")) {
 		t.result.UsesFileTimes = true
 	}
 	return nil
+}
+
+// checkDefinition takes NAME or NAME=VALUE.
+func (t toolCall) checkDefinition(definition string) {
+	if _, value, _ := strings.Cut(definition, "="); containsAny(value, "__DATE__", "__TIME__", "__TIMESTAMP__") {
+		t.disableCache("-D" + definition + " uses the clock")
+		t.result.UsesFileTimes = t.result.UsesFileTimes || strings.Contains(value, "__TIMESTAMP__")
+	}
 }
 
 func (t toolCall) checkOtherFlag(arguments []string, index int) error {
@@ -155,7 +157,7 @@ func (t toolCall) checkOtherFlag(arguments []string, index int) error {
 	}
 	if plugin, found := cutFlag(arguments[index:], pluginFlags); found {
 		if plugin, _, _ = strings.Cut(plugin, ","); t.matchesPattern(plugin, t.resolvePath(plugin)) {
-			t.addDirectory(path.Dir(plugin))
+			t.result.HasAddedProgram = true
 		} else {
 			t.addMissingPattern(plugin)
 		}

@@ -81,25 +81,24 @@ func (a *analysis) checkProgram(words []word) error {
 		absolutePath = found.path
 	}
 	isBinary, kind := found != nil && found.isBinary, getToolKind(name)
-	switch isAdded := a.matchesPattern(program, absolutePath); {
-	case kind != noTool && (isBinary || isAdded):
-		a.result.Program = cmp.Or(a.result.Program, name)
-		return a.checkTool(kind, found, words)
-	case isBinary && slices.Contains(compilerCaches, name) && len(arguments) > 0 && words[0].end > 0:
+	if isBinary && slices.Contains(compilerCaches, name) && len(arguments) > 0 && words[0].end > 0 {
 		a.edits = append(a.edits, edit{words[0].start, words[0].end, ""})
 		return a.checkProgram(arguments)
+	}
+	a.result.Programs = append(a.result.Programs, absolutePath)
+	switch isAdded := a.matchesPattern(program, absolutePath); {
+	case kind != noTool && (isBinary || isAdded):
+		a.result.Program, a.result.HasAddedProgram = cmp.Or(a.result.Program, name), a.result.HasAddedProgram || !isBinary
+		return a.checkTool(kind, found, words)
 	case isBinary && name == "env":
 		return a.checkEnv(arguments)
 	case isBinary && name == "sh" && len(arguments) == 2 && arguments[0].text == "-c":
 		defer func(directory string) { a.workingDirectory = directory }(a.workingDirectory)
 		return a.checkScript(arguments[1].text, false)
 	case isAdded:
-		a.addProgram(name, absolutePath)
+		a.addProgram(name, arguments)
 	case isBinary && isUtility(name, arguments):
-		a.firstUtility = cmp.Or(a.firstUtility, name)
-		if index := slices.IndexFunc(arguments, func(argument word) bool { return isMachineFile(argument.text) }); index >= 0 {
-			return newLocalError(name, "it uses %s", arguments[index].text)
-		}
+		return a.checkUtility(name, listTexts(arguments))
 	case interpreter.MatchString(name) && len(arguments) > 0 && !strings.HasPrefix(arguments[0].text, "-"):
 		return a.checkInterpretedScript(arguments)
 	default:
@@ -109,16 +108,38 @@ func (a *analysis) checkProgram(words []word) error {
 }
 
 // addProgram records a program that a pattern matches.
-func (a *analysis) addProgram(name, absolutePath string) {
-	a.result.Program = cmp.Or(a.result.Program, name)
-	a.addDirectory(path.Dir(absolutePath))
+func (a *analysis) addProgram(name string, arguments []word) {
+	a.result.Program, a.result.HasAddedProgram = cmp.Or(a.result.Program, name), true
+	a.addArguments(listTexts(arguments)...)
+}
+
+func (a *analysis) checkUtility(name string, arguments []string) error {
+	a.firstUtility = cmp.Or(a.firstUtility, name)
+	if index := slices.IndexFunc(arguments, isMachineFile); index >= 0 {
+		return newLocalError(name, "it uses %s", arguments[index])
+	}
+	if index := slices.Index(arguments, "-f"); index >= 0 && (name == "rm" || name == "cmake" && slices.Contains([]string{"rm", "remove"}, arguments[1])) {
+		for _, removed := range arguments[index+1:] {
+			a.addReplacedPath(removed)
+		}
+	}
+	a.addArguments(arguments...)
+	return nil
+}
+
+func listTexts(words []word) []string {
+	texts := make([]string, len(words))
+	for index, word := range words {
+		texts[index] = word.text
+	}
+	return texts
 }
 
 func (a *analysis) changeDirectory(arguments []word) error {
 	if len(arguments) != 1 || strings.HasPrefix(arguments[0].text, "-") {
 		return newLocalError("", "cd does not have one directory as its argument")
 	}
-	a.addDirectory(arguments[0].text)
+	a.addArguments(arguments[0].text)
 	a.workingDirectory = a.resolvePath(arguments[0].text)
 	return nil
 }
@@ -142,9 +163,10 @@ func (a *analysis) checkInterpretedScript(words []word) error {
 	separator := slices.IndexFunc(words, func(argument word) bool { return argument.text == "--" })
 	switch {
 	case a.matchesPattern(script, a.resolvePath(script)):
-		a.addProgram(name, a.resolvePath(script))
+		a.result.Programs = append(a.result.Programs, a.resolvePath(script))
+		a.addProgram(name, words)
 	case slices.Contains(gnWrappers, name) && separator >= 0:
-		a.addDirectory(path.Dir(script))
+		a.addArguments(listTexts(words[:separator])...)
 		return a.checkProgram(words[separator+1:])
 	default:
 		a.addMissingPattern(name)
@@ -177,15 +199,12 @@ func isUtility(name string, arguments []word) bool {
 func (a *analysis) checkTool(kind toolKind, found *executable, words []word) error {
 	name := path.Base(words[0].text)
 	tool := toolCall{analysis: a, name: name, executable: found}
-	if found != nil {
-		a.addDirectory(getInstallationDirectory(found.path))
-		if found.replacesLink {
-			quoted, err := syntax.Quote(found.path, syntax.LangPOSIX)
-			if err != nil || words[0].end == 0 {
-				return newLocalError(name, "%s is a link to a compiler cache", words[0].text)
-			}
-			a.edits = append(a.edits, edit{words[0].start, words[0].end, quoted})
+	if found != nil && found.replacesLink {
+		quoted, err := syntax.Quote(found.path, syntax.LangPOSIX)
+		if err != nil || words[0].end == 0 {
+			return newLocalError(name, "%s is a link to a compiler cache", words[0].text)
 		}
+		a.edits = append(a.edits, edit{words[0].start, words[0].end, quoted})
 	}
 	arguments := make([]string, 0, len(words))
 	for _, argument := range words[1:] {
@@ -194,6 +213,10 @@ func (a *analysis) checkTool(kind toolKind, found *executable, words []word) err
 			return err
 		}
 	}
+	a.addArguments(arguments...)
+	a.toolCount++
+	endsCommand := words[len(words)-1].end == len(strings.TrimRight(a.request.Command, " "))
+	a.result.IsCompilation = a.toolCount == 1 && kind == compiler && endsCommand && slices.Contains(arguments, "-c")
 	switch kind {
 	case compiler:
 		return tool.checkCompilerFlags(arguments)
@@ -202,13 +225,4 @@ func (a *analysis) checkTool(kind toolKind, found *executable, words []word) err
 	default:
 		return tool.checkBinaryUtilityFlags(arguments)
 	}
-}
-
-// getInstallationDirectory returns the directory below which a tool has its headers, libraries and helper programs.
-func getInstallationDirectory(toolPath string) string {
-	directory := path.Dir(toolPath)
-	if path.Base(directory) == "bin" {
-		return path.Dir(directory)
-	}
-	return directory
 }

@@ -100,6 +100,7 @@ func (w scriptWalker) checkRedirection(redirection *syntax.Redirect) error {
 	}
 	targets, err := w.appendWords(nil, redirection.Word)
 	for _, target := range targets {
+		w.addArguments(target.text)
 		if isMachineFile(target.text) {
 			return newLocalError("", "it uses %s", target.text)
 		}
