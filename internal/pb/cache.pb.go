@@ -23,6 +23,70 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TraceStepKind int32
+
+const (
+	// The lookup of the name in the parent.
+	TraceStepKind_TRACE_STEP_KIND_UNSPECIFIED TraceStepKind = 0
+	// The listing of the parent.
+	TraceStepKind_TRACE_STEP_KIND_LISTING TraceStepKind = 1
+	// Entering the root that the name stands for.
+	TraceStepKind_TRACE_STEP_KIND_ROOT TraceStepKind = 2
+	// Leaving a root through "..". The state has the relative paths between the roots.
+	TraceStepKind_TRACE_STEP_KIND_LAYOUT TraceStepKind = 3
+	// The search of PATH for the name.
+	TraceStepKind_TRACE_STEP_KIND_PROGRAM TraceStepKind = 4
+	// The search of the dynamic linker's cache, which is the parent, for the name.
+	TraceStepKind_TRACE_STEP_KIND_LIBRARY TraceStepKind = 5
+)
+
+// Enum value maps for TraceStepKind.
+var (
+	TraceStepKind_name = map[int32]string{
+		0: "TRACE_STEP_KIND_UNSPECIFIED",
+		1: "TRACE_STEP_KIND_LISTING",
+		2: "TRACE_STEP_KIND_ROOT",
+		3: "TRACE_STEP_KIND_LAYOUT",
+		4: "TRACE_STEP_KIND_PROGRAM",
+		5: "TRACE_STEP_KIND_LIBRARY",
+	}
+	TraceStepKind_value = map[string]int32{
+		"TRACE_STEP_KIND_UNSPECIFIED": 0,
+		"TRACE_STEP_KIND_LISTING":     1,
+		"TRACE_STEP_KIND_ROOT":        2,
+		"TRACE_STEP_KIND_LAYOUT":      3,
+		"TRACE_STEP_KIND_PROGRAM":     4,
+		"TRACE_STEP_KIND_LIBRARY":     5,
+	}
+)
+
+func (x TraceStepKind) Enum() *TraceStepKind {
+	p := new(TraceStepKind)
+	*p = x
+	return p
+}
+
+func (x TraceStepKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TraceStepKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_cache_proto_enumTypes[0].Descriptor()
+}
+
+func (TraceStepKind) Type() protoreflect.EnumType {
+	return &file_allstop_v1_cache_proto_enumTypes[0]
+}
+
+func (x TraceStepKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TraceStepKind.Descriptor instead.
+func (TraceStepKind) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{0}
+}
+
 // Dependency is what a command could learn about one path, none of whose ancestors was a link.
 type Dependency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -92,7 +156,9 @@ type CacheEntry struct {
 	// Parents come before their children.
 	Dependencies []*Dependency `protobuf:"bytes,1,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
 	// Its node holds the outputs.
-	Result        *CommandResult `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Result *CommandResult `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// A run on a user's files has this instead of dependencies.
+	SharedRun     *SharedRun `protobuf:"bytes,3,opt,name=shared_run,json=sharedRun,proto3" json:"shared_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +207,155 @@ func (x *CacheEntry) GetResult() *CommandResult {
 	return nil
 }
 
+func (x *CacheEntry) GetSharedRun() *SharedRun {
+	if x != nil {
+		return x.SharedRun
+	}
+	return nil
+}
+
+// SharedRun is a run that any user may reuse. In its strings, a NUL and the digit i stand for the user's root with index i.
+type SharedRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// NAME=hash for each variable, and for the umask if that matters.
+	Variables []string `protobuf:"bytes,1,rep,name=variables,proto3" json:"variables,omitempty"`
+	Trace     *Trace   `protobuf:"bytes,2,opt,name=trace,proto3" json:"trace,omitempty"`
+	// As in a FileReport. The artifacts are in CacheEntry.result, and each proof is the secret from which proofs derive.
+	Changes []*FileFact `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The new files have all permissions that the umask of the run allowed.
+	FollowsUmask  bool `protobuf:"varint,4,opt,name=follows_umask,json=followsUmask,proto3" json:"follows_umask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedRun) Reset() {
+	*x = SharedRun{}
+	mi := &file_allstop_v1_cache_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedRun) ProtoMessage() {}
+
+func (x *SharedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_cache_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedRun.ProtoReflect.Descriptor instead.
+func (*SharedRun) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SharedRun) GetVariables() []string {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+func (x *SharedRun) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+func (x *SharedRun) GetChanges() []*FileFact {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *SharedRun) GetFollowsUmask() bool {
+	if x != nil {
+		return x.FollowsUmask
+	}
+	return false
+}
+
+// Trace lists what a command has learned about its files, in the order in which it did. The fields are parallel. The
+// parent of a step is 1 plus the index of an earlier step, or 0 for "/".
+type Trace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kinds         []TraceStepKind        `protobuf:"varint,1,rep,packed,name=kinds,proto3,enum=allstop.v1.TraceStepKind" json:"kinds,omitempty"`
+	Parents       []uint32               `protobuf:"varint,2,rep,packed,name=parents,proto3" json:"parents,omitempty"`
+	Names         []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	States        []string               `protobuf:"bytes,4,rep,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trace) Reset() {
+	*x = Trace{}
+	mi := &file_allstop_v1_cache_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trace) ProtoMessage() {}
+
+func (x *Trace) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_cache_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trace.ProtoReflect.Descriptor instead.
+func (*Trace) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Trace) GetKinds() []TraceStepKind {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *Trace) GetParents() []uint32 {
+	if x != nil {
+		return x.Parents
+	}
+	return nil
+}
+
+func (x *Trace) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Trace) GetStates() []string {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
 // CacheRecord holds the runs of one key.
 type CacheRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -152,7 +367,7 @@ type CacheRecord struct {
 
 func (x *CacheRecord) Reset() {
 	*x = CacheRecord{}
-	mi := &file_allstop_v1_cache_proto_msgTypes[2]
+	mi := &file_allstop_v1_cache_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -164,7 +379,7 @@ func (x *CacheRecord) String() string {
 func (*CacheRecord) ProtoMessage() {}
 
 func (x *CacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_cache_proto_msgTypes[2]
+	mi := &file_allstop_v1_cache_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -177,7 +392,7 @@ func (x *CacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecord.ProtoReflect.Descriptor instead.
 func (*CacheRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CacheRecord) GetEntries() []*PackedEntry {
@@ -192,14 +407,16 @@ type PackedEntry struct {
 	// Of the dependencies. An entry replaces one with the same digest.
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// A CacheEntry as a Zstandard frame with a checksum.
-	Content       []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// A hash of what a request knows about its inputs, which rules most entries out. 0 without a SharedRun.
+	Selector      uint64 `protobuf:"fixed64,3,opt,name=selector,proto3" json:"selector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PackedEntry) Reset() {
 	*x = PackedEntry{}
-	mi := &file_allstop_v1_cache_proto_msgTypes[3]
+	mi := &file_allstop_v1_cache_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +428,7 @@ func (x *PackedEntry) String() string {
 func (*PackedEntry) ProtoMessage() {}
 
 func (x *PackedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_cache_proto_msgTypes[3]
+	mi := &file_allstop_v1_cache_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +441,7 @@ func (x *PackedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedEntry.ProtoReflect.Descriptor instead.
 func (*PackedEntry) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PackedEntry) GetDigest() []byte {
@@ -241,16 +458,27 @@ func (x *PackedEntry) GetContent() []byte {
 	return nil
 }
 
+func (x *PackedEntry) GetSelector() uint64 {
+	if x != nil {
+		return x.Selector
+	}
+	return 0
+}
+
+// The response has the entries of both keys that have the selector, or else the newest one.
 type ListEntriesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// May be empty. The same node holds its record.
+	SecondKey     []byte `protobuf:"bytes,2,opt,name=second_key,json=secondKey,proto3" json:"second_key,omitempty"`
+	Selector      uint64 `protobuf:"fixed64,3,opt,name=selector,proto3" json:"selector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_allstop_v1_cache_proto_msgTypes[4]
+	mi := &file_allstop_v1_cache_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +490,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_cache_proto_msgTypes[4]
+	mi := &file_allstop_v1_cache_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +503,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListEntriesRequest) GetKey() []byte {
@@ -283,6 +511,20 @@ func (x *ListEntriesRequest) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *ListEntriesRequest) GetSecondKey() []byte {
+	if x != nil {
+		return x.SecondKey
+	}
+	return nil
+}
+
+func (x *ListEntriesRequest) GetSelector() uint64 {
+	if x != nil {
+		return x.Selector
+	}
+	return 0
 }
 
 type AddEntryRequest struct {
@@ -295,7 +537,7 @@ type AddEntryRequest struct {
 
 func (x *AddEntryRequest) Reset() {
 	*x = AddEntryRequest{}
-	mi := &file_allstop_v1_cache_proto_msgTypes[5]
+	mi := &file_allstop_v1_cache_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +549,7 @@ func (x *AddEntryRequest) String() string {
 func (*AddEntryRequest) ProtoMessage() {}
 
 func (x *AddEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_cache_proto_msgTypes[5]
+	mi := &file_allstop_v1_cache_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +562,7 @@ func (x *AddEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEntryRequest.ProtoReflect.Descriptor instead.
 func (*AddEntryRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddEntryRequest) GetKey() []byte {
@@ -347,7 +589,7 @@ type OutputClaim struct {
 
 func (x *OutputClaim) Reset() {
 	*x = OutputClaim{}
-	mi := &file_allstop_v1_cache_proto_msgTypes[6]
+	mi := &file_allstop_v1_cache_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +601,7 @@ func (x *OutputClaim) String() string {
 func (*OutputClaim) ProtoMessage() {}
 
 func (x *OutputClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_cache_proto_msgTypes[6]
+	mi := &file_allstop_v1_cache_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +614,7 @@ func (x *OutputClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputClaim.ProtoReflect.Descriptor instead.
 func (*OutputClaim) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutputClaim) GetBuild() uint64 {
@@ -394,30 +636,53 @@ var File_allstop_v1_cache_proto protoreflect.FileDescriptor
 const file_allstop_v1_cache_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/cache.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\"W\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/user_files.proto\"W\n" +
 	"\n" +
 	"Dependency\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1f\n" +
 	"\vhas_content\x18\x02 \x01(\bR\n" +
 	"hasContent\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\fR\x05state\"{\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\"\xb1\x01\n" +
 	"\n" +
 	"CacheEntry\x12:\n" +
 	"\fdependencies\x18\x01 \x03(\v2\x16.allstop.v1.DependencyR\fdependencies\x121\n" +
-	"\x06result\x18\x02 \x01(\v2\x19.allstop.v1.CommandResultR\x06result\"@\n" +
+	"\x06result\x18\x02 \x01(\v2\x19.allstop.v1.CommandResultR\x06result\x124\n" +
+	"\n" +
+	"shared_run\x18\x03 \x01(\v2\x15.allstop.v1.SharedRunR\tsharedRun\"\xa7\x01\n" +
+	"\tSharedRun\x12\x1c\n" +
+	"\tvariables\x18\x01 \x03(\tR\tvariables\x12'\n" +
+	"\x05trace\x18\x02 \x01(\v2\x11.allstop.v1.TraceR\x05trace\x12.\n" +
+	"\achanges\x18\x03 \x03(\v2\x14.allstop.v1.FileFactR\achanges\x12#\n" +
+	"\rfollows_umask\x18\x04 \x01(\bR\ffollowsUmask\"\x80\x01\n" +
+	"\x05Trace\x12/\n" +
+	"\x05kinds\x18\x01 \x03(\x0e2\x19.allstop.v1.TraceStepKindR\x05kinds\x12\x18\n" +
+	"\aparents\x18\x02 \x03(\rR\aparents\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\x12\x16\n" +
+	"\x06states\x18\x04 \x03(\tR\x06states\"@\n" +
 	"\vCacheRecord\x121\n" +
-	"\aentries\x18\x01 \x03(\v2\x17.allstop.v1.PackedEntryR\aentries\"?\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.allstop.v1.PackedEntryR\aentries\"[\n" +
 	"\vPackedEntry\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"&\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1a\n" +
+	"\bselector\x18\x03 \x01(\x06R\bselector\"a\n" +
 	"\x12ListEntriesRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"R\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"second_key\x18\x02 \x01(\fR\tsecondKey\x12\x1a\n" +
+	"\bselector\x18\x03 \x01(\x06R\bselector\"R\n" +
 	"\x0fAddEntryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.allstop.v1.PackedEntryR\x05entry\"Z\n" +
 	"\vOutputClaim\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x125\n" +
-	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts2\xda\x01\n" +
+	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts*\xbd\x01\n" +
+	"\rTraceStepKind\x12\x1f\n" +
+	"\x1bTRACE_STEP_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17TRACE_STEP_KIND_LISTING\x10\x01\x12\x18\n" +
+	"\x14TRACE_STEP_KIND_ROOT\x10\x02\x12\x1a\n" +
+	"\x16TRACE_STEP_KIND_LAYOUT\x10\x03\x12\x1b\n" +
+	"\x17TRACE_STEP_KIND_PROGRAM\x10\x04\x12\x1b\n" +
+	"\x17TRACE_STEP_KIND_LIBRARY\x10\x052\xda\x01\n" +
 	"\x12ActionCacheService\x12F\n" +
 	"\vListEntries\x12\x1e.allstop.v1.ListEntriesRequest\x1a\x17.allstop.v1.CacheRecord\x12:\n" +
 	"\bAddEntry\x12\x1b.allstop.v1.AddEntryRequest\x1a\x11.allstop.v1.Empty\x12@\n" +
@@ -435,36 +700,45 @@ func file_allstop_v1_cache_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_cache_proto_rawDescData
 }
 
-var file_allstop_v1_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_allstop_v1_cache_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_allstop_v1_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_allstop_v1_cache_proto_goTypes = []any{
-	(*Dependency)(nil),         // 0: allstop.v1.Dependency
-	(*CacheEntry)(nil),         // 1: allstop.v1.CacheEntry
-	(*CacheRecord)(nil),        // 2: allstop.v1.CacheRecord
-	(*PackedEntry)(nil),        // 3: allstop.v1.PackedEntry
-	(*ListEntriesRequest)(nil), // 4: allstop.v1.ListEntriesRequest
-	(*AddEntryRequest)(nil),    // 5: allstop.v1.AddEntryRequest
-	(*OutputClaim)(nil),        // 6: allstop.v1.OutputClaim
-	(*CommandResult)(nil),      // 7: allstop.v1.CommandResult
-	(*ArtifactRef)(nil),        // 8: allstop.v1.ArtifactRef
-	(*Empty)(nil),              // 9: allstop.v1.Empty
+	(TraceStepKind)(0),         // 0: allstop.v1.TraceStepKind
+	(*Dependency)(nil),         // 1: allstop.v1.Dependency
+	(*CacheEntry)(nil),         // 2: allstop.v1.CacheEntry
+	(*SharedRun)(nil),          // 3: allstop.v1.SharedRun
+	(*Trace)(nil),              // 4: allstop.v1.Trace
+	(*CacheRecord)(nil),        // 5: allstop.v1.CacheRecord
+	(*PackedEntry)(nil),        // 6: allstop.v1.PackedEntry
+	(*ListEntriesRequest)(nil), // 7: allstop.v1.ListEntriesRequest
+	(*AddEntryRequest)(nil),    // 8: allstop.v1.AddEntryRequest
+	(*OutputClaim)(nil),        // 9: allstop.v1.OutputClaim
+	(*CommandResult)(nil),      // 10: allstop.v1.CommandResult
+	(*FileFact)(nil),           // 11: allstop.v1.FileFact
+	(*ArtifactRef)(nil),        // 12: allstop.v1.ArtifactRef
+	(*Empty)(nil),              // 13: allstop.v1.Empty
 }
 var file_allstop_v1_cache_proto_depIdxs = []int32{
-	0, // 0: allstop.v1.CacheEntry.dependencies:type_name -> allstop.v1.Dependency
-	7, // 1: allstop.v1.CacheEntry.result:type_name -> allstop.v1.CommandResult
-	3, // 2: allstop.v1.CacheRecord.entries:type_name -> allstop.v1.PackedEntry
-	3, // 3: allstop.v1.AddEntryRequest.entry:type_name -> allstop.v1.PackedEntry
-	8, // 4: allstop.v1.OutputClaim.artifacts:type_name -> allstop.v1.ArtifactRef
-	4, // 5: allstop.v1.ActionCacheService.ListEntries:input_type -> allstop.v1.ListEntriesRequest
-	5, // 6: allstop.v1.ActionCacheService.AddEntry:input_type -> allstop.v1.AddEntryRequest
-	6, // 7: allstop.v1.ActionCacheService.ClaimOutputs:input_type -> allstop.v1.OutputClaim
-	2, // 8: allstop.v1.ActionCacheService.ListEntries:output_type -> allstop.v1.CacheRecord
-	9, // 9: allstop.v1.ActionCacheService.AddEntry:output_type -> allstop.v1.Empty
-	6, // 10: allstop.v1.ActionCacheService.ClaimOutputs:output_type -> allstop.v1.OutputClaim
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: allstop.v1.CacheEntry.dependencies:type_name -> allstop.v1.Dependency
+	10, // 1: allstop.v1.CacheEntry.result:type_name -> allstop.v1.CommandResult
+	3,  // 2: allstop.v1.CacheEntry.shared_run:type_name -> allstop.v1.SharedRun
+	4,  // 3: allstop.v1.SharedRun.trace:type_name -> allstop.v1.Trace
+	11, // 4: allstop.v1.SharedRun.changes:type_name -> allstop.v1.FileFact
+	0,  // 5: allstop.v1.Trace.kinds:type_name -> allstop.v1.TraceStepKind
+	6,  // 6: allstop.v1.CacheRecord.entries:type_name -> allstop.v1.PackedEntry
+	6,  // 7: allstop.v1.AddEntryRequest.entry:type_name -> allstop.v1.PackedEntry
+	12, // 8: allstop.v1.OutputClaim.artifacts:type_name -> allstop.v1.ArtifactRef
+	7,  // 9: allstop.v1.ActionCacheService.ListEntries:input_type -> allstop.v1.ListEntriesRequest
+	8,  // 10: allstop.v1.ActionCacheService.AddEntry:input_type -> allstop.v1.AddEntryRequest
+	9,  // 11: allstop.v1.ActionCacheService.ClaimOutputs:input_type -> allstop.v1.OutputClaim
+	5,  // 12: allstop.v1.ActionCacheService.ListEntries:output_type -> allstop.v1.CacheRecord
+	13, // 13: allstop.v1.ActionCacheService.AddEntry:output_type -> allstop.v1.Empty
+	9,  // 14: allstop.v1.ActionCacheService.ClaimOutputs:output_type -> allstop.v1.OutputClaim
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_cache_proto_init() }
@@ -474,18 +748,20 @@ func file_allstop_v1_cache_proto_init() {
 	}
 	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_interpreter_proto_init()
+	file_allstop_v1_user_files_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_cache_proto_rawDesc), len(file_allstop_v1_cache_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_allstop_v1_cache_proto_goTypes,
 		DependencyIndexes: file_allstop_v1_cache_proto_depIdxs,
+		EnumInfos:         file_allstop_v1_cache_proto_enumTypes,
 		MessageInfos:      file_allstop_v1_cache_proto_msgTypes,
 	}.Build()
 	File_allstop_v1_cache_proto = out.File

@@ -141,16 +141,15 @@ func (FileQueryKind) EnumDescriptor() ([]byte, []int) {
 // FileFact is the state of one absolute path, none of whose ancestors is a link.
 type FileFact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The client assigns it. It is 0 for a fact that the client does not verify.
+	// The client assigns it. It is 0 for an absent path and for "/".
 	Id          uint32   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Path        string   `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Kind        FileKind `protobuf:"varint,3,opt,name=kind,proto3,enum=allstop.v1.FileKind" json:"kind,omitempty"`
 	Permissions uint32   `protobuf:"varint,4,opt,name=permissions,proto3" json:"permissions,omitempty"`
-	// The next four describe a regular file.
-	Size       int64  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
-	ModifiedNs int64  `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
-	Digest     []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Shows that the build's owner has the content. See package facts.
+	// The next three describe a regular file.
+	Size       int64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	ModifiedNs int64 `protobuf:"varint,6,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
+	// Identifies the content, and shows that the build's owner has it. See package facts.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The target of a link, or why the path is withheld.
 	Text string `protobuf:"bytes,9,opt,name=text,proto3" json:"text,omitempty"`
@@ -235,13 +234,6 @@ func (x *FileFact) GetModifiedNs() int64 {
 		return x.ModifiedNs
 	}
 	return 0
-}
-
-func (x *FileFact) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
 }
 
 func (x *FileFact) GetProof() []byte {
@@ -566,14 +558,16 @@ type FileQuery struct {
 	Path  string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// For a lookup, the relative path that the command will look up below path.
 	RemainingPath string `protobuf:"bytes,3,opt,name=remaining_path,json=remainingPath,proto3" json:"remaining_path,omitempty"`
-	// For content, its digest, and the artifact that the node has found lost, if any.
-	Digest       []byte       `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// For content, its fact, and the artifact that the node has found lost, if any.
+	FactId       uint32       `protobuf:"varint,4,opt,name=fact_id,json=factId,proto3" json:"fact_id,omitempty"`
 	LostArtifact *ArtifactRef `protobuf:"bytes,5,opt,name=lost_artifact,json=lostArtifact,proto3" json:"lost_artifact,omitempty"`
 	// The newest Invalidations.count that the node knows.
 	InvalidationCount uint32 `protobuf:"varint,6,opt,name=invalidation_count,json=invalidationCount,proto3" json:"invalidation_count,omitempty"`
 	// From the last FileAnswerBatch that the node has received.
-	LogId         uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	LogLength     uint32 `protobuf:"varint,8,opt,name=log_length,json=logLength,proto3" json:"log_length,omitempty"`
+	LogId     uint64 `protobuf:"fixed64,7,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogLength uint32 `protobuf:"varint,8,opt,name=log_length,json=logLength,proto3" json:"log_length,omitempty"`
+	// Set for the content of a declared input, which other commands are unlikely to need.
+	IsPrivate     bool `protobuf:"varint,9,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,11 +623,11 @@ func (x *FileQuery) GetRemainingPath() string {
 	return ""
 }
 
-func (x *FileQuery) GetDigest() []byte {
+func (x *FileQuery) GetFactId() uint32 {
 	if x != nil {
-		return x.Digest
+		return x.FactId
 	}
-	return nil
+	return 0
 }
 
 func (x *FileQuery) GetLostArtifact() *ArtifactRef {
@@ -662,6 +656,13 @@ func (x *FileQuery) GetLogLength() uint32 {
 		return x.LogLength
 	}
 	return 0
+}
+
+func (x *FileQuery) GetIsPrivate() bool {
+	if x != nil {
+		return x.IsPrivate
+	}
+	return false
 }
 
 // FileAnswer holds the requested fact, and those that are likely to be requested next. The answer to a query for content
@@ -877,12 +878,178 @@ func (x *FileReport) GetChanges() []*FileFact {
 	return nil
 }
 
+// FileState is what a client keeps about its files between builds. The file holds it as one Zstandard frame.
+type FileState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Whose proofs these are.
+	User  string        `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Files []*HashedFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	// The paths that nodes have asked for, newest first.
+	QueriedPaths  []string `protobuf:"bytes,4,rep,name=queried_paths,json=queriedPaths,proto3" json:"queried_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileState) Reset() {
+	*x = FileState{}
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileState) ProtoMessage() {}
+
+func (x *FileState) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_user_files_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileState.ProtoReflect.Descriptor instead.
+func (*FileState) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FileState) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *FileState) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *FileState) GetFiles() []*HashedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *FileState) GetQueriedPaths() []string {
+	if x != nil {
+		return x.QueriedPaths
+	}
+	return nil
+}
+
+// HashedFile describes the content that a regular file has while its status stays the same.
+type HashedFile struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Path       string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Device     uint64                 `protobuf:"varint,2,opt,name=device,proto3" json:"device,omitempty"`
+	Inode      uint64                 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	ModifiedNs int64                  `protobuf:"varint,4,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
+	ChangedNs  int64                  `protobuf:"varint,5,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`
+	Proof      []byte                 `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Its digest and size, and where the pool last had a copy.
+	Artifact      *ArtifactRef `protobuf:"bytes,7,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashedFile) Reset() {
+	*x = HashedFile{}
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashedFile) ProtoMessage() {}
+
+func (x *HashedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_user_files_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashedFile.ProtoReflect.Descriptor instead.
+func (*HashedFile) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_user_files_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HashedFile) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *HashedFile) GetDevice() uint64 {
+	if x != nil {
+		return x.Device
+	}
+	return 0
+}
+
+func (x *HashedFile) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *HashedFile) GetModifiedNs() int64 {
+	if x != nil {
+		return x.ModifiedNs
+	}
+	return 0
+}
+
+func (x *HashedFile) GetChangedNs() int64 {
+	if x != nil {
+		return x.ChangedNs
+	}
+	return 0
+}
+
+func (x *HashedFile) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *HashedFile) GetArtifact() *ArtifactRef {
+	if x != nil {
+		return x.Artifact
+	}
+	return nil
+}
+
 var File_allstop_v1_user_files_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/user_files.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xb0\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\x98\x03\n" +
 	"\bFileFact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12(\n" +
@@ -890,8 +1057,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\vpermissions\x18\x04 \x01(\rR\vpermissions\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x1f\n" +
 	"\vmodified_ns\x18\x06 \x01(\x03R\n" +
-	"modifiedNs\x12\x16\n" +
-	"\x06digest\x18\a \x01(\fR\x06digest\x12\x14\n" +
+	"modifiedNs\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x12\n" +
 	"\x04text\x18\t \x01(\tR\x04text\x124\n" +
 	"\aentries\x18\n" +
@@ -920,17 +1086,19 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\adepfile\x18\x06 \x01(\tR\adepfile\x12&\n" +
 	"\x0fuses_file_times\x18\a \x01(\bR\rusesFileTimes\x12%\n" +
 	"\x0eis_relocatable\x18\b \x01(\bR\risRelocatable\x12+\n" +
-	"\x11preprocessor_argv\x18\t \x03(\tR\x10preprocessorArgv\"\xb0\x02\n" +
+	"\x11preprocessor_argv\x18\t \x03(\tR\x10preprocessorArgv\"\xd0\x02\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
-	"\x0eremaining_path\x18\x03 \x01(\tR\rremainingPath\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\x12<\n" +
+	"\x0eremaining_path\x18\x03 \x01(\tR\rremainingPath\x12\x17\n" +
+	"\afact_id\x18\x04 \x01(\rR\x06factId\x12<\n" +
 	"\rlost_artifact\x18\x05 \x01(\v2\x17.allstop.v1.ArtifactRefR\flostArtifact\x12-\n" +
 	"\x12invalidation_count\x18\x06 \x01(\rR\x11invalidationCount\x12\x15\n" +
 	"\x06log_id\x18\a \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"log_length\x18\b \x01(\rR\tlogLength\"\x99\x01\n" +
+	"log_length\x18\b \x01(\rR\tlogLength\x12\x1d\n" +
+	"\n" +
+	"is_private\x18\t \x01(\bR\tisPrivate\"\x99\x01\n" +
 	"\n" +
 	"FileAnswer\x12*\n" +
 	"\x05facts\x18\x01 \x03(\v2\x14.allstop.v1.FileFactR\x05facts\x120\n" +
@@ -948,7 +1116,23 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\bfact_ids\x18\x03 \x03(\rR\afactIds\x120\n" +
 	"\x14missed_directory_ids\x18\x04 \x03(\rR\x12missedDirectoryIds\x12!\n" +
 	"\fmissed_names\x18\x05 \x03(\tR\vmissedNames\x12.\n" +
-	"\achanges\x18\x06 \x03(\v2\x14.allstop.v1.FileFactR\achanges*\x98\x01\n" +
+	"\achanges\x18\x06 \x03(\v2\x14.allstop.v1.FileFactR\achanges\"\x99\x01\n" +
+	"\tFileState\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +
+	"\x05files\x18\x03 \x03(\v2\x16.allstop.v1.HashedFileR\x05files\x12#\n" +
+	"\rqueried_paths\x18\x04 \x03(\tR\fqueriedPaths\"\xd9\x01\n" +
+	"\n" +
+	"HashedFile\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
+	"\x06device\x18\x02 \x01(\x04R\x06device\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12\x1f\n" +
+	"\vmodified_ns\x18\x04 \x01(\x03R\n" +
+	"modifiedNs\x12\x1d\n" +
+	"\n" +
+	"changed_ns\x18\x05 \x01(\x03R\tchangedNs\x12\x14\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\x123\n" +
+	"\bartifact\x18\a \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact*\x98\x01\n" +
 	"\bFileKind\x12\x19\n" +
 	"\x15FILE_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FILE_KIND_REGULAR\x10\x01\x12\x17\n" +
@@ -975,7 +1159,7 @@ func file_allstop_v1_user_files_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_user_files_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_allstop_v1_user_files_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_allstop_v1_user_files_proto_goTypes = []any{
 	(FileKind)(0),           // 0: allstop.v1.FileKind
 	(FileQueryKind)(0),      // 1: allstop.v1.FileQueryKind
@@ -988,25 +1172,29 @@ var file_allstop_v1_user_files_proto_goTypes = []any{
 	(*FileAnswer)(nil),      // 8: allstop.v1.FileAnswer
 	(*FileAnswerBatch)(nil), // 9: allstop.v1.FileAnswerBatch
 	(*FileReport)(nil),      // 10: allstop.v1.FileReport
-	(*ArtifactRef)(nil),     // 11: allstop.v1.ArtifactRef
+	(*FileState)(nil),       // 11: allstop.v1.FileState
+	(*HashedFile)(nil),      // 12: allstop.v1.HashedFile
+	(*ArtifactRef)(nil),     // 13: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	0,  // 0: allstop.v1.FileFact.kind:type_name -> allstop.v1.FileKind
 	3,  // 1: allstop.v1.FileFact.entries:type_name -> allstop.v1.DirectoryEntry
-	11, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
+	13, // 2: allstop.v1.FileFact.artifact:type_name -> allstop.v1.ArtifactRef
 	0,  // 3: allstop.v1.DirectoryEntry.kind:type_name -> allstop.v1.FileKind
 	2,  // 4: allstop.v1.FileHints.facts:type_name -> allstop.v1.FileFact
 	5,  // 5: allstop.v1.FileHints.invalidations:type_name -> allstop.v1.Invalidations
 	1,  // 6: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
-	11, // 7: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
+	13, // 7: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
 	2,  // 8: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
 	4,  // 9: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
 	2,  // 10: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 11: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	13, // 12: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }
@@ -1022,7 +1210,7 @@ func file_allstop_v1_user_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_user_files_proto_rawDesc), len(file_allstop_v1_user_files_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

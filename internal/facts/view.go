@@ -1,0 +1,71 @@
+package facts
+
+import (
+	"context"
+	"fmt"
+
+	"allstop/internal/pb"
+)
+
+// View is the user's file system as one run of a command sees it: its hints, above the node's table. It is safe for concurrent use.
+type View struct {
+	Hints  *pb.FileHints
+	table  *Table
+	hinted map[key]*pb.FileFact
+}
+
+// OpenView returns the view for the argument hints of run_on_user_files.
+func (t *Table) OpenView(encodedHints []byte) (*View, error) {
+	v := &View{Hints: &pb.FileHints{}, table: t, hinted: map[key]*pb.FileFact{}}
+	if err := DecodeMessage(encodedHints, v.Hints); err != nil {
+		return nil, err
+	}
+	for _, fact := range v.Hints.Facts {
+		v.hinted[listFactKeys(fact)[0]] = fact
+	}
+	t.applyInvalidations(v.Hints.Invalidations)
+	return v, nil
+}
+
+// FindFact returns the fact at path, or nil if that is absent. remainingPath is what the command will look up below it.
+func (v *View) FindFact(ctx context.Context, path, remainingPath string) (*pb.FileFact, error) {
+	fact, err := v.resolveKey(ctx, key{pb.FileQueryKind_FILE_QUERY_KIND_LOOKUP, path, 0}, remainingPath)
+	if fact.GetKind() == pb.FileKind_FILE_KIND_UNSPECIFIED {
+		return nil, err
+	}
+	return fact, nil
+}
+
+// ListDirectory returns the listing of the directory at path. Its text is not empty if the client withholds the entries.
+func (v *View) ListDirectory(ctx context.Context, path string) (*pb.FileFact, error) {
+	return v.resolveKey(ctx, key{pb.FileQueryKind_FILE_QUERY_KIND_LISTING, path, 0}, "")
+}
+
+func (v *View) resolveKey(ctx context.Context, k key, remainingPath string) (*pb.FileFact, error) {
+	if fact := v.hinted[k]; fact != nil {
+		return fact, nil
+	}
+	if fact := v.table.findFact(k); fact != nil {
+		return fact, nil
+	}
+	fact, err := v.table.resolveQuery(ctx, &pb.FileQuery{Kind: k.kind, Path: k.path, RemainingPath: remainingPath})
+	if fact == nil && err == nil {
+		err = fmt.Errorf("the client's answer has no fact for %q", k.path)
+	}
+	return fact, err
+}
+
+// LocateContent returns a version of fact that has content or an artifact. lostArtifact is nil, or that of an earlier result.
+func (v *View) LocateContent(ctx context.Context, fact *pb.FileFact, lostArtifact *pb.ArtifactRef) (*pb.FileFact, error) {
+	if lostArtifact == nil && (fact.Artifact != nil || fact.Content != nil) {
+		return fact, nil
+	}
+	located, err := v.table.resolveQuery(ctx, &pb.FileQuery{
+		Kind: pb.FileQueryKind_FILE_QUERY_KIND_CONTENT, Path: fact.Path, FactId: fact.Id, LostArtifact: lostArtifact,
+		IsPrivate: v.hinted[key{pb.FileQueryKind_FILE_QUERY_KIND_LOOKUP, fact.Path, 0}] == fact,
+	})
+	if located == nil && err == nil {
+		err = ErrNoContent
+	}
+	return located, err
+}
