@@ -31,6 +31,7 @@ type submissionFlags struct {
 type poolFlags struct {
 	nodeCount    int
 	maxNodeCount uint32
+	isFlagSet    func(name string) bool
 }
 
 func (f *submissionFlags) registerFlags(command *cobra.Command) {
@@ -43,12 +44,13 @@ func (f *submissionFlags) registerFlags(command *cobra.Command) {
 
 func (f *poolFlags) registerPoolFlags(command *cobra.Command) {
 	flags := command.Flags()
+	f.isFlagSet = flags.Changed
 	flags.IntVar(&f.nodeCount, "nodes", defaultNodeCount, "size `N` of the temporary cluster, at least 3")
-	flags.Uint32Var(&f.maxNodeCount, "max-nodes", limits.DefaultNodeCount, "spread threads over at most `N` nodes")
+	flags.Uint32Var(&f.maxNodeCount, "max-nodes", 0, fmt.Sprintf("use at most `N` nodes (default %d, and idle ones while commands wait)", limits.DefaultNodeCount))
 }
 
 func (f *poolFlags) validatePoolFlags() error {
-	if f.maxNodeCount == 0 {
+	if f.maxNodeCount == 0 && f.isFlagSet("max-nodes") {
 		return newUsageError("--max-nodes is 0, expected at least 1")
 	}
 	return validateNodeCount(f.nodeCount)

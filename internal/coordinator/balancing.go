@@ -2,86 +2,175 @@ package coordinator
 
 import (
 	"cmp"
-	"maps"
+	"slices"
 	"time"
 
 	"allstop/internal/pb"
+	"allstop/internal/shard"
 )
 
 // reservationTimeout is when slots count as free again if the threads ordered to them have not arrived.
 const reservationTimeout = 200 * time.Millisecond
 
-// slotState is a node's last pb.SlotStatus, less the moves ordered since.
-type slotState struct {
+// slotTable is a build's view of the CPU slots of its nodes. It decides which waiting threads move where, and has no I/O.
+//
+// A node sends a status when a command of this build starts or ends. Its heartbeats add what other builds take and free.
+type slotTable struct {
+	nodes  map[string]*nodeSlots
+	shards []shardSlots
+}
+
+// nodeSlots is a node's last statement about its slots, less the moves ordered since.
+type nodeSlots struct {
+	// status is nil if the node takes no threads.
+	status                   *pb.NodeStatus
+	version                  uint64
 	freeCount, reservedCount uint32
 	reservationTime          time.Time
 	movableCounts            map[uint32]uint32
 	maxPriority              uint32
 }
 
-func (c *Coordinator) applySlotStatus(m *member, status *pb.SlotStatus) {
-	m.slots = slotState{freeCount: status.FreeSlots, movableCounts: status.MovableCounts, maxPriority: status.MaxPriority}
-	if len(status.MovableCounts) > 0 {
-		c.hasMovableThreads = true
-	}
-	if status.SizeVT() > 0 {
-		c.balanceThreads()
+type shardSlots struct {
+	record *pb.Shard
+	// selectorKey is the formatted selector. Threads move only between shards with the same.
+	selectorKey string
+	node        *nodeSlots
+}
+
+// move is an order for the node that has the thread.
+type move struct {
+	node  string
+	order *pb.MoveOrder
+}
+
+// shortage is the number of threads with one selector that wait, and for which the build's nodes have no free slot.
+type shortage struct {
+	selector map[string]string
+	count    int
+}
+
+func (t *slotTable) setShards(shards []*pb.Shard) {
+	previous := t.nodes
+	t.nodes, t.shards = make(map[string]*nodeSlots, len(shards)), t.shards[:0]
+	for _, record := range shards {
+		if owner := record.Current.GetOwner(); owner != nil {
+			t.nodes[owner.Name] = cmp.Or(t.nodes[owner.Name], previous[owner.Name], &nodeSlots{})
+			t.shards = append(t.shards, shardSlots{record, shard.FormatLabels(record.Selector), t.nodes[owner.Name]})
+		}
 	}
 }
 
-// balanceThreads gives every free CPU slot a thread from a queue with the same selector.
-func (c *Coordinator) balanceThreads() {
-	if !c.hasMovableThreads {
-		return
-	}
-	now := time.Now()
-	var sources, targets []*pb.Shard
-	for _, record := range c.shards {
-		m := c.members[record.Current.GetOwner().GetName()]
-		if m == nil {
-			continue
-		}
-		if m.slots.reservedCount > 0 && now.Sub(m.slots.reservationTime) >= reservationTimeout {
-			m.slots.reservedCount = 0
-		}
-		if m.slots.movableCounts[record.Id] > 0 {
-			sources = append(sources, record)
-		} else if m.slots.freeCount > m.slots.reservedCount {
-			targets = append(targets, record)
+// applyHeartbeats takes the health and the free slots of each node from nodes.
+func (t *slotTable) applyHeartbeats(nodes nodeIndex) {
+	for _, entry := range t.shards {
+		node, status := entry.node, nodes.findStatus(entry.record.Current.Owner)
+		if node.status = status; !isUsable(status) || status.Impairment != nil {
+			node.status = nil
+		} else if free := status.Load.GetFreeSlots(); free.GetVersion() > node.version {
+			node.version, node.freeCount = free.Version, free.Count
 		}
 	}
-	c.hasMovableThreads = len(sources) > 0
-	for _, target := range targets {
-		free := &c.members[target.Current.Owner.Name].slots
-		if node := c.nodes.findStatus(target.Current.Owner); !isUsable(node) || node.Impairment != nil {
-			continue
+}
+
+func (t *slotTable) applyStatus(name string, status *pb.SlotStatus) {
+	if node := t.nodes[name]; node != nil {
+		*node = nodeSlots{
+			status: node.status, version: status.FreeSlots.GetVersion(), freeCount: status.FreeSlots.GetCount(),
+			movableCounts: status.MovableCounts, maxPriority: status.MaxPriority,
 		}
-		for free.reservedCount < free.freeCount {
-			source := c.chooseSource(sources, target.Selector)
-			if source == nil {
-				break
+	}
+}
+
+func (n *nodeSlots) countAvailableSlots(now time.Time) uint32 {
+	if n.status == nil || n.freeCount == 0 {
+		return 0
+	}
+	if now.Sub(n.reservationTime) >= reservationTimeout {
+		n.reservedCount = 0
+	}
+	return n.freeCount - min(n.reservedCount, n.freeCount)
+}
+
+func (n *nodeSlots) reserveSlot(now time.Time) {
+	n.reservedCount, n.reservationTime = n.reservedCount+1, now
+}
+
+func (s shardSlots) countMovableThreads() uint32 { return s.node.movableCounts[s.record.Id] }
+
+// planMoves gives each free slot a waiting thread. The most urgent threads go to the least busy nodes, and among those to the fastest.
+func (t *slotTable) planMoves(now time.Time) (moves []move) {
+	var sources, targets []shardSlots
+	for _, entry := range t.shards {
+		if entry.countMovableThreads() > 0 {
+			sources = append(sources, entry)
+		} else if entry.node.countAvailableSlots(now) > 0 {
+			targets = append(targets, entry)
+		}
+	}
+	getIdleShare := func(entry shardSlots) float64 {
+		return float64(entry.node.countAvailableSlots(now)) / float64(entry.node.status.Record.Slots)
+	}
+	for len(sources) > 0 && len(targets) > 0 {
+		slices.SortFunc(targets, func(left, right shardSlots) int {
+			return cmp.Or(cmp.Compare(getIdleShare(right), getIdleShare(left)), cmp.Compare(right.node.status.Record.Speed, left.node.status.Record.Speed))
+		})
+		targets = slices.DeleteFunc(targets, func(target shardSlots) bool {
+			source, found := chooseSource(sources, target.selectorKey)
+			if !found || target.node.countAvailableSlots(now) == 0 {
+				return true
 			}
-			queue := &c.members[source.Current.Owner.Name].slots
-			queue.movableCounts[source.Id]--
+			source.node.movableCounts[source.record.Id]--
 			// The priority of the remaining threads is unknown until the next status.
-			queue.maxPriority = 0
-			free.reservedCount, free.reservationTime = free.reservedCount+1, now
-			order := &pb.MoveOrder{FromShard: source.Id, ToShard: target.Id}
-			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Move{Move: order}}, source.Current.Owner.Name)
-		}
+			source.node.maxPriority = 0
+			target.node.reserveSlot(now)
+			moves = append(moves, move{source.record.Current.Owner.Name, &pb.MoveOrder{FromShard: source.record.Id, ToShard: target.record.Id}})
+			return false
+		})
 	}
+	return moves
 }
 
-// chooseSource returns the shard with selector whose queue has the highest priority, and among those the longest, or nil.
-func (c *Coordinator) chooseSource(sources []*pb.Shard, selector map[string]string) (chosen *pb.Shard) {
+// chooseSource returns the shard with selectorKey whose queue has the highest priority, and among those the longest.
+func chooseSource(sources []shardSlots, selectorKey string) (chosen shardSlots, found bool) {
 	var chosenPriority, chosenCount uint32
 	for _, source := range sources {
-		slots := &c.members[source.Current.Owner.Name].slots
-		count := slots.movableCounts[source.Id]
-		order := cmp.Or(cmp.Compare(slots.maxPriority, chosenPriority), cmp.Compare(count, chosenCount))
-		if count > 0 && order > 0 && maps.Equal(source.Selector, selector) {
-			chosen, chosenPriority, chosenCount = source, slots.maxPriority, count
+		count := source.countMovableThreads()
+		order := cmp.Or(cmp.Compare(source.node.maxPriority, chosenPriority), cmp.Compare(count, chosenCount))
+		if count > 0 && order > 0 && source.selectorKey == selectorKey {
+			chosen, chosenPriority, chosenCount = source, source.node.maxPriority, count
 		}
 	}
-	return chosen
+	return chosen, chosenCount > 0
+}
+
+// listShortages must follow planMoves.
+func (t *slotTable) listShortages() (shortages []shortage) {
+	indexes := map[string]int{}
+	for _, entry := range t.shards {
+		if count := entry.countMovableThreads(); count > 0 {
+			if _, isListed := indexes[entry.selectorKey]; !isListed {
+				indexes[entry.selectorKey], shortages = len(shortages), append(shortages, shortage{selector: entry.record.Selector})
+			}
+			shortages[indexes[entry.selectorKey]].count += int(count)
+		}
+	}
+	return shortages
+}
+
+// reserveShard returns a shard with selector on the node called name, if that has a free slot.
+func (t *slotTable) reserveShard(name string, selector map[string]string, now time.Time) []uint32 {
+	node, selectorKey := t.nodes[name], shard.FormatLabels(selector)
+	index := slices.IndexFunc(t.shards, func(entry shardSlots) bool { return entry.node == node && entry.selectorKey == selectorKey })
+	if index < 0 || node.countAvailableSlots(now) == 0 {
+		return nil
+	}
+	node.reserveSlot(now)
+	return []uint32{t.shards[index].record.Id}
+}
+
+func (c *Coordinator) balanceThreads() {
+	for _, move := range c.slots.planMoves(time.Now()) {
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Move{Move: move.order}}, move.node)
+	}
 }

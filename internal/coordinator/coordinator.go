@@ -83,13 +83,12 @@ type Coordinator struct {
 	recoveryErrors   map[ids.Shard]recoveryError
 	waitingReason    string
 	// nodes is the pool as of the last placement round or later. The debug server has the same verdicts.
-	nodes nodeIndex
-	// hasMovableThreads is false only if no member has one.
-	hasMovableThreads bool
-	threads           *snapshot.ThreadTable
-	termination       terminationDetector
-	log               buildLog
-	trace             *trace.Collector
+	nodes       nodeIndex
+	slots       slotTable
+	threads     *snapshot.ThreadTable
+	termination terminationDetector
+	log         buildLog
+	trace       *trace.Collector
 	// pendingEnd is how the build is going to end, and end is set once Raft has recorded that.
 	pendingEnd, end *pb.BuildEnd
 	// awaitedShards has the shards whose last state an ending build lacks, with true for those that it waits for.

@@ -43,10 +43,15 @@ func (c *Coordinator) applyFrame(node string, frame *pb.NodeFrame) {
 	switch m := c.members[node]; {
 	case m != nil && frame.GetEvents() != nil:
 		c.applyEvents(node, m, frame.GetEvents())
+	case m != nil && frame.GetLeaseRequest().GetNode() != "":
+		request := frame.GetLeaseRequest()
+		lease := &pb.Lease{Id: request.Id, Shards: c.slots.reserveShard(request.Node, request.Selector, time.Now())}
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Lease{Lease: lease}}, node)
 	case m != nil && frame.GetLeaseRequest() != nil:
 		c.admitLeaseRequest(node, frame.GetLeaseRequest())
 	case m != nil && frame.GetSlotStatus() != nil:
-		c.applySlotStatus(m, frame.GetSlotStatus())
+		c.slots.applyStatus(node, frame.GetSlotStatus())
+		c.balanceThreads()
 	case m != nil && frame.GetCut() != nil:
 		m.cut = frame.GetCut()
 	case m != nil && frame.GetEnded():

@@ -15,7 +15,6 @@ type member struct {
 	eventSequence uint64
 	// heldReport waits for the log lines and logpoint outputs that precede it.
 	heldReport *snapshot.Report
-	slots      slotState
 	// ended is set once the node has confirmed that the build's commands are dead.
 	ended bool
 	// survivors describes the processes that the node could not kill.
@@ -98,6 +97,8 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 		}
 	}
 	c.nodes = newNodeIndex(c.pool.ListNodes())
+	c.slots.setShards(shards)
+	c.slots.applyHeartbeats(c.nodes)
 	c.debug.SetTopology(shards, c.nodes.all, time.Now())
 	// The lines of a shard that has left a node no longer hold its report.
 	for name, m := range c.members {

@@ -56,6 +56,7 @@ func (p *placer) runRound(ctx context.Context) error {
 	var plan *plan
 	var requests []leaseRequest
 	var readyGenerations map[ids.Shard]uint32
+	var shortages []shortage
 	var isStopped bool
 	c.loop.RunEvent(func() {
 		nodes := c.pool.ListNodes()
@@ -64,7 +65,11 @@ func (p *placer) runRound(ctx context.Context) error {
 		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
 		c.leaseRequests, c.nodes = nil, plan.nodes
 		c.checkTermination(isStopped)
+		c.slots.applyHeartbeats(plan.nodes)
 		c.balanceThreads()
+		if c.record.Options.GetMaxNodes() == 0 && !isStopped {
+			shortages = c.slots.listShortages()
+		}
 	})
 
 	plan.repairShards(readyGenerations, isStopped, time.Now())
@@ -83,6 +88,11 @@ func (p *placer) runRound(ctx context.Context) error {
 			return nil
 		}
 		leases[index] = p.grantLease(plan, request.LeaseRequest)
+	}
+	if len(plan.shardCounts) >= plan.maxNodeCount && len(plan.changed) == 0 {
+		for _, lack := range shortages {
+			plan.addIdleNodes(lack)
+		}
 	}
 	if err := p.commitPlan(ctx, plan); err != nil {
 		if ctx.Err() == nil {

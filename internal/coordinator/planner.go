@@ -3,8 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -113,29 +111,6 @@ func (p *plan) reassignShard(record *pb.Shard, owner *pb.NodeStatus) bool {
 	return true
 }
 
-// rankNodes returns the usable nodes that match selector, unimpaired if any is: the stable ones first, and then the least loaded.
-func (p *plan) rankNodes(selector map[string]string) []*pb.NodeStatus {
-	nodes := preferUnimpaired(filterByLabels(p.nodes.usable, selector))
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	getLoad := func(node *pb.NodeStatus) float64 {
-		return float64(node.Load.GetSlotDemand()+node.Load.GetBuildCount()) / float64(max(node.Record.Slots, 1))
-	}
-	slices.SortStableFunc(nodes, func(left, right *pb.NodeStatus) int {
-		return cmp.Or(
-			cmp.Compare(p.nodes.getStability(right), p.nodes.getStability(left)),
-			cmp.Compare(p.shardCounts[left.Record.Peer.Name], p.shardCounts[right.Record.Peer.Name]),
-			cmp.Compare(getLoad(left), getLoad(right)))
-	})
-	return nodes
-}
-
-func (p *plan) chooseOwner(selector map[string]string) *pb.NodeStatus {
-	if nodes := p.rankNodes(selector); len(nodes) > 0 {
-		return nodes[0]
-	}
-	return nil
-}
-
 // repairShards activates the generations that are ready, moves shards off dead, draining and impaired nodes,
 // and replaces failed backups. A stopped build is not drained, since its threads would show as lost.
 func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped bool, now time.Time) {
@@ -212,58 +187,4 @@ func (p *plan) waitForReturn(shardID ids.Shard, nodeNames string, canReturn bool
 	if !canReturn || now.Sub(p.unrecoverableTimes[shardID]) >= unrecoverableTimeout {
 		p.fatalError = reason
 	}
-}
-
-// placeThreads returns a shard for each of count new threads, or why no registered node can have them.
-// The threads go to new nodes while the build may grow, and then round robin.
-func (p *plan) placeThreads(selector map[string]string, count int) (placements []uint32, reason string) {
-	key := shard.FormatLabels(selector)
-	rotation := p.rotations[key]
-	if rotation == nil {
-		if len(filterByLabels(p.nodes.all, selector)) == 0 {
-			return nil, fmt.Sprintf("no node has the labels %s; the available labels are %s", key, p.nodes.listLabels())
-		}
-		if placements, rotation = p.growShards(selector, count); len(placements) > 0 {
-			// The round robin continues with the shards that have had no thread in this round.
-			p.cursors[key] = 0
-		}
-	}
-	for len(placements) < count {
-		p.rotations[key] = rotation
-		placements = append(placements, rotation[p.cursors[key]%len(rotation)])
-		p.cursors[key]++
-	}
-	return placements, ""
-}
-
-// growShards adds up to count shards with selector, on nodes that have none. It also returns all shards
-// that should take such threads, of which there is at least one.
-func (p *plan) growShards(selector map[string]string, count int) (added, rotation []uint32) {
-	var usable, others []uint32
-	covered, candidates := map[string]bool{}, p.rankNodes(selector)
-	acceptsImpaired := len(candidates) > 0 && candidates[0].Impairment != nil
-	for _, record := range p.shards {
-		if !maps.Equal(record.Selector, selector) {
-			continue
-		}
-		owner := record.Current.GetOwner()
-		if node := p.nodes.findStatus(owner); isUsable(node) && (node.Impairment == nil || acceptsImpaired) && !covered[owner.Name] {
-			usable, covered[owner.Name] = append(usable, record.Id), true
-		} else {
-			others = append(others, record.Id)
-		}
-	}
-	for _, node := range candidates {
-		name := node.Record.Peer.Name
-		mayGrow := p.shardCounts[name] > 0 || len(p.shardCounts) < p.maxNodeCount
-		if len(added) < count && !covered[name] && mayGrow && len(p.nodes.usable) > 1 {
-			added = append(added, p.addShard(selector, node))
-		}
-	}
-	if usable = append(usable, added...); len(usable) == 0 {
-		if usable = others; len(usable) == 0 {
-			usable = []uint32{p.addShard(selector, p.chooseOwner(selector))}
-		}
-	}
-	return added, usable
 }

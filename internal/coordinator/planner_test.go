@@ -90,6 +90,42 @@ func TestPlacementGrowsToTheNodeLimitAndThenSpreadsEvenly(t *testing.T) {
 	require.Len(t, owners, 5)
 }
 
+func TestPlacementIsProportionalToSlots(t *testing.T) {
+	pool := newTestPool(3, 10)
+	pool.nodes[0].Record.Slots, pool.nodes[1].Record.Slots, pool.nodes[2].Record.Slots = 2, 4, 8
+	pool.placeThreads(nil, 3)
+	placements, _ := pool.placeThreads(nil, 70)
+	for id, count := range countByShard(placements) {
+		require.EqualValues(t, 5*pool.findNode(pool.shards[id].Current.Owner).Record.Slots, count)
+	}
+}
+
+func TestFirstThreadsGoToFastNodes(t *testing.T) {
+	pool := newTestPool(20, 20)
+	for index, node := range pool.nodes {
+		node.Record.Speed = uint32(500 + 500*(index%2) + index)
+	}
+	pool.placeThreads(nil, 10)
+	for _, record := range pool.shards {
+		require.Greater(t, pool.findNode(record.Current.Owner).Record.Speed, uint32(1000))
+	}
+}
+
+func TestShortageAddsOnlyAsManyIdleNodesAsItNeeds(t *testing.T) {
+	pool := newTestPool(10, 2)
+	for index, node := range pool.nodes {
+		node.Load = &pb.NodeLoad{FreeSlots: &pb.FreeSlots{Count: uint32(2 * (index % 2))}}
+	}
+	pool.placeThreads(nil, 10)
+	plan := pool.planner.newPlan(pool.shards, pool.nodes)
+	plan.addIdleNodes(shortage{count: 5})
+	require.Len(t, plan.changed, 3)
+	for _, record := range plan.changed {
+		require.EqualValues(t, 2, pool.findNode(record.Current.Owner).Load.FreeSlots.Count)
+		require.Equal(t, 1, plan.shardCounts[record.Current.Owner.Name])
+	}
+}
+
 func TestPlacementFollowsLabels(t *testing.T) {
 	pool, selector := newTestPool(3, 10), map[string]string{"os": "linux"}
 	pool.nodes[1].Record.Labels = selector

@@ -8,7 +8,6 @@ import (
 	"allstop/internal/ids"
 	"allstop/internal/node/executor"
 	"allstop/internal/pb"
-	"allstop/internal/shard"
 )
 
 const (
@@ -21,15 +20,15 @@ const (
 // balancer is the node's part in moving threads that wait for a CPU slot to idle nodes. Moves are needed because
 // a thread is placed at its spawn, when the duration of its commands is unknown. The build's lock guards it.
 type balancer struct {
-	link     *coordinatorLink
-	runner   *command.Runner
-	executor *executor.Executor
+	link           *coordinatorLink
+	runner         *command.Runner
+	countFreeSlots func() *pb.FreeSlots
 
 	// waiting lists the threads that could move when they began their command, in the order of their jobs.
 	waiting        []waitingThread
 	scheduleStatus func()
-	// sent is the last status that the coordinator received.
-	sent *pb.SlotStatus
+	// isKnownBusy is set if the coordinator's last status had neither a free slot nor a movable thread.
+	isKnownBusy bool
 }
 
 type waitingThread struct {
@@ -37,8 +36,8 @@ type waitingThread struct {
 	job    *executor.Job
 }
 
-func newBalancer(link *coordinatorLink, runner *command.Runner, jobExecutor *executor.Executor, lock *buildLock) *balancer {
-	b := &balancer{link: link, runner: runner, executor: jobExecutor}
+func newBalancer(link *coordinatorLink, runner *command.Runner, countFreeSlots func() *pb.FreeSlots, lock *buildLock) *balancer {
+	b := &balancer{link: link, runner: runner, countFreeSlots: countFreeSlots}
 	b.scheduleStatus = lock.newDelayedCall(slotStatusDelay, b.sendStatus)
 	return b
 }
@@ -51,7 +50,7 @@ func isPinning(request *pb.Request) bool {
 
 // addThread offers a thread that has just enqueued a job for a move.
 func (b *balancer) addThread(t *thread) {
-	if t.host.shard.CanMoveAfterLogSave(t.image) && !t.isPinned && shard.GetHistorySize(t.image) <= maxMovableHistorySize {
+	if t.isMovable() {
 		added := waitingThread{thread: t, job: t.job}
 		index, _ := slices.BinarySearchFunc(b.waiting, added, func(a, b waitingThread) int { return executor.CompareJobs(a.job, b.job) })
 		b.waiting = slices.Insert(b.waiting, index, added)
@@ -64,15 +63,14 @@ func (w waitingThread) isStale() bool {
 }
 
 func (b *balancer) resendStatus() {
-	b.sent = nil
+	b.isKnownBusy = false
 	b.scheduleStatus()
 }
 
 func (b *balancer) sendStatus() {
 	b.waiting = slices.DeleteFunc(b.waiting, waitingThread.isStale)
-	freeCount := b.runner.GetFreeSlots()
-	status := &pb.SlotStatus{FreeSlots: uint32(max(freeCount-b.executor.CountStagingJobs(), 0)), MovableCounts: map[uint32]uint32{}}
-	if freeCount == 0 {
+	status := &pb.SlotStatus{FreeSlots: b.countFreeSlots(), MovableCounts: map[uint32]uint32{}}
+	if b.runner.GetFreeSlots() == 0 {
 		for _, waiting := range b.waiting {
 			if t := waiting.thread; t.host.shard.CanMove(t.image) {
 				status.MovableCounts[uint32(t.host.id)]++
@@ -81,8 +79,8 @@ func (b *balancer) sendStatus() {
 		}
 	}
 	// The coordinator subtracts each move from the last status, so an equal status is news unless it is empty.
-	if status.SizeVT() > 0 || !status.EqualVT(b.sent) {
-		b.sent = status
+	if isBusy := status.FreeSlots.Count == 0 && len(status.MovableCounts) == 0; !isBusy || !b.isKnownBusy {
+		b.isKnownBusy = isBusy
 		b.link.sendFrame(&pb.NodeFrame{Kind: &pb.NodeFrame_SlotStatus{SlotStatus: status}})
 	}
 }

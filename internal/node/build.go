@@ -122,7 +122,7 @@ func newBuild(n *node, id uint64) *build {
 		ctx: b.ctx, build: id, self: n.record.Peer, lock: &b.buildLock, link: b.link, mesh: n.mesh, logs: n.logs, segments: b.segments,
 		clock: b.clock, isStopOrdered: b.participant.IsStopOrdered, startThread: b.startThread, notifyCommit: b.gate.AdvanceStop, memory: n.memory,
 	})
-	b.balancer = newBalancer(b.link, n.runner, b.executor, &b.buildLock)
+	b.balancer = newBalancer(b.link, n.runner, n.countFreeSlots, &b.buildLock)
 	return b
 }
 

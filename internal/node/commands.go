@@ -22,6 +22,9 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	if !executor.FitsNode(b.node.record, request) {
 		return nil, t.moveToLargerNode(request)
 	}
+	if err := t.moveToInputs(request); err != nil {
+		return nil, err
+	}
 	t.recordWakeup()
 	t.commandRunCount = math.MaxUint64
 	span := t.host.trace.StartSpan(pb.SpanKind_SPAN_KIND_COMMAND_WAIT, t.image.Info.Id, "wait for inputs and CPU slots")

@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"weak"
 
 	"golang.org/x/sync/errgroup"
@@ -83,6 +84,7 @@ type node struct {
 	interpreterPool *scheduler.Pool
 	memory          *sharedMemory
 	heap            *heaplimit.Enforcer
+	slotVersion     atomic.Uint64
 
 	mu     sync.RWMutex
 	builds map[uint64]*build
@@ -131,7 +133,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return fmt.Errorf("%w; set --advertise", err)
 	}
 	peer := &pb.Peer{Name: self.Name, Address: config.AdvertiseAddress, Incarnation: rand.Uint64()}
-	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: executor.ComputeMemoryMiB(health.GetMemorySize())}
+	n.record = &pb.NodeRecord{Peer: peer, Labels: config.Labels, Slots: uint32(config.Slots), MemoryMib: executor.ComputeMemoryMiB(health.GetMemorySize()), Speed: measureSpeed()}
 	n.mesh = mesh.New(n.server, n.dialer, peer.Name)
 	n.mesh.EnableShortcuts(ctx, peer.Address)
 	if n.record.Router = config.IsRouter; config.IsRouter {
@@ -216,6 +218,7 @@ func (n *node) reclaimSpace() {
 
 func (n *node) getLoad() *pb.NodeLoad {
 	load := &pb.NodeLoad{SlotDemand: uint32(n.runner.GetSlotDemand()), ArtifactsDrained: n.artifacts.IsDrained(), Impairment: n.health.GetImpairment()}
+	load.FreeSlots = n.countFreeSlots()
 	for _, b := range n.listBuilds() {
 		if count := b.threadCount.Load(); count > 0 {
 			load.ThreadCount += uint32(count)
@@ -223,6 +226,15 @@ func (n *node) getLoad() *pb.NodeLoad {
 		}
 	}
 	return load
+}
+
+// countFreeSlots takes no lock of a build.
+func (n *node) countFreeSlots() *pb.FreeSlots {
+	count := n.runner.GetFreeSlots()
+	for _, b := range n.listBuilds() {
+		count -= b.executor.CountStagingJobs()
+	}
+	return &pb.FreeSlots{Count: uint32(max(count, 0)), Version: n.slotVersion.Add(1)}
 }
 
 func (n *node) listBuilds() []*build {

@@ -628,10 +628,12 @@ func (x *Assignment) GetRevokeShards() bool {
 
 // LeaseRequest asks for thread ids and placements, so that a spawn needs no round trip.
 type LeaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Selector      map[string]string      `protobuf:"bytes,2,rep,name=selector,proto3" json:"selector,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Selector map[string]string      `protobuf:"bytes,2,rep,name=selector,proto3" json:"selector,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Count    uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// Instead of count: asks for no thread id, but for a shard on this node to move to. The answer has none unless the node has a free CPU slot.
+	Node          string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,13 @@ func (x *LeaseRequest) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *LeaseRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
 }
 
 // Lease places the thread with id first_thread_id + i on shards[i].
@@ -769,7 +778,7 @@ func (x *Lease) GetRefusal() string {
 // SlotStatus lets the coordinator move threads that wait for a CPU slot to a node that has one.
 type SlotStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	FreeSlots uint32                 `protobuf:"varint,1,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
+	FreeSlots *FreeSlots             `protobuf:"bytes,1,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
 	// For each shard, the number of its threads that wait for a slot and can move.
 	MovableCounts map[uint32]uint32 `protobuf:"bytes,2,rep,name=movable_counts,json=movableCounts,proto3" json:"movable_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The highest CommandView.priority among those threads.
@@ -808,11 +817,11 @@ func (*SlotStatus) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *SlotStatus) GetFreeSlots() uint32 {
+func (x *SlotStatus) GetFreeSlots() *FreeSlots {
 	if x != nil {
 		return x.FreeSlots
 	}
-	return 0
+	return nil
 }
 
 func (x *SlotStatus) GetMovableCounts() map[uint32]uint32 {
@@ -1433,11 +1442,12 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"Assignment\x12-\n" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
 	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\x12#\n" +
-	"\rrevoke_shards\x18\x03 \x01(\bR\frevokeShards\"\xb5\x01\n" +
+	"\rrevoke_shards\x18\x03 \x01(\bR\frevokeShards\"\xc9\x01\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12B\n" +
 	"\bselector\x18\x02 \x03(\v2&.allstop.v1.LeaseRequest.SelectorEntryR\bselector\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\x1a;\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\x1a;\n" +
 	"\rSelectorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x01\n" +
@@ -1446,11 +1456,11 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x0ffirst_thread_id\x18\x02 \x01(\rR\rfirstThreadId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xe2\x01\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xf9\x01\n" +
 	"\n" +
-	"SlotStatus\x12\x1d\n" +
+	"SlotStatus\x124\n" +
 	"\n" +
-	"free_slots\x18\x01 \x01(\rR\tfreeSlots\x12P\n" +
+	"free_slots\x18\x01 \x01(\v2\x15.allstop.v1.FreeSlotsR\tfreeSlots\x12P\n" +
 	"\x0emovable_counts\x18\x02 \x03(\v2).allstop.v1.SlotStatus.MovableCountsEntryR\rmovableCounts\x12!\n" +
 	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\x1a@\n" +
 	"\x12MovableCountsEntry\x12\x10\n" +
@@ -1546,11 +1556,12 @@ var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*HitCountResponse)(nil),   // 25: allstop.v1.HitCountResponse
 	(*Program)(nil),            // 26: allstop.v1.Program
 	(*Shard)(nil),              // 27: allstop.v1.Shard
-	(*LogpointOutput)(nil),     // 28: allstop.v1.LogpointOutput
-	(*ThreadInfo)(nil),         // 29: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 30: allstop.v1.LogLine
-	(*SpanBatch)(nil),          // 31: allstop.v1.SpanBatch
-	(*Value)(nil),              // 32: allstop.v1.Value
+	(*FreeSlots)(nil),          // 28: allstop.v1.FreeSlots
+	(*LogpointOutput)(nil),     // 29: allstop.v1.LogpointOutput
+	(*ThreadInfo)(nil),         // 30: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 31: allstop.v1.LogLine
+	(*SpanBatch)(nil),          // 32: allstop.v1.SpanBatch
+	(*Value)(nil),              // 33: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	16, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
@@ -1574,23 +1585,24 @@ var file_allstop_v1_coordination_proto_depIdxs = []int32{
 	26, // 18: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
 	27, // 19: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
 	14, // 20: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	15, // 21: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	10, // 22: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	28, // 23: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	29, // 24: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	29, // 25: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	13, // 26: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	30, // 27: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	12, // 28: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	11, // 29: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	31, // 30: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
-	29, // 31: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	32, // 32: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	28, // 21: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
+	15, // 22: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	10, // 23: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	29, // 24: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	30, // 25: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	30, // 26: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	13, // 27: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	31, // 28: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	12, // 29: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	11, // 30: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	32, // 31: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	30, // 32: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	33, // 33: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }

@@ -305,6 +305,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r := new(LeaseRequest)
 	r.Id = m.Id
 	r.Count = m.Count
+	r.Node = m.Node
 	if rhs := m.Selector; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -353,7 +354,7 @@ func (m *SlotStatus) CloneVT() *SlotStatus {
 		return (*SlotStatus)(nil)
 	}
 	r := new(SlotStatus)
-	r.FreeSlots = m.FreeSlots
+	r.FreeSlots = m.FreeSlots.CloneVT()
 	r.MaxPriority = m.MaxPriority
 	if rhs := m.MovableCounts; rhs != nil {
 		tmpContainer := make(map[uint32]uint32, len(rhs))
@@ -1235,6 +1236,9 @@ func (this *LeaseRequest) EqualVT(that *LeaseRequest) bool {
 	if this.Count != that.Count {
 		return false
 	}
+	if this.Node != that.Node {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1288,7 +1292,7 @@ func (this *SlotStatus) EqualVT(that *SlotStatus) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.FreeSlots != that.FreeSlots {
+	if !this.FreeSlots.EqualVT(that.FreeSlots) {
 		return false
 	}
 	if len(this.MovableCounts) != len(that.MovableCounts) {
@@ -2309,6 +2313,13 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Node) > 0 {
+		i -= len(m.Node)
+		copy(dAtA[i:], m.Node)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Node)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Count != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
 		i--
@@ -2468,10 +2479,15 @@ func (m *SlotStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if m.FreeSlots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreeSlots))
+	if m.FreeSlots != nil {
+		size, err := m.FreeSlots.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -3374,6 +3390,10 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	if m.Count != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
 	}
+	l = len(m.Node)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3415,8 +3435,9 @@ func (m *SlotStatus) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.FreeSlots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FreeSlots))
+	if m.FreeSlots != nil {
+		l = m.FreeSlots.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.MovableCounts) > 0 {
 		for k, v := range m.MovableCounts {
@@ -5109,6 +5130,38 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Node = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5390,10 +5443,10 @@ func (m *SlotStatus) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreeSlots", wireType)
 			}
-			m.FreeSlots = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5403,11 +5456,28 @@ func (m *SlotStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FreeSlots |= uint32(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FreeSlots == nil {
+				m.FreeSlots = &FreeSlots{}
+			}
+			if err := m.FreeSlots.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MovableCounts", wireType)

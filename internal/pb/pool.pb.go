@@ -268,7 +268,9 @@ type NodeRecord struct {
 	// The memory that the node divides between commands.
 	MemoryMib uint32 `protobuf:"varint,10,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	// The node only routes messages. It is always draining.
-	Router        bool `protobuf:"varint,11,opt,name=router,proto3" json:"router,omitempty"`
+	Router bool `protobuf:"varint,11,opt,name=router,proto3" json:"router,omitempty"`
+	// How often a second one processor runs a fixed computation, as measured at the agent's start.
+	Speed         uint32 `protobuf:"varint,12,opt,name=speed,proto3" json:"speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *NodeRecord) GetRouter() bool {
 	return false
 }
 
+func (x *NodeRecord) GetSpeed() uint32 {
+	if x != nil {
+		return x.Speed
+	}
+	return 0
+}
+
 // NodeLoad covers all builds on a node.
 type NodeLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -356,6 +365,7 @@ type NodeLoad struct {
 	ArtifactsDrained bool `protobuf:"varint,4,opt,name=artifacts_drained,json=artifactsDrained,proto3" json:"artifacts_drained,omitempty"`
 	// Absent while the node takes work.
 	Impairment    *Impairment `protobuf:"bytes,5,opt,name=impairment,proto3" json:"impairment,omitempty"`
+	FreeSlots     *FreeSlots  `protobuf:"bytes,20,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +435,67 @@ func (x *NodeLoad) GetImpairment() *Impairment {
 	return nil
 }
 
+func (x *NodeLoad) GetFreeSlots() *FreeSlots {
+	if x != nil {
+		return x.FreeSlots
+	}
+	return nil
+}
+
+// FreeSlots counts the CPU slots of a node that no command of any build uses or is about to use.
+type FreeSlots struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// Orders the counts of one node, which travel on several links.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreeSlots) Reset() {
+	*x = FreeSlots{}
+	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreeSlots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreeSlots) ProtoMessage() {}
+
+func (x *FreeSlots) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreeSlots.ProtoReflect.Descriptor instead.
+func (*FreeSlots) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FreeSlots) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FreeSlots) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Impairment is a live node's own report of why it should get no work. Such a node is given threads and
 // replicas only if no other node can take them.
 type Impairment struct {
@@ -438,7 +509,7 @@ type Impairment struct {
 
 func (x *Impairment) Reset() {
 	*x = Impairment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +521,7 @@ func (x *Impairment) String() string {
 func (*Impairment) ProtoMessage() {}
 
 func (x *Impairment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[3]
+	mi := &file_allstop_v1_pool_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +534,7 @@ func (x *Impairment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Impairment.ProtoReflect.Descriptor instead.
 func (*Impairment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Impairment) GetKind() ImpairmentKind {
@@ -496,7 +567,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +579,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[4]
+	mi := &file_allstop_v1_pool_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +592,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetRecord() *NodeRecord {
@@ -577,7 +648,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +660,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[5]
+	mi := &file_allstop_v1_pool_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +673,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -647,7 +718,7 @@ type LogConfiguration struct {
 
 func (x *LogConfiguration) Reset() {
 	*x = LogConfiguration{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +730,7 @@ func (x *LogConfiguration) String() string {
 func (*LogConfiguration) ProtoMessage() {}
 
 func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[6]
+	mi := &file_allstop_v1_pool_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +743,7 @@ func (x *LogConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogConfiguration.ProtoReflect.Descriptor instead.
 func (*LogConfiguration) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogConfiguration) GetGeneration() uint32 {
@@ -743,7 +814,7 @@ type BuildRecord struct {
 
 func (x *BuildRecord) Reset() {
 	*x = BuildRecord{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +826,7 @@ func (x *BuildRecord) String() string {
 func (*BuildRecord) ProtoMessage() {}
 
 func (x *BuildRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[7]
+	mi := &file_allstop_v1_pool_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +839,7 @@ func (x *BuildRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRecord.ProtoReflect.Descriptor instead.
 func (*BuildRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildRecord) GetId() uint64 {
@@ -908,7 +979,7 @@ type BuildOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, main starts only once this debug session has set its breakpoints and called Start.
 	DebugSession string `protobuf:"bytes,1,opt,name=debug_session,json=debugSession,proto3" json:"debug_session,omitempty"`
-	// The largest number of nodes to spread threads over; 0 for the default.
+	// The largest number of nodes to use. If it is 0, spawns spread over a default number, and the build adds idle nodes while threads wait for CPU slots.
 	MaxNodes uint32 `protobuf:"varint,2,opt,name=max_nodes,json=maxNodes,proto3" json:"max_nodes,omitempty"`
 	// If set, the build is cancelled when debug_session expires.
 	CancelOnSessionExpiry bool `protobuf:"varint,3,opt,name=cancel_on_session_expiry,json=cancelOnSessionExpiry,proto3" json:"cancel_on_session_expiry,omitempty"`
@@ -922,7 +993,7 @@ type BuildOptions struct {
 
 func (x *BuildOptions) Reset() {
 	*x = BuildOptions{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1005,7 @@ func (x *BuildOptions) String() string {
 func (*BuildOptions) ProtoMessage() {}
 
 func (x *BuildOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[8]
+	mi := &file_allstop_v1_pool_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1018,7 @@ func (x *BuildOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildOptions.ProtoReflect.Descriptor instead.
 func (*BuildOptions) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildOptions) GetDebugSession() string {
@@ -1008,7 +1079,7 @@ type BuildEnd struct {
 
 func (x *BuildEnd) Reset() {
 	*x = BuildEnd{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1091,7 @@ func (x *BuildEnd) String() string {
 func (*BuildEnd) ProtoMessage() {}
 
 func (x *BuildEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[9]
+	mi := &file_allstop_v1_pool_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1104,7 @@ func (x *BuildEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEnd.ProtoReflect.Descriptor instead.
 func (*BuildEnd) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildEnd) GetState() BuildState {
@@ -1118,7 +1189,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1201,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[10]
+	mi := &file_allstop_v1_pool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1214,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredOutcome) GetFormatVersion() uint32 {
@@ -1196,7 +1267,7 @@ type BuildUpdate struct {
 
 func (x *BuildUpdate) Reset() {
 	*x = BuildUpdate{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1279,7 @@ func (x *BuildUpdate) String() string {
 func (*BuildUpdate) ProtoMessage() {}
 
 func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[11]
+	mi := &file_allstop_v1_pool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1292,7 @@ func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildUpdate.ProtoReflect.Descriptor instead.
 func (*BuildUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BuildUpdate) GetBuild() uint64 {
@@ -1334,7 +1405,7 @@ type LogLine struct {
 
 func (x *LogLine) Reset() {
 	*x = LogLine{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1417,7 @@ func (x *LogLine) String() string {
 func (*LogLine) ProtoMessage() {}
 
 func (x *LogLine) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[12]
+	mi := &file_allstop_v1_pool_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1430,7 @@ func (x *LogLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogLine.ProtoReflect.Descriptor instead.
 func (*LogLine) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogLine) GetShard() uint32 {
@@ -1428,7 +1499,7 @@ type LogSegment struct {
 
 func (x *LogSegment) Reset() {
 	*x = LogSegment{}
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1511,7 @@ func (x *LogSegment) String() string {
 func (*LogSegment) ProtoMessage() {}
 
 func (x *LogSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_pool_proto_msgTypes[13]
+	mi := &file_allstop_v1_pool_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1524,7 @@ func (x *LogSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSegment.ProtoReflect.Descriptor instead.
 func (*LogSegment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_pool_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogSegment) GetFormatVersion() uint32 {
@@ -1479,7 +1550,7 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x92\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xa8\x02\n" +
 	"\n" +
 	"NodeRecord\x12$\n" +
 	"\x04peer\x18\x01 \x01(\v2\x10.allstop.v1.PeerR\x04peer\x12:\n" +
@@ -1489,10 +1560,11 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\n" +
 	" \x01(\rR\tmemoryMib\x12\x16\n" +
-	"\x06router\x18\v \x01(\bR\x06router\x1a9\n" +
+	"\x06router\x18\v \x01(\bR\x06router\x12\x14\n" +
+	"\x05speed\x18\f \x01(\rR\x05speed\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x02\n" +
 	"\bNodeLoad\x12\x1f\n" +
 	"\vslot_demand\x18\x01 \x01(\rR\n" +
 	"slotDemand\x12!\n" +
@@ -1502,7 +1574,12 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x11artifacts_drained\x18\x04 \x01(\bR\x10artifactsDrained\x126\n" +
 	"\n" +
 	"impairment\x18\x05 \x01(\v2\x16.allstop.v1.ImpairmentR\n" +
-	"impairment\"T\n" +
+	"impairment\x124\n" +
+	"\n" +
+	"free_slots\x18\x14 \x01(\v2\x15.allstop.v1.FreeSlotsR\tfreeSlots\";\n" +
+	"\tFreeSlots\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"T\n" +
 	"\n" +
 	"Impairment\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.allstop.v1.ImpairmentKindR\x04kind\x12\x16\n" +
@@ -1653,7 +1730,7 @@ func file_allstop_v1_pool_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_pool_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_allstop_v1_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_allstop_v1_pool_proto_goTypes = []any{
 	(NodeHealth)(0),          // 0: allstop.v1.NodeHealth
 	(ImpairmentKind)(0),      // 1: allstop.v1.ImpairmentKind
@@ -1661,65 +1738,67 @@ var file_allstop_v1_pool_proto_goTypes = []any{
 	(*Peer)(nil),             // 3: allstop.v1.Peer
 	(*NodeRecord)(nil),       // 4: allstop.v1.NodeRecord
 	(*NodeLoad)(nil),         // 5: allstop.v1.NodeLoad
-	(*Impairment)(nil),       // 6: allstop.v1.Impairment
-	(*NodeStatus)(nil),       // 7: allstop.v1.NodeStatus
-	(*Shard)(nil),            // 8: allstop.v1.Shard
-	(*LogConfiguration)(nil), // 9: allstop.v1.LogConfiguration
-	(*BuildRecord)(nil),      // 10: allstop.v1.BuildRecord
-	(*BuildOptions)(nil),     // 11: allstop.v1.BuildOptions
-	(*BuildEnd)(nil),         // 12: allstop.v1.BuildEnd
-	(*StoredOutcome)(nil),    // 13: allstop.v1.StoredOutcome
-	(*BuildUpdate)(nil),      // 14: allstop.v1.BuildUpdate
-	(*LogLine)(nil),          // 15: allstop.v1.LogLine
-	(*LogSegment)(nil),       // 16: allstop.v1.LogSegment
-	nil,                      // 17: allstop.v1.NodeRecord.LabelsEntry
-	nil,                      // 18: allstop.v1.Shard.SelectorEntry
-	nil,                      // 19: allstop.v1.BuildRecord.SavedLineCountsEntry
-	nil,                      // 20: allstop.v1.BuildUpdate.SavedLineCountsEntry
-	(*Program)(nil),          // 21: allstop.v1.Program
-	(*ArtifactRef)(nil),      // 22: allstop.v1.ArtifactRef
-	(*Value)(nil),            // 23: allstop.v1.Value
+	(*FreeSlots)(nil),        // 6: allstop.v1.FreeSlots
+	(*Impairment)(nil),       // 7: allstop.v1.Impairment
+	(*NodeStatus)(nil),       // 8: allstop.v1.NodeStatus
+	(*Shard)(nil),            // 9: allstop.v1.Shard
+	(*LogConfiguration)(nil), // 10: allstop.v1.LogConfiguration
+	(*BuildRecord)(nil),      // 11: allstop.v1.BuildRecord
+	(*BuildOptions)(nil),     // 12: allstop.v1.BuildOptions
+	(*BuildEnd)(nil),         // 13: allstop.v1.BuildEnd
+	(*StoredOutcome)(nil),    // 14: allstop.v1.StoredOutcome
+	(*BuildUpdate)(nil),      // 15: allstop.v1.BuildUpdate
+	(*LogLine)(nil),          // 16: allstop.v1.LogLine
+	(*LogSegment)(nil),       // 17: allstop.v1.LogSegment
+	nil,                      // 18: allstop.v1.NodeRecord.LabelsEntry
+	nil,                      // 19: allstop.v1.Shard.SelectorEntry
+	nil,                      // 20: allstop.v1.BuildRecord.SavedLineCountsEntry
+	nil,                      // 21: allstop.v1.BuildUpdate.SavedLineCountsEntry
+	(*Program)(nil),          // 22: allstop.v1.Program
+	(*ArtifactRef)(nil),      // 23: allstop.v1.ArtifactRef
+	(*Value)(nil),            // 24: allstop.v1.Value
 }
 var file_allstop_v1_pool_proto_depIdxs = []int32{
 	3,  // 0: allstop.v1.NodeRecord.peer:type_name -> allstop.v1.Peer
-	17, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
-	6,  // 2: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
-	1,  // 3: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
-	4,  // 4: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
-	0,  // 5: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
-	5,  // 6: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
-	6,  // 7: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
-	18, // 8: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
-	9,  // 9: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
-	9,  // 10: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
-	3,  // 11: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
-	3,  // 12: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
-	21, // 13: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
-	11, // 14: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
-	8,  // 15: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
-	22, // 16: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
-	16, // 17: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
-	19, // 18: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
-	12, // 19: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
-	22, // 20: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
-	2,  // 21: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
-	23, // 22: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
-	22, // 23: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
-	22, // 24: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
-	23, // 25: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
-	8,  // 26: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
-	22, // 27: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
-	16, // 28: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
-	20, // 29: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
-	12, // 30: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
-	22, // 31: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
-	23, // 32: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
-	15, // 33: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	18, // 1: allstop.v1.NodeRecord.labels:type_name -> allstop.v1.NodeRecord.LabelsEntry
+	7,  // 2: allstop.v1.NodeLoad.impairment:type_name -> allstop.v1.Impairment
+	6,  // 3: allstop.v1.NodeLoad.free_slots:type_name -> allstop.v1.FreeSlots
+	1,  // 4: allstop.v1.Impairment.kind:type_name -> allstop.v1.ImpairmentKind
+	4,  // 5: allstop.v1.NodeStatus.record:type_name -> allstop.v1.NodeRecord
+	0,  // 6: allstop.v1.NodeStatus.health:type_name -> allstop.v1.NodeHealth
+	5,  // 7: allstop.v1.NodeStatus.load:type_name -> allstop.v1.NodeLoad
+	7,  // 8: allstop.v1.NodeStatus.impairment:type_name -> allstop.v1.Impairment
+	19, // 9: allstop.v1.Shard.selector:type_name -> allstop.v1.Shard.SelectorEntry
+	10, // 10: allstop.v1.Shard.current:type_name -> allstop.v1.LogConfiguration
+	10, // 11: allstop.v1.Shard.active:type_name -> allstop.v1.LogConfiguration
+	3,  // 12: allstop.v1.LogConfiguration.owner:type_name -> allstop.v1.Peer
+	3,  // 13: allstop.v1.LogConfiguration.backups:type_name -> allstop.v1.Peer
+	22, // 14: allstop.v1.BuildRecord.program:type_name -> allstop.v1.Program
+	12, // 15: allstop.v1.BuildRecord.options:type_name -> allstop.v1.BuildOptions
+	9,  // 16: allstop.v1.BuildRecord.shards:type_name -> allstop.v1.Shard
+	23, // 17: allstop.v1.BuildRecord.log_segments:type_name -> allstop.v1.ArtifactRef
+	17, // 18: allstop.v1.BuildRecord.log_tail:type_name -> allstop.v1.LogSegment
+	20, // 19: allstop.v1.BuildRecord.saved_line_counts:type_name -> allstop.v1.BuildRecord.SavedLineCountsEntry
+	13, // 20: allstop.v1.BuildRecord.end:type_name -> allstop.v1.BuildEnd
+	23, // 21: allstop.v1.BuildRecord.trace_segments:type_name -> allstop.v1.ArtifactRef
+	2,  // 22: allstop.v1.BuildEnd.state:type_name -> allstop.v1.BuildState
+	24, // 23: allstop.v1.BuildEnd.result:type_name -> allstop.v1.Value
+	23, // 24: allstop.v1.BuildEnd.stored_outcome:type_name -> allstop.v1.ArtifactRef
+	23, // 25: allstop.v1.BuildEnd.failure_cut:type_name -> allstop.v1.ArtifactRef
+	24, // 26: allstop.v1.StoredOutcome.result:type_name -> allstop.v1.Value
+	9,  // 27: allstop.v1.BuildUpdate.shards:type_name -> allstop.v1.Shard
+	23, // 28: allstop.v1.BuildUpdate.log_segment:type_name -> allstop.v1.ArtifactRef
+	17, // 29: allstop.v1.BuildUpdate.log_tail:type_name -> allstop.v1.LogSegment
+	21, // 30: allstop.v1.BuildUpdate.saved_line_counts:type_name -> allstop.v1.BuildUpdate.SavedLineCountsEntry
+	13, // 31: allstop.v1.BuildUpdate.end:type_name -> allstop.v1.BuildEnd
+	23, // 32: allstop.v1.BuildUpdate.trace_segment:type_name -> allstop.v1.ArtifactRef
+	24, // 33: allstop.v1.LogLine.attachment:type_name -> allstop.v1.Value
+	16, // 34: allstop.v1.LogSegment.lines:type_name -> allstop.v1.LogLine
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_pool_proto_init() }
@@ -1728,14 +1807,14 @@ func file_allstop_v1_pool_proto_init() {
 		return
 	}
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_pool_proto_msgTypes[11].OneofWrappers = []any{}
+	file_allstop_v1_pool_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_pool_proto_rawDesc), len(file_allstop_v1_pool_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"maps"
+	"slices"
+
+	"allstop/internal/node/executor"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+)
+
+// minSavedTransferSize is the transfer that takes several times as long as the move of a thread.
+const minSavedTransferSize = 8 << 20
+
+// findInputHolder returns the node that has produced much more of inputs than the node called self, or "".
+func findInputHolder(inputs []*pb.ArtifactRef, self string) (holder string) {
+	sizes := map[string]int64{}
+	for _, input := range inputs {
+		sizes[input.Node] += input.Size
+	}
+	largestSize := sizes[self] + minSavedTransferSize - 1
+	for _, name := range slices.Sorted(maps.Keys(sizes)) {
+		if name != "" && sizes[name] > largestSize {
+			holder, largestSize = name, sizes[name]
+		}
+	}
+	return holder
+}
+
+// moveToInputs moves t to the node that holds most of the inputs of request, if that has a free CPU slot. Its only error is errInterrupted.
+func (t *threadRun) moveToInputs(request *pb.CommandRequest) error {
+	b := t.build
+	holder := findInputHolder(executor.ListInputArtifacts(request), b.node.record.Peer.Name)
+	canMove := func() bool { return t.isMovable() && t.host.shard.CanMove(t.image) && b.stepper != t.thread }
+	if holder == "" || !canMove() || !t.fitsEveryCandidate(request) {
+		return nil
+	}
+	var answer *pb.Lease
+	query := &pb.LeaseRequest{Selector: t.getSelector(), Node: holder}
+	b.link.sendRequest(&pb.NodeFrame{Kind: &pb.NodeFrame_LeaseRequest{LeaseRequest: query}}, &query.Id, func(frame *pb.ControllerFrame) {
+		answer = frame.GetLease()
+		t.wakeIfRunnable()
+	})
+	if err := t.waitUntil(pb.Activity_ACTIVITY_CODE, condition{isMet: func() bool { return answer != nil }}); err != nil || len(answer.Shards) == 0 || !canMove() {
+		return err
+	}
+	t.move = &pb.MoveOrder{FromShard: uint32(t.host.id), ToShard: answer.Shards[0]}
+	// This aborts the interpreter, as for any interruption.
+	return t.passGate(pb.Activity_ACTIVITY_COMMAND)
+}
+
+// isMovable reports whether t may go to another shard, at the latest once its log lines are saved.
+func (t *thread) isMovable() bool {
+	return t.host.shard.CanMoveAfterLogSave(t.image) && !t.isPinned && shard.GetHistorySize(t.image) <= maxMovableHistorySize
+}
