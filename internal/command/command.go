@@ -46,6 +46,8 @@ type Process struct {
 	streams []*os.File
 	// slotCount is 0 if the command holds no slot.
 	slotCount int
+	// isPreferred gives the command more of the CPU than others.
+	isPreferred bool
 }
 
 // KilledExitCode is the exit code after SIGKILL.
@@ -191,7 +193,7 @@ func (c *Command) markStarted(process *Process) error {
 		return errors.New("command was already started")
 	}
 	if c.slots != nil {
-		process.slotCount = c.slots.count
+		process.slotCount, process.isPreferred = c.slots.count, c.slots.isPreferred
 	}
 	c.isStarted, c.process = true, *process
 	// A retained command outlives the build that this function refers to.

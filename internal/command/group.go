@@ -45,6 +45,13 @@ func (r *Runner) NewGroup(name string) *Group {
 	return group
 }
 
+// SetUser names the user whose share of the slots the group uses. It must precede the first AcquireSlots.
+func (g *Group) SetUser(name string) {
+	g.runner.mutex.Lock()
+	defer g.runner.mutex.Unlock()
+	g.account.user = name
+}
+
 // FreezeCommands begins to freeze the group and lends its slots to other groups. It never blocks. The channel
 // closes once the kernel has confirmed that no process of the group runs; it never closes if ThawCommands comes
 // first. Repeated calls return the same channel until ThawCommands.

@@ -41,7 +41,7 @@ func (j *job) startProcess() (pid int, err error) {
 		return 0, err
 	}
 	if !j.IsInPlace {
-		if err := errors.Join(lowerPriority(unix.Gettid()), j.limitCoreSize(), j.limitThreads()); err != nil {
+		if err := errors.Join(lowerPriority(unix.Gettid(), request.IsPreferred), j.limitCoreSize(), j.limitThreads()); err != nil {
 			return 0, err
 		}
 	}

@@ -15,6 +15,8 @@ const (
 	// commandNice gives a command a ninth of the agent's weight. At 19, an unprivileged agent would wait
 	// hundreds of milliseconds for a command to stop beside one busy process of normal priority.
 	commandNice = 10
+	// preferredNice gives a command 70% of a core that it shares with two others.
+	preferredNice = 3
 	// commandSlice shortens the round of the run queue. Kernels before Linux 6.12 ignore it.
 	commandSlice = 500 * time.Microsecond
 	// boostNice applies between the request to stop a thread and its stop, when it runs no user code.
@@ -34,13 +36,17 @@ func readNice(tid int) int {
 }
 
 // lowerPriority gives thread tid the priority of commands.
-func lowerPriority(tid int) error {
-	attributes := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(getCommandNice()), Runtime: uint64(commandSlice)}
+func lowerPriority(tid int, isPreferred bool) error {
+	nice := getCommandNice()
+	if isPreferred {
+		nice = max(preferredNice, readNice(tid))
+	}
+	attributes := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice), Runtime: uint64(commandSlice)}
 	// Some sandboxes lack sched_setattr.
 	if unix.SchedSetAttr(tid, &attributes, 0) == nil {
 		return nil
 	}
-	if err := unix.Setpriority(unix.PRIO_PROCESS, tid, getCommandNice()); err != nil {
+	if err := unix.Setpriority(unix.PRIO_PROCESS, tid, nice); err != nil {
 		return fmt.Errorf("lower the priority of thread %d: %w", tid, err)
 	}
 	return nil

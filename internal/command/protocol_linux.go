@@ -32,6 +32,8 @@ type supervisorRequest struct {
 // prepareRequest is accompanied by the descriptors of stdout and stderr, and then by that of stdin or, with
 // AwaitsOutputEnd, by the reading end of stdout.
 type prepareRequest struct {
+	// IsPreferred selects preferredNice.
+	IsPreferred bool
 	// AwaitsOutputEnd makes the command last until no process has stdout open.
 	AwaitsOutputEnd bool
 	// ProcessGroupID is the group that the first process joins, or 0 for a new one.

@@ -1,22 +1,42 @@
 package command
 
-import "container/list"
+import (
+	"cmp"
+	"container/list"
+	"time"
+)
+
+const (
+	// lightUserFactor is how much more of the node each running user must have had than one who passes them.
+	lightUserFactor = 4
+	// minimumUsage, in slot-seconds, keeps builds that start together from passing each other.
+	minimumUsage = 0.1
+)
 
 // slotScheduler divides CPU slots between accounts. It does no I/O, and its caller provides the lock.
 //
-// The next grant goes to the account that uses the fewest slots, and among equals to the oldest request.
-// Within an account, requests are served by ascending rank, and then by age.
+// The next grant goes to the user with the smallest share, among that user's accounts to the one with the smallest, and among
+// equals to the oldest request. Within an account, requests are served by ascending rank, and then by age.
 // If that request does not fit, no other is granted, so requests for many slots do not starve. The slots
 // of a frozen account count as free; after a thaw, more slots than capacity may be in use for a while.
+//
+// A light user passes heavy ones: the command is preferred for the CPU, and may take one slot beyond the capacity.
 type slotScheduler struct {
 	capacity     int
+	getTime      func() time.Time
 	lastSequence uint64
+	// hasExtraSlot is set while the node has the memory for one more command.
+	hasExtraSlot bool
 	// accounts holds every account that uses or waits for a slot.
 	accounts map[*slotAccount]struct{}
+	users    map[string]*slotShare
 }
 
-// slotAccount is the share of one group.
+// slotAccount is the part of one group.
 type slotAccount struct {
+	// user must not change after the first request.
+	user                   string
+	share                  slotShare
 	usedCount, queuedCount int
 	queue                  list.List
 	frozen                 bool
@@ -30,10 +50,12 @@ type slotRequest struct {
 	granted        chan struct{}
 	// element is the position in account.queue; nil once granted.
 	element *list.Element
+	// isPreferred is set at the grant if the request has passed other users.
+	isPreferred bool
 }
 
 func newSlotScheduler(capacity int) slotScheduler {
-	return slotScheduler{capacity: capacity, accounts: map[*slotAccount]struct{}{}}
+	return slotScheduler{capacity: capacity, getTime: time.Now, accounts: map[*slotAccount]struct{}{}, users: map[string]*slotShare{}}
 }
 
 // requestSlots queues a request for count slots, clamped to [1, capacity].
@@ -56,7 +78,7 @@ func (s *slotScheduler) requestSlots(account *slotAccount, count int, rank uint6
 		request.element = account.queue.InsertAfter(request, previous)
 	}
 	account.queuedCount += request.count
-	s.accounts[account] = struct{}{}
+	s.accounts[account], s.users[account.user] = struct{}{}, cmp.Or(s.users[account.user], &slotShare{})
 	s.grantRequests()
 	return request
 }
@@ -68,7 +90,7 @@ func (s *slotScheduler) releaseSlots(request *slotRequest) {
 		account.queue.Remove(request.element)
 		account.queuedCount -= request.count
 	} else {
-		account.usedCount -= request.count
+		s.updateAccount(account, account.usedCount-request.count, account.frozen, s.getTime())
 	}
 	if account.usedCount+account.queuedCount == 0 {
 		delete(s.accounts, account)
@@ -77,49 +99,81 @@ func (s *slotScheduler) releaseSlots(request *slotRequest) {
 }
 
 func (s *slotScheduler) setFrozen(account *slotAccount, frozen bool) {
-	account.frozen = frozen
+	s.updateAccount(account, account.usedCount, frozen, s.getTime())
 	s.grantRequests()
 }
 
+// updateAccount sets the fields of account, and brings its share and that of its user up to now.
+func (s *slotScheduler) updateAccount(account *slotAccount, usedCount int, frozen bool, now time.Time) {
+	account.usedCount, account.frozen = usedCount, frozen
+	if frozen {
+		usedCount = 0
+	}
+	change := usedCount - account.share.activeCount
+	account.share.addActiveSlots(change, now)
+	if user := s.users[account.user]; user != nil {
+		user.addActiveSlots(change, now)
+	}
+}
+
 func (s *slotScheduler) grantRequests() {
-	for {
-		request := s.findNextRequest()
-		if request == nil || request.count > s.getFreeCount() {
+	now := s.getTime()
+	for account := range s.accounts {
+		s.updateAccount(account, account.usedCount, account.frozen, now)
+	}
+	for request := s.findNextRequest(); request != nil; request = s.findNextRequest() {
+		account, capacity := request.account, s.capacity
+		if request.isPreferred = s.isLightUser(s.users[account.user]); request.isPreferred && s.hasExtraSlot && request.count == 1 {
+			capacity++
+		}
+		if s.countActiveSlots()+request.count > capacity {
 			return
 		}
-		account := request.account
 		account.queue.Remove(request.element)
 		account.queuedCount -= request.count
-		account.usedCount += request.count
+		s.updateAccount(account, account.usedCount+request.count, false, now)
 		request.element = nil
 		close(request.granted)
 	}
 }
 
-func (s *slotScheduler) findNextRequest() *slotRequest {
-	var next *slotRequest
+func (s *slotScheduler) findNextRequest() (next *slotRequest) {
 	for account := range s.accounts {
 		if account.frozen || account.queue.Len() == 0 {
 			continue
 		}
 		request := account.queue.Front().Value.(*slotRequest)
-		if next == nil || account.usedCount < next.account.usedCount ||
-			account.usedCount == next.account.usedCount && request.sequence < next.sequence {
+		if next == nil || cmp.Or(
+			compareShares(s.users[account.user], s.users[next.account.user]),
+			compareShares(&account.share, &next.account.share),
+			cmp.Compare(request.sequence, next.sequence),
+		) < 0 {
 			next = request
 		}
 	}
 	return next
 }
 
-func (s *slotScheduler) getFreeCount() int {
-	freeCount := s.capacity
+// isLightUser reports whether commands run, and all of them belong to users who have had far more of the node than user.
+func (s *slotScheduler) isLightUser(user *slotShare) (isLight bool) {
 	for account := range s.accounts {
-		if !account.frozen {
-			freeCount -= account.usedCount
+		if account.share.activeCount > 0 {
+			if isLight = s.users[account.user].recentUsage > lightUserFactor*max(user.recentUsage, minimumUsage); !isLight {
+				break
+			}
 		}
 	}
-	return max(freeCount, 0)
+	return isLight
 }
+
+func (s *slotScheduler) countActiveSlots() (count int) {
+	for account := range s.accounts {
+		count += account.share.activeCount
+	}
+	return count
+}
+
+func (s *slotScheduler) getFreeCount() int { return max(s.capacity-s.countActiveSlots(), 0) }
 
 func (s *slotScheduler) getDemand() int {
 	demand := 0

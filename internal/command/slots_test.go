@@ -1,7 +1,9 @@
 package command
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -77,4 +79,65 @@ func TestRequestsOfOneAccountAreServedByRank(t *testing.T) {
 		require.Nil(t, next.element, "not granted")
 		holder = next
 	}
+}
+
+// newTimedScheduler returns a scheduler whose clock only advanceTime moves.
+func newTimedScheduler(capacity int) (scheduler *slotScheduler, advanceTime func(time.Duration)) {
+	now := time.Unix(1, 0)
+	scheduler = new(newSlotScheduler(capacity))
+	scheduler.getTime = func() time.Time { return now }
+	return scheduler, func(duration time.Duration) { now = now.Add(duration) }
+}
+
+func TestUsersGetEqualTimeWhateverTheirBuildsAndCommands(t *testing.T) {
+	scheduler, advanceTime := newTimedScheduler(1)
+	accounts := []*slotAccount{{user: "many builds"}, {user: "many builds"}, {user: "many builds"}, {user: "short commands"}}
+	durations := map[string]time.Duration{"many builds": time.Second, "short commands": 100 * time.Millisecond}
+	var requests []*slotRequest
+	for _, account := range accounts {
+		requests = append(requests, scheduler.requestSlots(account, 1, 0))
+	}
+	totals := map[*slotAccount]float64{}
+	for range 2000 {
+		index := slices.IndexFunc(requests, isGranted)
+		running, account := requests[index], accounts[index]
+		advanceTime(durations[account.user])
+		totals[account] += durations[account.user].Seconds()
+		requests[index] = scheduler.requestSlots(account, 1, 0)
+		scheduler.releaseSlots(running)
+	}
+	for _, account := range accounts[:3] {
+		require.InEpsilon(t, totals[accounts[3]]/3, totals[account], 0.05)
+	}
+}
+
+func TestLightUserPassesHeavyOnesWithOneExtraSlot(t *testing.T) {
+	scheduler, advanceTime := newTimedScheduler(1)
+	heavy, sibling, light, other := &slotAccount{user: "heavy"}, &slotAccount{user: "heavy"}, &slotAccount{user: "light"}, &slotAccount{user: "other"}
+	require.False(t, scheduler.requestSlots(heavy, 1, 0).isPreferred)
+	advanceTime(10 * time.Second)
+	refused := scheduler.requestSlots(light, 1, 0)
+	require.False(t, isGranted(refused), "the node lacks the memory")
+	scheduler.releaseSlots(refused)
+
+	scheduler.hasExtraSlot = true
+	require.False(t, isGranted(scheduler.requestSlots(sibling, 1, 0)), "a new build of the same user does not pass")
+	passing := scheduler.requestSlots(light, 1, 0)
+	require.True(t, isGranted(passing) && passing.isPreferred)
+	waiting := scheduler.requestSlots(other, 1, 0)
+	require.False(t, isGranted(waiting), "there is one extra slot")
+	advanceTime(time.Second)
+	scheduler.releaseSlots(passing)
+	require.True(t, isGranted(waiting))
+}
+
+func TestFrozenTimeIsNotUsage(t *testing.T) {
+	scheduler, advanceTime := newTimedScheduler(1)
+	account := &slotAccount{user: "debugging"}
+	scheduler.requestSlots(account, 1, 0)
+	advanceTime(time.Second)
+	scheduler.setFrozen(account, true)
+	advanceTime(usageHalfLife)
+	scheduler.setFrozen(account, false)
+	require.InDelta(t, 0.5, scheduler.users[account.user].recentUsage, 0.01)
 }

@@ -107,7 +107,8 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 	request := &prepareRequest{
 		Argv: process.Argv, Env: view.buildEnvironment(process.Env), Directory: t.directory, WorkPath: process.WorkPath,
 		Account: t.platform.account, MemoryLimit: cmp.Or(process.MemoryLimit, math.MaxInt64), Session: process.session,
-		Overlay: process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
+		IsPreferred: process.isPreferred,
+		Overlay:     process.Overlay, IsObserved: process.Observer != nil, ThreadLimits: t.platform.computeThreadLimits(process.slotCount),
 		CorePattern: readCorePattern(),
 	}
 	if !filepath.IsAbs(request.WorkPath) {

@@ -178,7 +178,7 @@ func runUnwinder() error {
 		return err
 	}
 	runtime.LockOSThread()
-	if err := lowerPriority(unix.Gettid()); err != nil {
+	if err := lowerPriority(unix.Gettid(), false); err != nil {
 		return err
 	}
 	for unwinder := native.NewUnwinder(); ; {

@@ -190,6 +190,7 @@ func (b *build) applyAssignment(assignment *pb.Assignment) {
 		if b.source == nil {
 			b.source = assignment.Program
 			index := workspace.NewIndex(func() ([]byte, error) { return b.node.artifacts.ReadArtifact(b.ctx, b.id, b.source.Workspace) })
+			b.commands.SetUser(b.source.Owner)
 			b.executor.SetSubmission(b.source.Owner, index)
 			go b.loadProgram(index)
 		}

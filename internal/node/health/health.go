@@ -31,6 +31,7 @@ var impairmentGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 type Monitor struct {
 	directory string
 	artifacts *artifact.Service
+	runner    *command.Runner
 	disk      diskGuard
 
 	mu      sync.Mutex
@@ -39,7 +40,7 @@ type Monitor struct {
 
 // NewMonitor returns a monitor for the node whose data is in directory.
 func NewMonitor(directory string, artifacts *artifact.Service, runner *command.Runner) *Monitor {
-	m := &Monitor{directory: directory, artifacts: artifacts, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}}
+	m := &Monitor{directory: directory, artifacts: artifacts, runner: runner, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}}
 	m.CheckDisk() // The first heartbeat already has the result.
 	return m
 }
@@ -106,7 +107,9 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 func (m *Monitor) checkMemory() {
 	const kind = pb.ImpairmentKind_IMPAIRMENT_KIND_MEMORY
 	wasShort := m.isImpaired(kind)
-	reason := findMemoryShortage(wasShort)
+	levels := measureMemory()
+	m.runner.SetFreeMemoryShare(computeFreeShare(levels))
+	reason := findMemoryShortage(levels, wasShort)
 	if reason != "" && !wasShort {
 		debug.FreeOSMemory()
 	}

@@ -46,13 +46,24 @@ func findDiskShortage(directory string, wasShort bool) string {
 }
 
 // findMemoryShortage returns why the node should start no more threads, or "".
-func findMemoryShortage(wasShort bool) string {
-	for _, level := range measureMemory() {
+func findMemoryShortage(levels []resourceLevel, wasShort bool) string {
+	for _, level := range levels {
 		if level.isShort(maxMemoryReserve, wasShort) {
 			return fmt.Sprintf("its %d MiB of memory are nearly used up", level.capacity>>20)
 		}
 	}
 	return ""
+}
+
+// computeFreeShare returns the smallest part of a capacity that is free.
+func computeFreeShare(levels []resourceLevel) float64 {
+	share := 1.0
+	for _, level := range levels {
+		if level.capacity > 0 {
+			share = min(share, float64(level.free)/float64(level.capacity))
+		}
+	}
+	return share
 }
 
 // GetMemorySize returns the memory of the machine, or of the agent's control group if that is less; 0 if unknown.
