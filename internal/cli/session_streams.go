@@ -11,6 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"allstop/internal/client"
+	"allstop/internal/clientagent"
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
 )
@@ -40,7 +41,7 @@ func (app *application) runInteractiveSession(ctx context.Context, pool *client.
 		start.TerminalSize, start.TerminalType = readTerminalSize(stdout), cmp.Or(os.Getenv("TERM"), "xterm")
 	}
 	var originalState *term.State
-	exitCode, err := pool.RunSession(ctx, client.Session{Start: start, Stdout: app.Stdout, Stderr: app.Stderr,
+	exitCode, err := clientagent.RunSession(ctx, pool, client.Session{Start: start, Stdout: app.Stdout, Stderr: app.Stderr,
 		HandleStarted: func(ctx context.Context) <-chan *pb.SessionInput {
 			input := sessionInput{ctx, make(chan *pb.SessionInput)}
 			if start.TerminalSize != nil {

@@ -15,13 +15,15 @@ import (
 
 	"allstop/internal/archive"
 	"allstop/internal/client"
+	"allstop/internal/clientagent"
 	"allstop/internal/debugger"
 	"allstop/internal/limits"
 	"allstop/internal/pb"
 )
 
 const sessionTargetHelp = `THREAD must be in a command of a stopped build, or have failed because of its command. A node keeps
-the command of a failed thread for up to 24 hours, also after the build has ended.`
+the command of a failed thread for up to 24 hours, also after the build has ended. A Ninja edge that
+runs locally can be opened only on that machine, by the same account, and until the build ends.`
 
 func (app *application) newShellCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -131,7 +133,7 @@ func downloadExport(ctx context.Context, pool *client.Client, start *pb.SessionS
 		return withExitCode(exitUsage, err)
 	}
 	defer os.RemoveAll(file.Name())
-	_, err = pool.RunSession(ctx, client.Session{Start: start, Stdout: file, Stderr: io.Discard})
+	_, err = clientagent.RunSession(ctx, pool, client.Session{Start: start, Stdout: file, Stderr: io.Discard})
 	if err = cmp.Or(err, file.Close()); err == nil {
 		err = archive.UnpackFile(file.Name(), pb.ArtifactKind_ARTIFACT_KIND_DIRECTORY)
 	}

@@ -21,6 +21,7 @@ import (
 
 // Client holds the connections to the controllers of one pool.
 type Client struct {
+	config *Config
 	dialer *transport.Dialer
 	router *router
 	user   identity.Identity
@@ -38,8 +39,11 @@ func New(config *Config) (*Client, error) {
 	connect := func(address string) (grpc.ClientConnInterface, error) {
 		return dialer.GetConnection(transport.Target{Address: address, Role: identity.RoleController})
 	}
-	return &Client{dialer: dialer, router: newRouter(config.Controllers, connect, dialer.CountTraffic()), user: credentials.GetIdentity()}, nil
+	return &Client{config: config, dialer: dialer, router: newRouter(config.Controllers, connect, dialer.CountTraffic()), user: credentials.GetIdentity()}, nil
 }
+
+// Clone returns a client with its own connections, on which the transfers of c cause no delay.
+func (c *Client) Clone() (*Client, error) { return New(c.config) }
 
 // Close closes all connections.
 func (c *Client) Close() { c.dialer.Close() }

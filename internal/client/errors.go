@@ -23,6 +23,9 @@ type callError struct{ err error }
 func (e *callError) Error() string { return statusPrefixPattern.ReplaceAllString(e.err.Error(), "") }
 func (e *callError) Unwrap() error { return e.err }
 
+// WrapCallError gives the error of a gRPC call the form of those that a Client returns.
+func WrapCallError(err error) error { return &callError{err} }
+
 // classifyStreamEnd converts the error that ended a WatchBuild stream before the end of the build.
 // A clean end is success only if the caller does not follow the build.
 func classifyStreamEnd(err error, follow bool) error {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/artifact"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
@@ -54,6 +55,7 @@ func (c *controller) inspectCommands(ctx context.Context, request *pb.InspectCom
 		}
 		isListed[target.Thread], targetsByNode[target.Node] = true, append(targetsByNode[target.Node], target)
 	}
+	delete(targetsByNode, ids.ClientNode)
 	if targets := targetsByNode[""]; targets != nil {
 		clear(targetsByNode)
 		for _, node := range c.ListNodes() {
@@ -129,14 +131,22 @@ func (g *nativeGateway) InspectCommands(request *pb.InspectCommandsRequest, stre
 		return err
 	}
 	send := authorizeStream(g.controller, access, stream.Send)
-	return g.controller.inspectCommands(stream.Context(), request, func(answer nodeInspection) error {
+	isAnswered := map[uint32]bool{}
+	sendAnswer := func(answer nodeInspection) error {
 		for _, command := range answer.commands {
+			isAnswered[command.Thread] = true
 			if err := send(command); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
+	}
+	if err := g.controller.inspectCommands(stream.Context(), request, sendAnswer); err != nil || access.coordinator == nil {
+		return err
+	}
+	// The client also has the failed command of a thread that is back on its node.
+	request.Targets = slices.DeleteFunc(request.Targets, func(target *pb.CommandTarget) bool { return isAnswered[target.Thread] })
+	return sendAnswer(nodeInspection{commands: access.coordinator.InspectClientCommands(stream.Context(), request)})
 }
 
 // locateCommand returns a connection to the node that has the command of start, and sets the target's node.
@@ -179,7 +189,11 @@ func (g *nativeGateway) RunSession(client grpc.BidiStreamingServer[pb.SessionInp
 		return status.Errorf(codes.InvalidArgument, "the session has no target, or the unknown kind %d", start.Kind)
 	}
 	connection, err := c.locateCommand(ctx, start)
-	if err != nil {
+	if status.Code(err) == codes.NotFound && len(access.record.Options.GetClientKeyDigest()) > 0 {
+		// A session starts a program, which the pool must not be able to do on a user's machine.
+		return status.Errorf(codes.NotFound, "no node has a command of thread %d of build b-%d; a command that runs on the build's client can be "+
+			"opened only on that machine, by the account that started the build, and until the build ends", start.Target.Thread, start.Build)
+	} else if err != nil {
 		return err
 	}
 	detail := fmt.Sprintf("thread %d on %s %s", start.Target.Thread, start.Target.Node, strings.Join(start.Argv, " "))

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,6 +61,8 @@ type Coordinator struct {
 	store            messageStore
 	recordStopExpiry func() error
 	loop             *eventloop.Loop
+	// client is nil unless the build has a client agent.
+	client *clientLink
 
 	// done ends when RunBuild returns or a node reveals a higher term.
 	done context.Context
@@ -115,6 +118,7 @@ func New(config Config) *Coordinator {
 	}
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	c.threads.PlaceThread(shard.NewMainInfo(), ids.MainShard)
+	c.client = newClientLink(config.Record)
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.running, c.stopRunning = context.WithCancel(c.done)
 	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Loop: c.loop, Threads: c.threads, MaxStopDuration: config.MaxStopDuration})
@@ -138,6 +142,7 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 			c.stop()
 		}
 	})
+	group.Go(func() { c.monitorClient(c.done) })
 	var workers sync.WaitGroup
 	workers.Go(func() { c.runPlacement(c.running) })
 	workers.Go(func() { c.runLogSaver(c.running) })
@@ -156,6 +161,9 @@ func (c *Coordinator) HandleNodeChange() { c.placementSignal.NotifyReceiver() }
 
 func (c *Coordinator) sendFrame(frame *pb.ControllerFrame, nodes ...string) {
 	frame.Build, frame.Term = c.record.Id, c.record.Term
+	if slices.Contains(nodes, ids.ClientNode) {
+		c.client.sendFrame(frame)
+	}
 	c.pool.SendFrame(frame, nodes...)
 }
 

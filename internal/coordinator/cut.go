@@ -30,6 +30,7 @@ func (c *Coordinator) writeFailureCut(requestTime time.Time) *pb.ArtifactRef {
 	ctx, cancel := context.WithDeadline(c.done, requestTime.Add(failedLogTimeout))
 	defer cancel()
 	c.waitForOwners(cutTimeout-time.Since(requestTime), func(_ *pb.Shard, owner *member) bool { return owner.cut != nil })
+	c.waitForClientCut(cutTimeout - time.Since(requestTime))
 	nodes := newNodeIndex(c.pool.ListNodes())
 	var cut *pb.FailureCut
 	c.loop.RunEvent(func() { cut = c.describeCut(nodes) })
@@ -55,6 +56,9 @@ func (c *Coordinator) describeCut(nodes nodeIndex) *pb.FailureCut {
 			shard.Threads = c.threads.ListShardThreads(ids.Shard(record.Id))
 		}
 		cut.Shards = append(cut.Shards, shard)
+	}
+	if c.client != nil {
+		cut.Nodes = append(cut.Nodes, c.client.describeCutNode())
 	}
 	return cut
 }

@@ -137,7 +137,7 @@ func (c *Coordinator) requestLastState() {
 	}
 	nodes := slices.Sorted(maps.Keys(c.members))
 	if c.pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
-		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, nodes...)
+		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, append(nodes, ids.ClientNode)...)
 	}
 	// A node answers an assignment that has the program with the whole state of its shards, unless it is still recovering them.
 	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Program: c.record.Program}}}, nodes...)
@@ -175,6 +175,7 @@ func (c *Coordinator) endMembers() {
 	nodes := newNodeIndex(c.pool.ListNodes())
 	var pending []*member
 	c.loop.RunEvent(func() {
+		pending = c.endClient()
 		for name, m := range c.members {
 			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_End{End: true}}, name)
 			if nodes.byName[name].GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE {
@@ -214,7 +215,7 @@ func (c *Coordinator) KillBuild(ctx context.Context, user string) (*pb.BuildStat
 // describeSurvivors has a line for each reason to think that a command of the ended build still has a process.
 func (c *Coordinator) describeSurvivors() string {
 	var lines []string
-	for name, m := range c.members {
+	for name, m := range c.iterateMembersAndClient {
 		if !m.ended {
 			lines = append(lines, name+" has not confirmed that the build's commands are dead")
 		}

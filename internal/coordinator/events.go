@@ -32,6 +32,8 @@ func (c *Coordinator) HandleFrame(node string, frame *pb.NodeFrame) {
 				c.releaseReport(node, m)
 			}
 		})
+	case *pb.NodeFrame_ClientRequest:
+		c.handleClientRequest(node, kind.ClientRequest)
 	case *pb.NodeFrame_Events, *pb.NodeFrame_LeaseRequest, *pb.NodeFrame_SlotStatus:
 		c.loop.PostEvent(eventloop.Bulk, func() { c.applyFrame(node, frame) })
 	default:
@@ -177,6 +179,7 @@ func (c *Coordinator) applyShardEvents(node string, events *pb.ShardEvents) {
 		c.placementSignal.NotifyReceiver()
 	default:
 		c.threads.ApplyEvents(events)
+		c.announceEndedThreads(events.Ended)
 		c.termination.applyEvents(events)
 		c.appendLines(c.debug.AdmitLines(c.log.receiveLines(events.Lines)))
 		c.addSpans(events)

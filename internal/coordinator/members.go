@@ -99,7 +99,7 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	c.nodes = newNodeIndex(c.pool.ListNodes())
 	c.slots.setShards(shards)
 	c.slots.applyHeartbeats(c.nodes)
-	c.debug.SetTopology(shards, c.nodes.all, time.Now())
+	c.updateTopology()
 	// The lines of a shard that has left a node no longer hold its report.
 	for name, m := range c.members {
 		c.releaseReport(name, m)
@@ -112,6 +112,6 @@ func (c *Coordinator) refreshTopology(nodes []*pb.NodeStatus) {
 		return left.Health == right.Health && left.Record.Peer.EqualVT(right.Record.Peer)
 	}) {
 		c.nodes = newNodeIndex(nodes)
-		c.debug.SetTopology(c.shards, nodes, time.Now())
+		c.updateTopology()
 	}
 }

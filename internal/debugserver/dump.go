@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -24,6 +25,10 @@ func (s *Server) GetNodeDump(ctx context.Context, user string, request *pb.GetNo
 		})
 		if index < 0 {
 			return status.Errorf(codes.FailedPrecondition, "node %.100q is not stopped in epoch %d", request.Node, revision.Snapshot.Epoch)
+		}
+		if shard, found := revision.FindReportingShard(ids.Thread(request.Thread)); found && request.Node == ids.ClientNode {
+			// The recording of a thread that is shown on the client is on its node.
+			index = int(revision.Shards[shard].Node)
 		}
 		inspection, err = s.inspectNode(uint32(index), &pb.NodeRequest{Kind: &pb.NodeRequest_Dump{Dump: &pb.DumpRequest{Thread: request.Thread}}}, 0)
 		return err

@@ -63,10 +63,16 @@ func (s *Server) startQuery(revision *snapshot.Revision, query *pb.Query) (*node
 	if thread.State != pb.ThreadState_THREAD_STATE_STOPPED {
 		return nil, status.Errorf(codes.FailedPrecondition, "thread %d is not stopped in epoch %d", query.Thread, revision.Snapshot.Epoch)
 	}
-	if _, found := revision.FindReportingShard(ids.Thread(query.Thread)); !found {
+	shard, found := revision.FindReportingShard(ids.Thread(query.Thread))
+	if !found {
 		return nil, nil
 	}
-	return s.inspectNode(thread.Node, &pb.NodeRequest{Kind: &pb.NodeRequest_Query{Query: query}}, 0)
+	// Of a thread that is shown on the client, only the command is there.
+	node := revision.Shards[shard].Node
+	if query.GetCommand() {
+		node = thread.Node
+	}
+	return s.inspectNode(node, &pb.NodeRequest{Kind: &pb.NodeRequest_Query{Query: query}}, 0)
 }
 
 // RestartThread restarts a thread from its checkpoint, at once or when the build next runs.

@@ -97,8 +97,11 @@ func mergeReports(content *pb.Dump, cut *pb.FailureCut, parts []*pb.NodeDump) er
 			shards[id].State = pb.ThreadState_THREAD_STATE_LOST
 		}
 	}
-	revision := snapshot.NewRevision(shards, nil).ListThreads()
-	content.Snapshot = revision.Snapshot
+	revision := snapshot.NewRevision(shards, nil)
+	if index := slices.IndexFunc(cut.Nodes, func(node *pb.CutNode) bool { return node.Node.GetName() == ids.ClientNode }); index >= 0 {
+		revision.SetClient(uint32(index), cut.Nodes[index].Node.State, reports[index])
+	}
+	content.Snapshot = revision.ListThreads().Snapshot
 	content.Snapshot.Build, content.Snapshot.Revision = content.Status.Build, 1
 	for index, node := range cut.Nodes {
 		content.Snapshot.Nodes = append(content.Snapshot.Nodes, node.Node)

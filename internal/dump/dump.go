@@ -3,6 +3,7 @@
 package dump
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,5 +104,12 @@ func AddNodeDumps(content *pb.Dump, parts []*pb.NodeDump) {
 		content.Threads = append(content.Threads, part.GetThreads()...)
 		content.Archives = append(content.Archives, part.GetArchives()...)
 		content.Commands = append(content.Commands, part.GetCommands()...)
+	}
+	for _, part := range parts {
+		if len(part.GetClientCommands()) > 0 {
+			for _, recording := range content.Threads {
+				recording.Command = cmp.Or(recording.Command, part.ClientCommands[recording.GetInfo().GetId()])
+			}
+		}
 	}
 }

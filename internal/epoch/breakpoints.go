@@ -28,7 +28,7 @@ func (c *Coordinator) ReplaceBreakpoints(breakpoints *pb.BreakpointSet, now time
 
 // mayMissBreakpoints reports whether the node's threads can run without the present breakpoints.
 func (m *member) mayMissBreakpoints() bool {
-	return m.mayRun() && !m.hasBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE
+	return !m.isClient() && (m.mayRun() && !m.hasBreakpoints || m.unprobed && m.mode == pb.Mode_MODE_PROBE)
 }
 
 // AreBreakpointsApplied reports whether every node will honour the present breakpoints, except those that

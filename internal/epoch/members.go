@@ -20,7 +20,7 @@ func getNodeIncarnation(peer *pb.Peer) nodeIncarnation {
 	return nodeIncarnation{peer.GetName(), peer.GetIncarnation()}
 }
 
-// member is a node that owns a shard of the build. Only members get directives. A restarted node is another member.
+// member is a node that owns a shard of the build, or its client agent. Only members get directives. A restarted node is another member.
 type member struct {
 	nodeIncarnation
 	labels map[string]string
@@ -159,8 +159,8 @@ func (c *Coordinator) updateMembers(nodes []*pb.NodeStatus) (contacted []*member
 	}
 	previousMembers := c.membersByName
 	c.members, c.membersByName = nil, make(map[string]*member, len(previousMembers))
-	for _, shard := range c.shards {
-		owner, status := shard.owner, statuses[shard.owner.name]
+	for owner := range c.iterateCandidates {
+		status := statuses[owner.name]
 		if status == nil || getNodeIncarnation(status.Record.Peer) != owner || c.membersByName[owner.name] != nil {
 			continue
 		}

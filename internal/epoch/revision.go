@@ -136,6 +136,7 @@ func (c *Coordinator) mergeReports(r *revision, shards []snapshot.Shard, publish
 		}
 	}
 	r.Revision = snapshot.NewRevision(shards, hits)
+	r.addClient()
 	r.Snapshot.Build, r.Snapshot.Nodes, r.Snapshot.RunDigest = c.config.Build, nodes, r.computeRunDigest()
 }
 

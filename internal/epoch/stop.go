@@ -141,6 +141,7 @@ func (c *Coordinator) HandleReport(node string, report *snapshot.Report, now tim
 	}
 	c.publishIfReady(now)
 	c.announceLateReport(m, now)
+	c.announceLateClient(m)
 }
 
 func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time) {
@@ -198,6 +199,7 @@ func (c *Coordinator) publishIfReady(now time.Time) {
 	if lacksCause {
 		c.emitNotice("A thread on %s caused this stop, but that node has not confirmed it within %v.", s.requester.name, RequesterTimeout)
 	}
+	c.announceMissingClient(r)
 	if names := r.listUnlistedNodes(); len(names) > 0 {
 		c.emitNotice("The threads on %s may be missing from this stop until the new coordinator has learned of them.", formatNodeNames(names))
 	}

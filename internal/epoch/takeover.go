@@ -20,9 +20,9 @@ type takeover struct {
 	clocks []buildClock
 }
 
-func (t *takeover) addStatus(status *pb.GateStatus, now time.Time) {
+func (t *takeover) addStatus(m *member, status *pb.GateStatus, now time.Time) {
 	t.statuses = append(t.statuses, status)
-	if status.RunCount == 0 {
+	if status.RunCount == 0 || m.isClient() {
 		return
 	}
 	clock := buildClock{baseNs: status.ClockNs}
@@ -47,7 +47,7 @@ func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now t
 	m.unprobed = false
 	switch {
 	case c.phase == PhaseProbing:
-		c.takeover.addStatus(status, now)
+		c.takeover.addStatus(m, status, now)
 		c.finishProbingIfAnswered(now)
 	case c.isDebugged() && c.isInterrupted(status):
 		c.openEpoch(&stop{inherited: true, stepCancelled: status.HasStep}, now)

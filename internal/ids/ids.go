@@ -8,6 +8,9 @@ type Thread uint32
 // Shard identifies a shard within its build. It is the index of the shard in the build's shard table.
 type Shard uint32
 
+// ClientNode stands for the client agent of a build wherever a node name does. It is not a valid name of a node.
+const ClientNode = "(client)"
+
 // MainThread runs the function main, in MainShard.
 const (
 	MainThread Thread = 1

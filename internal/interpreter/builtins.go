@@ -33,6 +33,7 @@ var getBuiltins = sync.OnceValue(func() starlark.StringDict {
 	}
 	for name, implementation := range map[string]func(*Thread, call) (starlark.Value, error){
 		"breakpoint":        callBreakpoint,
+		"call_client":       callClient,
 		"cancel_thread":     cancelThread,
 		"continue_as":       continueAs,
 		"flush_artifact":    flushArtifact,
@@ -46,6 +47,7 @@ var getBuiltins = sync.OnceValue(func() starlark.StringDict {
 		"run_command":       runCommand,
 		"run_on_user_files": runOnUserFiles,
 		"run_in_tree":       runInTree,
+		"run_on_client":     runOnClient,
 		"save_checkpoint":   saveCheckpoint,
 		"send_message":      sendMessage,
 		"sleep_ms":          sleepThread,

@@ -106,6 +106,8 @@ const (
 	RecordedErrorSize = 8 << 10
 	// NodeDumpSize bounds one node's part of a dump, or of the cut of a failed build, without what the node has spilled.
 	NodeDumpSize = ReadSize
+	// ClientDumpSize bounds the part of a client agent, which the coordinator stores together with the rest of the cut.
+	ClientDumpSize = 16 << 20
 	// CutFailureCount bounds the failed threads that the cut of a failed build lists.
 	CutFailureCount = 1000
 	// DumpSize bounds a dump file.

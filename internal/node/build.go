@@ -166,6 +166,8 @@ func (b *build) handleFrame(session *membership.Session, frame *pb.ControllerFra
 		b.link.dispatchResponse(kind.Lease.Id, frame)
 	case *pb.ControllerFrame_HitCountResponse:
 		b.link.dispatchResponse(kind.HitCountResponse.Id, frame)
+	case *pb.ControllerFrame_ClientAnswer:
+		b.link.dispatchResponse(kind.ClientAnswer.Id, frame)
 	case *pb.ControllerFrame_Move:
 		b.balancer.applyMove(kind.Move)
 	case *pb.ControllerFrame_Request:

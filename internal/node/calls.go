@@ -104,6 +104,8 @@ func (t *threadRun) prepareCall(request *pb.Request, call *pb.CallRecord) (err e
 			call.Request = request
 		}
 		return err
+	case *pb.Request_ClientCall:
+		return t.callClient(kind.ClientCall, call)
 	case *pb.Request_WriteArtifact:
 		ref, err := t.writeArtifact(kind.WriteArtifact)
 		if call.Outcome = (&pb.Outcome{Artifact: ref}); len(kind.WriteArtifact) <= maxInlineSize {

@@ -41,7 +41,7 @@ func (t *threadRun) runCommand(request *pb.CommandRequest) (result *pb.CommandRe
 	}
 	job.HandleExit = func(result *pb.CommandResult) { t.host.recordCommandExit(span, result) }
 	b.executor.EnqueueJob(job, !t.hasRunCommand)
-	t.job, t.hasRunCommand = job, true
+	t.job, t.hasRunCommand, t.client.failedCommand = job, true, nil
 	if t.fitsEveryCandidate(request) {
 		b.balancer.addThread(t.thread)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"allstop/internal/ids"
+	"allstop/internal/interpreter"
 	"allstop/internal/node/gate"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
@@ -64,6 +65,8 @@ func (b *build) answerQuery(query *pb.Query, respond func(*pb.NodeResponse)) {
 	switch t := b.threads[ids.Thread(query.Thread)]; {
 	case t == nil || t.getState() != pb.ThreadState_THREAD_STATE_STOPPED:
 		respond(&pb.NodeResponse{Error: fmt.Sprintf("thread %d is not stopped on %s", query.Thread, b.node.record.Peer.Name)})
+	case query.GetCommand() && t.client.failedCommand != nil:
+		respond(&pb.NodeResponse{Query: interpreter.QueryCommand(t.client.failedCommand, query)})
 	case query.GetCommand():
 		respond(&pb.NodeResponse{Query: b.executor.QueryJob(cmp.Or(t.job, t.failedJob), query)})
 	case t.interpreter == nil:

@@ -37,7 +37,7 @@ type pendingRequest struct {
 }
 
 func newCoordinatorLink(build uint64, nodeName string, firstSequence uint64) *coordinatorLink {
-	return &coordinatorLink{build: build, nodeName: nodeName, eventSequence: firstSequence, requests: map[uint64]pendingRequest{}}
+	return &coordinatorLink{build: build, nodeName: nodeName, eventSequence: firstSequence, lastRequestID: firstSequence, requests: map[uint64]pendingRequest{}}
 }
 
 // adoptSession follows the coordinator that has sent a frame with term on session.

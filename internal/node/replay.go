@@ -60,7 +60,7 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 	if ref := request.GetReadArtifact(); ref.GetSize() > maxInlineSize && outcome.Error == "" {
 		outcome, err = t.readArtifact(ref)
 	}
-	if t.isRecovering && r.offset >= max(t.image.EffectOffset, t.image.CheckpointOffset) && len(outcome.GetCommand().GetOutputs()) > 0 {
+	if t.isRecovering && r.offset >= max(t.image.EffectOffset, t.image.CheckpointOffset, t.image.ClientCallOffset) && len(outcome.GetCommand().GetOutputs()) > 0 {
 		// No other thread has seen these outputs. If they are lost, running the command again is
 		// right even if it then produces different ones.
 		if err := t.checkOutputs(outcome.Command.Outputs); errors.Is(err, artifact.ErrLost) && t.rewindHistory(&pb.RewindRecord{Offset: r.offset}, "") == nil {

@@ -46,7 +46,7 @@ func (b *build) DescribeState(report *pb.Report) {
 func (t *thread) newReport() *pb.ThreadReport {
 	report := &pb.ThreadReport{
 		Info: t.image.Info, State: t.getState(), Activity: t.activity, Attempt: t.image.Attempt,
-		MailboxCount: uint32(len(t.image.Mailbox)),
+		MailboxCount: uint32(len(t.image.Mailbox)), IsOnClient: t.image.OpenClientCall == pb.Operation_OPERATION_RUN_ON_CLIENT,
 	}
 	if report.State != pb.ThreadState_THREAD_STATE_STOPPED {
 		return report

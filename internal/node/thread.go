@@ -80,6 +80,7 @@ type thread struct {
 	commandRunCount uint64
 	// lastWakeup is zero once the trace has it.
 	lastWakeup tracedWakeup
+	client     clientCallState
 }
 
 func (b *build) startThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) {
@@ -129,6 +130,7 @@ func (t *thread) runGoroutine() {
 		if result := t.runAttempt(); result != nil {
 			t.endWithResult(result)
 		}
+		t.resetClientCalls()
 	}
 }
 

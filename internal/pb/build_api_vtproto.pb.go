@@ -79,6 +79,11 @@ func (m *BuildStatus) CloneVT() *BuildStatus {
 		copy(tmpContainer, rhs)
 		r.Debuggers = tmpContainer
 	}
+	if rhs := m.ClientKeyDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ClientKeyDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -548,6 +553,9 @@ func (this *BuildStatus) EqualVT(that *BuildStatus) bool {
 		}
 	}
 	if this.Queued != that.Queued {
+		return false
+	}
+	if string(this.ClientKeyDigest) != string(that.ClientKeyDigest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1227,6 +1235,15 @@ func (m *BuildStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ClientKeyDigest) > 0 {
+		i -= len(m.ClientKeyDigest)
+		copy(dAtA[i:], m.ClientKeyDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClientKeyDigest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Queued {
 		i--
@@ -2324,6 +2341,10 @@ func (m *BuildStatus) SizeVT() (n int) {
 	if m.Queued {
 		n += 3
 	}
+	l = len(m.ClientKeyDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3284,6 +3305,40 @@ func (m *BuildStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Queued = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientKeyDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClientKeyDigest = append(m.ClientKeyDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.ClientKeyDigest == nil {
+				m.ClientKeyDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

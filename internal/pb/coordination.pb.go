@@ -44,6 +44,8 @@ type NodeFrame struct {
 	//	*NodeFrame_Ended
 	//	*NodeFrame_SlotStatus
 	//	*NodeFrame_Cut
+	//	*NodeFrame_ClientRequest
+	//	*NodeFrame_ClientAnswer
 	Kind          isNodeFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -206,6 +208,24 @@ func (x *NodeFrame) GetCut() *StoredPart {
 	return nil
 }
 
+func (x *NodeFrame) GetClientRequest() *ClientRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeFrame_ClientRequest); ok {
+			return x.ClientRequest
+		}
+	}
+	return nil
+}
+
+func (x *NodeFrame) GetClientAnswer() *ClientAnswer {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeFrame_ClientAnswer); ok {
+			return x.ClientAnswer
+		}
+	}
+	return nil
+}
+
 type isNodeFrame_Kind interface {
 	isNodeFrame_Kind()
 }
@@ -256,6 +276,15 @@ type NodeFrame_Cut struct {
 	Cut *StoredPart `protobuf:"bytes,25,opt,name=cut,proto3,oneof"`
 }
 
+type NodeFrame_ClientRequest struct {
+	ClientRequest *ClientRequest `protobuf:"bytes,50,opt,name=client_request,json=clientRequest,proto3,oneof"`
+}
+
+type NodeFrame_ClientAnswer struct {
+	// From a client agent.
+	ClientAnswer *ClientAnswer `protobuf:"bytes,51,opt,name=client_answer,json=clientAnswer,proto3,oneof"`
+}
+
 func (*NodeFrame_GateStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_StopRequest) isNodeFrame_Kind() {}
@@ -278,6 +307,10 @@ func (*NodeFrame_SlotStatus) isNodeFrame_Kind() {}
 
 func (*NodeFrame_Cut) isNodeFrame_Kind() {}
 
+func (*NodeFrame_ClientRequest) isNodeFrame_Kind() {}
+
+func (*NodeFrame_ClientAnswer) isNodeFrame_Kind() {}
+
 // ControllerFrame goes from a build's coordinator to a node. Directives use the control link, the others the bulk link.
 type ControllerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -295,6 +328,9 @@ type ControllerFrame struct {
 	//	*ControllerFrame_Move
 	//	*ControllerFrame_TakeCut
 	//	*ControllerFrame_TunnelOffer
+	//	*ControllerFrame_ClientAnswer
+	//	*ControllerFrame_ClientRequest
+	//	*ControllerFrame_EndedThreads
 	Kind          isControllerFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -441,6 +477,33 @@ func (x *ControllerFrame) GetTunnelOffer() *TunnelOffer {
 	return nil
 }
 
+func (x *ControllerFrame) GetClientAnswer() *ClientAnswer {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_ClientAnswer); ok {
+			return x.ClientAnswer
+		}
+	}
+	return nil
+}
+
+func (x *ControllerFrame) GetClientRequest() *ClientRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_ClientRequest); ok {
+			return x.ClientRequest
+		}
+	}
+	return nil
+}
+
+func (x *ControllerFrame) GetEndedThreads() *EndedThreads {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_EndedThreads); ok {
+			return x.EndedThreads
+		}
+	}
+	return nil
+}
+
 type isControllerFrame_Kind interface {
 	isControllerFrame_Kind()
 }
@@ -488,6 +551,19 @@ type ControllerFrame_TunnelOffer struct {
 	TunnelOffer *TunnelOffer `protobuf:"bytes,30,opt,name=tunnel_offer,json=tunnelOffer,proto3,oneof"`
 }
 
+type ControllerFrame_ClientAnswer struct {
+	ClientAnswer *ClientAnswer `protobuf:"bytes,50,opt,name=client_answer,json=clientAnswer,proto3,oneof"`
+}
+
+type ControllerFrame_ClientRequest struct {
+	// The following go to a client agent.
+	ClientRequest *ClientRequest `protobuf:"bytes,51,opt,name=client_request,json=clientRequest,proto3,oneof"`
+}
+
+type ControllerFrame_EndedThreads struct {
+	EndedThreads *EndedThreads `protobuf:"bytes,52,opt,name=ended_threads,json=endedThreads,proto3,oneof"`
+}
+
 func (*ControllerFrame_Directive) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Assignment) isControllerFrame_Kind() {}
@@ -508,6 +584,57 @@ func (*ControllerFrame_TakeCut) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_TunnelOffer) isControllerFrame_Kind() {}
 
+func (*ControllerFrame_ClientAnswer) isControllerFrame_Kind() {}
+
+func (*ControllerFrame_ClientRequest) isControllerFrame_Kind() {}
+
+func (*ControllerFrame_EndedThreads) isControllerFrame_Kind() {}
+
+// EndedThreads lets a client agent discard the answers that it keeps for these threads.
+type EndedThreads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Threads       []uint32               `protobuf:"varint,1,rep,packed,name=threads,proto3" json:"threads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedThreads) Reset() {
+	*x = EndedThreads{}
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedThreads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedThreads) ProtoMessage() {}
+
+func (x *EndedThreads) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedThreads.ProtoReflect.Descriptor instead.
+func (*EndedThreads) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EndedThreads) GetThreads() []uint32 {
+	if x != nil {
+		return x.Threads
+	}
+	return nil
+}
+
 // TunnelOffer asks a node to dial a controller, where a member waits that cannot dial the node.
 type TunnelOffer struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -519,7 +646,7 @@ type TunnelOffer struct {
 
 func (x *TunnelOffer) Reset() {
 	*x = TunnelOffer{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +658,7 @@ func (x *TunnelOffer) String() string {
 func (*TunnelOffer) ProtoMessage() {}
 
 func (x *TunnelOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[2]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +671,7 @@ func (x *TunnelOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelOffer.ProtoReflect.Descriptor instead.
 func (*TunnelOffer) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TunnelOffer) GetControllerAddress() string {
@@ -577,7 +704,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +716,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[3]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +729,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Assignment) GetProgram() *Program {
@@ -640,7 +767,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +779,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[4]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +792,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseRequest) GetId() uint64 {
@@ -712,7 +839,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +851,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[5]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +864,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -789,7 +916,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +928,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[6]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +941,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SlotStatus) GetFreeSlots() *FreeSlots {
@@ -849,7 +976,7 @@ type MoveOrder struct {
 
 func (x *MoveOrder) Reset() {
 	*x = MoveOrder{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +988,7 @@ func (x *MoveOrder) String() string {
 func (*MoveOrder) ProtoMessage() {}
 
 func (x *MoveOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[7]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1001,7 @@ func (x *MoveOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
 func (*MoveOrder) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveOrder) GetFromShard() uint32 {
@@ -903,7 +1030,7 @@ type LogAcknowledgement struct {
 
 func (x *LogAcknowledgement) Reset() {
 	*x = LogAcknowledgement{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1042,7 @@ func (x *LogAcknowledgement) String() string {
 func (*LogAcknowledgement) ProtoMessage() {}
 
 func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[8]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1055,7 @@ func (x *LogAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LogAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogAcknowledgement) GetShard() uint32 {
@@ -968,7 +1095,7 @@ type BuildEvents struct {
 
 func (x *BuildEvents) Reset() {
 	*x = BuildEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1107,7 @@ func (x *BuildEvents) String() string {
 func (*BuildEvents) ProtoMessage() {}
 
 func (x *BuildEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[9]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1120,7 @@ func (x *BuildEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEvents.ProtoReflect.Descriptor instead.
 func (*BuildEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildEvents) GetSequence() uint64 {
@@ -1061,7 +1188,7 @@ type ShardEvents struct {
 
 func (x *ShardEvents) Reset() {
 	*x = ShardEvents{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1200,7 @@ func (x *ShardEvents) String() string {
 func (*ShardEvents) ProtoMessage() {}
 
 func (x *ShardEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[10]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1213,7 @@ func (x *ShardEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEvents.ProtoReflect.Descriptor instead.
 func (*ShardEvents) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardEvents) GetShard() uint32 {
@@ -1219,7 +1346,7 @@ type MovedThread struct {
 
 func (x *MovedThread) Reset() {
 	*x = MovedThread{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1358,7 @@ func (x *MovedThread) String() string {
 func (*MovedThread) ProtoMessage() {}
 
 func (x *MovedThread) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[11]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1371,7 @@ func (x *MovedThread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedThread.ProtoReflect.Descriptor instead.
 func (*MovedThread) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MovedThread) GetInfo() *ThreadInfo {
@@ -1275,7 +1402,7 @@ type PassiveState struct {
 
 func (x *PassiveState) Reset() {
 	*x = PassiveState{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1414,7 @@ func (x *PassiveState) String() string {
 func (*PassiveState) ProtoMessage() {}
 
 func (x *PassiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[12]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1427,7 @@ func (x *PassiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassiveState.ProtoReflect.Descriptor instead.
 func (*PassiveState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PassiveState) GetThreadCount() uint32 {
@@ -1337,7 +1464,7 @@ type ThreadResult struct {
 
 func (x *ThreadResult) Reset() {
 	*x = ThreadResult{}
-	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1476,7 @@ func (x *ThreadResult) String() string {
 func (*ThreadResult) ProtoMessage() {}
 
 func (x *ThreadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_coordination_proto_msgTypes[13]
+	mi := &file_allstop_v1_coordination_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1489,7 @@ func (x *ThreadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThreadResult.ProtoReflect.Descriptor instead.
 func (*ThreadResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_coordination_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ThreadResult) GetThread() uint32 {
@@ -1398,7 +1525,7 @@ var File_allstop_v1_coordination_proto protoreflect.FileDescriptor
 const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\n" +
 	"\x1dallstop/v1/coordination.proto\x12\n" +
-	"allstop.v1\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xb6\x05\n" +
+	"allstop.v1\x1a\x1callstop/v1/client_call.proto\x1a\x16allstop/v1/epoch.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x15allstop/v1/pool.proto\x1a\x16allstop/v1/trace.proto\"\xbb\x06\n" +
 	"\tNodeFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -1416,8 +1543,10 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x05ended\x18\x0f \x01(\bH\x00R\x05ended\x129\n" +
 	"\vslot_status\x18\x10 \x01(\v2\x16.allstop.v1.SlotStatusH\x00R\n" +
 	"slotStatus\x12*\n" +
-	"\x03cut\x18\x19 \x01(\v2\x16.allstop.v1.StoredPartH\x00R\x03cutB\x06\n" +
-	"\x04kind\"\xd1\x04\n" +
+	"\x03cut\x18\x19 \x01(\v2\x16.allstop.v1.StoredPartH\x00R\x03cut\x12B\n" +
+	"\x0eclient_request\x182 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
+	"\rclient_answer\x183 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswerB\x06\n" +
+	"\x04kind\"\x97\x06\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
@@ -1433,8 +1562,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x03end\x18\x0f \x01(\bH\x00R\x03end\x12+\n" +
 	"\x04move\x18\x10 \x01(\v2\x15.allstop.v1.MoveOrderH\x00R\x04move\x12\x1b\n" +
 	"\btake_cut\x18\x19 \x01(\bH\x00R\atakeCut\x12<\n" +
-	"\ftunnel_offer\x18\x1e \x01(\v2\x17.allstop.v1.TunnelOfferH\x00R\vtunnelOfferB\x06\n" +
-	"\x04kind\"R\n" +
+	"\ftunnel_offer\x18\x1e \x01(\v2\x17.allstop.v1.TunnelOfferH\x00R\vtunnelOffer\x12?\n" +
+	"\rclient_answer\x182 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswer\x12B\n" +
+	"\x0eclient_request\x183 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
+	"\rended_threads\x184 \x01(\v2\x18.allstop.v1.EndedThreadsH\x00R\fendedThreadsB\x06\n" +
+	"\x04kind\"(\n" +
+	"\fEndedThreads\x12\x18\n" +
+	"\athreads\x18\x01 \x03(\rR\athreads\"R\n" +
 	"\vTunnelOffer\x12-\n" +
 	"\x12controller_address\x18\x01 \x01(\tR\x11controllerAddress\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\x8b\x01\n" +
@@ -1526,83 +1660,91 @@ func file_allstop_v1_coordination_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_coordination_proto_rawDescData
 }
 
-var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_allstop_v1_coordination_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_allstop_v1_coordination_proto_goTypes = []any{
 	(*NodeFrame)(nil),          // 0: allstop.v1.NodeFrame
 	(*ControllerFrame)(nil),    // 1: allstop.v1.ControllerFrame
-	(*TunnelOffer)(nil),        // 2: allstop.v1.TunnelOffer
-	(*Assignment)(nil),         // 3: allstop.v1.Assignment
-	(*LeaseRequest)(nil),       // 4: allstop.v1.LeaseRequest
-	(*Lease)(nil),              // 5: allstop.v1.Lease
-	(*SlotStatus)(nil),         // 6: allstop.v1.SlotStatus
-	(*MoveOrder)(nil),          // 7: allstop.v1.MoveOrder
-	(*LogAcknowledgement)(nil), // 8: allstop.v1.LogAcknowledgement
-	(*BuildEvents)(nil),        // 9: allstop.v1.BuildEvents
-	(*ShardEvents)(nil),        // 10: allstop.v1.ShardEvents
-	(*MovedThread)(nil),        // 11: allstop.v1.MovedThread
-	(*PassiveState)(nil),       // 12: allstop.v1.PassiveState
-	(*ThreadResult)(nil),       // 13: allstop.v1.ThreadResult
-	nil,                        // 14: allstop.v1.LeaseRequest.SelectorEntry
-	nil,                        // 15: allstop.v1.SlotStatus.MovableCountsEntry
-	(*GateStatus)(nil),         // 16: allstop.v1.GateStatus
-	(*StopRequest)(nil),        // 17: allstop.v1.StopRequest
-	(*StepBlocked)(nil),        // 18: allstop.v1.StepBlocked
-	(*Report)(nil),             // 19: allstop.v1.Report
-	(*NodeResponse)(nil),       // 20: allstop.v1.NodeResponse
-	(*HitCountRequest)(nil),    // 21: allstop.v1.HitCountRequest
-	(*StoredPart)(nil),         // 22: allstop.v1.StoredPart
-	(*Directive)(nil),          // 23: allstop.v1.Directive
-	(*NodeRequest)(nil),        // 24: allstop.v1.NodeRequest
-	(*HitCountResponse)(nil),   // 25: allstop.v1.HitCountResponse
-	(*Program)(nil),            // 26: allstop.v1.Program
-	(*Shard)(nil),              // 27: allstop.v1.Shard
-	(*FreeSlots)(nil),          // 28: allstop.v1.FreeSlots
-	(*LogpointOutput)(nil),     // 29: allstop.v1.LogpointOutput
-	(*ThreadInfo)(nil),         // 30: allstop.v1.ThreadInfo
-	(*LogLine)(nil),            // 31: allstop.v1.LogLine
-	(*SpanBatch)(nil),          // 32: allstop.v1.SpanBatch
-	(*Value)(nil),              // 33: allstop.v1.Value
+	(*EndedThreads)(nil),       // 2: allstop.v1.EndedThreads
+	(*TunnelOffer)(nil),        // 3: allstop.v1.TunnelOffer
+	(*Assignment)(nil),         // 4: allstop.v1.Assignment
+	(*LeaseRequest)(nil),       // 5: allstop.v1.LeaseRequest
+	(*Lease)(nil),              // 6: allstop.v1.Lease
+	(*SlotStatus)(nil),         // 7: allstop.v1.SlotStatus
+	(*MoveOrder)(nil),          // 8: allstop.v1.MoveOrder
+	(*LogAcknowledgement)(nil), // 9: allstop.v1.LogAcknowledgement
+	(*BuildEvents)(nil),        // 10: allstop.v1.BuildEvents
+	(*ShardEvents)(nil),        // 11: allstop.v1.ShardEvents
+	(*MovedThread)(nil),        // 12: allstop.v1.MovedThread
+	(*PassiveState)(nil),       // 13: allstop.v1.PassiveState
+	(*ThreadResult)(nil),       // 14: allstop.v1.ThreadResult
+	nil,                        // 15: allstop.v1.LeaseRequest.SelectorEntry
+	nil,                        // 16: allstop.v1.SlotStatus.MovableCountsEntry
+	(*GateStatus)(nil),         // 17: allstop.v1.GateStatus
+	(*StopRequest)(nil),        // 18: allstop.v1.StopRequest
+	(*StepBlocked)(nil),        // 19: allstop.v1.StepBlocked
+	(*Report)(nil),             // 20: allstop.v1.Report
+	(*NodeResponse)(nil),       // 21: allstop.v1.NodeResponse
+	(*HitCountRequest)(nil),    // 22: allstop.v1.HitCountRequest
+	(*StoredPart)(nil),         // 23: allstop.v1.StoredPart
+	(*ClientRequest)(nil),      // 24: allstop.v1.ClientRequest
+	(*ClientAnswer)(nil),       // 25: allstop.v1.ClientAnswer
+	(*Directive)(nil),          // 26: allstop.v1.Directive
+	(*NodeRequest)(nil),        // 27: allstop.v1.NodeRequest
+	(*HitCountResponse)(nil),   // 28: allstop.v1.HitCountResponse
+	(*Program)(nil),            // 29: allstop.v1.Program
+	(*Shard)(nil),              // 30: allstop.v1.Shard
+	(*FreeSlots)(nil),          // 31: allstop.v1.FreeSlots
+	(*LogpointOutput)(nil),     // 32: allstop.v1.LogpointOutput
+	(*ThreadInfo)(nil),         // 33: allstop.v1.ThreadInfo
+	(*LogLine)(nil),            // 34: allstop.v1.LogLine
+	(*SpanBatch)(nil),          // 35: allstop.v1.SpanBatch
+	(*Value)(nil),              // 36: allstop.v1.Value
 }
 var file_allstop_v1_coordination_proto_depIdxs = []int32{
-	16, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
-	17, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
-	18, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
-	19, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
-	9,  // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
-	4,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
-	20, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
-	21, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
-	6,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
-	22, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
-	23, // 10: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
-	3,  // 11: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
-	5,  // 12: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
-	24, // 13: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
-	25, // 14: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
-	8,  // 15: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
-	7,  // 16: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
-	2,  // 17: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
-	26, // 18: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
-	27, // 19: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
-	14, // 20: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
-	28, // 21: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
-	15, // 22: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
-	10, // 23: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
-	29, // 24: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
-	30, // 25: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
-	30, // 26: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
-	13, // 27: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
-	31, // 28: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
-	12, // 29: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
-	11, // 30: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
-	32, // 31: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
-	30, // 32: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
-	33, // 33: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	17, // 0: allstop.v1.NodeFrame.gate_status:type_name -> allstop.v1.GateStatus
+	18, // 1: allstop.v1.NodeFrame.stop_request:type_name -> allstop.v1.StopRequest
+	19, // 2: allstop.v1.NodeFrame.step_blocked:type_name -> allstop.v1.StepBlocked
+	20, // 3: allstop.v1.NodeFrame.report:type_name -> allstop.v1.Report
+	10, // 4: allstop.v1.NodeFrame.events:type_name -> allstop.v1.BuildEvents
+	5,  // 5: allstop.v1.NodeFrame.lease_request:type_name -> allstop.v1.LeaseRequest
+	21, // 6: allstop.v1.NodeFrame.response:type_name -> allstop.v1.NodeResponse
+	22, // 7: allstop.v1.NodeFrame.hit_count_request:type_name -> allstop.v1.HitCountRequest
+	7,  // 8: allstop.v1.NodeFrame.slot_status:type_name -> allstop.v1.SlotStatus
+	23, // 9: allstop.v1.NodeFrame.cut:type_name -> allstop.v1.StoredPart
+	24, // 10: allstop.v1.NodeFrame.client_request:type_name -> allstop.v1.ClientRequest
+	25, // 11: allstop.v1.NodeFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	26, // 12: allstop.v1.ControllerFrame.directive:type_name -> allstop.v1.Directive
+	4,  // 13: allstop.v1.ControllerFrame.assignment:type_name -> allstop.v1.Assignment
+	6,  // 14: allstop.v1.ControllerFrame.lease:type_name -> allstop.v1.Lease
+	27, // 15: allstop.v1.ControllerFrame.request:type_name -> allstop.v1.NodeRequest
+	28, // 16: allstop.v1.ControllerFrame.hit_count_response:type_name -> allstop.v1.HitCountResponse
+	9,  // 17: allstop.v1.ControllerFrame.log_acknowledgement:type_name -> allstop.v1.LogAcknowledgement
+	8,  // 18: allstop.v1.ControllerFrame.move:type_name -> allstop.v1.MoveOrder
+	3,  // 19: allstop.v1.ControllerFrame.tunnel_offer:type_name -> allstop.v1.TunnelOffer
+	25, // 20: allstop.v1.ControllerFrame.client_answer:type_name -> allstop.v1.ClientAnswer
+	24, // 21: allstop.v1.ControllerFrame.client_request:type_name -> allstop.v1.ClientRequest
+	2,  // 22: allstop.v1.ControllerFrame.ended_threads:type_name -> allstop.v1.EndedThreads
+	29, // 23: allstop.v1.Assignment.program:type_name -> allstop.v1.Program
+	30, // 24: allstop.v1.Assignment.shards:type_name -> allstop.v1.Shard
+	15, // 25: allstop.v1.LeaseRequest.selector:type_name -> allstop.v1.LeaseRequest.SelectorEntry
+	31, // 26: allstop.v1.SlotStatus.free_slots:type_name -> allstop.v1.FreeSlots
+	16, // 27: allstop.v1.SlotStatus.movable_counts:type_name -> allstop.v1.SlotStatus.MovableCountsEntry
+	11, // 28: allstop.v1.BuildEvents.shards:type_name -> allstop.v1.ShardEvents
+	32, // 29: allstop.v1.BuildEvents.logpoint_output:type_name -> allstop.v1.LogpointOutput
+	33, // 30: allstop.v1.ShardEvents.spawned:type_name -> allstop.v1.ThreadInfo
+	33, // 31: allstop.v1.ShardEvents.started:type_name -> allstop.v1.ThreadInfo
+	14, // 32: allstop.v1.ShardEvents.results:type_name -> allstop.v1.ThreadResult
+	34, // 33: allstop.v1.ShardEvents.lines:type_name -> allstop.v1.LogLine
+	13, // 34: allstop.v1.ShardEvents.passive:type_name -> allstop.v1.PassiveState
+	12, // 35: allstop.v1.ShardEvents.moved:type_name -> allstop.v1.MovedThread
+	35, // 36: allstop.v1.ShardEvents.spans:type_name -> allstop.v1.SpanBatch
+	33, // 37: allstop.v1.MovedThread.info:type_name -> allstop.v1.ThreadInfo
+	36, // 38: allstop.v1.ThreadResult.value:type_name -> allstop.v1.Value
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_coordination_proto_init() }
@@ -1610,6 +1752,7 @@ func file_allstop_v1_coordination_proto_init() {
 	if File_allstop_v1_coordination_proto != nil {
 		return
 	}
+	file_allstop_v1_client_call_proto_init()
 	file_allstop_v1_epoch_proto_init()
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_pool_proto_init()
@@ -1626,6 +1769,8 @@ func file_allstop_v1_coordination_proto_init() {
 		(*NodeFrame_Ended)(nil),
 		(*NodeFrame_SlotStatus)(nil),
 		(*NodeFrame_Cut)(nil),
+		(*NodeFrame_ClientRequest)(nil),
+		(*NodeFrame_ClientAnswer)(nil),
 	}
 	file_allstop_v1_coordination_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerFrame_Directive)(nil),
@@ -1638,6 +1783,9 @@ func file_allstop_v1_coordination_proto_init() {
 		(*ControllerFrame_Move)(nil),
 		(*ControllerFrame_TakeCut)(nil),
 		(*ControllerFrame_TunnelOffer)(nil),
+		(*ControllerFrame_ClientAnswer)(nil),
+		(*ControllerFrame_ClientRequest)(nil),
+		(*ControllerFrame_EndedThreads)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1645,7 +1793,7 @@ func file_allstop_v1_coordination_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_coordination_proto_rawDesc), len(file_allstop_v1_coordination_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

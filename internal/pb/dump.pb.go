@@ -98,11 +98,13 @@ type NodeDump struct {
 	Threads  []*ThreadRecording     `protobuf:"bytes,1,rep,name=threads,proto3" json:"threads,omitempty"`
 	Archives []*RecordingArchive    `protobuf:"bytes,2,rep,name=archives,proto3" json:"archives,omitempty"`
 	// Only in a FailureCut, whose reader merges the reports and the messages as a coordinator does.
-	Report        *Report           `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
-	Messages      []*PendingMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
-	Commands      []*NativeCommand  `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Report   *Report           `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	Messages []*PendingMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	Commands []*NativeCommand  `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	// From a client agent: ThreadRecording.command of the threads in run_on_client.
+	ClientCommands map[uint32]*RecordedCommand `protobuf:"bytes,20,rep,name=client_commands,json=clientCommands,proto3" json:"client_commands,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeDump) Reset() {
@@ -166,6 +168,13 @@ func (x *NodeDump) GetMessages() []*PendingMessage {
 func (x *NodeDump) GetCommands() []*NativeCommand {
 	if x != nil {
 		return x.Commands
+	}
+	return nil
+}
+
+func (x *NodeDump) GetClientCommands() map[uint32]*RecordedCommand {
+	if x != nil {
+		return x.ClientCommands
 	}
 	return nil
 }
@@ -486,13 +495,17 @@ const file_allstop_v1_dump_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
-	"\x06thread\x18\x04 \x01(\rR\x06thread\"\x96\x02\n" +
+	"\x06thread\x18\x04 \x01(\rR\x06thread\"\xc9\x03\n" +
 	"\bNodeDump\x125\n" +
 	"\athreads\x18\x01 \x03(\v2\x1b.allstop.v1.ThreadRecordingR\athreads\x128\n" +
 	"\barchives\x18\x02 \x03(\v2\x1c.allstop.v1.RecordingArchiveR\barchives\x12*\n" +
 	"\x06report\x18\x03 \x01(\v2\x12.allstop.v1.ReportR\x06report\x126\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.allstop.v1.PendingMessageR\bmessages\x125\n" +
-	"\bcommands\x18\x05 \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands\"\x9f\x03\n" +
+	"\bcommands\x18\x05 \x03(\v2\x19.allstop.v1.NativeCommandR\bcommands\x12Q\n" +
+	"\x0fclient_commands\x18\x14 \x03(\v2(.allstop.v1.NodeDump.ClientCommandsEntryR\x0eclientCommands\x1a^\n" +
+	"\x13ClientCommandsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.allstop.v1.RecordedCommandR\x05value:\x028\x01\"\x9f\x03\n" +
 	"\n" +
 	"FailureCut\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
@@ -538,7 +551,7 @@ func file_allstop_v1_dump_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_dump_proto_rawDescData
 }
 
-var file_allstop_v1_dump_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_allstop_v1_dump_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_allstop_v1_dump_proto_goTypes = []any{
 	(*GetNodeDumpRequest)(nil), // 0: allstop.v1.GetNodeDumpRequest
 	(*NodeDump)(nil),           // 1: allstop.v1.NodeDump
@@ -546,51 +559,55 @@ var file_allstop_v1_dump_proto_goTypes = []any{
 	(*CutNode)(nil),            // 3: allstop.v1.CutNode
 	(*CutShard)(nil),           // 4: allstop.v1.CutShard
 	(*Dump)(nil),               // 5: allstop.v1.Dump
-	nil,                        // 6: allstop.v1.FailureCut.FailureSummariesEntry
-	(*ThreadRecording)(nil),    // 7: allstop.v1.ThreadRecording
-	(*RecordingArchive)(nil),   // 8: allstop.v1.RecordingArchive
-	(*Report)(nil),             // 9: allstop.v1.Report
-	(*PendingMessage)(nil),     // 10: allstop.v1.PendingMessage
-	(*NativeCommand)(nil),      // 11: allstop.v1.NativeCommand
-	(*Program)(nil),            // 12: allstop.v1.Program
-	(*SnapshotNode)(nil),       // 13: allstop.v1.SnapshotNode
-	(*StoredPart)(nil),         // 14: allstop.v1.StoredPart
-	(*ThreadInfo)(nil),         // 15: allstop.v1.ThreadInfo
-	(*BuildStatus)(nil),        // 16: allstop.v1.BuildStatus
-	(*Snapshot)(nil),           // 17: allstop.v1.Snapshot
-	(*BuildRequest)(nil),       // 18: allstop.v1.BuildRequest
-	(*ArtifactRef)(nil),        // 19: allstop.v1.ArtifactRef
+	nil,                        // 6: allstop.v1.NodeDump.ClientCommandsEntry
+	nil,                        // 7: allstop.v1.FailureCut.FailureSummariesEntry
+	(*ThreadRecording)(nil),    // 8: allstop.v1.ThreadRecording
+	(*RecordingArchive)(nil),   // 9: allstop.v1.RecordingArchive
+	(*Report)(nil),             // 10: allstop.v1.Report
+	(*PendingMessage)(nil),     // 11: allstop.v1.PendingMessage
+	(*NativeCommand)(nil),      // 12: allstop.v1.NativeCommand
+	(*Program)(nil),            // 13: allstop.v1.Program
+	(*SnapshotNode)(nil),       // 14: allstop.v1.SnapshotNode
+	(*StoredPart)(nil),         // 15: allstop.v1.StoredPart
+	(*ThreadInfo)(nil),         // 16: allstop.v1.ThreadInfo
+	(*BuildStatus)(nil),        // 17: allstop.v1.BuildStatus
+	(*Snapshot)(nil),           // 18: allstop.v1.Snapshot
+	(*RecordedCommand)(nil),    // 19: allstop.v1.RecordedCommand
+	(*BuildRequest)(nil),       // 20: allstop.v1.BuildRequest
+	(*ArtifactRef)(nil),        // 21: allstop.v1.ArtifactRef
 }
 var file_allstop_v1_dump_proto_depIdxs = []int32{
-	7,  // 0: allstop.v1.NodeDump.threads:type_name -> allstop.v1.ThreadRecording
-	8,  // 1: allstop.v1.NodeDump.archives:type_name -> allstop.v1.RecordingArchive
-	9,  // 2: allstop.v1.NodeDump.report:type_name -> allstop.v1.Report
-	10, // 3: allstop.v1.NodeDump.messages:type_name -> allstop.v1.PendingMessage
-	11, // 4: allstop.v1.NodeDump.commands:type_name -> allstop.v1.NativeCommand
-	12, // 5: allstop.v1.FailureCut.program:type_name -> allstop.v1.Program
-	3,  // 6: allstop.v1.FailureCut.nodes:type_name -> allstop.v1.CutNode
-	4,  // 7: allstop.v1.FailureCut.shards:type_name -> allstop.v1.CutShard
-	6,  // 8: allstop.v1.FailureCut.failure_summaries:type_name -> allstop.v1.FailureCut.FailureSummariesEntry
-	13, // 9: allstop.v1.CutNode.node:type_name -> allstop.v1.SnapshotNode
-	14, // 10: allstop.v1.CutNode.dump:type_name -> allstop.v1.StoredPart
-	15, // 11: allstop.v1.CutShard.threads:type_name -> allstop.v1.ThreadInfo
-	16, // 12: allstop.v1.Dump.status:type_name -> allstop.v1.BuildStatus
-	12, // 13: allstop.v1.Dump.program:type_name -> allstop.v1.Program
-	17, // 14: allstop.v1.Dump.snapshot:type_name -> allstop.v1.Snapshot
-	10, // 15: allstop.v1.Dump.messages:type_name -> allstop.v1.PendingMessage
-	7,  // 16: allstop.v1.Dump.threads:type_name -> allstop.v1.ThreadRecording
-	8,  // 17: allstop.v1.Dump.archives:type_name -> allstop.v1.RecordingArchive
-	11, // 18: allstop.v1.Dump.commands:type_name -> allstop.v1.NativeCommand
-	7,  // 19: allstop.v1.FailureCut.FailureSummariesEntry.value:type_name -> allstop.v1.ThreadRecording
-	0,  // 20: allstop.v1.DumpService.GetNodeDump:input_type -> allstop.v1.GetNodeDumpRequest
-	18, // 21: allstop.v1.DumpService.GetFailureCut:input_type -> allstop.v1.BuildRequest
-	14, // 22: allstop.v1.DumpService.GetNodeDump:output_type -> allstop.v1.StoredPart
-	19, // 23: allstop.v1.DumpService.GetFailureCut:output_type -> allstop.v1.ArtifactRef
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 0: allstop.v1.NodeDump.threads:type_name -> allstop.v1.ThreadRecording
+	9,  // 1: allstop.v1.NodeDump.archives:type_name -> allstop.v1.RecordingArchive
+	10, // 2: allstop.v1.NodeDump.report:type_name -> allstop.v1.Report
+	11, // 3: allstop.v1.NodeDump.messages:type_name -> allstop.v1.PendingMessage
+	12, // 4: allstop.v1.NodeDump.commands:type_name -> allstop.v1.NativeCommand
+	6,  // 5: allstop.v1.NodeDump.client_commands:type_name -> allstop.v1.NodeDump.ClientCommandsEntry
+	13, // 6: allstop.v1.FailureCut.program:type_name -> allstop.v1.Program
+	3,  // 7: allstop.v1.FailureCut.nodes:type_name -> allstop.v1.CutNode
+	4,  // 8: allstop.v1.FailureCut.shards:type_name -> allstop.v1.CutShard
+	7,  // 9: allstop.v1.FailureCut.failure_summaries:type_name -> allstop.v1.FailureCut.FailureSummariesEntry
+	14, // 10: allstop.v1.CutNode.node:type_name -> allstop.v1.SnapshotNode
+	15, // 11: allstop.v1.CutNode.dump:type_name -> allstop.v1.StoredPart
+	16, // 12: allstop.v1.CutShard.threads:type_name -> allstop.v1.ThreadInfo
+	17, // 13: allstop.v1.Dump.status:type_name -> allstop.v1.BuildStatus
+	13, // 14: allstop.v1.Dump.program:type_name -> allstop.v1.Program
+	18, // 15: allstop.v1.Dump.snapshot:type_name -> allstop.v1.Snapshot
+	11, // 16: allstop.v1.Dump.messages:type_name -> allstop.v1.PendingMessage
+	8,  // 17: allstop.v1.Dump.threads:type_name -> allstop.v1.ThreadRecording
+	9,  // 18: allstop.v1.Dump.archives:type_name -> allstop.v1.RecordingArchive
+	12, // 19: allstop.v1.Dump.commands:type_name -> allstop.v1.NativeCommand
+	19, // 20: allstop.v1.NodeDump.ClientCommandsEntry.value:type_name -> allstop.v1.RecordedCommand
+	8,  // 21: allstop.v1.FailureCut.FailureSummariesEntry.value:type_name -> allstop.v1.ThreadRecording
+	0,  // 22: allstop.v1.DumpService.GetNodeDump:input_type -> allstop.v1.GetNodeDumpRequest
+	20, // 23: allstop.v1.DumpService.GetFailureCut:input_type -> allstop.v1.BuildRequest
+	15, // 24: allstop.v1.DumpService.GetNodeDump:output_type -> allstop.v1.StoredPart
+	21, // 25: allstop.v1.DumpService.GetFailureCut:output_type -> allstop.v1.ArtifactRef
+	24, // [24:26] is the sub-list for method output_type
+	22, // [22:24] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_dump_proto_init() }
@@ -610,7 +627,7 @@ func file_allstop_v1_dump_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_dump_proto_rawDesc), len(file_allstop_v1_dump_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -862,7 +862,9 @@ type ThreadReport struct {
 	// Set if the thread is blocked and only another thread can wake it.
 	Blocked bool `protobuf:"varint,8,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	// ACTIVITY_COMMAND: the command has not started, because it lacks its inputs or CPU slots.
-	WaitsForSlot  bool `protobuf:"varint,9,opt,name=waits_for_slot,json=waitsForSlot,proto3" json:"waits_for_slot,omitempty"`
+	WaitsForSlot bool `protobuf:"varint,9,opt,name=waits_for_slot,json=waitsForSlot,proto3" json:"waits_for_slot,omitempty"`
+	// Set while the thread is in run_on_client. It is then stopped only if the client agent has confirmed too.
+	IsOnClient    bool `protobuf:"varint,20,opt,name=is_on_client,json=isOnClient,proto3" json:"is_on_client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -956,6 +958,13 @@ func (x *ThreadReport) GetBlocked() bool {
 func (x *ThreadReport) GetWaitsForSlot() bool {
 	if x != nil {
 		return x.WaitsForSlot
+	}
+	return false
+}
+
+func (x *ThreadReport) GetIsOnClient() bool {
+	if x != nil {
+		return x.IsOnClient
 	}
 	return false
 }
@@ -1157,11 +1166,13 @@ type Report struct {
 	// The sequence of the last BuildEvents with a logpoint output, which the coordinator applies first.
 	LogpointSequence uint64 `protobuf:"varint,7,opt,name=logpoint_sequence,json=logpointSequence,proto3" json:"logpoint_sequence,omitempty"`
 	// Durations from the receipt of the directive until the threads had parked, the commands had frozen and the report was sent.
-	ParkNs        int64 `protobuf:"varint,8,opt,name=park_ns,json=parkNs,proto3" json:"park_ns,omitempty"`
-	FreezeNs      int64 `protobuf:"varint,9,opt,name=freeze_ns,json=freezeNs,proto3" json:"freeze_ns,omitempty"`
-	TotalNs       int64 `protobuf:"varint,10,opt,name=total_ns,json=totalNs,proto3" json:"total_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ParkNs   int64 `protobuf:"varint,8,opt,name=park_ns,json=parkNs,proto3" json:"park_ns,omitempty"`
+	FreezeNs int64 `protobuf:"varint,9,opt,name=freeze_ns,json=freezeNs,proto3" json:"freeze_ns,omitempty"`
+	TotalNs  int64 `protobuf:"varint,10,opt,name=total_ns,json=totalNs,proto3" json:"total_ns,omitempty"`
+	// From a client agent, which has no shards: the threads whose commands have not frozen.
+	UnconfirmedThreads []uint32 `protobuf:"varint,20,rep,packed,name=unconfirmed_threads,json=unconfirmedThreads,proto3" json:"unconfirmed_threads,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1262,6 +1273,13 @@ func (x *Report) GetTotalNs() int64 {
 		return x.TotalNs
 	}
 	return 0
+}
+
+func (x *Report) GetUnconfirmedThreads() []uint32 {
+	if x != nil {
+		return x.UnconfirmedThreads
+	}
+	return nil
 }
 
 // PendingMessage is a message that was sent and not yet returned by receive_message.
@@ -1971,7 +1989,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\x06parent\x18\x04 \x01(\rR\x06parent\x12%\n" +
 	"\x0espawn_function\x18\x05 \x01(\rR\rspawnFunction\x12\x1d\n" +
 	"\n" +
-	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xcf\x02\n" +
+	"spawn_line\x18\x06 \x01(\rR\tspawnLine\"\xf1\x02\n" +
 	"\fThreadReport\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.allstop.v1.ThreadStateR\x05state\x120\n" +
@@ -1981,7 +1999,9 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\rmailbox_count\x18\x06 \x01(\rR\fmailboxCount\x12\x1b\n" +
 	"\twaits_for\x18\a \x03(\rR\bwaitsFor\x12\x18\n" +
 	"\ablocked\x18\b \x01(\bR\ablocked\x12$\n" +
-	"\x0ewaits_for_slot\x18\t \x01(\bR\fwaitsForSlot\"\xeb\x01\n" +
+	"\x0ewaits_for_slot\x18\t \x01(\bR\fwaitsForSlot\x12 \n" +
+	"\fis_on_client\x18\x14 \x01(\bR\n" +
+	"isOnClient\"\xeb\x01\n" +
 	"\x0eEnvelopeHeader\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12#\n" +
 	"\rlink_sequence\x18\x02 \x01(\x04R\flinkSequence\x12\x1b\n" +
@@ -1999,7 +2019,7 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\baccepted\x18\x05 \x03(\x04R\baccepted\x12B\n" +
 	"\x0eunacknowledged\x18\x06 \x03(\v2\x1a.allstop.v1.EnvelopeHeaderR\x0eunacknowledged\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\a \x01(\x04R\tlineCount\"\xc6\x02\n" +
+	"line_count\x18\a \x01(\x04R\tlineCount\"\xf7\x02\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
@@ -2011,7 +2031,8 @@ const file_allstop_v1_epoch_proto_rawDesc = "" +
 	"\apark_ns\x18\b \x01(\x03R\x06parkNs\x12\x1b\n" +
 	"\tfreeze_ns\x18\t \x01(\x03R\bfreezeNs\x12\x19\n" +
 	"\btotal_ns\x18\n" +
-	" \x01(\x03R\atotalNs\"\xf5\x01\n" +
+	" \x01(\x03R\atotalNs\x12/\n" +
+	"\x13unconfirmed_threads\x18\x14 \x03(\rR\x12unconfirmedThreads\"\xf5\x01\n" +
 	"\x0ePendingMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1a\n" +

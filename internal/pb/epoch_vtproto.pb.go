@@ -190,6 +190,7 @@ func (m *ThreadReport) CloneVT() *ThreadReport {
 	r.MailboxCount = m.MailboxCount
 	r.Blocked = m.Blocked
 	r.WaitsForSlot = m.WaitsForSlot
+	r.IsOnClient = m.IsOnClient
 	if rhs := m.Frames; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -302,6 +303,11 @@ func (m *Report) CloneVT() *Report {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Shards = tmpContainer
+	}
+	if rhs := m.UnconfirmedThreads; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnconfirmedThreads = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -810,6 +816,9 @@ func (this *ThreadReport) EqualVT(that *ThreadReport) bool {
 	if this.WaitsForSlot != that.WaitsForSlot {
 		return false
 	}
+	if this.IsOnClient != that.IsOnClient {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -994,6 +1003,15 @@ func (this *Report) EqualVT(that *Report) bool {
 	}
 	if this.TotalNs != that.TotalNs {
 		return false
+	}
+	if len(this.UnconfirmedThreads) != len(that.UnconfirmedThreads) {
+		return false
+	}
+	for i, vx := range this.UnconfirmedThreads {
+		vy := that.UnconfirmedThreads[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1842,6 +1860,18 @@ func (m *ThreadReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOnClient {
+		i--
+		if m.IsOnClient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.WaitsForSlot {
 		i--
 		if m.WaitsForSlot {
@@ -2144,6 +2174,28 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnconfirmedThreads) > 0 {
+		var pksize2 int
+		for _, num := range m.UnconfirmedThreads {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.UnconfirmedThreads {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.TotalNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TotalNs))
@@ -3020,6 +3072,9 @@ func (m *ThreadReport) SizeVT() (n int) {
 	if m.WaitsForSlot {
 		n += 2
 	}
+	if m.IsOnClient {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3139,6 +3194,13 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.TotalNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TotalNs))
+	}
+	if len(m.UnconfirmedThreads) > 0 {
+		l = 0
+		for _, e := range m.UnconfirmedThreads {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4895,6 +4957,26 @@ func (m *ThreadReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WaitsForSlot = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOnClient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOnClient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5675,6 +5757,82 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 20:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.UnconfirmedThreads = append(m.UnconfirmedThreads, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.UnconfirmedThreads) == 0 {
+					m.UnconfirmedThreads = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.UnconfirmedThreads = append(m.UnconfirmedThreads, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedThreads", wireType)
 			}
 		default:
 			iNdEx = preIndex

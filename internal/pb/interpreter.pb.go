@@ -1068,6 +1068,7 @@ type Request struct {
 	//	*Request_Print
 	//	*Request_RecordNumber
 	//	*Request_SleepUntilNs
+	//	*Request_ClientCall
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	// Goes with print.
 	Attachment    *Value `protobuf:"bytes,40,opt,name=attachment,proto3" json:"attachment,omitempty"`
@@ -1283,6 +1284,15 @@ func (x *Request) GetSleepUntilNs() int64 {
 	return 0
 }
 
+func (x *Request) GetClientCall() *ClientCallRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_ClientCall); ok {
+			return x.ClientCall
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAttachment() *Value {
 	if x != nil {
 		return x.Attachment
@@ -1381,6 +1391,11 @@ type Request_SleepUntilNs struct {
 	SleepUntilNs int64 `protobuf:"varint,19,opt,name=sleep_until_ns,json=sleepUntilNs,proto3,oneof"`
 }
 
+type Request_ClientCall struct {
+	// client_answer.
+	ClientCall *ClientCallRequest `protobuf:"bytes,30,opt,name=client_call,json=clientCall,proto3,oneof"`
+}
+
 func (*Request_Spawn) isRequest_Kind() {}
 
 func (*Request_Join) isRequest_Kind() {}
@@ -1419,6 +1434,71 @@ func (*Request_RecordNumber) isRequest_Kind() {}
 
 func (*Request_SleepUntilNs) isRequest_Kind() {}
 
+func (*Request_ClientCall) isRequest_Kind() {}
+
+type ClientCallRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Like Outcome.client_answer, the data of a Value without handles.
+	Payload []byte `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
+	// Set for run_on_client.
+	IsCommand bool `protobuf:"varint,2,opt,name=is_command,json=isCommand,proto3" json:"is_command,omitempty"`
+	// If set, the waiting thread has the activity artifact instead of receive.
+	AwaitsArtifacts bool `protobuf:"varint,3,opt,name=awaits_artifacts,json=awaitsArtifacts,proto3" json:"awaits_artifacts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ClientCallRequest) Reset() {
+	*x = ClientCallRequest{}
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientCallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientCallRequest) ProtoMessage() {}
+
+func (x *ClientCallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientCallRequest.ProtoReflect.Descriptor instead.
+func (*ClientCallRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ClientCallRequest) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *ClientCallRequest) GetIsCommand() bool {
+	if x != nil {
+		return x.IsCommand
+	}
+	return false
+}
+
+func (x *ClientCallRequest) GetAwaitsArtifacts() bool {
+	if x != nil {
+		return x.AwaitsArtifacts
+	}
+	return false
+}
+
 type SpawnRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -1431,7 +1511,7 @@ type SpawnRequest struct {
 
 func (x *SpawnRequest) Reset() {
 	*x = SpawnRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1523,7 @@ func (x *SpawnRequest) String() string {
 func (*SpawnRequest) ProtoMessage() {}
 
 func (x *SpawnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[14]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1536,7 @@ func (x *SpawnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpawnRequest.ProtoReflect.Descriptor instead.
 func (*SpawnRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SpawnRequest) GetEntry() *Entry {
@@ -1496,7 +1576,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1588,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[15]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1601,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinRequest) GetThread() *ThreadRef {
@@ -1543,7 +1623,7 @@ type WaitAnyRequest struct {
 
 func (x *WaitAnyRequest) Reset() {
 	*x = WaitAnyRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1635,7 @@ func (x *WaitAnyRequest) String() string {
 func (*WaitAnyRequest) ProtoMessage() {}
 
 func (x *WaitAnyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[16]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1648,7 @@ func (x *WaitAnyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitAnyRequest.ProtoReflect.Descriptor instead.
 func (*WaitAnyRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WaitAnyRequest) GetThreads() []*ThreadRef {
@@ -1602,7 +1682,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1694,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[17]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1707,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SendRequest) GetTo() *ThreadRef {
@@ -1654,7 +1734,7 @@ type ReceiveRequest struct {
 
 func (x *ReceiveRequest) Reset() {
 	*x = ReceiveRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1746,7 @@ func (x *ReceiveRequest) String() string {
 func (*ReceiveRequest) ProtoMessage() {}
 
 func (x *ReceiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[18]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1759,7 @@ func (x *ReceiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiveRequest.ProtoReflect.Descriptor instead.
 func (*ReceiveRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReceiveRequest) GetTimeoutNs() int64 {
@@ -1717,7 +1797,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1809,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[19]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1822,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{19}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommandRequest) GetArgv() []string {
@@ -1851,7 +1931,7 @@ type CommandView struct {
 
 func (x *CommandView) Reset() {
 	*x = CommandView{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1943,7 @@ func (x *CommandView) String() string {
 func (*CommandView) ProtoMessage() {}
 
 func (x *CommandView) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[20]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1956,7 @@ func (x *CommandView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandView.ProtoReflect.Descriptor instead.
 func (*CommandView) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{20}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommandView) GetTree() *ArtifactRef {
@@ -1938,7 +2018,7 @@ type CommandFile struct {
 
 func (x *CommandFile) Reset() {
 	*x = CommandFile{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2030,7 @@ func (x *CommandFile) String() string {
 func (*CommandFile) ProtoMessage() {}
 
 func (x *CommandFile) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[21]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2043,7 @@ func (x *CommandFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandFile.ProtoReflect.Descriptor instead.
 func (*CommandFile) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{21}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommandFile) GetPath() string {
@@ -2004,7 +2084,7 @@ type TreeEntry struct {
 
 func (x *TreeEntry) Reset() {
 	*x = TreeEntry{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2096,7 @@ func (x *TreeEntry) String() string {
 func (*TreeEntry) ProtoMessage() {}
 
 func (x *TreeEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[22]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2109,7 @@ func (x *TreeEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeEntry.ProtoReflect.Descriptor instead.
 func (*TreeEntry) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{22}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TreeEntry) GetPath() string {
@@ -2169,7 +2249,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2261,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[23]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2274,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{23}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommandResult) GetExitCode() int32 {
@@ -2307,7 +2387,7 @@ type FileUpdate struct {
 
 func (x *FileUpdate) Reset() {
 	*x = FileUpdate{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2399,7 @@ func (x *FileUpdate) String() string {
 func (*FileUpdate) ProtoMessage() {}
 
 func (x *FileUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[24]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2412,7 @@ func (x *FileUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileUpdate.ProtoReflect.Descriptor instead.
 func (*FileUpdate) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{24}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FileUpdate) GetPath() string {
@@ -2365,13 +2445,14 @@ type Outcome struct {
 	Command       *CommandResult    `protobuf:"bytes,9,opt,name=command,proto3" json:"command,omitempty"`
 	NodeName      string            `protobuf:"bytes,10,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	NodeLabels    map[string]string `protobuf:"bytes,11,rep,name=node_labels,json=nodeLabels,proto3" json:"node_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ClientAnswer  []byte            `protobuf:"bytes,30,opt,name=client_answer,json=clientAnswer,proto3" json:"client_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2464,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[25]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2477,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{25}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Outcome) GetError() string {
@@ -2476,6 +2557,13 @@ func (x *Outcome) GetNodeLabels() map[string]string {
 	return nil
 }
 
+func (x *Outcome) GetClientAnswer() []byte {
+	if x != nil {
+		return x.ClientAnswer
+	}
+	return nil
+}
+
 // BreakpointSet is the union of the breakpoints of all debug sessions of a build.
 type BreakpointSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2491,7 +2579,7 @@ type BreakpointSet struct {
 
 func (x *BreakpointSet) Reset() {
 	*x = BreakpointSet{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2591,7 @@ func (x *BreakpointSet) String() string {
 func (*BreakpointSet) ProtoMessage() {}
 
 func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[26]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2604,7 @@ func (x *BreakpointSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BreakpointSet.ProtoReflect.Descriptor instead.
 func (*BreakpointSet) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{26}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BreakpointSet) GetAttached() bool {
@@ -2568,7 +2656,7 @@ type Breakpoint struct {
 
 func (x *Breakpoint) Reset() {
 	*x = Breakpoint{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2668,7 @@ func (x *Breakpoint) String() string {
 func (*Breakpoint) ProtoMessage() {}
 
 func (x *Breakpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[27]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2681,7 @@ func (x *Breakpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breakpoint.ProtoReflect.Descriptor instead.
 func (*Breakpoint) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{27}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Breakpoint) GetId() uint32 {
@@ -2679,7 +2767,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2779,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[28]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2792,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{28}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Query) GetThread() uint32 {
@@ -2865,7 +2953,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2965,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[29]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2978,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{29}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *QueryResult) GetError() string {
@@ -2933,7 +3021,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3033,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_interpreter_proto_msgTypes[30]
+	mi := &file_allstop_v1_interpreter_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3046,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{30}
+	return file_allstop_v1_interpreter_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Variable) GetName() string {
@@ -3085,7 +3173,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"T\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\rR\bfunction\x12/\n" +
-	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\xb8\a\n" +
+	"\targuments\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\targuments\"\xfa\a\n" +
 	"\aRequest\x120\n" +
 	"\x05spawn\x18\x01 \x01(\v2\x18.allstop.v1.SpawnRequestH\x00R\x05spawn\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.allstop.v1.JoinRequestH\x00R\x04join\x127\n" +
@@ -3107,11 +3195,18 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\bget_node\x18\x10 \x01(\bH\x00R\agetNode\x12\x16\n" +
 	"\x05print\x18\x11 \x01(\fH\x00R\x05print\x12%\n" +
 	"\rrecord_number\x18\x12 \x01(\x04H\x00R\frecordNumber\x12&\n" +
-	"\x0esleep_until_ns\x18\x13 \x01(\x03H\x00R\fsleepUntilNs\x121\n" +
+	"\x0esleep_until_ns\x18\x13 \x01(\x03H\x00R\fsleepUntilNs\x12@\n" +
+	"\vclient_call\x18\x1e \x01(\v2\x1d.allstop.v1.ClientCallRequestH\x00R\n" +
+	"clientCall\x121\n" +
 	"\n" +
 	"attachment\x18( \x01(\v2\x11.allstop.v1.ValueR\n" +
 	"attachmentB\x06\n" +
-	"\x04kind\"\xde\x01\n" +
+	"\x04kind\"w\n" +
+	"\x11ClientCallRequest\x12\x18\n" +
+	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1d\n" +
+	"\n" +
+	"is_command\x18\x02 \x01(\bR\tisCommand\x12)\n" +
+	"\x10awaits_artifacts\x18\x03 \x01(\bR\x0fawaitsArtifacts\"\xde\x01\n" +
 	"\fSpawnRequest\x12'\n" +
 	"\x05entry\x18\x01 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
@@ -3194,7 +3289,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12(\n" +
 	"\rappend_offset\x18\x02 \x01(\x03H\x00R\fappendOffset\x88\x01\x01B\x10\n" +
-	"\x0e_append_offset\"\xec\x03\n" +
+	"\x0e_append_offset\"\x91\x04\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x05value\x12-\n" +
@@ -3208,7 +3303,8 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\tnode_name\x18\n" +
 	" \x01(\tR\bnodeName\x12D\n" +
 	"\vnode_labels\x18\v \x03(\v2#.allstop.v1.Outcome.NodeLabelsEntryR\n" +
-	"nodeLabels\x1a=\n" +
+	"nodeLabels\x12#\n" +
+	"\rclient_answer\x18\x1e \x01(\fR\fclientAnswer\x1a=\n" +
 	"\x0fNodeLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x01\n" +
@@ -3285,7 +3381,7 @@ func file_allstop_v1_interpreter_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_interpreter_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_allstop_v1_interpreter_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(ArtifactKind)(0),         // 0: allstop.v1.ArtifactKind
 	(StepKind)(0),             // 1: allstop.v1.StepKind
@@ -3303,31 +3399,32 @@ var file_allstop_v1_interpreter_proto_goTypes = []any{
 	(*Value)(nil),             // 13: allstop.v1.Value
 	(*Entry)(nil),             // 14: allstop.v1.Entry
 	(*Request)(nil),           // 15: allstop.v1.Request
-	(*SpawnRequest)(nil),      // 16: allstop.v1.SpawnRequest
-	(*JoinRequest)(nil),       // 17: allstop.v1.JoinRequest
-	(*WaitAnyRequest)(nil),    // 18: allstop.v1.WaitAnyRequest
-	(*SendRequest)(nil),       // 19: allstop.v1.SendRequest
-	(*ReceiveRequest)(nil),    // 20: allstop.v1.ReceiveRequest
-	(*CommandRequest)(nil),    // 21: allstop.v1.CommandRequest
-	(*CommandView)(nil),       // 22: allstop.v1.CommandView
-	(*CommandFile)(nil),       // 23: allstop.v1.CommandFile
-	(*TreeEntry)(nil),         // 24: allstop.v1.TreeEntry
-	(*CommandResult)(nil),     // 25: allstop.v1.CommandResult
-	(*FileUpdate)(nil),        // 26: allstop.v1.FileUpdate
-	(*Outcome)(nil),           // 27: allstop.v1.Outcome
-	(*BreakpointSet)(nil),     // 28: allstop.v1.BreakpointSet
-	(*Breakpoint)(nil),        // 29: allstop.v1.Breakpoint
-	(*Query)(nil),             // 30: allstop.v1.Query
-	(*QueryResult)(nil),       // 31: allstop.v1.QueryResult
-	(*Variable)(nil),          // 32: allstop.v1.Variable
-	nil,                       // 33: allstop.v1.Program.ParamsEntry
-	nil,                       // 34: allstop.v1.SpawnRequest.LabelsEntry
-	nil,                       // 35: allstop.v1.Outcome.NodeLabelsEntry
+	(*ClientCallRequest)(nil), // 16: allstop.v1.ClientCallRequest
+	(*SpawnRequest)(nil),      // 17: allstop.v1.SpawnRequest
+	(*JoinRequest)(nil),       // 18: allstop.v1.JoinRequest
+	(*WaitAnyRequest)(nil),    // 19: allstop.v1.WaitAnyRequest
+	(*SendRequest)(nil),       // 20: allstop.v1.SendRequest
+	(*ReceiveRequest)(nil),    // 21: allstop.v1.ReceiveRequest
+	(*CommandRequest)(nil),    // 22: allstop.v1.CommandRequest
+	(*CommandView)(nil),       // 23: allstop.v1.CommandView
+	(*CommandFile)(nil),       // 24: allstop.v1.CommandFile
+	(*TreeEntry)(nil),         // 25: allstop.v1.TreeEntry
+	(*CommandResult)(nil),     // 26: allstop.v1.CommandResult
+	(*FileUpdate)(nil),        // 27: allstop.v1.FileUpdate
+	(*Outcome)(nil),           // 28: allstop.v1.Outcome
+	(*BreakpointSet)(nil),     // 29: allstop.v1.BreakpointSet
+	(*Breakpoint)(nil),        // 30: allstop.v1.Breakpoint
+	(*Query)(nil),             // 31: allstop.v1.Query
+	(*QueryResult)(nil),       // 32: allstop.v1.QueryResult
+	(*Variable)(nil),          // 33: allstop.v1.Variable
+	nil,                       // 34: allstop.v1.Program.ParamsEntry
+	nil,                       // 35: allstop.v1.SpawnRequest.LabelsEntry
+	nil,                       // 36: allstop.v1.Outcome.NodeLabelsEntry
 }
 var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	7,  // 0: allstop.v1.Program.modules:type_name -> allstop.v1.Module
 	8,  // 1: allstop.v1.Program.functions:type_name -> allstop.v1.Function
-	33, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
+	34, // 2: allstop.v1.Program.params:type_name -> allstop.v1.Program.ParamsEntry
 	12, // 3: allstop.v1.Program.workspace:type_name -> allstop.v1.ArtifactRef
 	3,  // 4: allstop.v1.Program.target_map:type_name -> allstop.v1.TargetMap
 	5,  // 5: allstop.v1.TargetMap.targets:type_name -> allstop.v1.Target
@@ -3344,46 +3441,47 @@ var file_allstop_v1_interpreter_proto_depIdxs = []int32{
 	0,  // 16: allstop.v1.ArtifactRef.kind:type_name -> allstop.v1.ArtifactKind
 	12, // 17: allstop.v1.Value.artifacts:type_name -> allstop.v1.ArtifactRef
 	13, // 18: allstop.v1.Entry.arguments:type_name -> allstop.v1.Value
-	16, // 19: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
-	17, // 20: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
-	18, // 21: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
+	17, // 19: allstop.v1.Request.spawn:type_name -> allstop.v1.SpawnRequest
+	18, // 20: allstop.v1.Request.join:type_name -> allstop.v1.JoinRequest
+	19, // 21: allstop.v1.Request.wait_any:type_name -> allstop.v1.WaitAnyRequest
 	11, // 22: allstop.v1.Request.cancel:type_name -> allstop.v1.ThreadRef
-	19, // 23: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
-	20, // 24: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
-	21, // 25: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
+	20, // 23: allstop.v1.Request.send:type_name -> allstop.v1.SendRequest
+	21, // 24: allstop.v1.Request.receive:type_name -> allstop.v1.ReceiveRequest
+	22, // 25: allstop.v1.Request.command:type_name -> allstop.v1.CommandRequest
 	12, // 26: allstop.v1.Request.flush_artifact:type_name -> allstop.v1.ArtifactRef
 	12, // 27: allstop.v1.Request.sync_artifact:type_name -> allstop.v1.ArtifactRef
 	12, // 28: allstop.v1.Request.read_artifact:type_name -> allstop.v1.ArtifactRef
 	14, // 29: allstop.v1.Request.continue_as:type_name -> allstop.v1.Entry
-	13, // 30: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
-	14, // 31: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
-	34, // 32: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
-	11, // 33: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
-	11, // 34: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
-	11, // 35: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
-	13, // 36: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
-	23, // 37: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
-	22, // 38: allstop.v1.CommandRequest.view:type_name -> allstop.v1.CommandView
-	12, // 39: allstop.v1.CommandView.tree:type_name -> allstop.v1.ArtifactRef
-	24, // 40: allstop.v1.CommandView.changes:type_name -> allstop.v1.TreeEntry
-	12, // 41: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
-	12, // 42: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
-	23, // 43: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
-	24, // 44: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
-	26, // 45: allstop.v1.CommandResult.updates:type_name -> allstop.v1.FileUpdate
-	13, // 46: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
-	11, // 47: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
-	12, // 48: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
-	25, // 49: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
-	35, // 50: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
-	29, // 51: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
-	32, // 52: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
-	32, // 53: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	16, // 30: allstop.v1.Request.client_call:type_name -> allstop.v1.ClientCallRequest
+	13, // 31: allstop.v1.Request.attachment:type_name -> allstop.v1.Value
+	14, // 32: allstop.v1.SpawnRequest.entry:type_name -> allstop.v1.Entry
+	35, // 33: allstop.v1.SpawnRequest.labels:type_name -> allstop.v1.SpawnRequest.LabelsEntry
+	11, // 34: allstop.v1.JoinRequest.thread:type_name -> allstop.v1.ThreadRef
+	11, // 35: allstop.v1.WaitAnyRequest.threads:type_name -> allstop.v1.ThreadRef
+	11, // 36: allstop.v1.SendRequest.to:type_name -> allstop.v1.ThreadRef
+	13, // 37: allstop.v1.SendRequest.value:type_name -> allstop.v1.Value
+	24, // 38: allstop.v1.CommandRequest.inputs:type_name -> allstop.v1.CommandFile
+	23, // 39: allstop.v1.CommandRequest.view:type_name -> allstop.v1.CommandView
+	12, // 40: allstop.v1.CommandView.tree:type_name -> allstop.v1.ArtifactRef
+	25, // 41: allstop.v1.CommandView.changes:type_name -> allstop.v1.TreeEntry
+	12, // 42: allstop.v1.CommandFile.artifact:type_name -> allstop.v1.ArtifactRef
+	12, // 43: allstop.v1.TreeEntry.file:type_name -> allstop.v1.ArtifactRef
+	24, // 44: allstop.v1.CommandResult.outputs:type_name -> allstop.v1.CommandFile
+	25, // 45: allstop.v1.CommandResult.changes:type_name -> allstop.v1.TreeEntry
+	27, // 46: allstop.v1.CommandResult.updates:type_name -> allstop.v1.FileUpdate
+	13, // 47: allstop.v1.Outcome.value:type_name -> allstop.v1.Value
+	11, // 48: allstop.v1.Outcome.thread:type_name -> allstop.v1.ThreadRef
+	12, // 49: allstop.v1.Outcome.artifact:type_name -> allstop.v1.ArtifactRef
+	26, // 50: allstop.v1.Outcome.command:type_name -> allstop.v1.CommandResult
+	36, // 51: allstop.v1.Outcome.node_labels:type_name -> allstop.v1.Outcome.NodeLabelsEntry
+	30, // 52: allstop.v1.BreakpointSet.breakpoints:type_name -> allstop.v1.Breakpoint
+	33, // 53: allstop.v1.QueryResult.variable:type_name -> allstop.v1.Variable
+	33, // 54: allstop.v1.QueryResult.children:type_name -> allstop.v1.Variable
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_interpreter_proto_init() }
@@ -3411,15 +3509,16 @@ func file_allstop_v1_interpreter_proto_init() {
 		(*Request_Print)(nil),
 		(*Request_RecordNumber)(nil),
 		(*Request_SleepUntilNs)(nil),
+		(*Request_ClientCall)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[22].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[23].OneofWrappers = []any{
 		(*TreeEntry_File)(nil),
 		(*TreeEntry_Link)(nil),
 		(*TreeEntry_Directory)(nil),
 		(*TreeEntry_Deleted)(nil),
 	}
-	file_allstop_v1_interpreter_proto_msgTypes[24].OneofWrappers = []any{}
-	file_allstop_v1_interpreter_proto_msgTypes[28].OneofWrappers = []any{
+	file_allstop_v1_interpreter_proto_msgTypes[25].OneofWrappers = []any{}
+	file_allstop_v1_interpreter_proto_msgTypes[29].OneofWrappers = []any{
 		(*Query_Locals)(nil),
 		(*Query_Globals)(nil),
 		(*Query_Expression)(nil),
@@ -3433,7 +3532,7 @@ func file_allstop_v1_interpreter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_interpreter_proto_rawDesc), len(file_allstop_v1_interpreter_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

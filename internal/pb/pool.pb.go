@@ -986,9 +986,11 @@ type BuildOptions struct {
 	// If set, debug_session only observes the build: it does not count as an attached debugger.
 	NoDebug bool `protobuf:"varint,4,opt,name=no_debug,json=noDebug,proto3" json:"no_debug,omitempty"`
 	// If set, a failure of main ends the build only once no other thread can proceed.
-	KeepGoing     bool `protobuf:"varint,5,opt,name=keep_going,json=keepGoing,proto3" json:"keep_going,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepGoing bool `protobuf:"varint,5,opt,name=keep_going,json=keepGoing,proto3" json:"keep_going,omitempty"`
+	// If set, the build has a client agent: the process that holds the secret with this SHA-256 digest.
+	ClientKeyDigest []byte `protobuf:"bytes,20,opt,name=client_key_digest,json=clientKeyDigest,proto3" json:"client_key_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BuildOptions) Reset() {
@@ -1054,6 +1056,13 @@ func (x *BuildOptions) GetKeepGoing() bool {
 		return x.KeepGoing
 	}
 	return false
+}
+
+func (x *BuildOptions) GetClientKeyDigest() []byte {
+	if x != nil {
+		return x.ClientKeyDigest
+	}
+	return nil
 }
 
 type BuildEnd struct {
@@ -1634,14 +1643,15 @@ const file_allstop_v1_pool_proto_rawDesc = "" +
 	"\x0etrace_segments\x18\x12 \x03(\v2\x17.allstop.v1.ArtifactRefR\rtraceSegments\x1aB\n" +
 	"\x14SavedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xef\x01\n" +
 	"\fBuildOptions\x12#\n" +
 	"\rdebug_session\x18\x01 \x01(\tR\fdebugSession\x12\x1b\n" +
 	"\tmax_nodes\x18\x02 \x01(\rR\bmaxNodes\x127\n" +
 	"\x18cancel_on_session_expiry\x18\x03 \x01(\bR\x15cancelOnSessionExpiry\x12\x19\n" +
 	"\bno_debug\x18\x04 \x01(\bR\anoDebug\x12\x1d\n" +
 	"\n" +
-	"keep_going\x18\x05 \x01(\bR\tkeepGoing\"\xcf\x03\n" +
+	"keep_going\x18\x05 \x01(\bR\tkeepGoing\x12*\n" +
+	"\x11client_key_digest\x18\x14 \x01(\fR\x0fclientKeyDigest\"\xcf\x03\n" +
 	"\bBuildEnd\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.allstop.v1.BuildStateR\x05state\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.allstop.v1.ValueR\x06result\x12\x14\n" +

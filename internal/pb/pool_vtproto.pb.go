@@ -275,6 +275,11 @@ func (m *BuildOptions) CloneVT() *BuildOptions {
 	r.CancelOnSessionExpiry = m.CancelOnSessionExpiry
 	r.NoDebug = m.NoDebug
 	r.KeepGoing = m.KeepGoing
+	if rhs := m.ClientKeyDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ClientKeyDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -836,6 +841,9 @@ func (this *BuildOptions) EqualVT(that *BuildOptions) bool {
 		return false
 	}
 	if this.KeepGoing != that.KeepGoing {
+		return false
+	}
+	if string(this.ClientKeyDigest) != string(that.ClientKeyDigest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1844,6 +1852,15 @@ func (m *BuildOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ClientKeyDigest) > 0 {
+		i -= len(m.ClientKeyDigest)
+		copy(dAtA[i:], m.ClientKeyDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClientKeyDigest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.KeepGoing {
 		i--
 		if m.KeepGoing {
@@ -2643,6 +2660,10 @@ func (m *BuildOptions) SizeVT() (n int) {
 	}
 	if m.KeepGoing {
 		n += 2
+	}
+	l = len(m.ClientKeyDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5107,6 +5128,40 @@ func (m *BuildOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepGoing = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientKeyDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClientKeyDigest = append(m.ClientKeyDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.ClientKeyDigest == nil {
+				m.ClientKeyDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

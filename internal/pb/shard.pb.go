@@ -46,6 +46,8 @@ const (
 	Operation_OPERATION_GET_NODE        Operation = 16
 	Operation_OPERATION_PRINT           Operation = 17
 	Operation_OPERATION_MATH            Operation = 18
+	Operation_OPERATION_CALL_CLIENT     Operation = 30
+	Operation_OPERATION_RUN_ON_CLIENT   Operation = 31
 )
 
 // Enum value maps for Operation.
@@ -70,6 +72,8 @@ var (
 		16: "OPERATION_GET_NODE",
 		17: "OPERATION_PRINT",
 		18: "OPERATION_MATH",
+		30: "OPERATION_CALL_CLIENT",
+		31: "OPERATION_RUN_ON_CLIENT",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":     0,
@@ -91,6 +95,8 @@ var (
 		"OPERATION_GET_NODE":        16,
 		"OPERATION_PRINT":           17,
 		"OPERATION_MATH":            18,
+		"OPERATION_CALL_CLIENT":     30,
+		"OPERATION_RUN_ON_CLIENT":   31,
 	}
 )
 
@@ -732,9 +738,15 @@ type ThreadImage struct {
 	// By sender: the size of the received messages that have not been credited.
 	Uncredited map[uint32]uint64 `protobuf:"bytes,18,rep,name=uncredited,proto3" json:"uncredited,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The shards that get the result.
-	Watchers      []uint32 `protobuf:"varint,19,rep,packed,name=watchers,proto3" json:"watchers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Watchers []uint32 `protobuf:"varint,19,rep,packed,name=watchers,proto3" json:"watchers,omitempty"`
+	// The number of calls of the client that the thread has begun, in all attempts.
+	ClientCallCount uint64 `protobuf:"varint,41,opt,name=client_call_count,json=clientCallCount,proto3" json:"client_call_count,omitempty"`
+	// The operation of the last one, until history has its outcome or is truncated.
+	OpenClientCall Operation `protobuf:"varint,42,opt,name=open_client_call,json=openClientCall,proto3,enum=allstop.v1.Operation" json:"open_client_call,omitempty"`
+	// The offset in history of the last one. The client may have seen what the earlier steps produced.
+	ClientCallOffset uint64 `protobuf:"varint,43,opt,name=client_call_offset,json=clientCallOffset,proto3" json:"client_call_offset,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ThreadImage) Reset() {
@@ -919,6 +931,27 @@ func (x *ThreadImage) GetWatchers() []uint32 {
 		return x.Watchers
 	}
 	return nil
+}
+
+func (x *ThreadImage) GetClientCallCount() uint64 {
+	if x != nil {
+		return x.ClientCallCount
+	}
+	return 0
+}
+
+func (x *ThreadImage) GetOpenClientCall() Operation {
+	if x != nil {
+		return x.OpenClientCall
+	}
+	return Operation_OPERATION_UNSPECIFIED
+}
+
+func (x *ThreadImage) GetClientCallOffset() uint64 {
+	if x != nil {
+		return x.ClientCallOffset
+	}
+	return 0
 }
 
 // Redo holds the steps of earlier attempts that a restarted thread has yet to repeat.
@@ -1145,6 +1178,7 @@ type Record struct {
 	//	*Record_Trap
 	//	*Record_Move
 	//	*Record_Spill
+	//	*Record_ClientCall
 	Kind isRecord_Kind `protobuf_oneof:"kind"`
 	// Set in the first record of a log, which may have no image.
 	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -1328,6 +1362,15 @@ func (x *Record) GetSpill() *SpillRecord {
 	return nil
 }
 
+func (x *Record) GetClientCall() Operation {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_ClientCall); ok {
+			return x.ClientCall
+		}
+	}
+	return Operation_OPERATION_UNSPECIFIED
+}
+
 func (x *Record) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
@@ -1424,6 +1467,11 @@ type Record_Spill struct {
 	Spill *SpillRecord `protobuf:"bytes,16,opt,name=spill,proto3,oneof"`
 }
 
+type Record_ClientCall struct {
+	// The thread begins a call of the client.
+	ClientCall Operation `protobuf:"varint,30,opt,name=client_call,json=clientCall,proto3,enum=allstop.v1.Operation,oneof"`
+}
+
 func (*Record_Call) isRecord_Kind() {}
 
 func (*Record_Redo) isRecord_Kind() {}
@@ -1451,6 +1499,8 @@ func (*Record_Trap) isRecord_Kind() {}
 func (*Record_Move) isRecord_Kind() {}
 
 func (*Record_Spill) isRecord_Kind() {}
+
+func (*Record_ClientCall) isRecord_Kind() {}
 
 type CallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2224,7 +2274,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x03ref\x18\x03 \x01(\v2\x17.allstop.v1.LogEntryRefR\x03ref\"8\n" +
 	"\x06Credit\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\rR\breceiver\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\x99\b\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xb4\t\n" +
 	"\vThreadImage\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.allstop.v1.ThreadInfoR\x04info\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.allstop.v1.EntryR\x05entry\x12#\n" +
@@ -2252,7 +2302,10 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"uncredited\x18\x12 \x03(\v2'.allstop.v1.ThreadImage.UncreditedEntryR\n" +
 	"uncredited\x12\x1a\n" +
-	"\bwatchers\x18\x13 \x03(\rR\bwatchers\x1aP\n" +
+	"\bwatchers\x18\x13 \x03(\rR\bwatchers\x12*\n" +
+	"\x11client_call_count\x18) \x01(\x04R\x0fclientCallCount\x12?\n" +
+	"\x10open_client_call\x18* \x01(\x0e2\x15.allstop.v1.OperationR\x0eopenClientCall\x12,\n" +
+	"\x12client_call_offset\x18+ \x01(\x04R\x10clientCallOffset\x1aP\n" +
 	"\rChannelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.allstop.v1.ChannelR\x05value:\x028\x01\x1a=\n" +
@@ -2272,7 +2325,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x13.allstop.v1.RequestR\arequest\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x13.allstop.v1.OutcomeR\aoutcome\x123\n" +
 	"\amessage\x18\x04 \x01(\v2\x19.allstop.v1.ThreadMessageR\amessage\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xb5\x06\n" +
+	"\ttext_hash\x18\x05 \x01(\x06R\btextHash\"\xef\x06\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06thread\x18\x01 \x01(\rR\x06thread\x12,\n" +
 	"\x04call\x18\x02 \x01(\v2\x16.allstop.v1.CallRecordH\x00R\x04call\x12,\n" +
@@ -2289,7 +2342,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x06settle\x18\f \x01(\bH\x00R\x06settle\x12\x14\n" +
 	"\x04trap\x18\r \x01(\x04H\x00R\x04trap\x12\x14\n" +
 	"\x04move\x18\x0e \x01(\rH\x00R\x04move\x12/\n" +
-	"\x05spill\x18\x10 \x01(\v2\x17.allstop.v1.SpillRecordH\x00R\x05spill\x12%\n" +
+	"\x05spill\x18\x10 \x01(\v2\x17.allstop.v1.SpillRecordH\x00R\x05spill\x128\n" +
+	"\vclient_call\x18\x1e \x01(\x0e2\x15.allstop.v1.OperationH\x00R\n" +
+	"clientCall\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x129\n" +
 	"\trecording\x18\x19 \x01(\v2\x1b.allstop.v1.ThreadRecordingR\trecording\x12+\n" +
 	"\x05spans\x18\x11 \x01(\v2\x15.allstop.v1.SpanBatchR\x05spans\x12(\n" +
@@ -2370,7 +2425,7 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\baccepted\x18\x03 \x01(\x04R\baccepted\">\n" +
 	"\fRecipeOffset\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset*\x93\x04\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset*\xcb\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OPERATION_SPAWN_THREAD\x10\x01\x12\x19\n" +
@@ -2391,7 +2446,9 @@ const file_allstop_v1_shard_proto_rawDesc = "" +
 	"\x15OPERATION_GET_TIME_MS\x10\x0f\x12\x16\n" +
 	"\x12OPERATION_GET_NODE\x10\x10\x12\x13\n" +
 	"\x0fOPERATION_PRINT\x10\x11\x12\x12\n" +
-	"\x0eOPERATION_MATH\x10\x122[\n" +
+	"\x0eOPERATION_MATH\x10\x12\x12\x19\n" +
+	"\x15OPERATION_CALL_CLIENT\x10\x1e\x12\x1b\n" +
+	"\x17OPERATION_RUN_ON_CLIENT\x10\x1f2[\n" +
 	"\x13RegenerationService\x12D\n" +
 	"\n" +
 	"Regenerate\x12\x1d.allstop.v1.RegenerateRequest\x1a\x17.allstop.v1.ArtifactRefB\x15Z\x13allstop/internal/pbb\x06proto3"
@@ -2469,52 +2526,54 @@ var file_allstop_v1_shard_proto_depIdxs = []int32{
 	5,  // 14: allstop.v1.ThreadImage.mailbox:type_name -> allstop.v1.ThreadMessage
 	22, // 15: allstop.v1.ThreadImage.channels:type_name -> allstop.v1.ThreadImage.ChannelsEntry
 	23, // 16: allstop.v1.ThreadImage.uncredited:type_name -> allstop.v1.ThreadImage.UncreditedEntry
-	32, // 17: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
-	0,  // 18: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
-	33, // 19: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
-	34, // 20: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
-	5,  // 21: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
-	13, // 22: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
-	14, // 23: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
-	16, // 24: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
-	17, // 25: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
-	28, // 26: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
-	18, // 27: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
-	26, // 28: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
-	8,  // 29: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
-	15, // 30: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
-	35, // 31: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
-	36, // 32: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
-	0,  // 33: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
-	33, // 34: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
-	34, // 35: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
-	8,  // 36: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
-	37, // 37: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
-	11, // 38: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
-	1,  // 39: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
-	32, // 40: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
-	4,  // 41: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
-	9,  // 42: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
-	5,  // 43: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
-	8,  // 44: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
-	32, // 45: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
-	28, // 46: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
-	20, // 47: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
-	37, // 48: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
-	36, // 49: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
-	32, // 50: allstop.v1.ShardImage.recipes:type_name -> allstop.v1.TieredLog
-	21, // 51: allstop.v1.ShardImage.recipe_offsets:type_name -> allstop.v1.RecipeOffset
-	38, // 52: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
-	24, // 53: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
-	4,  // 54: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
-	10, // 55: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
-	2,  // 56: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
-	25, // 57: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
-	57, // [57:58] is the sub-list for method output_type
-	56, // [56:57] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	0,  // 17: allstop.v1.ThreadImage.open_client_call:type_name -> allstop.v1.Operation
+	32, // 18: allstop.v1.Redo.steps:type_name -> allstop.v1.TieredLog
+	0,  // 19: allstop.v1.HistoryStep.operation:type_name -> allstop.v1.Operation
+	33, // 20: allstop.v1.HistoryStep.request:type_name -> allstop.v1.Request
+	34, // 21: allstop.v1.HistoryStep.outcome:type_name -> allstop.v1.Outcome
+	5,  // 22: allstop.v1.HistoryStep.message:type_name -> allstop.v1.ThreadMessage
+	13, // 23: allstop.v1.Record.call:type_name -> allstop.v1.CallRecord
+	14, // 24: allstop.v1.Record.redo:type_name -> allstop.v1.RedoRecord
+	16, // 25: allstop.v1.Record.accept:type_name -> allstop.v1.AcceptRecord
+	17, // 26: allstop.v1.Record.acknowledge:type_name -> allstop.v1.AcknowledgeRecord
+	28, // 27: allstop.v1.Record.end:type_name -> allstop.v1.ThreadResult
+	18, // 28: allstop.v1.Record.rewind:type_name -> allstop.v1.RewindRecord
+	26, // 29: allstop.v1.Record.watch:type_name -> allstop.v1.ThreadRef
+	8,  // 30: allstop.v1.Record.start:type_name -> allstop.v1.ThreadImage
+	15, // 31: allstop.v1.Record.spill:type_name -> allstop.v1.SpillRecord
+	0,  // 32: allstop.v1.Record.client_call:type_name -> allstop.v1.Operation
+	35, // 33: allstop.v1.Record.recording:type_name -> allstop.v1.ThreadRecording
+	36, // 34: allstop.v1.Record.spans:type_name -> allstop.v1.SpanBatch
+	0,  // 35: allstop.v1.CallRecord.operation:type_name -> allstop.v1.Operation
+	33, // 36: allstop.v1.CallRecord.request:type_name -> allstop.v1.Request
+	34, // 37: allstop.v1.CallRecord.outcome:type_name -> allstop.v1.Outcome
+	8,  // 38: allstop.v1.CallRecord.child:type_name -> allstop.v1.ThreadImage
+	37, // 39: allstop.v1.CallRecord.line:type_name -> allstop.v1.LogLine
+	11, // 40: allstop.v1.RedoRecord.step:type_name -> allstop.v1.HistoryStep
+	1,  // 41: allstop.v1.SpillRecord.log:type_name -> allstop.v1.SpillRecord.Log
+	32, // 42: allstop.v1.SpillRecord.stored:type_name -> allstop.v1.TieredLog
+	4,  // 43: allstop.v1.AcceptRecord.envelope:type_name -> allstop.v1.Envelope
+	9,  // 44: allstop.v1.RewindRecord.redo:type_name -> allstop.v1.Redo
+	5,  // 45: allstop.v1.RewindRecord.returned:type_name -> allstop.v1.ThreadMessage
+	8,  // 46: allstop.v1.ShardImage.threads:type_name -> allstop.v1.ThreadImage
+	32, // 47: allstop.v1.ShardImage.results:type_name -> allstop.v1.TieredLog
+	28, // 48: allstop.v1.ShardImage.reported_results:type_name -> allstop.v1.ThreadResult
+	20, // 49: allstop.v1.ShardImage.links:type_name -> allstop.v1.LinkImage
+	37, // 50: allstop.v1.ShardImage.lines:type_name -> allstop.v1.LogLine
+	36, // 51: allstop.v1.ShardImage.spans:type_name -> allstop.v1.SpanBatch
+	32, // 52: allstop.v1.ShardImage.recipes:type_name -> allstop.v1.TieredLog
+	21, // 53: allstop.v1.ShardImage.recipe_offsets:type_name -> allstop.v1.RecipeOffset
+	38, // 54: allstop.v1.ShardImage.archive:type_name -> allstop.v1.RecordingArchive
+	24, // 55: allstop.v1.ShardImage.forwards:type_name -> allstop.v1.ShardImage.ForwardsEntry
+	4,  // 56: allstop.v1.LinkImage.outbox:type_name -> allstop.v1.Envelope
+	10, // 57: allstop.v1.ThreadImage.ChannelsEntry.value:type_name -> allstop.v1.Channel
+	2,  // 58: allstop.v1.RegenerationService.Regenerate:input_type -> allstop.v1.RegenerateRequest
+	25, // 59: allstop.v1.RegenerationService.Regenerate:output_type -> allstop.v1.ArtifactRef
+	59, // [59:60] is the sub-list for method output_type
+	58, // [58:59] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_shard_proto_init() }
@@ -2552,6 +2611,7 @@ func file_allstop_v1_shard_proto_init() {
 		(*Record_Trap)(nil),
 		(*Record_Move)(nil),
 		(*Record_Spill)(nil),
+		(*Record_ClientCall)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -223,6 +223,9 @@ func (m *ThreadImage) CloneVT() *ThreadImage {
 	r.CrashCount = m.CrashCount
 	r.LogSize = m.LogSize
 	r.LastLineSequence = m.LastLineSequence
+	r.ClientCallCount = m.ClientCallCount
+	r.OpenClientCall = m.OpenClientCall
+	r.ClientCallOffset = m.ClientCallOffset
 	if rhs := m.Printed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -471,6 +474,15 @@ func (m *Record_Spill) CloneVT() isRecord_Kind {
 	}
 	r := new(Record_Spill)
 	r.Spill = m.Spill.CloneVT()
+	return r
+}
+
+func (m *Record_ClientCall) CloneVT() isRecord_Kind {
+	if m == nil {
+		return (*Record_ClientCall)(nil)
+	}
+	r := new(Record_ClientCall)
+	r.ClientCall = m.ClientCall
 	return r
 }
 
@@ -1199,6 +1211,15 @@ func (this *ThreadImage) EqualVT(that *ThreadImage) bool {
 	if this.PassedBreakpoints != that.PassedBreakpoints {
 		return false
 	}
+	if this.ClientCallCount != that.ClientCallCount {
+		return false
+	}
+	if this.OpenClientCall != that.OpenClientCall {
+		return false
+	}
+	if this.ClientCallOffset != that.ClientCallOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1637,6 +1658,23 @@ func (this *Record_Spill) EqualVT(thatIface isRecord_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Record_ClientCall) EqualVT(thatIface isRecord_Kind) bool {
+	that, ok := thatIface.(*Record_ClientCall)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ClientCall != that.ClientCall {
+		return false
 	}
 	return true
 }
@@ -2588,6 +2626,27 @@ func (m *ThreadImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClientCallOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientCallOffset))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.OpenClientCall != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenClientCall))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.ClientCallCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientCallCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.PassedBreakpoints {
 		i--
 		if m.PassedBreakpoints {
@@ -3302,6 +3361,20 @@ func (m *Record_Spill) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Record_ClientCall) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Record_ClientCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientCall))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xf0
 	return len(dAtA) - i, nil
 }
 func (m *CallRecord) MarshalVT() (dAtA []byte, err error) {
@@ -4373,6 +4446,15 @@ func (m *ThreadImage) SizeVT() (n int) {
 	if m.PassedBreakpoints {
 		n += 3
 	}
+	if m.ClientCallCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientCallCount))
+	}
+	if m.OpenClientCall != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenClientCall))
+	}
+	if m.ClientCallOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientCallOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4625,6 +4707,15 @@ func (m *Record_Spill) SizeVT() (n int) {
 		l = m.Spill.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Record_ClientCall) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientCall))
 	return n
 }
 func (m *CallRecord) SizeVT() (n int) {
@@ -6766,6 +6857,63 @@ func (m *ThreadImage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassedBreakpoints = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientCallCount", wireType)
+			}
+			m.ClientCallCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientCallCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenClientCall", wireType)
+			}
+			m.OpenClientCall = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenClientCall |= Operation(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientCallOffset", wireType)
+			}
+			m.ClientCallOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientCallOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7838,6 +7986,26 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientCall", wireType)
+			}
+			var v Operation
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= Operation(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Record_ClientCall{ClientCall: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,6 +47,8 @@ func GetOperation(request *pb.Request) pb.Operation {
 		return pb.Operation_OPERATION_PRINT
 	case *pb.Request_RecordNumber:
 		return pb.Operation_OPERATION_MATH
+	case *pb.Request_ClientCall:
+		return getClientOperation(request.GetClientCall())
 	}
 	return pb.Operation_OPERATION_UNSPECIFIED
 }
@@ -69,7 +71,7 @@ func (s *state) applyCall(thread *pb.ThreadImage, call *pb.CallRecord) {
 		s.setCheckpoint(thread, call)
 		s.countLog(thread.History, -1)
 		thread.Entry, thread.History, thread.HasContinued = call.Request.GetContinueAs(), nil, true
-		thread.CheckpointOffset, thread.EffectOffset = 0, 0
+		thread.CheckpointOffset, thread.EffectOffset, thread.ClientCallOffset = 0, 0, 0
 	}
 }
 

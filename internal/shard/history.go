@@ -15,6 +15,7 @@ func (s *state) appendStep(thread *pb.ThreadImage, step *pb.HistoryStep) {
 	}
 	s.appendEntry(thread.History, step)
 	thread.TrapSiteCount, thread.PassedBreakpoints, thread.CrashCount = 0, false, 0
+	thread.OpenClientCall = pb.Operation_OPERATION_UNSPECIFIED
 	if step.Request != nil {
 		thread.EffectOffset = GetHistorySize(thread)
 	}
@@ -97,7 +98,7 @@ func ListSentArtifacts(request *pb.Request) []*pb.ArtifactRef {
 }
 
 // FindPrivateOutput returns the offset of the command since the checkpoint of thread that produced
-// ref. found is false if there is none, or if the thread has passed one of its outputs to another.
+// ref. found is false if there is none, or if the thread has passed one of its outputs to another or has called the client since.
 func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, store tieredlog.Store) (offset uint64, found bool, err error) {
 	var outputs []*pb.CommandFile
 	isSent := false
@@ -109,7 +110,7 @@ func FindPrivateOutput(thread *pb.ThreadImage, ref *pb.ArtifactRef, store tiered
 		isSent = isSent || slices.ContainsFunc(ListSentArtifacts(step.Request), func(sent *pb.ArtifactRef) bool { return hasOutput(outputs, sent) })
 		return nil
 	})
-	return offset, err == nil && outputs != nil && !isSent, err
+	return offset, err == nil && outputs != nil && !isSent && offset >= thread.ClientCallOffset, err
 }
 
 // visitAllAttempts visits the history of thread from offset on, and then its redo steps.

@@ -66,6 +66,7 @@ func (s *state) rewindThread(thread *pb.ThreadImage, rewind *pb.RewindRecord) {
 	thread.Printed = append(thread.Printed, rewind.Printed...)
 	thread.Mailbox = slices.Concat(rewind.Returned, thread.Mailbox)
 	thread.EffectOffset = min(thread.EffectOffset, rewind.Offset)
+	thread.ClientCallOffset, thread.OpenClientCall = min(thread.ClientCallOffset, rewind.Offset), pb.Operation_OPERATION_UNSPECIFIED
 	thread.TrapSiteCount, thread.PassedBreakpoints = 0, false
 	if rewind.NewAttempt {
 		thread.Attempt++

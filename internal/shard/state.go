@@ -124,6 +124,8 @@ func (s *state) applyRecord(record *pb.Record) {
 		thread.CrashCount = 0
 	case *pb.Record_Trap:
 		thread.TrapSiteCount = kind.Trap
+	case *pb.Record_ClientCall:
+		openClientCall(thread, kind.ClientCall)
 	case *pb.Record_Move:
 		s.moveThread(thread, ids.Shard(kind.Move))
 	case *pb.Record_Spill:

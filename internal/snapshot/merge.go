@@ -44,6 +44,8 @@ type Revision struct {
 	Shards     []Shard
 	Violations []Violation
 
+	// client is nil unless the build has a client agent.
+	client   *clientState
 	inFlight []inFlightEnvelope
 	isListed bool
 	// threadIDs and sources are parallel to Snapshot.Threads.

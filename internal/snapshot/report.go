@@ -50,6 +50,7 @@ type reportedThread struct {
 	state                 pb.ThreadState
 	activity              pb.Activity
 	blocked, waitsForSlot bool
+	isOnClient            bool
 }
 
 // threadInfo holds the fields of a pb.ThreadInfo by value.
@@ -83,7 +84,7 @@ type keyedStack struct {
 
 // PrepareReport takes ownership of report.
 func PrepareReport(report *pb.Report) *Report {
-	prepared := &Report{Report: report, shards: make([]ShardReport, len(report.Shards))}
+	prepared := &Report{Report: report, UnconfirmedCount: len(report.UnconfirmedThreads), shards: make([]ShardReport, len(report.Shards))}
 	for index, shard := range report.Shards {
 		prepared.shards[index] = prepareShard(shard)
 		for _, thread := range shard.Threads {
@@ -142,6 +143,7 @@ func prepareShard(shard *pb.ShardReport) ShardReport {
 		prepared.threads[index] = reportedThread{
 			info: newThreadInfo(thread.Info), waitsFor: thread.WaitsFor, attempt: thread.Attempt, mailboxCount: thread.MailboxCount,
 			stack: stackIndex, state: thread.State, activity: thread.Activity, blocked: thread.Blocked, waitsForSlot: thread.WaitsForSlot,
+			isOnClient: thread.IsOnClient,
 		}
 	}
 	for index, header := range shard.Unacknowledged {

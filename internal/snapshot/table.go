@@ -116,6 +116,14 @@ func (t *ThreadTable) ListThreads() (infos []*pb.ThreadInfo) {
 	return infos
 }
 
+// ListEndedThreads returns the threads that are known to have ended, in no particular order.
+func (t *ThreadTable) ListEndedThreads() (threads []uint32) {
+	for id := range t.ended {
+		threads = append(threads, uint32(id))
+	}
+	return threads
+}
+
 // CountThreads returns the numbers of live and ended threads.
 func (t *ThreadTable) CountThreads() (liveCount, endedCount int) {
 	return len(t.locations), len(t.ended)

@@ -37,6 +37,9 @@ func (r *Revision) mergeThreads() {
 			reported := &shard.Report.threads[source.index]
 			thread.Info = reported.info.copyTo(&storage[index].info)
 			fillReportedThread(thread, reported, stackIndexes[source.shard])
+			if reported.isOnClient && r.client != nil {
+				r.client.placeThread(thread)
+			}
 			r.holdsMessages[source.shard] = r.holdsMessages[source.shard] || thread.PendingCount > 0
 		} else if thread.Info = unreported[source.index]; shard.State == stateStopped {
 			thread.Activity, thread.Attempt = pb.Activity_ACTIVITY_QUEUED, 1

@@ -112,8 +112,14 @@ func (c *Cluster) SendSignal(name string, signal os.Signal) {
 	c.t.Helper()
 	process, err := os.FindProcess(c.GetMember(name).PID)
 	require.NoError(c.t, err)
-	require.NoError(c.t, process.Signal(signal))
-	waitForSignal(c.t, process.Pid, signal)
+	SignalProcess(c.t, process, signal)
+}
+
+// SignalProcess returns once signal has taken effect on process.
+func SignalProcess(t testing.TB, process *os.Process, signal os.Signal) {
+	t.Helper()
+	require.NoError(t, process.Signal(signal))
+	waitForSignal(t, process.Pid, signal)
 }
 
 // KillMember kills the member called name, and returns once it is down.

@@ -28,6 +28,7 @@ type decoder struct {
 	// takes a byte, so it bounds allocation by the size of the data.
 	elementBudget int
 	depth         int
+	isDataOnly    bool
 	err           error
 }
 
@@ -46,6 +47,7 @@ func (c Codec) DecodeValue(encoded *pb.Value) (starlark.Value, error) {
 		data:          data[1:],
 		artifacts:     encoded.GetArtifacts(),
 		elementBudget: len(data),
+		isDataOnly:    c.IsDataOnly,
 	}
 	v := d.decodeValue()
 	if !d.checkCondition(len(d.data) == 0, "trailing bytes") {
@@ -85,7 +87,7 @@ func (d *decoder) readText() []byte { return d.readBytes(int(d.readNumber(uint64
 
 func (d *decoder) decodeValue() starlark.Value {
 	tag := d.readBytes(1)
-	if d.err != nil {
+	if d.err != nil || !d.checkCondition(!d.isDataOnly || tag[0] < tagThread, "handle or function in plain data") {
 		return starlark.None
 	}
 	v := d.decodeFields(tag[0])

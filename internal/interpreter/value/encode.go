@@ -58,6 +58,8 @@ type Codec struct {
 	Functions FunctionTable
 	// Meter may be nil.
 	Meter Meter
+	// IsDataOnly refuses threads, artifacts and functions, for a value that leaves or enters the build.
+	IsDataOnly bool
 }
 
 // footprint accumulates the memory of the decoded value. Shared parts count once for each
@@ -85,11 +87,12 @@ type encoder struct {
 	artifacts       []*pb.ArtifactRef
 	artifactIndexes map[Identity]int
 	depth           int
+	isDataOnly      bool
 }
 
 // EncodeValue returns a copy of v, or an error that names the part that cannot cross threads.
 func (c Codec) EncodeValue(v starlark.Value) (*pb.Value, error) {
-	e := encoder{footprint: footprint{meter: c.Meter}, functions: c.Functions}
+	e := encoder{footprint: footprint{meter: c.Meter}, functions: c.Functions, isDataOnly: c.IsDataOnly}
 	e.data = append(make([]byte, 0, 32), formatVersion)
 	if err := e.encodeValue(v); err != nil {
 		return nil, err
@@ -124,6 +127,12 @@ func (e *encoder) appendText(text string) error {
 func (e *encoder) encodeValue(v starlark.Value) error {
 	if err := e.addValue(v); err != nil {
 		return err
+	}
+	switch v.(type) {
+	case Thread, Artifact, *starlark.Function:
+		if e.isDataOnly {
+			return fmt.Errorf("%s, of type %s, cannot leave the build", SummarizeValue(v), v.Type())
+		}
 	}
 	switch v := v.(type) {
 	case starlark.NoneType:

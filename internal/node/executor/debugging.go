@@ -6,7 +6,7 @@ import (
 	"log/slog"
 
 	"allstop/internal/command"
-	"allstop/internal/node/commanddebug"
+	"allstop/internal/commanddebug"
 	"allstop/internal/pb"
 	"allstop/internal/view"
 	"allstop/internal/wakeup"

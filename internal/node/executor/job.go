@@ -13,9 +13,9 @@ import (
 	"allstop/internal/actioncache"
 	"allstop/internal/artifact"
 	"allstop/internal/command"
+	"allstop/internal/commanddebug"
 	"allstop/internal/filetree"
 	"allstop/internal/metrics"
-	"allstop/internal/node/commanddebug"
 	"allstop/internal/pb"
 )
 

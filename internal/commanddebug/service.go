@@ -39,7 +39,7 @@ type Subject struct {
 	Command *command.Command
 	// HasTree is set if the command keeps the index of a tree in memory.
 	HasTree bool
-	// WriteExport fills an empty directory with the content of an export.
+	// WriteExport fills an empty directory with the content of an export. It is nil for a command that runs in place.
 	WriteExport func(ctx context.Context, directory string) error
 
 	failure atomic.Value

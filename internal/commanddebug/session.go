@@ -37,6 +37,11 @@ func (s *Service) RunSession(stream grpc.BidiStreamingServer[pb.SessionInput, pb
 	if _, err := transport.RequireRole(stream.Context(), identity.RoleController); err != nil {
 		return err
 	}
+	return s.ServeSession(stream)
+}
+
+// ServeSession is RunSession for a caller that is already authorized.
+func (s *Service) ServeSession(stream grpc.BidiStreamingServer[pb.SessionInput, pb.SessionOutput]) error {
 	first, err := stream.Recv()
 	if err != nil {
 		return err
@@ -45,6 +50,9 @@ func (s *Service) RunSession(stream grpc.BidiStreamingServer[pb.SessionInput, pb
 	current := &session{start: first.Start, subject: s.findSubject(first.Start.GetBuild(), thread), stream: stream}
 	if current.subject == nil {
 		return convertError(thread, command.ErrKilled)
+	}
+	if first.Start.Kind == pb.SessionKind_SESSION_KIND_EXPORT && current.subject.WriteExport == nil {
+		return status.Errorf(codes.FailedPrecondition, "the command of thread %d runs in the user's own files, so there is nothing to export", thread)
 	}
 	if !s.sessionPermits.TryAcquire(1) {
 		return status.Errorf(codes.ResourceExhausted, "node %s has %d shells, GDB sessions and exports, which is the limit", s.NodeName, limits.CommandSessionCount)
