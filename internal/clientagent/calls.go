@@ -188,11 +188,13 @@ func (t *callTable) abandonCalls(thread ids.Thread, sequence uint64) {
 	t.threads[thread] = entry
 }
 
-func (t *callTable) endThreads(ctx context.Context, g *gate, threads []uint32) {
-	// Once ctx has ended, all calls are cancelled anyway.
-	_ = g.runEffect(ctx, func() {
+func (a *Agent) endThreads(threads []uint32) {
+	// Once the agent has ended, all calls are cancelled anyway.
+	_ = a.RunEffect(a.ctx, func() {
 		for _, thread := range threads {
-			t.abandonCalls(ids.Thread(thread), math.MaxUint64)
+			if a.calls.abandonCalls(ids.Thread(thread), math.MaxUint64); a.config.HandleThreadEnd != nil {
+				a.config.HandleThreadEnd(ids.Thread(thread))
+			}
 		}
 	})
 }

@@ -121,7 +121,7 @@ func (a *Agent) handleFrame(s sender, frame *pb.ControllerFrame) {
 			s.sendFrame(&pb.NodeFrame{Survivors: a.config.Commands.ListSurvivors(), Kind: &pb.NodeFrame_Ended{Ended: true}})
 		}()
 	case *pb.ControllerFrame_EndedThreads:
-		go a.calls.endThreads(a.ctx, a.gate, kind.EndedThreads.Threads)
+		go a.endThreads(kind.EndedThreads.Threads)
 	case *pb.ControllerFrame_ClientRequest:
 		go func() {
 			if answer := a.answerRequest(s.ctx, kind.ClientRequest); answer != nil {

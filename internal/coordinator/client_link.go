@@ -108,7 +108,7 @@ func (c *Coordinator) handleClientRequest(node string, request *pb.ClientRequest
 	case *pb.ClientRequest_Query:
 		go func() {
 			// The node repeats the query to a successor.
-			if payload, err := c.queryClient(c.done, kind.Query); err == nil {
+			if payload, err := c.fileQueries.AnswerQuery(c.done, kind.Query, c.queryClient); err == nil {
 				sendAnswer(&pb.ClientAnswer{Payload: payload})
 			} else if c.done.Err() == nil {
 				sendAnswer(&pb.ClientAnswer{Error: err.Error()})

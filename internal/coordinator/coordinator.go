@@ -19,6 +19,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/debugserver"
 	"allstop/internal/eventloop"
+	"allstop/internal/facts"
 	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/shard"
@@ -62,7 +63,8 @@ type Coordinator struct {
 	recordStopExpiry func() error
 	loop             *eventloop.Loop
 	// client is nil unless the build has a client agent.
-	client *clientLink
+	client      *clientLink
+	fileQueries *facts.Relay
 
 	// done ends when RunBuild returns or a node reveals a higher term.
 	done context.Context
@@ -118,7 +120,7 @@ func New(config Config) *Coordinator {
 	}
 	// A stop may come before any node has received main, in any term. If main has ended, the state of its shard says so.
 	c.threads.PlaceThread(shard.NewMainInfo(), ids.MainShard)
-	c.client = newClientLink(config.Record)
+	c.client, c.fileQueries = newClientLink(config.Record), facts.NewRelay()
 	c.done, c.stop = context.WithCancel(context.Background())
 	c.running, c.stopRunning = context.WithCancel(c.done)
 	c.debug = debugserver.New(debugserver.Config{Record: config.Record, Loop: c.loop, Threads: c.threads, MaxStopDuration: config.MaxStopDuration})
