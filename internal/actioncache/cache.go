@@ -24,6 +24,7 @@ import (
 	"allstop/internal/limits"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 const (
@@ -47,6 +48,7 @@ type Config struct {
 	Capacity  int64
 	NodeName  string
 	Artifacts *artifact.Service
+	Peers     *transport.Peers
 	// ListNodes is as in artifact.Pool.
 	ListNodes func() []*pb.NodeStatus
 }
@@ -197,7 +199,7 @@ func callNode[Request, Response any](
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(verifiedSize/verifiedBytesPerSecond)*time.Second)
 	defer cancel()
-	return artifact.CallNode(ctx, c.config.Artifacts, name, func(ctx context.Context, connection grpc.ClientConnInterface) (*Response, error) {
+	return transport.CallNode(ctx, c.config.Peers, name, func(ctx context.Context, connection grpc.ClientConnInterface) (*Response, error) {
 		return callRemotely(pb.NewActionCacheServiceClient(connection), ctx, request)
 	})
 }

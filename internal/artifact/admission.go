@@ -30,7 +30,7 @@ const (
 	maxReadCount  = 32
 )
 
-var errRouteFailed = errors.New("route failed while the read waited for it")
+var errSourceFailed = errors.New("source failed while the read waited for it")
 
 // acquireTransferPermit returns once the caller may send, which it may until release, or for transferLease.
 func (s *readServer) acquireTransferPermit(stream *transport.Stream) (release func(), err error) {
@@ -68,7 +68,7 @@ func (s *readServer) waitForTransferPermit(stream *transport.Stream) error {
 
 // readClass names the reads that share permits.
 type readClass struct {
-	target  transport.Target
+	source  string
 	isSmall bool
 }
 
@@ -77,13 +77,13 @@ type readPermits struct {
 	failureCount atomic.Uint64
 }
 
-// acquireReadPermit bounds this node's reads, and so its streams, on path: a slow source must not attract
+// acquireReadPermit bounds this node's reads, and so its streams, at source: a slow source must not attract
 // more connections. A redirected read may wait for another fetch, and a controller's for a user, so they take no permit.
-func (r *Remote) acquireReadPermit(ctx context.Context, path route, request *pb.ReadArtifactRequest) (release func(hasFailed bool), err error) {
+func (r *Remote) acquireReadPermit(ctx context.Context, source *member, request *pb.ReadArtifactRequest) (release func(hasFailed bool), err error) {
 	if r.local == nil || request.GetIsRedirected() {
 		return func(bool) {}, nil
 	}
-	class := readClass{path.getTarget(), request.GetSize() <= smallReadSize}
+	class := readClass{source.GetName(), request.GetSize() <= smallReadSize}
 	found, isKnown := r.readPermits.Load(class)
 	if !isKnown {
 		count := min(max(poolReadCount/max(len(r.getView().members), 1), minReadCount), maxReadCount)
@@ -99,7 +99,7 @@ func (r *Remote) acquireReadPermit(ctx context.Context, path route, request *pb.
 	// One timeout stands for all the reads that waited behind it.
 	if state.failureCount.Load() != failureCount {
 		<-state.permits
-		return nil, errRouteFailed
+		return nil, errSourceFailed
 	}
 	return func(hasFailed bool) {
 		if hasFailed {

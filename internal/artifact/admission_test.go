@@ -39,7 +39,7 @@ func TestReadersOfBusyHolderWaitInTheirTreeAndAskNobodyElse(t *testing.T) {
 	result := requireBlocked(t, followTimeout+initialStallTimeout, group.Wait)
 	c.nodes[1].requireContent(small, []byte("small"))
 	for _, n := range c.nodes[1:] {
-		require.False(t, n.remote.suspects.containsKey(holder.name))
+		require.True(t, n.remote.peers.IsResponsive(holder.name))
 	}
 	for _, follower := range c.nodes[1+fanOut:] {
 		require.EqualValues(t, 2, follower.fetches.findTemporary(largeID).queueDepth.Load())
@@ -58,7 +58,7 @@ func TestStalledReadersDoNotBlockHolder(t *testing.T) {
 		started.Add(1)
 		go func() {
 			request := &pb.ReadArtifactRequest{Digest: ref.GetDigest(), Size: ref.GetSize()}
-			_, _ = remote.callRead(c.ctx, route{target: remote.getView().members[0]}, request, testTimeout, func([]byte, uint32) error {
+			_, _ = remote.callRead(c.ctx, remote.getView().members[0], request, testTimeout, func([]byte, uint32) error {
 				started.Done()
 				<-c.ctx.Done()
 				return c.ctx.Err()
@@ -73,17 +73,17 @@ func TestReadsOfOneSourceAreBoundedAndShareOneTimeout(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
 	remote, request := c.nodes[1].remote, &pb.ReadArtifactRequest{Size: 1}
-	path := route{target: remote.getView().members[0]}
+	source := remote.getView().members[0]
 	var release func(hasFailed bool)
 	for range maxReadCount {
 		var err error
-		release, err = remote.acquireReadPermit(context.Background(), path, request)
+		release, err = remote.acquireReadPermit(context.Background(), source, request)
 		require.NoError(t, err)
 	}
 	result := requireBlocked(t, 500*time.Millisecond, func() error {
-		_, err := remote.acquireReadPermit(c.ctx, path, request)
+		_, err := remote.acquireReadPermit(c.ctx, source, request)
 		return err
 	})
 	release(true)
-	require.ErrorIs(t, <-result, errRouteFailed)
+	require.ErrorIs(t, <-result, errSourceFailed)
 }

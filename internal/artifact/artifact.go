@@ -32,8 +32,6 @@ type Pool interface {
 	ListNodes() []*pb.NodeStatus
 	// IsPinExpired reports whether Raft has confirmed that build ended and its retention has passed.
 	IsPinExpired(build uint64) bool
-	// ListControllerAddresses returns where tunnels can be opened. The result is immutable.
-	ListControllerAddresses() []string
 }
 
 // NodePool is a node's view of the pool.

@@ -17,9 +17,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"allstop/internal/identity"
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
 )
 
@@ -127,8 +129,11 @@ func (c *testCluster) startNode(index int, directory string) *testNode {
 		require.Eventually(c.t, func() bool { return os.RemoveAll(directory) == nil }, testTimeout, time.Millisecond)
 	})
 	member := c.pool.NewMember(identity.RoleNode, fmt.Sprintf("node-%03d", index))
+	view := testView{c, member.Peer.GetName()}
+	peers := transport.NewPeers(member.Dialer, view)
+	peers.RegisterService(member.Server)
 	service, err := NewService(ServiceConfig{
-		Directory: directory, Self: member.Peer, Server: member.Server, Dialer: member.Dialer, Pool: testView{c, member.Peer.GetName()},
+		Directory: directory, Self: member.Peer, Server: member.Server, Peers: peers, Pool: view,
 	})
 	require.NoError(c.t, err)
 	n := &testNode{Service: service, cluster: c, index: index, directory: directory, member: member}
@@ -234,7 +239,12 @@ func (c *testCluster) expireBuild(build uint64) {
 }
 
 func (c *testCluster) newRemote() *Remote {
-	return NewRemote(c.pool.NewDialer(identity.RoleController, "controller"), testView{c, "controller"})
+	view := testView{c, "controller"}
+	return NewRemote(transport.NewPeers(c.pool.NewDialer(identity.RoleController, "controller"), view), view)
+}
+
+func sendPing(ctx context.Context, connection grpc.ClientConnInterface) (*pb.Empty, error) {
+	return pb.NewPeerServiceClient(connection).Ping(ctx, &pb.PingRequest{})
 }
 
 func generateContent(seed uint64, size int) []byte {

@@ -35,7 +35,7 @@ func TestDamagedCopyIsDiscardedAndNeverServed(t *testing.T) {
 			c.nodes[1].requireContent(ref, content)
 			// After a slow first contact, the reader would turn to the intact copy without reading the damaged one.
 			c.nodes[2].requireContent(c.nodes[0].putContent([]byte("contact")), []byte("contact"))
-			c.waitUntil("the reader prefers the producer", func() bool { return !c.nodes[2].remote.suspects.containsKey(c.nodes[0].name) })
+			c.waitUntil("the reader prefers the producer", func() bool { return c.nodes[2].remote.peers.IsResponsive(c.nodes[0].name) })
 
 			damageFile(c.nodes[0], ref)
 			c.nodes[2].requireContent(ref, content)
@@ -185,10 +185,10 @@ func TestReaderWaitsForSlowParentAndThenTurnsToRoot(t *testing.T) {
 	defer temporary.close()
 	stalled.temporary.Store(temporary)
 	parent.fetches.active.Store(id, stalled)
-	rootRoute := route{target: reader.remote.getView().membersByName[root.name]}
+	source := reader.remote.getView().membersByName[root.name]
 	for _, name := range []string{parent.name, "second", "third"} {
 		request := &pb.ReadArtifactRequest{Digest: ref.GetDigest(), Size: id.size, Reader: name}
-		_, err := reader.remote.callRead(c.ctx, rootRoute, request, testTimeout, func([]byte, uint32) error { return nil })
+		_, err := reader.remote.callRead(c.ctx, source, request, testTimeout, func([]byte, uint32) error { return nil })
 		require.NoError(t, err)
 	}
 	require.NoError(t, <-requireBlocked(t, 2*initialStallTimeout, func() error { return reader.FetchArtifact(c.ctx, testBuild, ref) }))

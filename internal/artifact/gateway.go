@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -22,8 +21,6 @@ const (
 	// reuseBuildLimit bounds the pins of one copy that Reuse examines. If the user may read only
 	// older ones, the file is uploaded again.
 	reuseBuildLimit = 64
-	// uploadStallTimeout is how long a node may accept no content of an upload stream.
-	uploadStallTimeout = 3 * time.Second
 )
 
 // Access decides what users may do through the gateway.
@@ -173,7 +170,6 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 			return convertToStatus(err)
 		}
 		// The gateway keeps no content, so the client repeats the upload, to another node.
-		g.remote.suspects.addKey(target.GetName(), suspicionDuration)
 		return status.Errorf(codes.Unavailable, "store artifact %s on %s: %s", id.digest, target.GetName(), status.Convert(err).Message())
 	}
 	if err := g.syncUpload(ctx, newReplica(newUploadedRef(header.GetArtifact(), target.GetName()), build)); err != nil {
@@ -182,36 +178,21 @@ func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifac
 	return stream.SendAndClose(&pb.Empty{})
 }
 
-// forwardUpload streams content to target. Time spent waiting for the user is not a stall.
+// forwardUpload streams content to target. It fails if the path changes after content was consumed.
 func (g *gateway) forwardUpload(ctx context.Context, target *member, id contentID, build uint64, content io.Reader) error {
-	pingContext, cancelPing := context.WithTimeout(ctx, uploadStallTimeout)
-	defer cancelPing()
-	_, path, err := callNode(pingContext, g.remote, target, sendPing)
-	if err != nil {
-		return err
-	}
-	connection, err := g.remote.dialer.GetConnection(path.getTarget())
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(uploadStallTimeout, cancel)
-	defer watchdog.Stop()
-	stream, err := pb.NewArtifactStoreServiceClient(connection).Write(ctx)
-	if err != nil {
-		return err
-	}
-	return sendArtifact(stream, &pb.WriteArtifactRequest{Artifact: id.newRef(""), Build: build}, readerFunc(func(buffer []byte) (int, error) {
-		watchdog.Stop()
-		size, err := content.Read(buffer)
-		timeout := uploadStallTimeout
-		if err != nil {
-			timeout += estimateTransferTime(id.size) // the node may now verify an existing copy
+	isConsumed := false
+	_, err := transport.CallNode(ctx, g.remote.peers, target.GetName(), func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
+		if isConsumed {
+			return nil, status.Error(codes.Aborted, "the connection has failed")
 		}
-		watchdog.Reset(timeout)
-		return size, err
-	}))
+		stream, err := pb.NewArtifactStoreServiceClient(connection).Write(ctx)
+		if err != nil {
+			return nil, err
+		}
+		isConsumed = true
+		return nil, sendArtifact(stream, &pb.WriteArtifactRequest{Artifact: id.newRef(""), Build: build}, content)
+	})
+	return err
 }
 
 func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStreamingServer[pb.ArtifactChunk]) error {

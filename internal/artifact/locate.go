@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc"
 
 	"allstop/internal/pb"
 	"allstop/internal/wakeup"
@@ -23,8 +22,6 @@ const (
 	maxSearchCallCount = 8
 	// lossGracePeriod delays a loss report if the pool view itself is uncertain; see isAbsenceUncertain.
 	lossGracePeriod = 10 * time.Second
-	// verdictCheckInterval is how often a node tries the tunnels to a dead producer that does not answer.
-	verdictCheckInterval = time.Minute
 )
 
 var searchCallPermits = semaphore.NewWeighted(maxSearchCallCount)
@@ -88,7 +85,7 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 		view := s.remote.getView()
 		s.silent = slices.DeleteFunc(slices.Clone(view.members), func(m *member) bool { return answered[computeFingerprint(m)] })
 		isUncertain := hasStaleVerdict && len(s.silent) > 0 || s.isAbsenceUncertain(view)
-		mayAnswer := func(m *member) bool { return !m.isDead() || s.remote.isVerdictRefuted(m) }
+		mayAnswer := func(m *member) bool { return !m.isDead() || !s.remote.peers.IsDead(m.GetName()) }
 		if delay > 0 && len(answered) >= 2 && !slices.ContainsFunc(s.silent, mayAnswer) && (!isUncertain || time.Since(answerTime) > lossGracePeriod) {
 			return nil
 		}
@@ -105,20 +102,10 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 			}
 		}
 		queries := map[*member][]int{}
-		var disputed *member
 		for _, m := range s.silent {
-			if m.GetName() == s.hint.node && m.isDead() && !s.remote.checkedVerdicts.containsKey(computeFingerprint(m)) {
-				// The producer may have the only copy, so the controllers are asked whether any of them reaches it.
-				m = m.disputeVerdict()
-				disputed = m
-			}
 			queries[m] = indexes
 		}
-		responders := s.queryMembers(ctx, queries, locateTimeout, searchCallPermits)
-		if disputed != nil && !s.isComplete() && ctx.Err() == nil && !slices.Contains(responders, disputed) {
-			s.remote.checkedVerdicts.addKey(computeFingerprint(disputed), verdictCheckInterval)
-		}
-		for _, m := range responders {
+		for _, m := range s.queryMembers(ctx, queries, locateTimeout, searchCallPermits) {
 			answered[computeFingerprint(m)], answerTime = true, time.Now()
 			hasStaleVerdict = hasStaleVerdict || m.isDead()
 			wait.recordProgress()
@@ -200,10 +187,7 @@ func (r *Remote) locateOnNode(ctx context.Context, target *member, request *pb.L
 	if r.isSelf(target) {
 		return r.local.store.locateCopies(request)
 	}
-	response, _, err := callNode(ctx, r, target, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.LocateResponse, error) {
-		return pb.NewArtifactStoreServiceClient(connection).Locate(ctx, request)
-	})
-	return response, err
+	return callStore(ctx, r, target.GetName(), pb.ArtifactStoreServiceClient.Locate, request)
 }
 
 // findHolder asks all nodes for id. It returns ErrLost if none has a copy.

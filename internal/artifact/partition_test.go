@@ -3,7 +3,6 @@ package artifact
 import (
 	"context"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +12,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/identity"
+	"allstop/internal/membership"
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 )
 
 func (n *testNode) blockInbound() {
@@ -42,7 +43,7 @@ func TestIsolatedNodeExchangesArtifactsAndReportsIt(t *testing.T) {
 			reasons := make([]atomic.Value, len(c.nodes))
 			for index, n := range c.nodes {
 				reasons[index].Store("")
-				go n.MonitorReachability(c.ctx, func(reason string) {
+				go membership.MonitorReachability(c.ctx, n.remote.peers, testView{c, n.name}, n.name, func(reason string) {
 					if reason != "" {
 						reasons[index].Store(reason)
 					}
@@ -130,18 +131,6 @@ func TestSlowDisksCauseNoTunnelAndNoFurtherCopy(t *testing.T) {
 	require.Zero(t, c.tunnelCount.Load())
 }
 
-func TestReadTriesEveryTunnelAlthoughFailedOnesAreNotListed(t *testing.T) {
-	holder := &member{Peer: &pb.Peer{Name: "holder"}}
-	tunnels := []route{{holder, "a"}, {holder, "b"}, {holder, "c"}}
-	var read contentRead
-	var tried []route
-	for listed := tunnels; len(tried) < len(tunnels); {
-		failed := read.selectAlternative(listed)
-		tried, listed = append(tried, failed), slices.DeleteFunc(slices.Clone(tunnels), func(path route) bool { return path == failed })
-	}
-	require.ElementsMatch(t, tunnels, tried)
-}
-
 func TestCallReachesNodeThatOnlyOneControllerDeclaredDead(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
@@ -149,7 +138,7 @@ func TestCallReachesNodeThatOnlyOneControllerDeclaredDead(t *testing.T) {
 	c.limitLink(caller.name, callee, 0)
 	ref := callee.putContent([]byte("content"))
 	callee.declareDead()
-	_, err := CallNode(c.ctx, caller.Service, callee.name, sendPing)
+	_, err := transport.CallNode(c.ctx, caller.remote.peers, callee.name, sendPing)
 	require.NoError(t, err)
 	caller.requireContent(ref, []byte("content"))
 }
@@ -162,7 +151,7 @@ func TestReadWaitsForDeadNodeThatHasAnsweredSinceItsVerdict(t *testing.T) {
 	ref := holder.putContent([]byte("content"))
 	holder.declareDead()
 	c.waitUntil("the holder answers through a tunnel", func() bool {
-		_, err := CallNode(c.ctx, reader.Service, holder.name, sendPing)
+		_, err := transport.CallNode(c.ctx, reader.remote.peers, holder.name, sendPing)
 		return err == nil
 	})
 	holder.hasNoSession.Store(true)

@@ -18,13 +18,13 @@ type member struct {
 	isDraining bool
 	impairment pb.ImpairmentKind
 	nameHash   uint64
-	// isVerdictDisputed is set for a call that must not rely on one controller's verdict of death.
-	isVerdictDisputed bool
 }
 
 func (m *member) isAlive() bool { return m.health == pb.NodeHealth_NODE_HEALTH_ALIVE }
 
 func (m *member) isDead() bool { return m.health == pb.NodeHealth_NODE_HEALTH_DEAD }
+
+func isSameIncarnation(a, b *member) bool { return a.EqualVT(b.Peer) }
 
 func (m *member) isImpaired() bool {
 	return m.impairment != pb.ImpairmentKind_IMPAIRMENT_KIND_UNSPECIFIED

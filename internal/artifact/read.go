@@ -15,7 +15,7 @@ import (
 
 const (
 	// initialStallTimeout is how long a source may be silent before a read moves to another one.
-	// It doubles, up to maxStallTimeout, whenever all routes have timed out, so slow links still work.
+	// It doubles, up to maxStallTimeout, whenever all sources have timed out, so slow links still work.
 	initialStallTimeout = time.Second
 	maxStallTimeout     = 16 * time.Second
 	// likelyHolderTimeout is how long a read without progress waits for live nodes that should have a copy
@@ -45,8 +45,6 @@ type contentRead struct {
 	// isAbsent holds the fingerprints of the nodes that have answered that they have no copy.
 	isAbsent map[uint64]bool
 	wait     waitState
-	// attemptCounts belongs to selectAlternative.
-	attemptCounts map[transport.Target]int
 }
 
 // readContent writes id.size bytes to destination. The caller verifies them. source is the node that
@@ -99,65 +97,43 @@ func (r *Remote) listLikelyHolders(name digest, hint locationHint) []*member {
 	return slices.DeleteFunc(holders, func(m *member) bool { return r.isSelf(m) || m.isDead() })
 }
 
-// tryHolder reports whether the read has ended, by completion or with writeError. The first round skips
-// a node that has just failed. Each later one tries one more route after the best.
+// tryHolder reports whether the read has ended, by completion or with writeError. The first round skips a node that has just failed.
 func (c *contentRead) tryHolder(ctx context.Context, holder *member, round int) bool {
-	routes, fingerprint := c.remote.listRoutes(holder), computeFingerprint(holder)
-	_, hasTunnel := c.remote.workingTunnels.Load(holder.GetName())
-	if c.isAbsent[fingerprint] || round == 0 && !c.remote.isResponsive(holder) && !hasTunnel {
+	if c.isAbsent[computeFingerprint(holder)] || round == 0 && !c.remote.isResponsive(holder) {
 		return false
 	}
-	if c.tryRoute(ctx, routes[0]) {
-		return true
-	}
-	return round > 0 && len(routes) > 1 && !c.isAbsent[fingerprint] && c.tryRoute(ctx, c.selectAlternative(routes[1:]))
-}
-
-// selectAlternative returns the one of routes that it has returned least often. An index that rotates could skip
-// the only working route for ever, because routes lacks the tunnel that failed last.
-func (c *contentRead) selectAlternative(routes []route) route {
-	if c.attemptCounts == nil {
-		c.attemptCounts = map[transport.Target]int{}
-	}
-	selected := slices.MinFunc(routes, func(a, b route) int { return c.attemptCounts[a.getTarget()] - c.attemptCounts[b.getTarget()] })
-	c.attemptCounts[selected.getTarget()]++
-	return selected
-}
-
-func (c *contentRead) tryRoute(ctx context.Context, path route) bool {
 	request := &pb.ReadArtifactRequest{VerifyFirst: c.verifyFirst, Reader: c.reader}
-	redirect, hasEnded := c.requestReferral(ctx, path), false
+	redirect, hasEnded := c.requestReferral(ctx, holder), false
 	if redirect != "" {
 		c.stallTimeout = max(c.stallTimeout, parentStallTimeout)
-	} else if redirect, hasEnded = c.streamContent(ctx, path, request); redirect == "" {
+	} else if redirect, hasEnded = c.streamContent(ctx, holder, request); redirect == "" {
 		return hasEnded
 	}
 	if parent := c.remote.getView().membersByName[redirect]; parent != nil && c.remote.isResponsive(parent) {
-		parentRoute := c.remote.listRoutes(parent)[0]
-		if !c.remote.streams.IsConnected(parentRoute.getTarget()) {
+		if !c.remote.peers.HasStream(redirect) {
 			c.stallTimeout = max(c.stallTimeout, parentStallTimeout)
 		}
-		if _, hasEnded = c.streamContent(ctx, parentRoute, &pb.ReadArtifactRequest{IsRedirected: true}); hasEnded {
+		if _, hasEnded = c.streamContent(ctx, parent, &pb.ReadArtifactRequest{IsRedirected: true}); hasEnded {
 			return true
 		}
 	}
 	// The distribution tree has failed, but its root has a copy.
 	c.reader, request.Reader = "", ""
-	_, hasEnded = c.streamContent(ctx, path, request)
+	_, hasEnded = c.streamContent(ctx, holder, request)
 	return hasEnded
 }
 
 // streamContent completes request with the content that is still missing, and sends it.
-func (c *contentRead) streamContent(ctx context.Context, path route, request *pb.ReadArtifactRequest) (redirect string, hasEnded bool) {
+func (c *contentRead) streamContent(ctx context.Context, source *member, request *pb.ReadArtifactRequest) (redirect string, hasEnded bool) {
 	request.Digest, request.Size, request.Offset = c.id.digest[:], c.id.size, c.offset
 	defer c.publishQueueDepth(0)
 	c.publishQueueDepth(1)
-	release, err := c.remote.acquireReadPermit(ctx, path, request)
+	release, err := c.remote.acquireReadPermit(ctx, source, request)
 	if err != nil {
 		return "", false
 	}
 	c.publishQueueDepth(0)
-	redirect, err = c.remote.callRead(ctx, path, request, c.stallTimeout, func(content []byte, queueDepth uint32) error {
+	redirect, err = c.remote.callRead(ctx, source, request, c.stallTimeout, func(content []byte, queueDepth uint32) error {
 		c.publishQueueDepth(queueDepth)
 		if len(content) > 0 {
 			_, c.writeError = c.destination.Write(content)
@@ -167,13 +143,9 @@ func (c *contentRead) streamContent(ctx context.Context, path route, request *pb
 		return c.writeError
 	})
 	hasAnswered := err == nil || errors.Is(err, errAbsent)
-	hasFailed := !hasAnswered && c.writeError == nil && ctx.Err() == nil
-	release(hasFailed)
+	release(!hasAnswered && c.writeError == nil && ctx.Err() == nil)
 	if hasAnswered {
-		c.remote.recordSuccess(path)
-		c.isAbsent[computeFingerprint(path.target)] = err != nil
-	} else if hasFailed {
-		c.remote.recordFailure(path)
+		c.isAbsent[computeFingerprint(source)] = err != nil
 	}
 	return redirect, c.writeError != nil || err == nil && redirect == ""
 }
@@ -186,12 +158,12 @@ func (c *contentRead) publishQueueDepth(depth uint32) {
 
 // callRead passes the content of each response to handle, an empty one for a keepalive. It fails if the
 // source is silent for stallTimeout. Without an error or a redirect, the content is complete.
-func (r *Remote) callRead(ctx context.Context, path route, request *pb.ReadArtifactRequest, stallTimeout time.Duration,
+func (r *Remote) callRead(ctx context.Context, source *member, request *pb.ReadArtifactRequest, stallTimeout time.Duration,
 	handle func(content []byte, queueDepth uint32) error,
 ) (redirect string, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(stallTimeout, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(stallTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer watchdog.Stop()
 	missingSize := request.GetSize() - request.GetOffset()
 	var response pb.ReadArtifactResponse
@@ -209,7 +181,7 @@ func (r *Remote) callRead(ctx context.Context, path route, request *pb.ReadArtif
 		missingSize -= size
 		return handle(buffer[:size], response.GetQueueDepth())
 	}
-	err = r.streams.CallPeer(ctx, path.getTarget(), request, func(stream *transport.Stream) error {
+	err = r.peers.CallStream(ctx, source.GetName(), request, func(stream *transport.Stream) error {
 		for {
 			response.Reset()
 			if err := stream.ReceiveMessage(&response); err != nil || response.GetIsEnd() {
@@ -235,7 +207,7 @@ func (r *Remote) callRead(ctx context.Context, path route, request *pb.ReadArtif
 	case response.GetIsAbsent():
 		return "", errAbsent
 	case response.GetError() != "" || missingSize != 0:
-		return "", fmt.Errorf("%s ended the read with %d bytes missing: %s", path.target.GetName(), missingSize, response.GetError())
+		return "", fmt.Errorf("%s ended the read with %d bytes missing: %s", source.GetName(), missingSize, response.GetError())
 	}
 	return "", nil
 }

@@ -64,14 +64,14 @@ func (r *referrals) findParent(ctx context.Context, id contentID, holder string)
 	return ""
 }
 
-// requestReferral returns "" unless the holder at the end of path, to which this node has no connection, names a parent.
-func (c *contentRead) requestReferral(ctx context.Context, path route) string {
+// requestReferral returns "" unless holder, to which this node has no connection, names a parent.
+func (c *contentRead) requestReferral(ctx context.Context, holder *member) string {
 	r := c.remote
 	// A node reads so many small workspace files that it needs a connection to their holders anyway.
 	isSmallSource := c.id.size < redirectSize && c.hint.node == ""
 	if c.reader == "" || r.local.referrals == nil || isSmallSource ||
-		len(r.getView().members) < minReferralPoolSize || r.streams.IsConnected(path.getTarget()) {
+		len(r.getView().members) < minReferralPoolSize || r.peers.HasStream(holder.GetName()) {
 		return ""
 	}
-	return r.local.referrals.findParent(ctx, c.id, path.target.GetName())
+	return r.local.referrals.findParent(ctx, c.id, holder.GetName())
 }

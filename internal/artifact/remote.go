@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc"
 
 	"allstop/internal/limits"
 	"allstop/internal/pb"
@@ -17,9 +17,8 @@ import (
 // Remote reads, writes and syncs artifacts on the nodes, and stores nothing itself.
 // Its methods are safe for concurrent use, and wait while too few nodes are alive.
 type Remote struct {
-	dialer  *transport.Dialer
-	streams *transport.StreamPool
-	pool    Pool
+	peers *transport.Peers
+	pool  Pool
 	// local is the Service that this Remote is part of; nil on a controller.
 	local *Service
 
@@ -27,20 +26,12 @@ type Remote struct {
 	synced  syncCache
 	batcher syncBatcher
 
-	suspects        expiringSet[string] // nodes to which a route recently failed
-	busyNodes       expiringSet[string] // nodes that recently answered a ping during a long call
-	directRetries   expiringSet[string] // nodes that were recently pinged directly, although a tunnel is in use
-	refutedVerdicts expiringSet[uint64] // fingerprints of dead nodes that have recently answered
-	checkedVerdicts expiringSet[uint64] // fingerprints of dead nodes that no tunnel has recently reached
-	failedTunnels   expiringSet[transport.Target]
-	workingTunnels  sync.Map // node name -> controller address
-	pings           singleflight.Group
-	readPermits     sync.Map // readClass -> *readPermits
+	readPermits sync.Map // readClass -> *readPermits
 }
 
-// NewRemote returns a Remote that reaches the nodes of pool through dialer.
-func NewRemote(dialer *transport.Dialer, pool Pool) *Remote {
-	return &Remote{dialer: dialer, streams: transport.NewStreamPool(dialer), pool: pool}
+// NewRemote returns a Remote that reaches the nodes of pool through peers.
+func NewRemote(peers *transport.Peers, pool Pool) *Remote {
+	return &Remote{peers: peers, pool: pool}
 }
 
 // WriteArtifact stores content, of up to limits.ReadSize bytes, and syncs it for build. content must
@@ -135,10 +126,16 @@ func (r *Remote) isSelf(m *member) bool {
 	return r.local != nil && m.GetName() == r.local.name
 }
 
-// findSelf returns nil on a controller, and before this node is in the view.
-func (r *Remote) findSelf() *member {
-	if r.local == nil {
-		return nil
-	}
-	return r.getView().membersByName[r.local.name]
+// isResponsive reports whether a call to m is expected to succeed at once.
+func (r *Remote) isResponsive(m *member) bool {
+	return m.isAlive() && r.peers.IsResponsive(m.GetName())
+}
+
+// callStore runs a unary method of the store of the node name, given as a method expression.
+func callStore[Request, Response any](ctx context.Context, r *Remote, name string,
+	method func(pb.ArtifactStoreServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	return transport.CallNode(ctx, r.peers, name, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
+		return method(pb.NewArtifactStoreServiceClient(connection), ctx, request)
+	})
 }

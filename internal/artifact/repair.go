@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +27,25 @@ const (
 	maxDecliningCount = 32
 )
 
+// expiringSet holds the names of nodes for exclusionDuration. The zero value is empty.
+type expiringSet struct {
+	deadlines sync.Map // string -> time.Time
+}
+
+func (s *expiringSet) addKey(name string) { s.deadlines.Store(name, time.Now().Add(exclusionDuration)) }
+
+func (s *expiringSet) containsKey(name string) bool {
+	deadline, found := s.deadlines.Load(name)
+	return found && time.Now().Before(deadline.(time.Time))
+}
+
 // repairer keeps replicaCount copies of every synced artifact that this node holds, and of every
 // produced one while the node is draining. Requests are idempotent; replication determines their sender.
 // An object is examined when it changes, and all objects when the pool does.
 type repairer struct {
 	service   *Service
-	excluded  expiringSet[string]
-	declining expiringSet[string] // nodes that have refused an optional request for lack of space
+	excluded  expiringSet
+	declining expiringSet // nodes that have refused an optional request for lack of space
 	isDrained atomic.Bool
 
 	// fingerprint covers the eligible nodes at the last examination of all objects.
@@ -210,12 +223,12 @@ func (r *repairer) sendRequests(ctx context.Context, target *member, replicas []
 			unconfirmed = append(unconfirmed, replica)
 		}
 		if purpose == pb.PersistPurpose_PERSIST_PURPOSE_OPTIONAL_REPAIR && refusal.GetLacksSpace() {
-			r.declining.addKey(target.GetName(), exclusionDuration)
+			r.declining.addKey(target.GetName())
 			return append(unconfirmed, replicas...), nil
 		}
 		if refusal != nil {
 			slog.Warn("node refused an artifact replica", "node", target.GetName(), "error", refusal.GetMessage())
-			r.excluded.addKey(target.GetName(), exclusionDuration)
+			r.excluded.addKey(target.GetName())
 			return append(unconfirmed, replicas...), nil
 		}
 	}

@@ -33,7 +33,7 @@ type ServiceConfig struct {
 	Self      *pb.Peer
 	// Server must not be serving yet.
 	Server *transport.Server
-	Dialer *transport.Dialer
+	Peers  *transport.Peers
 	Pool   NodePool
 	// Mesh may be nil.
 	Mesh *mesh.Mesh
@@ -71,7 +71,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 	}
 	s := &Service{name: config.Self.GetName(), store: opened, checkPoolHealth: config.Pool.CheckHealth}
 	s.groups.nameHash = membership.HashName(s.name)
-	s.remote = NewRemote(config.Dialer, config.Pool)
+	s.remote = NewRemote(config.Peers, config.Pool)
 	s.remote.local = s
 	s.repairer = &repairer{service: s}
 	pb.RegisterArtifactStoreServiceServer(config.Server.GetRegistrar(), &storeServer{service: s})

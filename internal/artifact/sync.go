@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"allstop/internal/pb"
 )
 
@@ -168,7 +166,7 @@ func (r *Remote) syncReplicas(ctx context.Context, replicas ...*pb.ArtifactRepli
 			hedgedGoal++
 			hedgeTimer.Reset(extraCopyDelay + expectedDuration)
 		case <-retryTicker.C:
-			isWorking := func(m *member) bool { return r.isSelf(m) || r.busyNodes.containsKey(m.GetName()) }
+			isWorking := func(m *member) bool { return r.isSelf(m) || r.isResponsive(m) }
 			if time.Since(startTime) < maxSlowdown*expectedDuration && slices.ContainsFunc(tasks[0].listTargets(attemptPending), isWorking) {
 				wait.recordProgress()
 			}
@@ -240,9 +238,7 @@ func (r *Remote) persistOnNode(ctx context.Context, target *member, request *pb.
 	if r.isSelf(target) {
 		return r.local.persistReplicas(ctx, request)
 	}
-	response, _, err := callNode(ctx, r, target, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.PersistResponse, error) {
-		return pb.NewArtifactStoreServiceClient(connection).Persist(ctx, request)
-	})
+	response, err := callStore(ctx, r, target.GetName(), pb.ArtifactStoreServiceClient.Persist, request)
 	if err != nil {
 		return nil, err
 	}

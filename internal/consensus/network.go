@@ -20,7 +20,6 @@ import (
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
-	"allstop/internal/wakeup"
 )
 
 // Each member dials every other. It writes requests on that stream and reads the other's statuses,
@@ -164,14 +163,22 @@ func (w *network) broadcastStatus(tickCount uint64, status *pb.RaftStatus) {
 
 // keepStream dials peer again and again until ctx ends.
 func (n *Node) keepStream(ctx context.Context, peer *peer) {
-	delay := minimumRedialDelay
-	for attempt := 0; ; attempt++ {
-		target := transport.Target{Address: peer.addresses[attempt%len(peer.addresses)], Role: identity.RoleController, Name: peer.name}
+	target, attemptCount := transport.Target{Role: identity.RoleController, Name: peer.name}, 0
+	redialer := transport.Redialer{MinDelay: minimumRedialDelay, MaxDelay: maximumRedialDelay, ReportOutage: func(err error) {
+		slog.Warn("no connection to controller", "controller", peer.name, "address", target.Address, "error", err)
+	}}
+	redialer.KeepConnected(ctx, func() (wasConnected bool, err error) {
+		if attemptCount > 0 {
+			for range len(peer.requests) {
+				<-peer.requests
+			}
+		}
+		target.Address = peer.addresses[attemptCount%len(peer.addresses)]
+		attemptCount++
 		dialCtx, cancel := context.WithTimeout(ctx, streamTimeout)
 		stream, err := n.config.Dialer.DialStream(dialCtx, target, transport.LaneRaft)
 		cancel()
-		if err == nil {
-			delay = minimumRedialDelay
+		if wasConnected = err == nil; wasConnected {
 			err = exchangeMessages(ctx, stream, peer.requests, streamTimeout, func(status *pb.RaftStatus) error {
 				return n.submitAction(ctx, func() { n.handleStatus(peer, status) })
 			})
@@ -180,18 +187,8 @@ func (n *Node) keepStream(ctx context.Context, peer *peer) {
 			// The process has exited, so there is no reason to wait for the timeout.
 			_ = n.submitAction(ctx, func() { peer.unreadyTicks = failureTicks }) // Fails only if ctx has ended.
 		}
-		// One warning for each outage: when the delay reaches its maximum.
-		if delay < maximumRedialDelay && 2*delay >= maximumRedialDelay {
-			slog.Warn("no connection to controller", "controller", peer.name, "address", target.Address, "error", err)
-		}
-		if !wakeup.SleepFor(ctx, delay) {
-			return
-		}
-		delay = min(2*delay, maximumRedialDelay)
-		for range len(peer.requests) {
-			<-peer.requests
-		}
-	}
+		return wasConnected, err
+	})
 }
 
 func (n *Node) acceptStreams(ctx context.Context) {

@@ -69,6 +69,7 @@ type controller struct {
 	registry    *membership.Registry
 	router      *mesh.Router
 	auditWrites auditWrites
+	peers       *transport.Peers
 	artifacts   *artifact.Remote
 	// coordinators is updated only under reconcileMu.
 	coordinators      *coordinatorSet
@@ -174,7 +175,8 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		},
 	})
 	c.router = mesh.NewRouter(server, dialer, name, cmp.Or(config.PacketBudget, mesh.DefaultPacketBudget*runtime.NumCPU()))
-	c.artifacts = artifact.NewRemote(dialer, c)
+	c.peers = transport.NewPeers(dialer, c)
+	c.artifacts = artifact.NewRemote(c.peers, c)
 
 	artifact.RegisterGateway(server, c.artifacts, c)
 	pb.RegisterPoolServiceServer(server.GetRegistrar(), &poolService{controller: c})

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/artifact"
 	"allstop/internal/identity"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -67,7 +66,7 @@ func (s *hostFileService) FindReplacedFiles(ctx context.Context, request *pb.Hos
 func (s *hostFileService) askNode(ctx context.Context, name string, request *pb.HostFileList) (*pb.HostFileList, error) {
 	ctx, cancel := context.WithTimeout(ctx, hostFileTimeout)
 	defer cancel()
-	return artifact.CallRemoteNode(ctx, s.controller.artifacts, name, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.HostFileList, error) {
+	return transport.CallNode(ctx, s.controller.peers, name, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.HostFileList, error) {
 		return pb.NewHostFileServiceClient(connection).FindReplacedFiles(ctx, request)
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"allstop/internal/artifact"
 	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
@@ -97,7 +96,7 @@ func (c *controller) inspectNode(ctx context.Context, name string, request *pb.I
 			}
 		}
 	}()
-	answer, err := artifact.CallRemoteNode(ctx, c.artifacts, name, func(ctx context.Context, connection grpc.ClientConnInterface) (nodeInspection, error) {
+	answer, err := transport.CallNode(ctx, c.peers, name, func(ctx context.Context, connection grpc.ClientConnInterface) (nodeInspection, error) {
 		answer := nodeInspection{connection: connection}
 		stream, err := pb.NewNativeServiceClient(connection).InspectCommands(ctx, request)
 		if err == nil {

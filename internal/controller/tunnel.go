@@ -9,7 +9,7 @@ func (c *controller) offerTunnel(node, token string) bool {
 	return c.registry.HasSession(node)
 }
 
-// ListControllerAddresses implements artifact.Pool.
+// ListControllerAddresses implements transport.Directory.
 func (c *controller) ListControllerAddresses() (addresses []string) {
 	status, _ := c.raft.GetStatus()
 	for _, member := range status.Members {

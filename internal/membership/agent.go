@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,12 +13,6 @@ import (
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 	"allstop/internal/wakeup"
-)
-
-// The delay between attempts to start a session doubles from the first value to the second.
-const (
-	minimumRedialDelay = 10 * time.Millisecond
-	maximumRedialDelay = 500 * time.Millisecond
 )
 
 // AgentConfig describes a node to its controllers.
@@ -111,24 +104,16 @@ func (a *Agent) MaintainSessions(ctx context.Context) {
 
 // keepSession starts one session after another with the controller at address, until ctx ends.
 func (a *Agent) keepSession(ctx context.Context, address string) {
-	for delay := minimumRedialDelay; ; delay = min(2*delay, maximumRedialDelay) {
+	reportOutage := func(err error) { slog.Warn("no session with controller", "address", address, "error", err) }
+	redialer := transport.Redialer{MinDelay: 10 * time.Millisecond, MaxDelay: 500 * time.Millisecond, ReportOutage: reportOutage}
+	redialer.KeepConnected(ctx, func() (hasLasted bool, err error) {
 		startTime := time.Now()
-		err := a.runSession(ctx, address)
-		if ctx.Err() != nil {
-			return
+		err = a.runSession(ctx, address)
+		if hasLasted = time.Since(startTime) > 2*handshakeTimeout; hasLasted && ctx.Err() == nil {
+			reportOutage(err)
 		}
-		// One warning for each outage: when a lasting session ends, or when the delay reaches its maximum.
-		lasted := time.Since(startTime) > 2*handshakeTimeout
-		if lasted || delay < maximumRedialDelay && 2*delay >= maximumRedialDelay {
-			slog.Warn("no session with controller", "address", address, "error", err)
-		}
-		if lasted {
-			delay = minimumRedialDelay
-		}
-		if !wakeup.SleepFor(ctx, delay/2+rand.N(delay/2)) {
-			return
-		}
-	}
+		return hasLasted, err
+	})
 }
 
 // addSession records session, unless its controller has one already, which it then returns.

@@ -3,10 +3,8 @@ package mesh
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,10 +20,6 @@ const (
 	maxQueueSize = 32 << 20
 	// maxIdleCapacity is the largest buffer that an empty queue keeps.
 	maxIdleCapacity = 64 << 10
-
-	// The delay between two dials of a link doubles from the first value to the second.
-	minRedialDelay = 20 * time.Millisecond
-	maxRedialDelay = 2 * time.Second
 )
 
 const (
@@ -221,22 +215,17 @@ func (d *dialledChannel) dialChannel(ctx context.Context) error {
 
 // keepChannel serves the channel, and replaces it after each failure, until ctx ends.
 func (d *dialledChannel) keepChannel(ctx context.Context, serve func(*channel)) {
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
-		var err error
+	reportOutage := func(err error) { slog.Debug("no mesh link", "peer", d.target.Name, "error", err) }
+	redialer := transport.Redialer{MinDelay: 20 * time.Millisecond, MaxDelay: 2 * time.Second, ReportOutage: reportOutage}
+	redialer.KeepConnected(ctx, func() (hasLasted bool, err error) {
 		if !d.current.Load().isWorking() {
-			err = d.dialChannel(ctx)
-		}
-		if c := d.current.Load(); err == nil {
-			startTime, stop := time.Now(), context.AfterFunc(ctx, c.link.Close)
-			serve(c)
-			if stop(); time.Since(startTime) > maxRedialDelay {
-				delay = minRedialDelay
+			if err := d.dialChannel(ctx); err != nil {
+				return false, err
 			}
-		} else if !errors.Is(err, context.Canceled) {
-			slog.Debug("mesh dial failed", "peer", d.target.Name, "error", err)
 		}
-		if !wakeup.SleepFor(ctx, delay/2+rand.N(delay/2)) {
-			return
-		}
-	}
+		startTime, c := time.Now(), d.current.Load()
+		defer context.AfterFunc(ctx, c.link.Close)()
+		serve(c)
+		return time.Since(startTime) > redialer.MaxDelay, nil
+	})
 }

@@ -148,8 +148,10 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.logs.Close()
+	peers := transport.NewPeers(n.dialer, n.agent)
+	peers.RegisterService(n.server)
 	n.artifacts, err = artifact.NewService(artifact.ServiceConfig{
-		Directory: filepath.Join(config.DataDirectory, "artifacts"), Self: peer, Server: n.server, Dialer: n.dialer, Pool: n.agent, Mesh: n.mesh,
+		Directory: filepath.Join(config.DataDirectory, "artifacts"), Self: peer, Server: n.server, Peers: peers, Pool: n.agent, Mesh: n.mesh,
 	})
 	if err != nil {
 		return err
@@ -163,13 +165,13 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.runner.Close()
-	n.shared = &executor.Shared{}
+	n.shared = &executor.Shared{Peers: peers}
 	if n.shared.Views, err = view.OpenService(filepath.Join(config.DataDirectory, "views"), n.runner.DescribeSandbox(), n.artifacts); err != nil {
 		return err
 	}
 	n.shared.Cache, err = actioncache.Open(actioncache.Config{
 		Directory: filepath.Join(config.DataDirectory, "cache"),
-		Capacity:  int64(config.CacheSizeMiB) << 20, NodeName: self.Name, Artifacts: n.artifacts, ListNodes: n.agent.ListNodes,
+		Capacity:  int64(config.CacheSizeMiB) << 20, NodeName: self.Name, Artifacts: n.artifacts, Peers: peers, ListNodes: n.agent.ListNodes,
 	})
 	if err != nil {
 		return err
@@ -182,7 +184,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 		}
 		return builds
 	})
-	n.health = health.NewMonitor(config.DataDirectory, n.artifacts, n.runner)
+	n.health = health.NewMonitor(config.DataDirectory, n.runner)
 	n.shared.Health = n.health
 	n.artifacts.SetDiskCheck(n.health.CheckDisk)
 	n.artifacts.SetSpaceCheck(n.health.HasSpace)
@@ -198,6 +200,10 @@ func RunDaemon(ctx context.Context, config Config) error {
 	group.Go(func() error { n.agent.MaintainSessions(ctx); return nil })
 	group.Go(func() error { n.artifacts.RunMaintenance(ctx); return nil })
 	group.Go(func() error { n.health.MonitorResources(ctx, n.reclaimSpace); return nil })
+	group.Go(func() error {
+		membership.MonitorReachability(ctx, peers, n.agent, self.Name, n.health.ReportIsolation)
+		return nil
+	})
 	group.Go(func() error { n.shared.Debugger.ExpireSubjects(ctx); return nil })
 	group.Go(func() error { n.heap.EnforceLimit(ctx); return nil })
 	gauges := append(n.listGauges(), metrics.NewExpiryGauge(credentials.GetExpiryTime))

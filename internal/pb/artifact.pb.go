@@ -76,51 +76,6 @@ func (PersistPurpose) EnumDescriptor() ([]byte, []int) {
 	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{0}
 }
 
-type PingRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The callee pings the caller directly before it answers.
-	CallsBack     bool `protobuf:"varint,1,opt,name=calls_back,json=callsBack,proto3" json:"calls_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PingRequest) Reset() {
-	*x = PingRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PingRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PingRequest) ProtoMessage() {}
-
-func (x *PingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
-func (*PingRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *PingRequest) GetCallsBack() bool {
-	if x != nil {
-		return x.CallsBack
-	}
-	return false
-}
-
 type LocateRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Digests [][]byte               `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
@@ -134,7 +89,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[1]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +101,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[1]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +114,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *LocateRequest) GetDigests() [][]byte {
@@ -192,7 +147,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[2]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +159,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[2]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +172,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LocateResponse) GetLocations() []*ArtifactLocation {
@@ -241,7 +196,7 @@ type ArtifactLocation struct {
 
 func (x *ArtifactLocation) Reset() {
 	*x = ArtifactLocation{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[3]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +208,7 @@ func (x *ArtifactLocation) String() string {
 func (*ArtifactLocation) ProtoMessage() {}
 
 func (x *ArtifactLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[3]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +221,7 @@ func (x *ArtifactLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactLocation.ProtoReflect.Descriptor instead.
 func (*ArtifactLocation) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArtifactLocation) GetIndex() uint32 {
@@ -308,7 +263,7 @@ type ReadArtifactRequest struct {
 
 func (x *ReadArtifactRequest) Reset() {
 	*x = ReadArtifactRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +275,7 @@ func (x *ReadArtifactRequest) String() string {
 func (*ReadArtifactRequest) ProtoMessage() {}
 
 func (x *ReadArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +288,7 @@ func (x *ReadArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArtifactRequest.ProtoReflect.Descriptor instead.
 func (*ReadArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadArtifactRequest) GetDigest() []byte {
@@ -398,7 +353,7 @@ type ReadArtifactResponse struct {
 
 func (x *ReadArtifactResponse) Reset() {
 	*x = ReadArtifactResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +365,7 @@ func (x *ReadArtifactResponse) String() string {
 func (*ReadArtifactResponse) ProtoMessage() {}
 
 func (x *ReadArtifactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +378,7 @@ func (x *ReadArtifactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArtifactResponse.ProtoReflect.Descriptor instead.
 func (*ReadArtifactResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{5}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadArtifactResponse) GetContentSize() uint32 {
@@ -477,7 +432,7 @@ type ArtifactChunk struct {
 
 func (x *ArtifactChunk) Reset() {
 	*x = ArtifactChunk{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +444,7 @@ func (x *ArtifactChunk) String() string {
 func (*ArtifactChunk) ProtoMessage() {}
 
 func (x *ArtifactChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +457,7 @@ func (x *ArtifactChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactChunk.ProtoReflect.Descriptor instead.
 func (*ArtifactChunk) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{6}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArtifactChunk) GetContent() []byte {
@@ -527,7 +482,7 @@ type WriteArtifactRequest struct {
 
 func (x *WriteArtifactRequest) Reset() {
 	*x = WriteArtifactRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +494,7 @@ func (x *WriteArtifactRequest) String() string {
 func (*WriteArtifactRequest) ProtoMessage() {}
 
 func (x *WriteArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +507,7 @@ func (x *WriteArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArtifactRequest.ProtoReflect.Descriptor instead.
 func (*WriteArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteArtifactRequest) GetArtifact() *ArtifactRef {
@@ -593,7 +548,7 @@ type PersistRequest struct {
 
 func (x *PersistRequest) Reset() {
 	*x = PersistRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +560,7 @@ func (x *PersistRequest) String() string {
 func (*PersistRequest) ProtoMessage() {}
 
 func (x *PersistRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +573,7 @@ func (x *PersistRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistRequest.ProtoReflect.Descriptor instead.
 func (*PersistRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PersistRequest) GetReplicas() []*ArtifactReplica {
@@ -652,7 +607,7 @@ type ArtifactReplica struct {
 
 func (x *ArtifactReplica) Reset() {
 	*x = ArtifactReplica{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +619,7 @@ func (x *ArtifactReplica) String() string {
 func (*ArtifactReplica) ProtoMessage() {}
 
 func (x *ArtifactReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +632,7 @@ func (x *ArtifactReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactReplica.ProtoReflect.Descriptor instead.
 func (*ArtifactReplica) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ArtifactReplica) GetArtifact() *ArtifactRef {
@@ -717,7 +672,7 @@ type PersistResponse struct {
 
 func (x *PersistResponse) Reset() {
 	*x = PersistResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +684,7 @@ func (x *PersistResponse) String() string {
 func (*PersistResponse) ProtoMessage() {}
 
 func (x *PersistResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +697,7 @@ func (x *PersistResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistResponse.ProtoReflect.Descriptor instead.
 func (*PersistResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PersistResponse) GetFailures() []*PersistFailure {
@@ -767,7 +722,7 @@ type PersistFailure struct {
 
 func (x *PersistFailure) Reset() {
 	*x = PersistFailure{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +734,7 @@ func (x *PersistFailure) String() string {
 func (*PersistFailure) ProtoMessage() {}
 
 func (x *PersistFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +747,7 @@ func (x *PersistFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistFailure.ProtoReflect.Descriptor instead.
 func (*PersistFailure) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PersistFailure) GetIndex() uint32 {
@@ -835,7 +790,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +802,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +815,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadRequest) GetUploadId() string {
@@ -894,7 +849,7 @@ type UploadedArtifact struct {
 
 func (x *UploadedArtifact) Reset() {
 	*x = UploadedArtifact{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +861,7 @@ func (x *UploadedArtifact) String() string {
 func (*UploadedArtifact) ProtoMessage() {}
 
 func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +874,7 @@ func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadedArtifact.ProtoReflect.Descriptor instead.
 func (*UploadedArtifact) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadedArtifact) GetArtifact() *ArtifactRef {
@@ -946,7 +901,7 @@ type ReuseResponse struct {
 
 func (x *ReuseResponse) Reset() {
 	*x = ReuseResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +913,7 @@ func (x *ReuseResponse) String() string {
 func (*ReuseResponse) ProtoMessage() {}
 
 func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +926,7 @@ func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseResponse.ProtoReflect.Descriptor instead.
 func (*ReuseResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReuseResponse) GetMissingIndexes() []uint32 {
@@ -992,7 +947,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +959,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +972,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DownloadRequest) GetDigest() []byte {
@@ -1043,7 +998,7 @@ type DownloadBatchRequest struct {
 
 func (x *DownloadBatchRequest) Reset() {
 	*x = DownloadBatchRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1010,7 @@ func (x *DownloadBatchRequest) String() string {
 func (*DownloadBatchRequest) ProtoMessage() {}
 
 func (x *DownloadBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1023,7 @@ func (x *DownloadBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadBatchRequest.ProtoReflect.Descriptor instead.
 func (*DownloadBatchRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DownloadBatchRequest) GetArtifacts() []*ArtifactRef {
@@ -1088,7 +1043,7 @@ type DownloadBatchResponse struct {
 
 func (x *DownloadBatchResponse) Reset() {
 	*x = DownloadBatchResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1055,7 @@ func (x *DownloadBatchResponse) String() string {
 func (*DownloadBatchResponse) ProtoMessage() {}
 
 func (x *DownloadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1068,7 @@ func (x *DownloadBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadBatchResponse.ProtoReflect.Descriptor instead.
 func (*DownloadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DownloadBatchResponse) GetContents() [][]byte {
@@ -1136,7 +1091,7 @@ type ArtifactReferral struct {
 
 func (x *ArtifactReferral) Reset() {
 	*x = ArtifactReferral{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1103,7 @@ func (x *ArtifactReferral) String() string {
 func (*ArtifactReferral) ProtoMessage() {}
 
 func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1116,7 @@ func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactReferral.ProtoReflect.Descriptor instead.
 func (*ArtifactReferral) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{18}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArtifactReferral) GetArtifact() *ArtifactRef {
@@ -1190,10 +1145,7 @@ var File_allstop_v1_artifact_proto protoreflect.FileDescriptor
 const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/artifact.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\",\n" +
-	"\vPingRequest\x12\x1d\n" +
-	"\n" +
-	"calls_back\x18\x01 \x01(\bR\tcallsBack\"`\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\"`\n" +
 	"\rLocateRequest\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\fR\adigests\x12\x1f\n" +
 	"\vbuild_limit\x18\x03 \x01(\rR\n" +
@@ -1268,9 +1220,8 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0ePersistPurpose\x12\x1f\n" +
 	"\x1bPERSIST_PURPOSE_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fPERSIST_PURPOSE_REQUIRED_REPAIR\x10\x01\x12#\n" +
-	"\x1fPERSIST_PURPOSE_OPTIONAL_REPAIR\x10\x022\x8f\x02\n" +
-	"\x14ArtifactStoreService\x122\n" +
-	"\x04Ping\x12\x17.allstop.v1.PingRequest\x1a\x11.allstop.v1.Empty\x12?\n" +
+	"\x1fPERSIST_PURPOSE_OPTIONAL_REPAIR\x10\x022\xdb\x01\n" +
+	"\x14ArtifactStoreService\x12?\n" +
 	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12>\n" +
 	"\x05Write\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12B\n" +
 	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\xf7\x02\n" +
@@ -1294,62 +1245,59 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_artifact_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_allstop_v1_artifact_proto_goTypes = []any{
 	(PersistPurpose)(0),           // 0: allstop.v1.PersistPurpose
-	(*PingRequest)(nil),           // 1: allstop.v1.PingRequest
-	(*LocateRequest)(nil),         // 2: allstop.v1.LocateRequest
-	(*LocateResponse)(nil),        // 3: allstop.v1.LocateResponse
-	(*ArtifactLocation)(nil),      // 4: allstop.v1.ArtifactLocation
-	(*ReadArtifactRequest)(nil),   // 5: allstop.v1.ReadArtifactRequest
-	(*ReadArtifactResponse)(nil),  // 6: allstop.v1.ReadArtifactResponse
-	(*ArtifactChunk)(nil),         // 7: allstop.v1.ArtifactChunk
-	(*WriteArtifactRequest)(nil),  // 8: allstop.v1.WriteArtifactRequest
-	(*PersistRequest)(nil),        // 9: allstop.v1.PersistRequest
-	(*ArtifactReplica)(nil),       // 10: allstop.v1.ArtifactReplica
-	(*PersistResponse)(nil),       // 11: allstop.v1.PersistResponse
-	(*PersistFailure)(nil),        // 12: allstop.v1.PersistFailure
-	(*UploadRequest)(nil),         // 13: allstop.v1.UploadRequest
-	(*UploadedArtifact)(nil),      // 14: allstop.v1.UploadedArtifact
-	(*ReuseResponse)(nil),         // 15: allstop.v1.ReuseResponse
-	(*DownloadRequest)(nil),       // 16: allstop.v1.DownloadRequest
-	(*DownloadBatchRequest)(nil),  // 17: allstop.v1.DownloadBatchRequest
-	(*DownloadBatchResponse)(nil), // 18: allstop.v1.DownloadBatchResponse
-	(*ArtifactReferral)(nil),      // 19: allstop.v1.ArtifactReferral
-	(*ArtifactRef)(nil),           // 20: allstop.v1.ArtifactRef
-	(*Empty)(nil),                 // 21: allstop.v1.Empty
+	(*LocateRequest)(nil),         // 1: allstop.v1.LocateRequest
+	(*LocateResponse)(nil),        // 2: allstop.v1.LocateResponse
+	(*ArtifactLocation)(nil),      // 3: allstop.v1.ArtifactLocation
+	(*ReadArtifactRequest)(nil),   // 4: allstop.v1.ReadArtifactRequest
+	(*ReadArtifactResponse)(nil),  // 5: allstop.v1.ReadArtifactResponse
+	(*ArtifactChunk)(nil),         // 6: allstop.v1.ArtifactChunk
+	(*WriteArtifactRequest)(nil),  // 7: allstop.v1.WriteArtifactRequest
+	(*PersistRequest)(nil),        // 8: allstop.v1.PersistRequest
+	(*ArtifactReplica)(nil),       // 9: allstop.v1.ArtifactReplica
+	(*PersistResponse)(nil),       // 10: allstop.v1.PersistResponse
+	(*PersistFailure)(nil),        // 11: allstop.v1.PersistFailure
+	(*UploadRequest)(nil),         // 12: allstop.v1.UploadRequest
+	(*UploadedArtifact)(nil),      // 13: allstop.v1.UploadedArtifact
+	(*ReuseResponse)(nil),         // 14: allstop.v1.ReuseResponse
+	(*DownloadRequest)(nil),       // 15: allstop.v1.DownloadRequest
+	(*DownloadBatchRequest)(nil),  // 16: allstop.v1.DownloadBatchRequest
+	(*DownloadBatchResponse)(nil), // 17: allstop.v1.DownloadBatchResponse
+	(*ArtifactReferral)(nil),      // 18: allstop.v1.ArtifactReferral
+	(*ArtifactRef)(nil),           // 19: allstop.v1.ArtifactRef
+	(*Empty)(nil),                 // 20: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
-	4,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
-	20, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
-	10, // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
+	3,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
+	19, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
+	9,  // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
 	0,  // 3: allstop.v1.PersistRequest.purpose:type_name -> allstop.v1.PersistPurpose
-	20, // 4: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
-	12, // 5: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
-	14, // 6: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	20, // 7: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
-	20, // 8: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	20, // 9: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
-	1,  // 10: allstop.v1.ArtifactStoreService.Ping:input_type -> allstop.v1.PingRequest
-	2,  // 11: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
-	8,  // 12: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
-	9,  // 13: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	13, // 14: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	13, // 15: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	8,  // 16: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	16, // 17: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	17, // 18: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
-	21, // 19: allstop.v1.ArtifactStoreService.Ping:output_type -> allstop.v1.Empty
-	3,  // 20: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	21, // 21: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	11, // 22: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	15, // 23: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	21, // 24: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	21, // 25: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	7,  // 26: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	18, // 27: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
+	19, // 4: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	11, // 5: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
+	13, // 6: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
+	19, // 7: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	19, // 8: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	19, // 9: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
+	1,  // 10: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
+	7,  // 11: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
+	8,  // 12: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
+	12, // 13: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	12, // 14: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	7,  // 15: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	15, // 16: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	16, // 17: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
+	2,  // 18: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	20, // 19: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	10, // 20: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	14, // 21: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	20, // 22: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	20, // 23: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	6,  // 24: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	17, // 25: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1362,14 +1310,14 @@ func file_allstop_v1_artifact_proto_init() {
 	}
 	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_artifact_proto_msgTypes[9].OneofWrappers = []any{}
+	file_allstop_v1_artifact_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

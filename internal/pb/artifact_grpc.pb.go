@@ -21,7 +21,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ArtifactStoreService_Ping_FullMethodName    = "/allstop.v1.ArtifactStoreService/Ping"
 	ArtifactStoreService_Locate_FullMethodName  = "/allstop.v1.ArtifactStoreService/Locate"
 	ArtifactStoreService_Write_FullMethodName   = "/allstop.v1.ArtifactStoreService/Write"
 	ArtifactStoreService_Persist_FullMethodName = "/allstop.v1.ArtifactStoreService/Persist"
@@ -33,8 +32,6 @@ const (
 //
 // ArtifactStoreService is served by nodes, to nodes and controllers.
 type ArtifactStoreServiceClient interface {
-	// ABORTED if the call back fails.
-	Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*Empty, error)
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
 	// Stores one copy without fsync.
 	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteArtifactRequest, Empty], error)
@@ -48,16 +45,6 @@ type artifactStoreServiceClient struct {
 
 func NewArtifactStoreServiceClient(cc grpc.ClientConnInterface) ArtifactStoreServiceClient {
 	return &artifactStoreServiceClient{cc}
-}
-
-func (c *artifactStoreServiceClient) Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, ArtifactStoreService_Ping_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *artifactStoreServiceClient) Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error) {
@@ -99,8 +86,6 @@ func (c *artifactStoreServiceClient) Persist(ctx context.Context, in *PersistReq
 //
 // ArtifactStoreService is served by nodes, to nodes and controllers.
 type ArtifactStoreServiceServer interface {
-	// ABORTED if the call back fails.
-	Ping(context.Context, *PingRequest) (*Empty, error)
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
 	// Stores one copy without fsync.
 	Write(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error
@@ -116,9 +101,6 @@ type ArtifactStoreServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedArtifactStoreServiceServer struct{}
 
-func (UnimplementedArtifactStoreServiceServer) Ping(context.Context, *PingRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
-}
 func (UnimplementedArtifactStoreServiceServer) Locate(context.Context, *LocateRequest) (*LocateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
 }
@@ -147,24 +129,6 @@ func RegisterArtifactStoreServiceServer(s grpc.ServiceRegistrar, srv ArtifactSto
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&ArtifactStoreService_ServiceDesc, srv)
-}
-
-func _ArtifactStoreService_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PingRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ArtifactStoreServiceServer).Ping(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ArtifactStoreService_Ping_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ArtifactStoreServiceServer).Ping(ctx, req.(*PingRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _ArtifactStoreService_Locate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -217,10 +181,6 @@ var ArtifactStoreService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "allstop.v1.ArtifactStoreService",
 	HandlerType: (*ArtifactStoreServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Ping",
-			Handler:    _ArtifactStoreService_Ping_Handler,
-		},
 		{
 			MethodName: "Locate",
 			Handler:    _ArtifactStoreService_Locate_Handler,

@@ -84,8 +84,24 @@ func (d *Dialer) closeAfterUse(target Target, client *grpc.ClientConn) {
 			break
 		}
 	}
+	d.closeClient(target, client)
+}
+
+// closePendingTunnel closes the gRPC connection to target if it is a tunnel that has not been established.
+func (d *Dialer) closePendingTunnel(target Target) {
 	d.mutex.Lock()
-	delete(d.clients, target)
+	client := d.clients[target]
+	d.mutex.Unlock()
+	if target.TunnelAddress != "" && client != nil && client.GetState() != connectivity.Ready {
+		d.closeClient(target, client)
+	}
+}
+
+func (d *Dialer) closeClient(target Target, client *grpc.ClientConn) {
+	d.mutex.Lock()
+	if d.clients[target] == client {
+		delete(d.clients, target)
+	}
 	d.mutex.Unlock()
 	client.Close()
 }

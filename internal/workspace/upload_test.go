@@ -14,6 +14,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/identity"
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 	"allstop/internal/transport/transporttest"
 )
 
@@ -39,15 +40,17 @@ func startPool(t testing.TB) (*grpc.ClientConn, *artifact.Remote) {
 	for index := range 8 {
 		directory := t.TempDir()
 		member := authority.NewMember(identity.RoleNode, fmt.Sprint("node-", index))
+		peers := transport.NewPeers(member.Dialer, pool)
+		peers.RegisterService(member.Server)
 		_, err := artifact.NewService(artifact.ServiceConfig{
-			Directory: directory, Self: member.Peer, Server: member.Server, Dialer: member.Dialer, Pool: pool,
+			Directory: directory, Self: member.Peer, Server: member.Server, Peers: peers, Pool: pool,
 		})
 		require.NoError(t, err)
 		pool.nodes = append(pool.nodes, &pb.NodeStatus{Record: &pb.NodeRecord{Peer: member.Peer}, Health: pb.NodeHealth_NODE_HEALTH_ALIVE})
 		members = append(members, member)
 	}
 	controller := authority.NewMember(identity.RoleController, "controller")
-	remote := artifact.NewRemote(controller.Dialer, pool)
+	remote := artifact.NewRemote(transport.NewPeers(controller.Dialer, pool), pool)
 	artifact.RegisterGateway(controller.Server, remote, pool)
 	for _, member := range append(members, controller) {
 		member.StartServer()

@@ -140,6 +140,7 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"PoolService": clientRule, "BuildService": clientRule, "DebugService": clientRule, "ArtifactGatewayService": clientRule,
 		"AdministrationService": {controllerTarget, []identity.Role{administrator}},
 		"ArtifactStoreService":  {nodeTarget, []identity.Role{node, controller}},
+		"PeerService":           {nodeTarget, []identity.Role{node, controller}},
 		"ControllerService":     controllerRule,
 		"ProfileGatewayService": {controllerTarget, []identity.Role{administrator}},
 		"ProfileService":        {nodeTarget, []identity.Role{controller}},

@@ -18,6 +18,7 @@ import (
 	"allstop/internal/ids"
 	"allstop/internal/node/health"
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 	"allstop/internal/view"
 )
 
@@ -38,6 +39,7 @@ type Host interface {
 
 // Shared holds what the executors of one node have in common.
 type Shared struct {
+	Peers    *transport.Peers
 	Views    *view.Service
 	Cache    *actioncache.Cache
 	Debugger *commanddebug.Service

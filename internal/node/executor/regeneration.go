@@ -16,6 +16,7 @@ import (
 	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/tieredlog"
+	"allstop/internal/transport"
 )
 
 const (
@@ -96,7 +97,7 @@ func (e *Executor) requestRegeneration(ctx context.Context, ref *pb.ArtifactRef)
 func (e *Executor) callRegenerate(ctx context.Context, callee *pb.Peer, request *pb.RegenerateRequest) (*pb.ArtifactRef, error) {
 	ctx, cancel := context.WithTimeout(ctx, regenerationCallTimeout)
 	defer cancel()
-	return artifact.CallNode(ctx, e.Artifacts, callee.Name, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.ArtifactRef, error) {
+	return transport.CallNode(ctx, e.Shared.Peers, callee.Name, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.ArtifactRef, error) {
 		return pb.NewRegenerationServiceClient(connection).Regenerate(ctx, request)
 	})
 }

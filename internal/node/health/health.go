@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"allstop/internal/artifact"
 	"allstop/internal/command"
 	"allstop/internal/metrics"
 	"allstop/internal/pb"
@@ -30,7 +29,6 @@ var impairmentGauge = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 // Monitor holds the reasons why the node takes no work. Heartbeats carry one of them to the coordinators.
 type Monitor struct {
 	directory string
-	artifacts *artifact.Service
 	runner    *command.Runner
 	disk      diskGuard
 
@@ -39,8 +37,8 @@ type Monitor struct {
 }
 
 // NewMonitor returns a monitor for the node whose data is in directory.
-func NewMonitor(directory string, artifacts *artifact.Service, runner *command.Runner) *Monitor {
-	m := &Monitor{directory: directory, artifacts: artifacts, runner: runner, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}}
+func NewMonitor(directory string, runner *command.Runner) *Monitor {
+	m := &Monitor{directory: directory, runner: runner, disk: diskGuard{runner: runner}, reasons: map[pb.ImpairmentKind]string{}}
 	m.CheckDisk() // The first heartbeat already has the result.
 	return m
 }
@@ -62,6 +60,11 @@ func (m *Monitor) setImpairment(kind pb.ImpairmentKind, reason string) {
 	}
 }
 
+// ReportIsolation sets the reason why the node cannot exchange data with others, or "" if it can.
+func (m *Monitor) ReportIsolation(reason string) {
+	m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK, reason)
+}
+
 func (m *Monitor) isImpaired(kind pb.ImpairmentKind) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -79,13 +82,10 @@ func (m *Monitor) GetImpairment() *pb.Impairment {
 	return &pb.Impairment{Kind: kind, Reason: m.reasons[kind]}
 }
 
-// MonitorResources checks lag, network, disk and memory, and reclaims what it can of the latter two, until ctx ends.
+// MonitorResources checks lag, disk and memory, and reclaims what it can of the latter two, until ctx ends.
 func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() {
-		m.artifacts.MonitorReachability(ctx, func(reason string) { m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_NETWORK, reason) })
-	})
 	var lag lagMeter
 	for {
 		// A fixed interval could stay in phase with the period of a CPU quota.

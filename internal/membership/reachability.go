@@ -1,0 +1,93 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/pb"
+	"allstop/internal/transport"
+	"allstop/internal/wakeup"
+)
+
+const (
+	reachabilityInterval = 2 * time.Second
+	// reachabilityTimeout covers a call and the call back, with their handshakes.
+	reachabilityTimeout = 1500 * time.Millisecond
+	// isolationTimeout is how long all witnesses must fail. It exceeds the time after which a node that has failed is no longer alive.
+	isolationTimeout = 4 * time.Second
+	witnessCount     = 3
+)
+
+// MonitorReachability checks, until ctx ends, that some other node and the node self can dial each other.
+// It calls report with the reason if none can, and with "" if one can. A check is one call while it succeeds.
+func MonitorReachability(ctx context.Context, peers *transport.Peers, directory transport.Directory, self string, report func(reason string)) {
+	var failureTime time.Time // zero after a success
+	for delay := reachabilityInterval; wakeup.SleepFor(ctx, delay); {
+		startTime, witnesses := time.Now(), selectWitnesses(directory, self)
+		if len(witnesses) > 1 && failureTime.IsZero() {
+			witnesses = witnesses[:1]
+		} else if len(witnesses) < 2 {
+			// With one other node, either may be at fault.
+			witnesses = nil
+		}
+		reason := askWitnesses(ctx, peers, witnesses)
+		switch delay = reachabilityInterval; {
+		case reason == "":
+			failureTime = time.Time{}
+			report("")
+		case failureTime.IsZero():
+			failureTime, delay = startTime, 0
+		// The witnesses must have been alive all along, and this process must not have been paused.
+		case time.Since(startTime) > 2*reachabilityTimeout || !slices.EqualFunc(witnesses, selectWitnesses(directory, self), (*pb.Peer).EqualVT):
+			failureTime = time.Time{}
+		case time.Since(failureTime) >= isolationTimeout:
+			report(reason)
+		default:
+			delay = reachabilityTimeout/2 - time.Since(startTime)
+		}
+	}
+}
+
+// selectWitnesses returns the live nodes that rank first for self.
+func selectWitnesses(directory transport.Directory, self string) (witnesses []*pb.Peer) {
+	selfHash := HashName(self)
+	computeScore := func(peer *pb.Peer) uint64 { return NewCandidate(HashName(peer.GetName())).ComputeScore(selfHash) }
+	for _, node := range directory.ListNodes() {
+		if node.GetHealth() == pb.NodeHealth_NODE_HEALTH_ALIVE && getNodeName(node) != self {
+			index, _ := slices.BinarySearchFunc(witnesses, computeScore(node.Record.Peer), func(peer *pb.Peer, score uint64) int { return cmp.Compare(score, computeScore(peer)) })
+			witnesses = slices.Insert(witnesses, index, node.Record.Peer)
+			witnesses = witnesses[:min(len(witnesses), witnessCount)]
+		}
+	}
+	return witnesses
+}
+
+// askWitnesses returns "" unless all of witnesses, and at least one, have failed.
+func askWitnesses(ctx context.Context, peers *transport.Peers, witnesses []*pb.Peer) (reason string) {
+	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
+	defer cancel()
+	results := make(chan error, len(witnesses))
+	var names []string
+	for _, witness := range witnesses {
+		names = append(names, witness.GetName())
+		go func() { results <- peers.PingDirectly(ctx, witness.GetName(), true) }()
+	}
+	for range witnesses {
+		switch code := status.Code(<-results); {
+		case code == codes.OK:
+			return ""
+		case code == codes.Aborted:
+			reason = fmt.Sprintf("other nodes cannot dial it (%s were asked)", strings.Join(names, ", "))
+		case reason == "":
+			reason = fmt.Sprintf("it reaches no other node (%s were tried)", strings.Join(names, ", "))
+		}
+	}
+	return reason
+}
