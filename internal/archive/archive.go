@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"allstop/internal/pb"
+	"allstop/internal/sparse"
 )
 
 // WriteDirectory writes the archive of the directory at path in files. It follows no link, and reads all that
@@ -124,6 +125,6 @@ func extractEntry(root *os.Root, header *tar.Header, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, content)
+	_, err = io.Copy(sparse.NewWriter(file), content)
 	return errors.Join(err, file.Close())
 }

@@ -58,7 +58,7 @@ func TestStalledReadersDoNotBlockHolder(t *testing.T) {
 		started.Add(1)
 		go func() {
 			request := &pb.ReadArtifactRequest{Digest: ref.GetDigest(), Size: ref.GetSize()}
-			_, _ = remote.callRead(c.ctx, remote.getView().members[0], request, testTimeout, func([]byte, uint32) error {
+			_, _ = remote.callRead(c.ctx, remote.getView().members[0], request, testTimeout, func(*pb.ArtifactChunk, uint32) error {
 				started.Done()
 				<-c.ctx.Done()
 				return c.ctx.Err()

@@ -39,6 +39,8 @@ type NodePool interface {
 	Pool
 	// CheckHealth returns an error while the view may be out of date.
 	CheckHealth() error
+	// HasBuildEnded reports whether Raft has confirmed that build ended.
+	HasBuildEnded(build uint64) bool
 }
 
 var (
@@ -96,6 +98,13 @@ func parseRef(ref *pb.ArtifactRef) (contentID, error) {
 func checkSize(size, limit int64) error {
 	if size < 0 || size > limit {
 		return fmt.Errorf("%w: size is %d bytes, the limit is %d", errInvalid, size, limit)
+	}
+	return nil
+}
+
+func checkCount(count, limit int) error {
+	if count > limit {
+		return fmt.Errorf("%w: request lists %d artifacts, the limit is %d", errInvalid, count, limit)
 	}
 	return nil
 }

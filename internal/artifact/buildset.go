@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"slices"
 	"unique"
 )
 
@@ -24,6 +25,19 @@ type buildSet struct {
 
 func newBuildSet(build uint64) buildSet {
 	return internWords(appendWord(nil, build/buildsPerWord, 1<<(build%buildsPerWord)))
+}
+
+// collectBuilds returns the set of builds, which it sorts.
+func collectBuilds(builds []uint64) buildSet {
+	var words []byte
+	for slices.Sort(builds); len(builds) > 0; {
+		index, bitmap := builds[0]/buildsPerWord, uint64(0)
+		for ; len(builds) > 0 && builds[0]/buildsPerWord == index; builds = builds[1:] {
+			bitmap |= 1 << (builds[0] % buildsPerWord)
+		}
+		words = appendWord(words, index, bitmap)
+	}
+	return internWords(words)
 }
 
 // parseBuildSet is the inverse of getEncoding. It refuses the empty set.

@@ -41,6 +41,7 @@ type testCluster struct {
 	statuses  []*pb.NodeStatus
 	addresses map[[2]string]string // {from, to} -> the address that from dials
 	expired   map[uint64]bool
+	ended     sync.Map // build -> true
 	// tunnelAddress is that of a controller that only carries tunnels.
 	tunnelAddress string
 	members       sync.Map // node name -> *testNode
@@ -91,6 +92,11 @@ func (v testView) IsPinExpired(build uint64) bool {
 }
 
 func (v testView) ListControllerAddresses() []string { return []string{v.cluster.tunnelAddress} }
+
+func (v testView) HasBuildEnded(build uint64) bool {
+	_, hasEnded := v.cluster.ended.Load(build)
+	return hasEnded
+}
 
 func (testView) CheckHealth() error { return nil }
 

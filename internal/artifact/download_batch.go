@@ -69,7 +69,7 @@ func (g *gateway) DownloadBatch(ctx context.Context, request *pb.DownloadBatchRe
 		group.Go(func() error {
 			content := bytes.NewBuffer(make([]byte, 0, found.size))
 			options := readOptions{hint: locationHint{found.node.GetName(), getHint(refs[index]).group}}
-			if _, err := g.remote.readContent(ctx, contentID{digests[index], found.size}, options, content); err == nil {
+			if _, err := g.remote.readContent(ctx, contentID{digests[index], found.size}, options, newChunkDecoder(content)); err == nil {
 				response.Contents[index] = content.Bytes()
 			}
 			return ctx.Err()

@@ -13,8 +13,10 @@ import (
 // fetch is a transfer to this node, which concurrent callers share.
 type fetch struct {
 	temporary atomic.Pointer[temporaryFile] // the content so far
-	done      chan struct{}
-	err       error // valid once done is closed
+	// isRecomputable is as in readOptions. A loss then concerns only one holder.
+	isRecomputable bool
+	done           chan struct{}
+	err            error // valid once done is closed
 }
 
 // fetchTable holds the fetches in progress. The zero value is empty.
@@ -33,8 +35,8 @@ func (t *fetchTable) findTemporary(id contentID) *temporaryFile {
 // fetchCopy transfers id to this node and pins it for build, or waits for another caller's
 // transfer. Without an error, destination has received the verified content too. Otherwise its
 // content is undefined. errAbsent means that the caller must look for the local copy again.
-func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hint locationHint, destination io.Writer) (err error) {
-	own := &fetch{done: make(chan struct{})}
+func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, options readOptions, destination io.Writer) (err error) {
+	own := &fetch{done: make(chan struct{}), isRecomputable: options.isRecomputable}
 	for waitCount := 0; ; waitCount++ {
 		found, isShared := s.fetches.active.LoadOrStore(id, own)
 		if !isShared {
@@ -47,7 +49,7 @@ func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hin
 			return ctx.Err()
 		}
 		// The first fetch began before this call, so the artifact may have been written since it searched.
-		if shared.err == nil || errors.Is(shared.err, errAbsent) || waitCount > 0 && errors.Is(shared.err, ErrLost) {
+		if shared.err == nil || errors.Is(shared.err, errAbsent) || waitCount > 0 && errors.Is(shared.err, ErrLost) && !shared.isRecomputable {
 			return cmp.Or(shared.err, errAbsent)
 		}
 	}
@@ -59,10 +61,12 @@ func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hin
 	if s.store.findCopy(id) != nil {
 		return errAbsent
 	}
-	err = s.transferCopy(ctx, own, id, build, readOptions{hint: hint, reader: s.name}, destination)
+	options.reader = s.name
+	err = s.transferCopy(ctx, own, id, build, options, destination)
 	if errors.Is(err, ErrCorrupt) {
 		// Sources now verify, so that the one with the corrupt copy discards it.
-		err = cmp.Or(s.transferCopy(ctx, own, id, build, readOptions{hint: hint, verifyFirst: true}, io.Discard), errAbsent)
+		options.reader, options.verifyFirst = "", true
+		err = cmp.Or(s.transferCopy(ctx, own, id, build, options, io.Discard), errAbsent)
 	}
 	if err != nil && !errors.Is(err, ErrLost) {
 		err = fmt.Errorf("fetch artifact %s to %s: %w", id.digest, s.name, err)
@@ -71,21 +75,16 @@ func (s *Service) fetchCopy(ctx context.Context, id contentID, build uint64, hin
 }
 
 func (s *Service) transferCopy(ctx context.Context, own *fetch, id contentID, build uint64, options readOptions, destination io.Writer) error {
-	temporary, err := s.store.disk.createTemporary(destination)
+	temporary, err := s.store.createTemporary(destination)
 	if err != nil {
 		return err
 	}
 	defer temporary.close()
-	temporary.expectedSize = id.size
 	own.temporary.Store(temporary)
 	options.setQueueDepth = temporary.queueDepth.Store
-	source, err := s.remote.readContent(ctx, id, options, temporary)
+	source, err := s.remote.readContent(ctx, id, options, temporary.writeChunk)
 	if err != nil {
 		return err
 	}
-	actual, err := temporary.finishContent()
-	if err := cmp.Or(err, id.checkMatch(actual)); err != nil {
-		return err
-	}
-	return s.store.commitCopy(temporary, id, source, pinKey{build: build}, pinFetched)
+	return s.store.commitFetched(temporary, id, source, build)
 }

@@ -180,7 +180,7 @@ func TestReaderWaitsForSlowParentAndThenTurnsToRoot(t *testing.T) {
 	content := generateContent(1, redirectSize)
 	ref, id := root.putContent(content), computeID(content)
 	stalled := &fetch{}
-	temporary, err := parent.store.disk.createTemporary(io.Discard)
+	temporary, err := parent.store.createTemporary(io.Discard)
 	require.NoError(t, err)
 	defer temporary.close()
 	stalled.temporary.Store(temporary)
@@ -188,7 +188,7 @@ func TestReaderWaitsForSlowParentAndThenTurnsToRoot(t *testing.T) {
 	source := reader.remote.getView().membersByName[root.name]
 	for _, name := range []string{parent.name, "second", "third"} {
 		request := &pb.ReadArtifactRequest{Digest: ref.GetDigest(), Size: id.size, Reader: name}
-		_, err := reader.remote.callRead(c.ctx, source, request, testTimeout, func([]byte, uint32) error { return nil })
+		_, err := reader.remote.callRead(c.ctx, source, request, testTimeout, func(*pb.ArtifactChunk, uint32) error { return nil })
 		require.NoError(t, err)
 	}
 	require.NoError(t, <-requireBlocked(t, 2*initialStallTimeout, func() error { return reader.FetchArtifact(c.ctx, testBuild, ref) }))

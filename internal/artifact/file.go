@@ -4,12 +4,13 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"sync"
+
+	"allstop/internal/sparse"
 )
 
-// createFile creates path with the size bytes that write produces, and deletes it after an error.
+// createFile creates path with the content that write produces, as a sparse file, and deletes it after an error.
 // An executable file can be run as soon as createFile returns.
-func createFile(path string, size int64, executable bool, write contentWriter) error {
+func createFile(path string, executable bool, write contentWriter) error {
 	mode, closeFile := os.FileMode(0o644), (*os.File).Close
 	if executable {
 		mode, closeFile = 0o755, closeExecutable
@@ -18,13 +19,7 @@ func createFile(path string, size int64, executable bool, write contentWriter) e
 	if err != nil {
 		return err
 	}
-	// A caller that only waits for another's fetch writes nothing, and must occupy no space.
-	reserveOnce := sync.OnceFunc(func() { reserveSpace(file, size) })
-	err = write(writerFunc(func(content []byte) error {
-		reserveOnce()
-		_, err := file.Write(content)
-		return err
-	}))
+	err = write(sparse.NewWriter(file))
 	if err == nil {
 		err = closeFile(file)
 	} else {

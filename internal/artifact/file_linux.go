@@ -39,11 +39,3 @@ func requestWriteback(path string) {
 		_ = file.Close()
 	}
 }
-
-// reserveSpace allocates the blocks of a large file at once, which halves the CPU time of its writes on ext4.
-// It keeps the file's size, and leaves a lack of space for the writes to report.
-func reserveSpace(file *os.File, size int64) {
-	if size > serialSize {
-		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
-	}
-}

@@ -7,5 +7,3 @@ import "os"
 func closeExecutable(file *os.File) error { return file.Close() }
 
 func requestWriteback(string) {}
-
-func reserveSpace(*os.File, int64) {}

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -21,7 +21,11 @@ const (
 	// reuseBuildLimit bounds the pins of one copy that Reuse examines. If the user may read only
 	// older ones, the file is uploaded again.
 	reuseBuildLimit = 64
+	// uploadStallTimeout, plus the time for its size, is how long a node may accept no content of an upload stream.
+	uploadStallTimeout = 3 * time.Second
 )
+
+var userRoles = []identity.Role{identity.RoleUser, identity.RoleAdministrator}
 
 // Access decides what users may do through the gateway.
 type Access interface {
@@ -45,10 +49,12 @@ type gateway struct {
 	pb.UnimplementedArtifactGatewayServiceServer
 	remote *Remote
 	access Access
+	// refusingNodes holds the nodes that have failed an upload stream.
+	refusingNodes expiringSet
 }
 
 func (g *gateway) admitUser(ctx context.Context) (identity.Identity, error) {
-	user, err := transport.RequireRole(ctx, identity.RoleUser, identity.RoleAdministrator)
+	user, err := transport.RequireRole(ctx, userRoles...)
 	if err != nil {
 		return user, err
 	}
@@ -59,21 +65,15 @@ func (g *gateway) admitUpload(ctx context.Context, request *pb.UploadRequest) (u
 	if user, err = g.admitUser(ctx); err != nil {
 		return user, 0, err
 	}
-	if count := len(request.GetArtifacts()); count > reuseBatchCount {
-		return user, 0, status.Errorf(codes.InvalidArgument, "request lists %d artifacts, the limit is %d", count, reuseBatchCount)
+	if err := checkCount(len(request.GetArtifacts()), reuseBatchCount); err != nil {
+		return user, 0, convertToStatus(err)
 	}
-	build, err = g.findBuild(ctx, user, request.GetUploadId(), request.GetBuild())
+	build, err = g.access.ReserveBuild(ctx, user, request.GetUploadId())
 	return user, build, err
 }
 
-func (g *gateway) findBuild(ctx context.Context, user identity.Identity, uploadID string, build uint64) (uint64, error) {
-	if build == 0 {
-		return g.access.ReserveBuild(ctx, user, uploadID)
-	}
-	if !g.access.IsBuildOwner(user, build) {
-		return 0, status.Errorf(codes.PermissionDenied, "%s does not own build %d", user.Name, build)
-	}
-	return build, nil
+func (g *gateway) canReadCopy(user identity.Identity, location *pb.ArtifactLocation) bool {
+	return slices.ContainsFunc(location.GetBuilds(), func(build uint64) bool { return g.access.CanReadBuild(user, build) })
 }
 
 func (g *gateway) Reuse(ctx context.Context, request *pb.UploadRequest) (*pb.ReuseResponse, error) {
@@ -130,69 +130,98 @@ func (g *gateway) UploadBatch(ctx context.Context, request *pb.UploadRequest) (*
 		return nil, err
 	}
 	replicas := make([]*pb.ArtifactReplica, len(request.GetArtifacts()))
+	var totalSize int64
 	for index, uploaded := range request.GetArtifacts() {
-		id, err := parseRef(uploaded.GetArtifact())
-		if err == nil {
-			// A node that has the digest ignores the content, so the proof of possession is checked here.
-			err = id.checkMatch(computeID(uploaded.GetContent()))
+		totalSize += uploaded.GetArtifact().GetSize()
+		if err := checkSize(totalSize, uploadBatchSize); err != nil {
+			return nil, convertToStatus(err)
 		}
+		content, err := decodeUpload(uploaded)
 		if err != nil {
 			return nil, convertToStatus(err)
 		}
-		replicas[index] = newInlineReplica(newUploadedRef(uploaded.GetArtifact(), ""), build, uploaded.GetContent())
+		replicas[index] = newInlineReplica(newUploadedRef(uploaded.GetArtifact(), ""), build, content)
 	}
 	return &pb.Empty{}, g.syncUpload(ctx, replicas...)
 }
 
-func (g *gateway) UploadStream(stream grpc.ClientStreamingServer[pb.WriteArtifactRequest, pb.Empty]) error {
+// decodeUpload checks the proof of possession, because a node that has the digest ignores inline content.
+func decodeUpload(uploaded *pb.UploadedArtifact) ([]byte, error) {
+	id, buffer, err := prepareRead(uploaded.GetArtifact())
+	if err != nil {
+		return nil, err
+	}
+	err = handleChunks(uploaded.GetChunks(), newChunkDecoder(writerFunc(func(content []byte) error {
+		buffer.Write(content)
+		return checkSize(int64(buffer.Len()), id.size)
+	})))
+	return buffer.Bytes(), cmp.Or(err, id.checkMatch(computeID(buffer.Bytes())))
+}
+
+func (g *gateway) UploadStream(stream uploadReceiver) error {
 	ctx := stream.Context()
 	user, err := g.admitUser(ctx)
 	if err != nil {
 		return err
 	}
-	header, id, content, err := receiveArtifact(stream)
-	if err != nil {
+	header, err := receiveHeader(stream)
+	if err = cmp.Or(err, checkCount(len(header.GetArtifacts()), 1)); err != nil {
 		return convertToStatus(err)
 	}
-	build, err := g.findBuild(ctx, user, header.GetUploadId(), header.GetBuild())
-	if err != nil {
+	if header.Build, err = g.access.ReserveBuild(ctx, user, header.GetUploadId()); err != nil {
 		return err
 	}
-	view := g.remote.getView()
-	group := view.resolveGroup(id.digest, getHint(header.GetArtifact()).group)
+	view, ref := g.remote.getView(), header.Artifacts[0]
+	group := view.resolveGroup(digest(ref.Digest), getHint(ref).group)
 	isUsable := func(m *member) bool { return m.acceptsReplicas() && g.remote.isResponsive(m) }
-	target := cmp.Or(view.selectMember(group, func(m *member) bool { return isUsable(m) && !m.isImpaired() }), view.selectMember(group, isUsable))
+	isPreferred := func(m *member) bool {
+		return isUsable(m) && !m.isImpaired() && !g.refusingNodes.containsKey(m.GetName())
+	}
+	target := cmp.Or(view.selectMember(group, isPreferred), view.selectMember(group, isUsable))
 	if target == nil {
-		return status.Errorf(codes.Unavailable, "none of %d nodes can store artifact %s", len(view.members), id.digest)
+		return status.Errorf(codes.Unavailable, "none of %d nodes can store artifact %x", len(view.members), ref.Digest)
 	}
-	if err := g.forwardUpload(ctx, target, id, build, content); err != nil {
-		if ctx.Err() != nil || status.Code(err) == codes.InvalidArgument {
-			return convertToStatus(err)
-		}
-		// The gateway keeps no content, so the client repeats the upload, to another node.
-		return status.Errorf(codes.Unavailable, "store artifact %s on %s: %s", id.digest, target.GetName(), status.Convert(err).Message())
+	if err := g.forwardUpload(stream, target.GetName(), header, codes.Unavailable); err != nil {
+		return err
 	}
-	if err := g.syncUpload(ctx, newReplica(newUploadedRef(header.GetArtifact(), target.GetName()), build)); err != nil {
+	if err := g.syncUpload(ctx, newReplica(newUploadedRef(ref, target.GetName()), header.Build)); err != nil {
 		return err
 	}
 	return stream.SendAndClose(&pb.Empty{})
 }
 
-// forwardUpload streams content to target. It fails if the path changes after content was consumed.
-func (g *gateway) forwardUpload(ctx context.Context, target *member, id contentID, build uint64, content io.Reader) error {
-	isConsumed := false
-	_, err := transport.CallNode(ctx, g.remote.peers, target.GetName(), func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-		if isConsumed {
-			return nil, status.Error(codes.Aborted, "the connection has failed")
+// forwardUpload passes the chunks of stream to node. The gateway keeps none, so if that node fails, failureCode
+// makes the client repeat the upload, to another one. Time spent waiting for the user is not a stall.
+func (g *gateway) forwardUpload(stream uploadReceiver, node string, header *pb.WriteArtifactRequest, failureCode codes.Code) error {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	timeout := uploadStallTimeout + estimateTransferTime(sumSizes(header.Artifacts)) + time.Duration(len(header.Artifacts))*timePerFile
+	watchdog := time.AfterFunc(timeout, cancel)
+	defer watchdog.Stop()
+	receiveChunk := func() (*pb.ArtifactChunk, error) {
+		watchdog.Stop()
+		defer watchdog.Reset(timeout)
+		request, err := stream.Recv()
+		return request.GetChunk(), err
+	}
+	hasStarted := false
+	_, err := transport.CallNode(ctx, g.remote.peers, node, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
+		if hasStarted {
+			return nil, errors.New("the path to the node has changed")
 		}
-		stream, err := pb.NewArtifactStoreServiceClient(connection).Write(ctx)
-		if err != nil {
+		output, err := pb.NewArtifactStoreServiceClient(connection).Write(ctx)
+		if hasStarted = err == nil; !hasStarted {
 			return nil, err
 		}
-		isConsumed = true
-		return nil, sendArtifact(stream, &pb.WriteArtifactRequest{Artifact: id.newRef(""), Build: build}, content)
+		return nil, sendUpload(output, header, func(handle chunkHandler) error { return transport.ForwardStream(receiveChunk, handle) })
 	})
-	return err
+	if err == nil || stream.Context().Err() != nil || status.Code(err) == codes.InvalidArgument {
+		return convertToStatus(err)
+	}
+	if g.remote.getView().membersByName[node] != nil {
+		g.refusingNodes.addKey(node)
+	}
+	return status.Errorf(failureCode, "store artifact %x on %s: %s", header.Artifacts[0].Digest, node, status.Convert(err).Message())
 }
 
 func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStreamingServer[pb.ArtifactChunk]) error {
@@ -207,7 +236,7 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStream
 	}
 	hint := locationHint{group: replicaGroup(request.GetReplicaGroup())}
 	s := &search{remote: g.remote, digests: []digest{name}, hint: hint, accept: func(_ int, location *pb.ArtifactLocation) bool {
-		return slices.ContainsFunc(location.GetBuilds(), func(build uint64) bool { return g.access.CanReadBuild(user, build) })
+		return g.canReadCopy(user, location)
 	}}
 	s.queryPredictedNodes(ctx)
 	if err := s.queryAllNodes(ctx); err != nil {
@@ -224,8 +253,6 @@ func (g *gateway) Download(request *pb.DownloadRequest, stream grpc.ServerStream
 	}
 	hint.node = found.node.GetName()
 	options := readOptions{hint: hint, verifyFirst: true}
-	_, err = g.remote.readContent(ctx, contentID{name, found.size}, options, writerFunc(func(content []byte) error {
-		return stream.Send(&pb.ArtifactChunk{Content: content})
-	}))
+	_, err = g.remote.readContent(ctx, contentID{name, found.size}, options, stream.Send)
 	return convertToStatus(err)
 }

@@ -103,7 +103,9 @@ func TestDigestAloneGrantsNoAccess(t *testing.T) {
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 	stream, err := client.UploadStream(c.ctx)
 	require.NoError(t, err)
-	err = sendArtifact(stream, &pb.WriteArtifactRequest{UploadId: "100", Artifact: private}, bytes.NewReader([]byte("guessed")))
+	err = sendUpload(stream, &pb.WriteArtifactRequest{UploadId: "100", Artifacts: []*pb.ArtifactRef{private}}, func(handle chunkHandler) error {
+		return handle(encodeChunk([]byte("guessed")))
+	})
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 
 	encoded, err := (&pb.WorkspaceManifest{Files: []*pb.WorkspaceFile{{Path: "a", Artifact: private}}}).MarshalVT()

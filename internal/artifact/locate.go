@@ -2,12 +2,14 @@ package artifact
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"allstop/internal/pb"
+	"allstop/internal/transport"
 	"allstop/internal/wakeup"
 )
 
@@ -190,9 +192,25 @@ func (r *Remote) locateOnNode(ctx context.Context, target *member, request *pb.L
 	return callStore(ctx, r, target.GetName(), pb.ArtifactStoreServiceClient.Locate, request)
 }
 
-// findHolder asks all nodes for id. It returns ErrLost if none has a copy.
-func (r *Remote) findHolder(ctx context.Context, id contentID, hint locationHint) (*member, error) {
-	s := &search{remote: r, digests: []digest{id.digest}, hint: hint, buildLimit: 1,
+// confirmHolder returns the node name if it has a copy of id, and ErrLost if it has none or is dead.
+func (r *Remote) confirmHolder(ctx context.Context, id contentID, name string) (*member, error) {
+	holder := r.getView().membersByName[name]
+	if holder == nil || r.isSelf(holder) {
+		return nil, newLostError(id.digest)
+	}
+	response, err := r.locateOnNode(ctx, holder, &pb.LocateRequest{Digests: [][]byte{id.digest[:]}, BuildLimit: 1})
+	if errors.Is(err, transport.ErrNodeDead) || err == nil && len(response.GetLocations()) == 0 {
+		return nil, newLostError(id.digest)
+	}
+	return holder, ctx.Err()
+}
+
+// findHolder asks all nodes for id, unless it is recomputable. It returns ErrLost if none has a copy.
+func (r *Remote) findHolder(ctx context.Context, id contentID, options readOptions) (*member, error) {
+	if options.isRecomputable {
+		return r.confirmHolder(ctx, id, options.hint.node)
+	}
+	s := &search{remote: r, digests: []digest{id.digest}, hint: options.hint, buildLimit: 1,
 		accept: func(_ int, location *pb.ArtifactLocation) bool { return location.GetSize() == id.size }}
 	if err := s.queryAllNodes(ctx); err != nil {
 		return nil, err

@@ -13,9 +13,9 @@ var (
 	queuedReads       = newGauge("queued_reads", "Reads of other members that wait for a transfer permit.")
 	stalledOperations = newCounter("stalls_total", "Reads, searches and syncs that made no progress for 5 s.")
 	collectedBytes    = newCounter("collected_bytes_total", "Bytes deleted by garbage collection.")
-	reclaimedBytes    = newCounter("reclaimed_bytes_total", "Bytes of unsynced copies deleted because the disk was nearly full.")
+	reclaimedBytes    = newCounter("reclaimed_bytes_total", "Bytes of unsynced copies deleted to keep disk space free.")
 	corruptCopies     = newCounter("corrupt_copies_total", "Copies that were found corrupt, truncated or missing.")
-	servedBytes       = newCounter("served_bytes_total", "Bytes streamed to other members.")
+	servedBytes       = newCounter("served_bytes_total", "Bytes sent to other members, before compression.")
 	lostArtifacts     = newCounter("lost_total", "Reads that found no copy on any node.")
 	syncDuration      = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "allstop_artifact_sync_duration_seconds",

@@ -16,6 +16,7 @@ type member struct {
 	zone       string
 	health     pb.NodeHealth
 	isDraining bool
+	isRouter   bool
 	impairment pb.ImpairmentKind
 	nameHash   uint64
 }
@@ -55,6 +56,7 @@ func newPoolView(nodes []*pb.NodeStatus) *poolView {
 			Peer:       record.GetPeer(),
 			zone:       record.GetLabels()[membership.ZoneLabel],
 			health:     node.GetHealth(),
+			isRouter:   record.GetRouter(),
 			isDraining: record.GetDraining(),
 			impairment: node.GetImpairment().GetKind(),
 			nameHash:   membership.HashName(record.GetPeer().GetName()),

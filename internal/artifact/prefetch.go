@@ -53,13 +53,18 @@ func (s *Service) PrefetchArtifact(ctx context.Context, build uint64, ref *pb.Ar
 	if err != nil {
 		return err
 	}
-	fetchContent := func(destination io.Writer) error { return s.fetchCopy(ctx, id, build, getHint(ref), destination) }
+	return s.prefetchCopy(ctx, stagedKey{id, ref.GetExecutable()}, build, readOptions{hint: getHint(ref)})
+}
+
+func (s *Service) prefetchCopy(ctx context.Context, key stagedKey, build uint64, options readOptions) (err error) {
+	id := key.id
+	fetchContent := func(destination io.Writer) error { return s.fetchCopy(ctx, id, build, options, destination) }
 	for {
 		if err := s.store.pinCopy(id, pinKey{build: build}, pinFetched); !errors.Is(err, errAbsent) {
 			return err
 		}
 		if id.size > serialSize {
-			err = s.stageFile(stagedKey{id, ref.GetExecutable()}, fetchContent)
+			err = s.stageFile(key, fetchContent)
 		} else {
 			err = fetchContent(io.Discard)
 		}
@@ -71,7 +76,7 @@ func (s *Service) PrefetchArtifact(ctx context.Context, build uint64, ref *pb.Ar
 
 func (s *Service) stageFile(key stagedKey, write contentWriter) error {
 	path := filepath.Join(s.store.disk.temporaryDirectory, rand.Text())
-	err := createFile(path, key.id.size, key.isExecutable, write)
+	err := createFile(path, key.isExecutable, write)
 	if err == nil {
 		s.staged.addFile(key, path)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -25,6 +24,8 @@ const (
 
 type readOptions struct {
 	hint locationHint
+	// isRecomputable limits the read to the node of hint, and the readers that it redirects to.
+	isRecomputable bool
 	// verifyFirst and reader are as in pb.ReadArtifactRequest.
 	verifyFirst bool
 	reader      string
@@ -38,7 +39,7 @@ type contentRead struct {
 	readOptions
 	remote       *Remote
 	id           contentID
-	destination  io.Writer
+	handleChunk  chunkHandler
 	offset       int64
 	stallTimeout time.Duration
 	writeError   error
@@ -47,14 +48,14 @@ type contentRead struct {
 	wait     waitState
 }
 
-// readContent writes id.size bytes to destination. The caller verifies them. source is the node that
+// readContent passes id.size bytes to handleChunk. The caller verifies them. source is the node that
 // served or redirected the last request, and so had a copy.
-func (r *Remote) readContent(ctx context.Context, id contentID, options readOptions, destination io.Writer) (source *member, err error) {
-	read := &contentRead{readOptions: options, remote: r, id: id, destination: destination, stallTimeout: initialStallTimeout, isAbsent: map[uint64]bool{}}
+func (r *Remote) readContent(ctx context.Context, id contentID, options readOptions, handleChunk chunkHandler) (source *member, err error) {
+	read := &contentRead{readOptions: options, remote: r, id: id, handleChunk: handleChunk, stallTimeout: initialStallTimeout, isAbsent: map[uint64]bool{}}
 	read.wait.recordProgress()
 	var found *member // by the last search
 	for round := 0; ; round++ {
-		holders := r.listLikelyHolders(id.digest, options.hint)
+		holders := r.listLikelyHolders(id.digest, options)
 		if found != nil {
 			holders = slices.Insert(slices.DeleteFunc(holders, func(m *member) bool { return isSameIncarnation(m, found) }), 0, found)
 		}
@@ -69,7 +70,7 @@ func (r *Remote) readContent(ctx context.Context, id contentID, options readOpti
 			return nil, ctx.Err()
 		}
 		if len(holders) == 0 || read.wait.getDuration() > likelyHolderTimeout {
-			if found, err = r.findHolder(ctx, id, options.hint); err != nil {
+			if found, err = r.findHolder(ctx, id, options); err != nil {
 				return nil, err
 			}
 			delete(read.isAbsent, computeFingerprint(found))
@@ -84,9 +85,11 @@ func (r *Remote) readContent(ctx context.Context, id contentID, options readOpti
 }
 
 // listLikelyHolders returns the node of hint and the predicted replicas, without this node and dead ones.
-func (r *Remote) listLikelyHolders(name digest, hint locationHint) []*member {
-	view := r.getView()
-	holders := view.selectReplicas(name, hint.group, (*member).acceptsReplicas)
+func (r *Remote) listLikelyHolders(name digest, options readOptions) (holders []*member) {
+	view, hint := r.getView(), options.hint
+	if !options.isRecomputable {
+		holders = view.selectReplicas(name, hint.group, (*member).acceptsReplicas)
+	}
 	if producer := view.membersByName[hint.node]; producer != nil {
 		holders = slices.Insert(slices.DeleteFunc(holders, func(m *member) bool { return m == producer }), 0, producer)
 	} else if r.local != nil && len(holders) > 0 {
@@ -133,11 +136,11 @@ func (c *contentRead) streamContent(ctx context.Context, source *member, request
 		return "", false
 	}
 	c.publishQueueDepth(0)
-	redirect, err = c.remote.callRead(ctx, source, request, c.stallTimeout, func(content []byte, queueDepth uint32) error {
+	redirect, err = c.remote.callRead(ctx, source, request, c.stallTimeout, func(chunk *pb.ArtifactChunk, queueDepth uint32) error {
 		c.publishQueueDepth(queueDepth)
-		if len(content) > 0 {
-			_, c.writeError = c.destination.Write(content)
-			c.offset += int64(len(content))
+		if chunk.Size > 0 {
+			c.writeError = c.handleChunk(chunk)
+			c.offset += int64(chunk.Size)
 		}
 		c.wait.recordProgress()
 		return c.writeError
@@ -156,10 +159,10 @@ func (c *contentRead) publishQueueDepth(depth uint32) {
 	}
 }
 
-// callRead passes the content of each response to handle, an empty one for a keepalive. It fails if the
+// callRead passes the chunk of each response to handle, an empty one for a keepalive. It fails if the
 // source is silent for stallTimeout. Without an error or a redirect, the content is complete.
 func (r *Remote) callRead(ctx context.Context, source *member, request *pb.ReadArtifactRequest, stallTimeout time.Duration,
-	handle func(content []byte, queueDepth uint32) error,
+	handle func(chunk *pb.ArtifactChunk, queueDepth uint32) error,
 ) (redirect string, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -174,12 +177,13 @@ func (r *Remote) callRead(ctx context.Context, source *member, request *pb.ReadA
 		buffer := bufferPool.Get().(*[chunkSize]byte)
 		defer bufferPool.Put(buffer)
 		watchdog.Reset(stallTimeout)
-		if err := stream.ReceiveContent(buffer[:size]); err != nil {
+		content := buffer[:response.GetContentSize()]
+		if err := stream.ReceiveContent(content); err != nil {
 			return err
 		}
 		watchdog.Stop()
 		missingSize -= size
-		return handle(buffer[:size], response.GetQueueDepth())
+		return handle(&pb.ArtifactChunk{Size: uint32(size), Content: content}, response.GetQueueDepth())
 	}
 	err = r.peers.CallStream(ctx, source.GetName(), request, func(stream *transport.Stream) error {
 		for {
@@ -187,9 +191,9 @@ func (r *Remote) callRead(ctx context.Context, source *member, request *pb.ReadA
 			if err := stream.ReceiveMessage(&response); err != nil || response.GetIsEnd() {
 				return err
 			}
-			size := int64(response.GetContentSize())
-			if limit := min(missingSize, chunkSize); size > limit {
-				return fmt.Errorf("source sent %d bytes, expected at most %d", size, limit)
+			size := int64(response.GetChunkSize())
+			if limit := min(missingSize, chunkSize); size > limit || int64(response.GetContentSize()) > size {
+				return fmt.Errorf("source sent a chunk of %d bytes in %d bytes, expected at most %d", size, response.GetContentSize(), limit)
 			}
 			if err := receiveContent(stream, size); err != nil || size > 0 && missingSize == 0 {
 				return err

@@ -53,7 +53,7 @@ func (r *Remote) ReadArtifact(ctx context.Context, _ uint64, ref *pb.ArtifactRef
 	if err != nil {
 		return nil, err
 	}
-	if _, err := r.readContent(ctx, id, readOptions{hint: getHint(ref), verifyFirst: true}, buffer); err != nil {
+	if _, err := r.readContent(ctx, id, readOptions{hint: getHint(ref), verifyFirst: true}, newChunkDecoder(buffer)); err != nil {
 		return nil, err
 	}
 	if err := id.checkMatch(computeID(buffer.Bytes())); err != nil {

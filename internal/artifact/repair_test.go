@@ -99,7 +99,7 @@ func TestRepairKeepsEachProducersGroup(t *testing.T) {
 		n.startMaintenance()
 	}
 	for _, ref := range refs {
-		predicted := c.newRemote().listLikelyHolders(digest(ref.GetDigest()), getHint(ref))
+		predicted := c.newRemote().listLikelyHolders(digest(ref.GetDigest()), readOptions{hint: getHint(ref)})
 		require.Len(t, predicted, replicaCount)
 		for _, m := range predicted {
 			holder := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.remote.isSelf(m) })]

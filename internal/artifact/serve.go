@@ -79,15 +79,10 @@ func (s *readServer) serveRead(request *pb.ReadArtifactRequest, stream *transpor
 			return redirect, nil
 		}
 	}
-	if err := s.sendRange(opened, offset, id.size, stream); err != nil {
+	if err := s.sendRange(opened, opened.stored, offset, id.size, stream); err != nil {
 		return "", s.service.store.discardIfDamaged(id, opened.stored, err)
 	}
 	return "", nil
-}
-
-// sendContent sends a keepalive if content is empty.
-func sendContent(stream *transport.Stream, content []byte) error {
-	return stream.SendMessage(&pb.ReadArtifactResponse{ContentSize: uint32(len(content))}, content)
 }
 
 // newKeepaliveWriter discards content, and notifies the reader that verification makes progress.
@@ -98,12 +93,12 @@ func newKeepaliveWriter(stream *transport.Stream) io.Writer {
 			return nil
 		}
 		lastTime = time.Now()
-		return sendContent(stream, nil)
+		return stream.SendMessage(&pb.ReadArtifactResponse{}, nil)
 	})
 }
 
 // sendRange holds a buffer only while it sends, and a transfer permit unless the range is small.
-func (s *readServer) sendRange(file io.ReaderAt, offset, endOffset int64, stream *transport.Stream) (err error) {
+func (s *readServer) sendRange(file io.ReaderAt, stored *storedCopy, offset, endOffset int64, stream *transport.Stream) (err error) {
 	for offset < endOffset && err == nil {
 		release := func() {}
 		if endOffset-offset > smallReadSize {
@@ -112,14 +107,14 @@ func (s *readServer) sendRange(file io.ReaderAt, offset, endOffset int64, stream
 			}
 		}
 		for startTime := time.Now(); offset < endOffset && err == nil && time.Since(startTime) < transferLease; offset += chunkSize {
-			err = sendChunk(file, offset, min(endOffset-offset, chunkSize), stream)
+			err = s.sendChunk(file, stored, offset, min(endOffset-offset, chunkSize), stream)
 		}
 		release()
 	}
 	return err
 }
 
-func sendChunk(file io.ReaderAt, offset, size int64, stream *transport.Stream) error {
+func (s *readServer) sendChunk(file io.ReaderAt, stored *storedCopy, offset, size int64, stream *transport.Stream) error {
 	yieldBeforeChunk(int(size))
 	buffer := bufferPool.Get().(*[chunkSize]byte)
 	defer bufferPool.Put(buffer)
@@ -130,8 +125,8 @@ func sendChunk(file io.ReaderAt, offset, size int64, stream *transport.Stream) e
 	if err != nil {
 		return err
 	}
-	servedBytes.Add(float64(size))
-	return sendContent(stream, buffer[:size])
+	chunk := s.service.store.chunks.encodeChunk(stored, offset, buffer[:size])
+	return stream.SendMessage(&pb.ReadArtifactResponse{ChunkSize: chunk.Size, ContentSize: uint32(len(chunk.Content))}, chunk.Content)
 }
 
 // followFetch sends the content of a fetch in progress as it arrives. Keepalives let the readers
@@ -142,7 +137,7 @@ func (s *readServer) followFetch(temporary *temporaryFile, file *os.File, offset
 		availableSize, changed := temporary.getProgress()
 		switch {
 		case availableSize > offset:
-			err = s.sendRange(file, offset, availableSize, stream)
+			err = s.sendRange(file, temporary.stored, offset, availableSize, stream)
 			offset, progressTime, delay = availableSize, time.Now(), keepaliveInterval
 		case changed == nil || time.Since(progressTime) > followTimeout:
 			return errAbsent

@@ -3,8 +3,8 @@ package artifact
 import (
 	"context"
 	"errors"
+	"io"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -70,18 +70,44 @@ func (s *storeServer) Persist(ctx context.Context, request *pb.PersistRequest) (
 	return response, convertToStatus(err)
 }
 
-func (s *storeServer) Write(stream grpc.ClientStreamingServer[pb.WriteArtifactRequest, pb.Empty]) error {
+func (s *storeServer) Write(stream uploadReceiver) error {
 	if _, err := transport.RequireRole(stream.Context(), memberRoles...); err != nil {
 		return err
 	}
-	header, id, content, err := receiveArtifact(stream)
-	if err == nil {
-		err = s.service.store.receiveCopy(content, id, header.GetBuild(), pinProduced)
-	}
+	header, err := receiveHeader(stream)
 	if err != nil {
 		return convertToStatus(err)
 	}
+	content := newUploadReader(stream)
+	for _, ref := range header.Artifacts {
+		// Content that the node has already is verified too, since it proves that the sender possesses it.
+		id := contentID{digest(ref.Digest), ref.Size}
+		if err := s.service.store.receiveCopy(io.LimitReader(content, id.size), id, header.Build, pinProduced); err != nil {
+			return convertToStatus(err)
+		}
+	}
 	return stream.SendAndClose(&pb.Empty{})
+}
+
+func (s *storeServer) Pin(ctx context.Context, request *pb.PinRequest) (*pb.ReuseResponse, error) {
+	if _, err := transport.RequireRole(ctx, memberRoles...); err != nil {
+		return nil, err
+	}
+	response := &pb.ReuseResponse{}
+	for index, ref := range request.GetArtifacts() {
+		if id, err := parseRef(ref); err != nil || s.service.store.pinCopy(id, pinKey{build: request.GetBuild()}, pinProduced) != nil {
+			response.MissingIndexes = append(response.MissingIndexes, uint32(index))
+		}
+	}
+	return response, nil
+}
+
+func (s *storeServer) ReadRanges(ctx context.Context, request *pb.ReadRangesRequest) (*pb.ReadRangesResponse, error) {
+	if _, err := transport.RequireRole(ctx, memberRoles...); err != nil {
+		return nil, err
+	}
+	response, err := s.service.serveRanges(ctx, request)
+	return response, convertToStatus(err)
 }
 
 // convertToStatus gives err the gRPC code of its class.

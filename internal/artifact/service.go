@@ -52,8 +52,8 @@ type Service struct {
 	staged    stagedFiles
 	repairer  *repairer
 	reads     *readServer
-	// checkPoolHealth is NodePool.CheckHealth.
-	checkPoolHealth func() error
+	pool      NodePool
+	claims    sync.Map // claimKey -> *claim
 
 	// hasSpace is the argument of SetSpaceCheck, or nil.
 	hasSpace func(size int64, keepsReserve bool) bool
@@ -69,7 +69,7 @@ func NewService(config ServiceConfig) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open artifact store %s: %w", config.Directory, err)
 	}
-	s := &Service{name: config.Self.GetName(), store: opened, checkPoolHealth: config.Pool.CheckHealth}
+	s := &Service{name: config.Self.GetName(), store: opened, pool: config.Pool}
 	s.groups.nameHash = membership.HashName(s.name)
 	s.remote = NewRemote(config.Peers, config.Pool)
 	s.remote.local = s
@@ -97,6 +97,8 @@ func (s *Service) RunMaintenance(ctx context.Context) {
 	startTask(repairInterval, func() { s.repairer.repairReplicas(ctx) })
 	startTask(scrubInterval, func() { scrub.scrubCopies(ctx) })
 	startTask(collectionInterval, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, false) })
+	evict := evictor{service: s}
+	startTask(evictionInterval, evict.evictCopies)
 	startTask(orphanLifetime, func() { s.store.collectGarbage(s.remote.pool.IsPinExpired, true) })
 	group.Wait()
 }
@@ -168,7 +170,7 @@ func (s *Service) CopyToFile(ctx context.Context, build uint64, ref *pb.Artifact
 		return nil
 	}
 	return s.useContent(ctx, id, build, getHint(ref), func(write contentWriter) error {
-		return createFile(path, id.size, ref.GetExecutable(), write)
+		return createFile(path, ref.GetExecutable(), write)
 	})
 }
 
@@ -181,7 +183,9 @@ func (s *Service) useContent(ctx context.Context, id contentID, build uint64, hi
 	for {
 		write := func(destination io.Writer) error { return s.store.readCopy(id, destination) }
 		if err := s.store.pinCopy(id, pinKey{build: build}, pinFetched); errors.Is(err, errAbsent) {
-			write = func(destination io.Writer) error { return s.fetchCopy(ctx, id, build, hint, destination) }
+			write = func(destination io.Writer) error {
+				return s.fetchCopy(ctx, id, build, readOptions{hint: hint}, destination)
+			}
 		} else if err != nil {
 			return err
 		}

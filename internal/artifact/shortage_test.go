@@ -23,7 +23,7 @@ func TestRepairSparesReserveOfNodeThatItDoesNotNeed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	ref := c.nodes[0].persistLocally([]byte("content"))
-	found, _ := c.members.Load(c.nodes[0].remote.listLikelyHolders(digest(ref.GetDigest()), getHint(ref))[0].GetName())
+	found, _ := c.members.Load(c.nodes[0].remote.listLikelyHolders(digest(ref.GetDigest()), readOptions{hint: getHint(ref)})[0].GetName())
 	placed := found.(*testNode)
 	placed.SetSpaceCheck(hasOnlyReserve)
 	c.startMaintenance()

@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -33,6 +34,7 @@ type partition struct {
 type store struct {
 	disk       *disk
 	partitions [256]partition
+	chunks     chunkCache
 	copySyncs  singleflight.Group // by the address of the storedCopy
 
 	loadMutex    sync.Mutex // taken before a partition's
@@ -108,6 +110,19 @@ func (s *store) ensureObjectLocked(id contentID) *object {
 		objects[id.digest] = &object{size: id.size}
 	}
 	return objects[id.digest]
+}
+
+// ensureVerifiedObjectLocked is ensureObjectLocked for an id whose size is known to be right.
+func (s *store) ensureVerifiedObjectLocked(id contentID) *object {
+	o := s.ensureObjectLocked(id)
+	if o.size != id.size {
+		// The size came from a truncated file that had no pin record.
+		if o.copy != nil {
+			s.deleteCopyLocked(id.digest, o)
+		}
+		o.size = id.size
+	}
+	return o
 }
 
 func (o *object) attachCopy(stored *storedCopy) {
@@ -191,6 +206,23 @@ func (s *store) pinCopy(id contentID, key pinKey, kind pinKind) error {
 	return err
 }
 
+// pinObject records that build may read id, whether or not the node has a copy.
+func (s *store) pinObject(id contentID, build uint64) error {
+	p := &s.partitions[id.digest[0]]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return s.addPinLocked(id, s.ensureVerifiedObjectLocked(id), pinKey{build: build}, pinFetched)
+}
+
+func (s *store) describeCopy(id contentID, build uint64) (isPinned, hasCopy bool) {
+	s.visitObject(id.digest, func(o *object) {
+		if o.size == id.size {
+			isPinned, hasCopy = o.isPinnedBy(build), o.copy != nil
+		}
+	})
+	return isPinned, hasCopy
+}
+
 func (s *store) addPinLocked(id contentID, o *object, key pinKey, kind pinKind) error {
 	if pins := o.findPins(key.group); pins != nil && pins.getBuilds(kind).containsBuild(key.build) || kind == pinFetched && o.isPinnedBy(key.build) {
 		return nil
@@ -219,7 +251,7 @@ func (s *store) findOwnGroup(id contentID, nameHash uint64) (group replicaGroup)
 
 // writeCopy stores and pins content. accept returns the key of the pin, or refuses the content.
 func (s *store) writeCopy(content io.Reader, kind pinKind, accept func(contentID) (pinKey, error)) (contentID, error) {
-	temporary, err := s.disk.createTemporary(io.Discard)
+	temporary, err := s.createTemporary(io.Discard)
 	if err != nil {
 		return contentID{}, err
 	}
@@ -244,6 +276,15 @@ func (s *store) receiveCopy(content io.Reader, expected contentID, build uint64,
 	return err
 }
 
+// commitFetched is commitCopy for a fetch, whose content must match id.
+func (s *store) commitFetched(temporary *temporaryFile, id contentID, source *member, build uint64) error {
+	actual, err := temporary.finishContent()
+	if err := cmp.Or(err, id.checkMatch(actual)); err != nil {
+		return err
+	}
+	return s.commitCopy(temporary, id, source, pinKey{build: build}, pinFetched)
+}
+
 // commitCopy names a complete temporary file by its digest and pins it. An intact existing copy
 // stays: it may be durable, which the new file is not. source is as in storedCopy.
 func (s *store) commitCopy(temporary *temporaryFile, id contentID, source *member, key pinKey, kind pinKind) error {
@@ -257,20 +298,14 @@ func (s *store) commitCopy(temporary *temporaryFile, id contentID, source *membe
 	p := &s.partitions[id.digest[0]]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	o := s.ensureObjectLocked(id)
-	if o.size != id.size {
-		// The size came from a truncated file that had no pin record.
-		if o.copy != nil {
-			s.deleteCopyLocked(id.digest, o)
-		}
-		o.size = id.size
-	}
+	o := s.ensureVerifiedObjectLocked(id)
 	if err := s.addPinLocked(id, o, key, kind); err != nil || o.copy != nil {
 		return err
 	}
 	if err := temporary.renameFile(s.disk.getObjectPath(id.digest)); err != nil {
 		return err
 	}
-	o.attachCopy(&storedCopy{modifiedTime: info.ModTime(), verifiedTime: time.Now(), source: source})
+	*temporary.stored = storedCopy{modifiedTime: info.ModTime(), verifiedTime: time.Now(), source: source}
+	o.attachCopy(temporary.stored)
 	return nil
 }

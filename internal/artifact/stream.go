@@ -1,35 +1,27 @@
 package artifact
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 
 	"google.golang.org/grpc"
 
 	"allstop/internal/pb"
 )
 
-// receiveChunks calls handle for each chunk until the stream ends.
-func receiveChunks(stream grpc.ServerStreamingClient[pb.ArtifactChunk], handle func(*pb.ArtifactChunk) error) error {
-	for {
-		chunk, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err == nil {
-			err = handle(chunk)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
+type (
+	uploadSender   = grpc.ClientStreamingClient[pb.WriteArtifactRequest, pb.Empty]
+	uploadReceiver = grpc.ClientStreamingServer[pb.WriteArtifactRequest, pb.Empty]
+)
 
-// sendArtifact sends header and content, and waits for the receiver's result.
-func sendArtifact(stream grpc.ClientStreamingClient[pb.WriteArtifactRequest, pb.Empty], header *pb.WriteArtifactRequest, content io.Reader) error {
+// sendUpload sends header and the chunks that produceChunks passes to its handler, and waits for the receiver's result.
+func sendUpload(stream uploadSender, header *pb.WriteArtifactRequest, produceChunks func(chunkHandler) error) error {
 	err := stream.Send(header)
 	if err == nil {
-		err = copyChunks(writerFunc(func(chunk []byte) error { return stream.Send(&pb.WriteArtifactRequest{Content: chunk}) }), content)
+		err = produceChunks(func(chunk *pb.ArtifactChunk) error { return stream.Send(&pb.WriteArtifactRequest{Chunk: chunk}) })
 	}
 	// Send reports io.EOF if the receiver has ended the call; CloseAndRecv has the reason.
 	if err == nil || errors.Is(err, io.EOF) {
@@ -38,26 +30,61 @@ func sendArtifact(stream grpc.ClientStreamingClient[pb.WriteArtifactRequest, pb.
 	return err
 }
 
-// receiveArtifact is the counterpart of sendArtifact. The content ends at most one byte after the
-// announced size, which is enough to fail verification.
-func receiveArtifact(stream grpc.ClientStreamingServer[pb.WriteArtifactRequest, pb.Empty]) (*pb.WriteArtifactRequest, contentID, io.Reader, error) {
+// encodeSources passes the concatenated content of sources to handle. Small files share chunks, and so compress better.
+func encodeSources(sources []Source, handle chunkHandler) error {
+	size := min(sumSizes(listRefs(sources)), chunkSize)
+	chunker := bufio.NewWriterSize(writerFunc(func(content []byte) (err error) {
+		for part := range slices.Chunk(content, chunkSize) {
+			if err == nil {
+				err = handle(encodeChunk(part))
+			}
+		}
+		return err
+	}), int(size))
+	for _, source := range sources {
+		if err := readSource(source, chunker); err != nil {
+			return err
+		}
+	}
+	return chunker.Flush()
+}
+
+// receiveHeader returns the first message of an upload, whose references are valid.
+func receiveHeader(stream uploadReceiver) (*pb.WriteArtifactRequest, error) {
 	header, err := stream.Recv()
 	if err != nil {
-		return nil, contentID{}, nil, err
+		return nil, err
 	}
-	id, err := parseRef(header.GetArtifact())
-	remainder := header.GetContent()
-	content := readerFunc(func(buffer []byte) (int, error) {
+	if count := len(header.GetArtifacts()); count == 0 || count > uploadBatchCount {
+		return nil, fmt.Errorf("%w: upload lists %d artifacts, expected 1 to %d", errInvalid, count, uploadBatchCount)
+	}
+	_, err = parseRefs(header.GetArtifacts())
+	return header, err
+}
+
+// newUploadReader returns the content that follows the header.
+func newUploadReader(stream uploadReceiver) io.Reader {
+	buffer := new([chunkSize]byte)
+	var remainder []byte
+	return readerFunc(func(destination []byte) (int, error) {
 		for len(remainder) == 0 {
 			request, err := stream.Recv()
+			if err == nil {
+				remainder, err = decodeChunk(request.GetChunk(), buffer)
+			}
 			if err != nil {
 				return 0, err
 			}
-			remainder = request.GetContent()
 		}
-		size := copy(buffer, remainder)
+		size := copy(destination, remainder)
 		remainder = remainder[size:]
 		return size, nil
 	})
-	return header, id, io.LimitReader(content, id.size+1), err
+}
+
+func sumSizes(refs []*pb.ArtifactRef) (size int64) {
+	for _, ref := range refs {
+		size += ref.GetSize()
+	}
+	return size
 }

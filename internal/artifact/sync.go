@@ -26,6 +26,8 @@ const (
 	lingerDuration = 250 * time.Millisecond
 	// maxSlowdown times the expected duration is how long a node that answers pings counts as making progress.
 	maxSlowdown = 500
+	// timePerFile is what a healthy node takes at most to store a small file.
+	timePerFile = time.Millisecond
 	// syncCacheSize bounds the entries of a syncCache.
 	syncCacheSize = 100_000
 )
@@ -259,7 +261,6 @@ func (r *Remote) persistOnNode(ctx context.Context, target *member, request *pb.
 }
 
 func estimatePersistTime(replicas []*pb.ArtifactReplica) time.Duration {
-	const timePerFile = time.Millisecond
 	var size int64
 	for _, replica := range replicas {
 		size += replica.GetArtifact().GetSize()

@@ -5,17 +5,20 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+
+	"allstop/internal/pb"
+	"allstop/internal/sparse"
 )
 
 // temporaryFile receives content before it has a name in the store. One goroutine writes; others
 // may follow its progress, to forward content that is still arriving.
 type temporaryFile struct {
 	*hashingWriter
-	disk      *disk
+	store *store
+	// stored describes the file once it is committed, and identifies its chunks before.
+	stored    *storedCopy
 	file      *os.File
 	isRenamed bool
-	// expectedSize is 0 if it is unknown.
-	expectedSize int64
 	// queueDepth is as in pb.ReadArtifactResponse, for the fetch that writes the file.
 	queueDepth atomic.Uint32
 
@@ -26,25 +29,26 @@ type temporaryFile struct {
 }
 
 // createTemporary returns a file that also writes its content to mirror.
-func (d *disk) createTemporary(mirror io.Writer) (*temporaryFile, error) {
+func (s *store) createTemporary(mirror io.Writer) (*temporaryFile, error) {
+	d := s.disk
 	file, err := repeatAfterShortage(d, func() (*os.File, error) { return os.CreateTemp(d.temporaryDirectory, "") })
 	if err != nil {
 		return nil, err
 	}
-	t := &temporaryFile{disk: d, file: file}
-	t.hashingWriter = newHashingWriter(writerFunc(t.appendContent), mirror)
+	t, writer := &temporaryFile{store: s, stored: &storedCopy{}, file: file}, sparse.NewWriter(file)
+	writer.WriteAt = d.writeAt
+	t.hashingWriter = newHashingWriter(writerFunc(func(content []byte) error {
+		size, err := writer.Write(content)
+		t.publishProgress(int64(size), false)
+		return err
+	}), mirror)
 	return t, nil
 }
 
-func (t *temporaryFile) appendContent(content []byte) error {
-	if t.writtenSize == 0 {
-		reserveSpace(t.file, t.expectedSize)
-	}
-	if _, err := t.disk.writeAt(t.file, content, t.writtenSize); err != nil {
-		return err
-	}
-	t.publishProgress(int64(len(content)), false)
-	return nil
+// writeChunk appends the content of chunk, and keeps the chunk for the readers that follow this file.
+func (t *temporaryFile) writeChunk(chunk *pb.ArtifactChunk) error {
+	t.store.chunks.addChunk(t.stored, t.size, chunk)
+	return newChunkDecoder(t)(chunk)
 }
 
 func (t *temporaryFile) publishProgress(addedSize int64, isClosed bool) {
@@ -70,7 +74,7 @@ func (t *temporaryFile) getProgress() (int64, <-chan struct{}) {
 }
 
 func (t *temporaryFile) renameFile(path string) error {
-	_, err := repeatAfterShortage(t.disk, func() (any, error) { return nil, os.Rename(t.file.Name(), path) })
+	_, err := repeatAfterShortage(t.store.disk, func() (any, error) { return nil, os.Rename(t.file.Name(), path) })
 	t.isRenamed = err == nil
 	return err
 }

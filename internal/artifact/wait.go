@@ -22,6 +22,13 @@ const (
 // ErrUnreachable reports that nodes did not answer in time. It says nothing about the existence of the artifact.
 var ErrUnreachable = errors.New("nodes are unreachable")
 
+func (r *Remote) getWaitTimeout() time.Duration {
+	if r.local == nil {
+		return controllerWaitTimeout
+	}
+	return nodeWaitTimeout
+}
+
 // waitState times one operation's lack of progress.
 type waitState struct {
 	progressTime time.Time
@@ -42,12 +49,9 @@ func (w *waitState) checkDeadline(r *Remote, operation string, silent []*member)
 	if len(silent) == 0 {
 		reason = "too few nodes are in service"
 	}
-	timeout := controllerWaitTimeout
-	if r.local != nil {
-		timeout = nodeWaitTimeout
-		if r.local.checkPoolHealth() != nil || !slices.ContainsFunc(silent, (*member).isAlive) {
-			w.progressTime = time.Now().Add(-waitReportDelay)
-		}
+	timeout := r.getWaitTimeout()
+	if r.local != nil && (r.local.pool.CheckHealth() != nil || !slices.ContainsFunc(silent, (*member).isAlive)) {
+		w.progressTime = time.Now().Add(-waitReportDelay)
 	}
 	if w.getDuration() > timeout {
 		return fmt.Errorf("%w: %s made no progress for %v: %s", ErrUnreachable, operation, timeout, reason)

@@ -67,7 +67,7 @@ type router struct {
 	timeouts     timeouts
 	// hasContact is set once any controller has accepted a connection.
 	hasContact atomic.Bool
-	// routes maps a build id, or noBuild, to the route that last served it.
+	// routes maps a routeKey to the route that last served it.
 	routes sync.Map
 }
 
@@ -81,9 +81,16 @@ type route struct {
 // request is a call together with what the router must know about it.
 type request struct {
 	build uint64
+	// controllerIndex selects the controller that is asked first, so that requests for noBuild can use all of them.
+	controllerIndex int
 	// transfer describes a call that moves artifacts to or from the nodes. It is empty for any other.
 	transfer string
 	call     Call
+}
+
+type routeKey struct {
+	build           uint64
+	controllerIndex int
 }
 
 func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterface, error), getTraffic func(string) *transport.Traffic) *router {
@@ -96,15 +103,17 @@ func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterf
 // routeRequest runs the call against the controller that serves its build until the result is not
 // UNAVAILABLE. After a controller has failed the call, it tries all others before that one again.
 func (r *router) routeRequest(ctx context.Context, request request) error {
-	candidates := r.controllers
+	key := routeKey{request.build, request.controllerIndex}
+	controllers := slices.Concat(r.controllers[key.controllerIndex:], r.controllers[:key.controllerIndex])
+	candidates := controllers
 	var outage time.Duration
 	isAnnounced := false
 	for {
 		startTime, current := time.Now(), &attempt{router: r, request: &request}
 		var err error
-		if current.route, err = r.findRoute(ctx, request.build, candidates); err != nil && len(candidates) < len(r.controllers) {
-			candidates = r.controllers
-			current.route, err = r.findRoute(ctx, request.build, candidates)
+		if current.route, err = r.findRoute(ctx, key, candidates); err != nil && len(candidates) < len(r.controllers) {
+			candidates = controllers
+			current.route, err = r.findRoute(ctx, key, candidates)
 		}
 		if err == nil {
 			err = current.runCall(ctx)
@@ -117,7 +126,7 @@ func (r *router) routeRequest(ctx context.Context, request request) error {
 		case status.Code(err) != codes.Unavailable:
 			return &callError{err}
 		}
-		r.routes.Delete(request.build)
+		r.routes.Delete(key)
 		// The address of a running build's coordinator is the same whichever controller is asked.
 		if request.build == noBuild || current.route.hasBuildEnded {
 			candidates = slices.DeleteFunc(slices.Clone(candidates), func(address string) bool { return address == current.route.address })
@@ -165,14 +174,14 @@ type lookupResult struct {
 	err     error
 }
 
-// findRoute returns the route that last served build, or else looks it up.
-func (r *router) findRoute(ctx context.Context, build uint64, candidates []string) (route, error) {
-	if known, found := r.routes.Load(build); found {
+// findRoute returns the route that last served key, or else looks it up.
+func (r *router) findRoute(ctx context.Context, key routeKey, candidates []string) (route, error) {
+	if known, found := r.routes.Load(key); found {
 		return known.(route), nil
 	}
-	found, err := r.lookUpRoute(ctx, build, candidates)
+	found, err := r.lookUpRoute(ctx, key.build, candidates)
 	if err == nil {
-		r.routes.Store(build, found)
+		r.routes.Store(key, found)
 	}
 	return found, err
 }

@@ -333,11 +333,12 @@ func (x *ReadArtifactRequest) GetIsRedirected() bool {
 	return false
 }
 
-// ReadArtifactResponse without content or is_end is a keepalive. A call ends with the artifact's last byte, or
+// ReadArtifactResponse without chunk_size or is_end is a keepalive. A call ends with the artifact's last byte, or
 // else with is_end.
 type ReadArtifactResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of raw bytes that follow this message.
+	// The size of an ArtifactChunk, and that of its content, which follows this message.
+	ChunkSize   uint32 `protobuf:"varint,7,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
 	ContentSize uint32 `protobuf:"varint,1,opt,name=content_size,json=contentSize,proto3" json:"content_size,omitempty"`
 	IsEnd       bool   `protobuf:"varint,2,opt,name=is_end,json=isEnd,proto3" json:"is_end,omitempty"`
 	// The node to read from instead.
@@ -379,6 +380,13 @@ func (x *ReadArtifactResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReadArtifactResponse.ProtoReflect.Descriptor instead.
 func (*ReadArtifactResponse) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadArtifactResponse) GetChunkSize() uint32 {
+	if x != nil {
+		return x.ChunkSize
+	}
+	return 0
 }
 
 func (x *ReadArtifactResponse) GetContentSize() uint32 {
@@ -423,9 +431,12 @@ func (x *ReadArtifactResponse) GetQueueDepth() uint32 {
 	return 0
 }
 
+// ArtifactChunk is up to 256 KiB of content. Gateways and routers forward it as it is.
 type ArtifactChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bytes themselves if there are size of them, zeros if it is empty, and otherwise a Zstandard frame.
+	Content       []byte `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Size          uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,15 +478,23 @@ func (x *ArtifactChunk) GetContent() []byte {
 	return nil
 }
 
-// WriteArtifactRequest carries only content after the first message of a stream.
+func (x *ArtifactChunk) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+// WriteArtifactRequest carries only a chunk after the first message of a stream. The chunks hold the artifacts one after another.
 type WriteArtifactRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Artifact *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	// For Write.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// UploadStream takes only one.
+	Artifacts []*ArtifactRef `protobuf:"bytes,1,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	// For Write and UploadInputs.
 	Build uint64 `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
 	// For UploadStream.
-	UploadId      string `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	Content       []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	UploadId      string         `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Chunk         *ArtifactChunk `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,9 +529,9 @@ func (*WriteArtifactRequest) Descriptor() ([]byte, []int) {
 	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *WriteArtifactRequest) GetArtifact() *ArtifactRef {
+func (x *WriteArtifactRequest) GetArtifacts() []*ArtifactRef {
 	if x != nil {
-		return x.Artifact
+		return x.Artifacts
 	}
 	return nil
 }
@@ -531,9 +550,423 @@ func (x *WriteArtifactRequest) GetUploadId() string {
 	return ""
 }
 
-func (x *WriteArtifactRequest) GetContent() []byte {
+func (x *WriteArtifactRequest) GetChunk() *ArtifactChunk {
 	if x != nil {
-		return x.Content
+		return x.Chunk
+	}
+	return nil
+}
+
+type PinRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Artifacts     []*ArtifactRef         `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinRequest) Reset() {
+	*x = PinRequest{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinRequest) ProtoMessage() {}
+
+func (x *PinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
+func (*PinRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PinRequest) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *PinRequest) GetArtifacts() []*ArtifactRef {
+	if x != nil {
+		return x.Artifacts
+	}
+	return nil
+}
+
+// ReadRangesRequest reads artifacts that build pins at holder. Any other node passes it on.
+type ReadRangesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Build  uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Holder string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Ranges []*ArtifactRange       `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// If it is an input group, a node that passes the request on keeps the artifacts.
+	ReplicaGroup uint64 `protobuf:"fixed64,4,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
+	// As in ReadArtifactRequest. A reader that would be redirected gets no chunks.
+	Reader        string `protobuf:"bytes,5,opt,name=reader,proto3" json:"reader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRangesRequest) Reset() {
+	*x = ReadRangesRequest{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRangesRequest) ProtoMessage() {}
+
+func (x *ReadRangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRangesRequest.ProtoReflect.Descriptor instead.
+func (*ReadRangesRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadRangesRequest) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *ReadRangesRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *ReadRangesRequest) GetRanges() []*ArtifactRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *ReadRangesRequest) GetReplicaGroup() uint64 {
+	if x != nil {
+		return x.ReplicaGroup
+	}
+	return 0
+}
+
+func (x *ReadRangesRequest) GetReader() string {
+	if x != nil {
+		return x.Reader
+	}
+	return ""
+}
+
+// ArtifactRange with the length 0 only asks whether the build pins the artifact.
+type ArtifactRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArtifactRange) Reset() {
+	*x = ArtifactRange{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArtifactRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArtifactRange) ProtoMessage() {}
+
+func (x *ArtifactRange) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArtifactRange.ProtoReflect.Descriptor instead.
+func (*ArtifactRange) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ArtifactRange) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ArtifactRange) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ArtifactRange) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ArtifactRange) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+type ReadRangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Parallel to the request's ranges.
+	Ranges        []*RangeContent `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRangesResponse) Reset() {
+	*x = ReadRangesResponse{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRangesResponse) ProtoMessage() {}
+
+func (x *ReadRangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRangesResponse.ProtoReflect.Descriptor instead.
+func (*ReadRangesResponse) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadRangesResponse) GetRanges() []*RangeContent {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type RangeContent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The holder has no intact copy that the build pins.
+	IsLost        bool             `protobuf:"varint,1,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	Chunks        []*ArtifactChunk `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeContent) Reset() {
+	*x = RangeContent{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeContent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeContent) ProtoMessage() {}
+
+func (x *RangeContent) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeContent.ProtoReflect.Descriptor instead.
+func (*RangeContent) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RangeContent) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+func (x *RangeContent) GetChunks() []*ArtifactChunk {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+type PlaceInputsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	// A node that one names is asked first.
+	Artifacts []*ArtifactRef `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
+	// Nodes to which an upload has failed.
+	AvoidedNodes  []string `protobuf:"bytes,3,rep,name=avoided_nodes,json=avoidedNodes,proto3" json:"avoided_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlaceInputsRequest) Reset() {
+	*x = PlaceInputsRequest{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlaceInputsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlaceInputsRequest) ProtoMessage() {}
+
+func (x *PlaceInputsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlaceInputsRequest.ProtoReflect.Descriptor instead.
+func (*PlaceInputsRequest) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PlaceInputsRequest) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *PlaceInputsRequest) GetArtifacts() []*ArtifactRef {
+	if x != nil {
+		return x.Artifacts
+	}
+	return nil
+}
+
+func (x *PlaceInputsRequest) GetAvoidedNodes() []string {
+	if x != nil {
+		return x.AvoidedNodes
+	}
+	return nil
+}
+
+type PlaceInputsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Parallel to the request's artifacts.
+	Handles []*ArtifactRef `protobuf:"bytes,1,rep,name=handles,proto3" json:"handles,omitempty"`
+	// Those that must be uploaded.
+	MissingIndexes []uint32 `protobuf:"varint,2,rep,packed,name=missing_indexes,json=missingIndexes,proto3" json:"missing_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PlaceInputsResponse) Reset() {
+	*x = PlaceInputsResponse{}
+	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlaceInputsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlaceInputsResponse) ProtoMessage() {}
+
+func (x *PlaceInputsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlaceInputsResponse.ProtoReflect.Descriptor instead.
+func (*PlaceInputsResponse) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PlaceInputsResponse) GetHandles() []*ArtifactRef {
+	if x != nil {
+		return x.Handles
+	}
+	return nil
+}
+
+func (x *PlaceInputsResponse) GetMissingIndexes() []uint32 {
+	if x != nil {
+		return x.MissingIndexes
 	}
 	return nil
 }
@@ -548,7 +981,7 @@ type PersistRequest struct {
 
 func (x *PersistRequest) Reset() {
 	*x = PersistRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +993,7 @@ func (x *PersistRequest) String() string {
 func (*PersistRequest) ProtoMessage() {}
 
 func (x *PersistRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[7]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +1006,7 @@ func (x *PersistRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistRequest.ProtoReflect.Descriptor instead.
 func (*PersistRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{7}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PersistRequest) GetReplicas() []*ArtifactReplica {
@@ -607,7 +1040,7 @@ type ArtifactReplica struct {
 
 func (x *ArtifactReplica) Reset() {
 	*x = ArtifactReplica{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +1052,7 @@ func (x *ArtifactReplica) String() string {
 func (*ArtifactReplica) ProtoMessage() {}
 
 func (x *ArtifactReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[8]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +1065,7 @@ func (x *ArtifactReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactReplica.ProtoReflect.Descriptor instead.
 func (*ArtifactReplica) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{8}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArtifactReplica) GetArtifact() *ArtifactRef {
@@ -672,7 +1105,7 @@ type PersistResponse struct {
 
 func (x *PersistResponse) Reset() {
 	*x = PersistResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +1117,7 @@ func (x *PersistResponse) String() string {
 func (*PersistResponse) ProtoMessage() {}
 
 func (x *PersistResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[9]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +1130,7 @@ func (x *PersistResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistResponse.ProtoReflect.Descriptor instead.
 func (*PersistResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{9}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PersistResponse) GetFailures() []*PersistFailure {
@@ -722,7 +1155,7 @@ type PersistFailure struct {
 
 func (x *PersistFailure) Reset() {
 	*x = PersistFailure{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +1167,7 @@ func (x *PersistFailure) String() string {
 func (*PersistFailure) ProtoMessage() {}
 
 func (x *PersistFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[10]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +1180,7 @@ func (x *PersistFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistFailure.ProtoReflect.Descriptor instead.
 func (*PersistFailure) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{10}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PersistFailure) GetIndex() uint32 {
@@ -779,18 +1212,16 @@ func (x *PersistFailure) GetLacksSpace() bool {
 }
 
 type UploadRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	UploadId  string                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	Artifacts []*UploadedArtifact    `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
-	// Instead of upload_id: a build that the user owns.
-	Build         uint64 `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UploadId      string                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Artifacts     []*UploadedArtifact    `protobuf:"bytes,2,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1233,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[11]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1246,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{11}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UploadRequest) GetUploadId() string {
@@ -832,24 +1263,17 @@ func (x *UploadRequest) GetArtifacts() []*UploadedArtifact {
 	return nil
 }
 
-func (x *UploadRequest) GetBuild() uint64 {
-	if x != nil {
-		return x.Build
-	}
-	return 0
-}
-
 type UploadedArtifact struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Artifact      *ArtifactRef           `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	Chunks        []*ArtifactChunk       `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UploadedArtifact) Reset() {
 	*x = UploadedArtifact{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1285,7 @@ func (x *UploadedArtifact) String() string {
 func (*UploadedArtifact) ProtoMessage() {}
 
 func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[12]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1298,7 @@ func (x *UploadedArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadedArtifact.ProtoReflect.Descriptor instead.
 func (*UploadedArtifact) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{12}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UploadedArtifact) GetArtifact() *ArtifactRef {
@@ -884,16 +1308,16 @@ func (x *UploadedArtifact) GetArtifact() *ArtifactRef {
 	return nil
 }
 
-func (x *UploadedArtifact) GetContent() []byte {
+func (x *UploadedArtifact) GetChunks() []*ArtifactChunk {
 	if x != nil {
-		return x.Content
+		return x.Chunks
 	}
 	return nil
 }
 
 type ReuseResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Into UploadRequest.artifacts, ascending: those that must be uploaded.
+	// Into the request's artifacts, ascending: those that must be uploaded.
 	MissingIndexes []uint32 `protobuf:"varint,1,rep,packed,name=missing_indexes,json=missingIndexes,proto3" json:"missing_indexes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -901,7 +1325,7 @@ type ReuseResponse struct {
 
 func (x *ReuseResponse) Reset() {
 	*x = ReuseResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1337,7 @@ func (x *ReuseResponse) String() string {
 func (*ReuseResponse) ProtoMessage() {}
 
 func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[13]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1350,7 @@ func (x *ReuseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseResponse.ProtoReflect.Descriptor instead.
 func (*ReuseResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{13}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReuseResponse) GetMissingIndexes() []uint32 {
@@ -947,7 +1371,7 @@ type DownloadRequest struct {
 
 func (x *DownloadRequest) Reset() {
 	*x = DownloadRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1383,7 @@ func (x *DownloadRequest) String() string {
 func (*DownloadRequest) ProtoMessage() {}
 
 func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[14]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1396,7 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{14}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DownloadRequest) GetDigest() []byte {
@@ -998,7 +1422,7 @@ type DownloadBatchRequest struct {
 
 func (x *DownloadBatchRequest) Reset() {
 	*x = DownloadBatchRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1434,7 @@ func (x *DownloadBatchRequest) String() string {
 func (*DownloadBatchRequest) ProtoMessage() {}
 
 func (x *DownloadBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[15]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1447,7 @@ func (x *DownloadBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadBatchRequest.ProtoReflect.Descriptor instead.
 func (*DownloadBatchRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{15}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DownloadBatchRequest) GetArtifacts() []*ArtifactRef {
@@ -1043,7 +1467,7 @@ type DownloadBatchResponse struct {
 
 func (x *DownloadBatchResponse) Reset() {
 	*x = DownloadBatchResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1479,7 @@ func (x *DownloadBatchResponse) String() string {
 func (*DownloadBatchResponse) ProtoMessage() {}
 
 func (x *DownloadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[16]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1492,7 @@ func (x *DownloadBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadBatchResponse.ProtoReflect.Descriptor instead.
 func (*DownloadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{16}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DownloadBatchResponse) GetContents() [][]byte {
@@ -1091,7 +1515,7 @@ type ArtifactReferral struct {
 
 func (x *ArtifactReferral) Reset() {
 	*x = ArtifactReferral{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1527,7 @@ func (x *ArtifactReferral) String() string {
 func (*ArtifactReferral) ProtoMessage() {}
 
 func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[17]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1540,7 @@ func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactReferral.ProtoReflect.Descriptor instead.
 func (*ArtifactReferral) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{17}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ArtifactReferral) GetArtifact() *ArtifactRef {
@@ -1163,22 +1587,52 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12!\n" +
 	"\fverify_first\x18\x05 \x01(\bR\vverifyFirst\x12\x16\n" +
 	"\x06reader\x18\x06 \x01(\tR\x06reader\x12#\n" +
-	"\ris_redirected\x18\a \x01(\bR\fisRedirected\"\xc0\x01\n" +
-	"\x14ReadArtifactResponse\x12!\n" +
+	"\ris_redirected\x18\a \x01(\bR\fisRedirected\"\xdf\x01\n" +
+	"\x14ReadArtifactResponse\x12\x1d\n" +
+	"\n" +
+	"chunk_size\x18\a \x01(\rR\tchunkSize\x12!\n" +
 	"\fcontent_size\x18\x01 \x01(\rR\vcontentSize\x12\x15\n" +
 	"\x06is_end\x18\x02 \x01(\bR\x05isEnd\x12\x1a\n" +
 	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1b\n" +
 	"\tis_absent\x18\x05 \x01(\bR\bisAbsent\x12\x1f\n" +
 	"\vqueue_depth\x18\x06 \x01(\rR\n" +
-	"queueDepth\")\n" +
+	"queueDepth\"=\n" +
 	"\rArtifactChunk\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\x98\x01\n" +
-	"\x14WriteArtifactRequest\x123\n" +
-	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x14\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xb1\x01\n" +
+	"\x14WriteArtifactRequest\x125\n" +
+	"\tartifacts\x18\x01 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\x04R\x05build\x12\x1b\n" +
-	"\tupload_id\x18\x03 \x01(\tR\buploadId\x12\x18\n" +
-	"\acontent\x18\x04 \x01(\fR\acontent\"\x7f\n" +
+	"\tupload_id\x18\x03 \x01(\tR\buploadId\x12/\n" +
+	"\x05chunk\x18\x04 \x01(\v2\x19.allstop.v1.ArtifactChunkR\x05chunk\"Y\n" +
+	"\n" +
+	"PinRequest\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\x125\n" +
+	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"\xb1\x01\n" +
+	"\x11ReadRangesRequest\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x121\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x19.allstop.v1.ArtifactRangeR\x06ranges\x12#\n" +
+	"\rreplica_group\x18\x04 \x01(\x06R\freplicaGroup\x12\x16\n" +
+	"\x06reader\x18\x05 \x01(\tR\x06reader\"k\n" +
+	"\rArtifactRange\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\rR\x06length\"F\n" +
+	"\x12ReadRangesResponse\x120\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x18.allstop.v1.RangeContentR\x06ranges\"Z\n" +
+	"\fRangeContent\x12\x17\n" +
+	"\ais_lost\x18\x01 \x01(\bR\x06isLost\x121\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x19.allstop.v1.ArtifactChunkR\x06chunks\"\x86\x01\n" +
+	"\x12PlaceInputsRequest\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\x125\n" +
+	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\x12#\n" +
+	"\ravoided_nodes\x18\x03 \x03(\tR\favoidedNodes\"q\n" +
+	"\x13PlaceInputsResponse\x121\n" +
+	"\ahandles\x18\x01 \x03(\v2\x17.allstop.v1.ArtifactRefR\ahandles\x12'\n" +
+	"\x0fmissing_indexes\x18\x02 \x03(\rR\x0emissingIndexes\"\x7f\n" +
 	"\x0ePersistRequest\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.allstop.v1.ArtifactReplicaR\breplicas\x124\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x1a.allstop.v1.PersistPurposeR\apurpose\"\xbf\x01\n" +
@@ -1196,14 +1650,13 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
 	"\vlacks_space\x18\x04 \x01(\bR\n" +
-	"lacksSpace\"~\n" +
+	"lacksSpace\"h\n" +
 	"\rUploadRequest\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\tR\buploadId\x12:\n" +
-	"\tartifacts\x18\x02 \x03(\v2\x1c.allstop.v1.UploadedArtifactR\tartifacts\x12\x14\n" +
-	"\x05build\x18\x03 \x01(\x04R\x05build\"a\n" +
+	"\tartifacts\x18\x02 \x03(\v2\x1c.allstop.v1.UploadedArtifactR\tartifacts\"z\n" +
 	"\x10UploadedArtifact\x123\n" +
-	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"8\n" +
+	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x121\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x19.allstop.v1.ArtifactChunkR\x06chunks\"8\n" +
 	"\rReuseResponse\x12'\n" +
 	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\"N\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
@@ -1220,17 +1673,23 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0ePersistPurpose\x12\x1f\n" +
 	"\x1bPERSIST_PURPOSE_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fPERSIST_PURPOSE_REQUIRED_REPAIR\x10\x01\x12#\n" +
-	"\x1fPERSIST_PURPOSE_OPTIONAL_REPAIR\x10\x022\xdb\x01\n" +
+	"\x1fPERSIST_PURPOSE_OPTIONAL_REPAIR\x10\x022\xe2\x02\n" +
 	"\x14ArtifactStoreService\x12?\n" +
 	"\x06Locate\x12\x19.allstop.v1.LocateRequest\x1a\x1a.allstop.v1.LocateResponse\x12>\n" +
-	"\x05Write\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12B\n" +
-	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\xf7\x02\n" +
+	"\x05Write\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x128\n" +
+	"\x03Pin\x12\x16.allstop.v1.PinRequest\x1a\x19.allstop.v1.ReuseResponse\x12K\n" +
+	"\n" +
+	"ReadRanges\x12\x1d.allstop.v1.ReadRangesRequest\x1a\x1e.allstop.v1.ReadRangesResponse\x12B\n" +
+	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\xdf\x04\n" +
 	"\x16ArtifactGatewayService\x12=\n" +
 	"\x05Reuse\x12\x19.allstop.v1.UploadRequest\x1a\x19.allstop.v1.ReuseResponse\x12;\n" +
 	"\vUploadBatch\x12\x19.allstop.v1.UploadRequest\x1a\x11.allstop.v1.Empty\x12E\n" +
 	"\fUploadStream\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12D\n" +
 	"\bDownload\x12\x1b.allstop.v1.DownloadRequest\x1a\x19.allstop.v1.ArtifactChunk0\x01\x12T\n" +
-	"\rDownloadBatch\x12 .allstop.v1.DownloadBatchRequest\x1a!.allstop.v1.DownloadBatchResponseB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\rDownloadBatch\x12 .allstop.v1.DownloadBatchRequest\x1a!.allstop.v1.DownloadBatchResponse\x12N\n" +
+	"\vPlaceInputs\x12\x1e.allstop.v1.PlaceInputsRequest\x1a\x1f.allstop.v1.PlaceInputsResponse\x12E\n" +
+	"\fUploadInputs\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12O\n" +
+	"\x0eDownloadRanges\x12\x1d.allstop.v1.ReadRangesRequest\x1a\x1e.allstop.v1.ReadRangesResponseB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_artifact_proto_rawDescOnce sync.Once
@@ -1245,7 +1704,7 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_artifact_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_allstop_v1_artifact_proto_goTypes = []any{
 	(PersistPurpose)(0),           // 0: allstop.v1.PersistPurpose
 	(*LocateRequest)(nil),         // 1: allstop.v1.LocateRequest
@@ -1255,52 +1714,77 @@ var file_allstop_v1_artifact_proto_goTypes = []any{
 	(*ReadArtifactResponse)(nil),  // 5: allstop.v1.ReadArtifactResponse
 	(*ArtifactChunk)(nil),         // 6: allstop.v1.ArtifactChunk
 	(*WriteArtifactRequest)(nil),  // 7: allstop.v1.WriteArtifactRequest
-	(*PersistRequest)(nil),        // 8: allstop.v1.PersistRequest
-	(*ArtifactReplica)(nil),       // 9: allstop.v1.ArtifactReplica
-	(*PersistResponse)(nil),       // 10: allstop.v1.PersistResponse
-	(*PersistFailure)(nil),        // 11: allstop.v1.PersistFailure
-	(*UploadRequest)(nil),         // 12: allstop.v1.UploadRequest
-	(*UploadedArtifact)(nil),      // 13: allstop.v1.UploadedArtifact
-	(*ReuseResponse)(nil),         // 14: allstop.v1.ReuseResponse
-	(*DownloadRequest)(nil),       // 15: allstop.v1.DownloadRequest
-	(*DownloadBatchRequest)(nil),  // 16: allstop.v1.DownloadBatchRequest
-	(*DownloadBatchResponse)(nil), // 17: allstop.v1.DownloadBatchResponse
-	(*ArtifactReferral)(nil),      // 18: allstop.v1.ArtifactReferral
-	(*ArtifactRef)(nil),           // 19: allstop.v1.ArtifactRef
-	(*Empty)(nil),                 // 20: allstop.v1.Empty
+	(*PinRequest)(nil),            // 8: allstop.v1.PinRequest
+	(*ReadRangesRequest)(nil),     // 9: allstop.v1.ReadRangesRequest
+	(*ArtifactRange)(nil),         // 10: allstop.v1.ArtifactRange
+	(*ReadRangesResponse)(nil),    // 11: allstop.v1.ReadRangesResponse
+	(*RangeContent)(nil),          // 12: allstop.v1.RangeContent
+	(*PlaceInputsRequest)(nil),    // 13: allstop.v1.PlaceInputsRequest
+	(*PlaceInputsResponse)(nil),   // 14: allstop.v1.PlaceInputsResponse
+	(*PersistRequest)(nil),        // 15: allstop.v1.PersistRequest
+	(*ArtifactReplica)(nil),       // 16: allstop.v1.ArtifactReplica
+	(*PersistResponse)(nil),       // 17: allstop.v1.PersistResponse
+	(*PersistFailure)(nil),        // 18: allstop.v1.PersistFailure
+	(*UploadRequest)(nil),         // 19: allstop.v1.UploadRequest
+	(*UploadedArtifact)(nil),      // 20: allstop.v1.UploadedArtifact
+	(*ReuseResponse)(nil),         // 21: allstop.v1.ReuseResponse
+	(*DownloadRequest)(nil),       // 22: allstop.v1.DownloadRequest
+	(*DownloadBatchRequest)(nil),  // 23: allstop.v1.DownloadBatchRequest
+	(*DownloadBatchResponse)(nil), // 24: allstop.v1.DownloadBatchResponse
+	(*ArtifactReferral)(nil),      // 25: allstop.v1.ArtifactReferral
+	(*ArtifactRef)(nil),           // 26: allstop.v1.ArtifactRef
+	(*Empty)(nil),                 // 27: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
 	3,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
-	19, // 1: allstop.v1.WriteArtifactRequest.artifact:type_name -> allstop.v1.ArtifactRef
-	9,  // 2: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
-	0,  // 3: allstop.v1.PersistRequest.purpose:type_name -> allstop.v1.PersistPurpose
-	19, // 4: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
-	11, // 5: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
-	13, // 6: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	19, // 7: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
-	19, // 8: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	19, // 9: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
-	1,  // 10: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
-	7,  // 11: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
-	8,  // 12: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	12, // 13: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	12, // 14: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	7,  // 15: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	15, // 16: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	16, // 17: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
-	2,  // 18: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	20, // 19: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	10, // 20: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	14, // 21: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	20, // 22: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	20, // 23: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	6,  // 24: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	17, // 25: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	26, // 1: allstop.v1.WriteArtifactRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	6,  // 2: allstop.v1.WriteArtifactRequest.chunk:type_name -> allstop.v1.ArtifactChunk
+	26, // 3: allstop.v1.PinRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	10, // 4: allstop.v1.ReadRangesRequest.ranges:type_name -> allstop.v1.ArtifactRange
+	12, // 5: allstop.v1.ReadRangesResponse.ranges:type_name -> allstop.v1.RangeContent
+	6,  // 6: allstop.v1.RangeContent.chunks:type_name -> allstop.v1.ArtifactChunk
+	26, // 7: allstop.v1.PlaceInputsRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	26, // 8: allstop.v1.PlaceInputsResponse.handles:type_name -> allstop.v1.ArtifactRef
+	16, // 9: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
+	0,  // 10: allstop.v1.PersistRequest.purpose:type_name -> allstop.v1.PersistPurpose
+	26, // 11: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	18, // 12: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
+	20, // 13: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
+	26, // 14: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	6,  // 15: allstop.v1.UploadedArtifact.chunks:type_name -> allstop.v1.ArtifactChunk
+	26, // 16: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	26, // 17: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
+	1,  // 18: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
+	7,  // 19: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
+	8,  // 20: allstop.v1.ArtifactStoreService.Pin:input_type -> allstop.v1.PinRequest
+	9,  // 21: allstop.v1.ArtifactStoreService.ReadRanges:input_type -> allstop.v1.ReadRangesRequest
+	15, // 22: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
+	19, // 23: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	19, // 24: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	7,  // 25: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	22, // 26: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	23, // 27: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
+	13, // 28: allstop.v1.ArtifactGatewayService.PlaceInputs:input_type -> allstop.v1.PlaceInputsRequest
+	7,  // 29: allstop.v1.ArtifactGatewayService.UploadInputs:input_type -> allstop.v1.WriteArtifactRequest
+	9,  // 30: allstop.v1.ArtifactGatewayService.DownloadRanges:input_type -> allstop.v1.ReadRangesRequest
+	2,  // 31: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	27, // 32: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	21, // 33: allstop.v1.ArtifactStoreService.Pin:output_type -> allstop.v1.ReuseResponse
+	11, // 34: allstop.v1.ArtifactStoreService.ReadRanges:output_type -> allstop.v1.ReadRangesResponse
+	17, // 35: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	21, // 36: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	27, // 37: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	27, // 38: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	6,  // 39: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	24, // 40: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
+	14, // 41: allstop.v1.ArtifactGatewayService.PlaceInputs:output_type -> allstop.v1.PlaceInputsResponse
+	27, // 42: allstop.v1.ArtifactGatewayService.UploadInputs:output_type -> allstop.v1.Empty
+	11, // 43: allstop.v1.ArtifactGatewayService.DownloadRanges:output_type -> allstop.v1.ReadRangesResponse
+	31, // [31:44] is the sub-list for method output_type
+	18, // [18:31] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_artifact_proto_init() }
@@ -1310,14 +1794,14 @@ func file_allstop_v1_artifact_proto_init() {
 	}
 	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_interpreter_proto_init()
-	file_allstop_v1_artifact_proto_msgTypes[8].OneofWrappers = []any{}
+	file_allstop_v1_artifact_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

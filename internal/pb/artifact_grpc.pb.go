@@ -21,9 +21,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ArtifactStoreService_Locate_FullMethodName  = "/allstop.v1.ArtifactStoreService/Locate"
-	ArtifactStoreService_Write_FullMethodName   = "/allstop.v1.ArtifactStoreService/Write"
-	ArtifactStoreService_Persist_FullMethodName = "/allstop.v1.ArtifactStoreService/Persist"
+	ArtifactStoreService_Locate_FullMethodName     = "/allstop.v1.ArtifactStoreService/Locate"
+	ArtifactStoreService_Write_FullMethodName      = "/allstop.v1.ArtifactStoreService/Write"
+	ArtifactStoreService_Pin_FullMethodName        = "/allstop.v1.ArtifactStoreService/Pin"
+	ArtifactStoreService_ReadRanges_FullMethodName = "/allstop.v1.ArtifactStoreService/ReadRanges"
+	ArtifactStoreService_Persist_FullMethodName    = "/allstop.v1.ArtifactStoreService/Persist"
 )
 
 // ArtifactStoreServiceClient is the client API for ArtifactStoreService service.
@@ -33,8 +35,12 @@ const (
 // ArtifactStoreService is served by nodes, to nodes and controllers.
 type ArtifactStoreServiceClient interface {
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
-	// Stores one copy without fsync.
+	// Stores one copy of each artifact without fsync.
 	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteArtifactRequest, Empty], error)
+	// Pins the copies that the node has, as Write would.
+	Pin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*ReuseResponse, error)
+	// NOT_FOUND if the holder is another node, which is dead.
+	ReadRanges(ctx context.Context, in *ReadRangesRequest, opts ...grpc.CallOption) (*ReadRangesResponse, error)
 	// Returns once the files, their directory and their pins are on disk. Idempotent.
 	Persist(ctx context.Context, in *PersistRequest, opts ...grpc.CallOption) (*PersistResponse, error)
 }
@@ -70,6 +76,26 @@ func (c *artifactStoreServiceClient) Write(ctx context.Context, opts ...grpc.Cal
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ArtifactStoreService_WriteClient = grpc.ClientStreamingClient[WriteArtifactRequest, Empty]
 
+func (c *artifactStoreServiceClient) Pin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*ReuseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReuseResponse)
+	err := c.cc.Invoke(ctx, ArtifactStoreService_Pin_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *artifactStoreServiceClient) ReadRanges(ctx context.Context, in *ReadRangesRequest, opts ...grpc.CallOption) (*ReadRangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadRangesResponse)
+	err := c.cc.Invoke(ctx, ArtifactStoreService_ReadRanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *artifactStoreServiceClient) Persist(ctx context.Context, in *PersistRequest, opts ...grpc.CallOption) (*PersistResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PersistResponse)
@@ -87,8 +113,12 @@ func (c *artifactStoreServiceClient) Persist(ctx context.Context, in *PersistReq
 // ArtifactStoreService is served by nodes, to nodes and controllers.
 type ArtifactStoreServiceServer interface {
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
-	// Stores one copy without fsync.
+	// Stores one copy of each artifact without fsync.
 	Write(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error
+	// Pins the copies that the node has, as Write would.
+	Pin(context.Context, *PinRequest) (*ReuseResponse, error)
+	// NOT_FOUND if the holder is another node, which is dead.
+	ReadRanges(context.Context, *ReadRangesRequest) (*ReadRangesResponse, error)
 	// Returns once the files, their directory and their pins are on disk. Idempotent.
 	Persist(context.Context, *PersistRequest) (*PersistResponse, error)
 	mustEmbedUnimplementedArtifactStoreServiceServer()
@@ -106,6 +136,12 @@ func (UnimplementedArtifactStoreServiceServer) Locate(context.Context, *LocateRe
 }
 func (UnimplementedArtifactStoreServiceServer) Write(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error {
 	return status.Error(codes.Unimplemented, "method Write not implemented")
+}
+func (UnimplementedArtifactStoreServiceServer) Pin(context.Context, *PinRequest) (*ReuseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pin not implemented")
+}
+func (UnimplementedArtifactStoreServiceServer) ReadRanges(context.Context, *ReadRangesRequest) (*ReadRangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadRanges not implemented")
 }
 func (UnimplementedArtifactStoreServiceServer) Persist(context.Context, *PersistRequest) (*PersistResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Persist not implemented")
@@ -156,6 +192,42 @@ func _ArtifactStoreService_Write_Handler(srv interface{}, stream grpc.ServerStre
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ArtifactStoreService_WriteServer = grpc.ClientStreamingServer[WriteArtifactRequest, Empty]
 
+func _ArtifactStoreService_Pin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PinRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArtifactStoreServiceServer).Pin(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ArtifactStoreService_Pin_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArtifactStoreServiceServer).Pin(ctx, req.(*PinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ArtifactStoreService_ReadRanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadRangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArtifactStoreServiceServer).ReadRanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ArtifactStoreService_ReadRanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArtifactStoreServiceServer).ReadRanges(ctx, req.(*ReadRangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ArtifactStoreService_Persist_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PersistRequest)
 	if err := dec(in); err != nil {
@@ -186,6 +258,14 @@ var ArtifactStoreService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _ArtifactStoreService_Locate_Handler,
 		},
 		{
+			MethodName: "Pin",
+			Handler:    _ArtifactStoreService_Pin_Handler,
+		},
+		{
+			MethodName: "ReadRanges",
+			Handler:    _ArtifactStoreService_ReadRanges_Handler,
+		},
+		{
 			MethodName: "Persist",
 			Handler:    _ArtifactStoreService_Persist_Handler,
 		},
@@ -201,19 +281,22 @@ var ArtifactStoreService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	ArtifactGatewayService_Reuse_FullMethodName         = "/allstop.v1.ArtifactGatewayService/Reuse"
-	ArtifactGatewayService_UploadBatch_FullMethodName   = "/allstop.v1.ArtifactGatewayService/UploadBatch"
-	ArtifactGatewayService_UploadStream_FullMethodName  = "/allstop.v1.ArtifactGatewayService/UploadStream"
-	ArtifactGatewayService_Download_FullMethodName      = "/allstop.v1.ArtifactGatewayService/Download"
-	ArtifactGatewayService_DownloadBatch_FullMethodName = "/allstop.v1.ArtifactGatewayService/DownloadBatch"
+	ArtifactGatewayService_Reuse_FullMethodName          = "/allstop.v1.ArtifactGatewayService/Reuse"
+	ArtifactGatewayService_UploadBatch_FullMethodName    = "/allstop.v1.ArtifactGatewayService/UploadBatch"
+	ArtifactGatewayService_UploadStream_FullMethodName   = "/allstop.v1.ArtifactGatewayService/UploadStream"
+	ArtifactGatewayService_Download_FullMethodName       = "/allstop.v1.ArtifactGatewayService/Download"
+	ArtifactGatewayService_DownloadBatch_FullMethodName  = "/allstop.v1.ArtifactGatewayService/DownloadBatch"
+	ArtifactGatewayService_PlaceInputs_FullMethodName    = "/allstop.v1.ArtifactGatewayService/PlaceInputs"
+	ArtifactGatewayService_UploadInputs_FullMethodName   = "/allstop.v1.ArtifactGatewayService/UploadInputs"
+	ArtifactGatewayService_DownloadRanges_FullMethodName = "/allstop.v1.ArtifactGatewayService/DownloadRanges"
 )
 
 // ArtifactGatewayServiceClient is the client API for ArtifactGatewayService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// ArtifactGatewayService is served by controllers, to users and administrators. An artifact that an
-// upload call accepts is synced, and pinned for the build that upload_id reserves.
+// ArtifactGatewayService is served by controllers, to users and administrators. An artifact that one of
+// the first three calls accepts is synced, and pinned for the build that upload_id reserves.
 type ArtifactGatewayServiceClient interface {
 	// Accepts the artifacts that a build which the user may read already pins. Ignores content.
 	Reuse(ctx context.Context, in *UploadRequest, opts ...grpc.CallOption) (*ReuseResponse, error)
@@ -225,6 +308,12 @@ type ArtifactGatewayServiceClient interface {
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArtifactChunk], error)
 	// Returns small artifacts from their replica groups, without a search or a verification.
 	DownloadBatch(ctx context.Context, in *DownloadBatchRequest, opts ...grpc.CallOption) (*DownloadBatchResponse, error)
+	// Chooses a holder for each input of a running build, and pins the copies there that the user may read.
+	PlaceInputs(ctx context.Context, in *PlaceInputsRequest, opts ...grpc.CallOption) (*PlaceInputsResponse, error)
+	// Forwards inputs to the node that the first one names. ABORTED if that node fails.
+	UploadInputs(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteArtifactRequest, Empty], error)
+	// Forwards the request to its holder. NOT_FOUND if that is dead, and ABORTED if it is alive but does not answer.
+	DownloadRanges(ctx context.Context, in *ReadRangesRequest, opts ...grpc.CallOption) (*ReadRangesResponse, error)
 }
 
 type artifactGatewayServiceClient struct {
@@ -297,12 +386,45 @@ func (c *artifactGatewayServiceClient) DownloadBatch(ctx context.Context, in *Do
 	return out, nil
 }
 
+func (c *artifactGatewayServiceClient) PlaceInputs(ctx context.Context, in *PlaceInputsRequest, opts ...grpc.CallOption) (*PlaceInputsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PlaceInputsResponse)
+	err := c.cc.Invoke(ctx, ArtifactGatewayService_PlaceInputs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *artifactGatewayServiceClient) UploadInputs(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteArtifactRequest, Empty], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &ArtifactGatewayService_ServiceDesc.Streams[2], ArtifactGatewayService_UploadInputs_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WriteArtifactRequest, Empty]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ArtifactGatewayService_UploadInputsClient = grpc.ClientStreamingClient[WriteArtifactRequest, Empty]
+
+func (c *artifactGatewayServiceClient) DownloadRanges(ctx context.Context, in *ReadRangesRequest, opts ...grpc.CallOption) (*ReadRangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadRangesResponse)
+	err := c.cc.Invoke(ctx, ArtifactGatewayService_DownloadRanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ArtifactGatewayServiceServer is the server API for ArtifactGatewayService service.
 // All implementations must embed UnimplementedArtifactGatewayServiceServer
 // for forward compatibility.
 //
-// ArtifactGatewayService is served by controllers, to users and administrators. An artifact that an
-// upload call accepts is synced, and pinned for the build that upload_id reserves.
+// ArtifactGatewayService is served by controllers, to users and administrators. An artifact that one of
+// the first three calls accepts is synced, and pinned for the build that upload_id reserves.
 type ArtifactGatewayServiceServer interface {
 	// Accepts the artifacts that a build which the user may read already pins. Ignores content.
 	Reuse(context.Context, *UploadRequest) (*ReuseResponse, error)
@@ -314,6 +436,12 @@ type ArtifactGatewayServiceServer interface {
 	Download(*DownloadRequest, grpc.ServerStreamingServer[ArtifactChunk]) error
 	// Returns small artifacts from their replica groups, without a search or a verification.
 	DownloadBatch(context.Context, *DownloadBatchRequest) (*DownloadBatchResponse, error)
+	// Chooses a holder for each input of a running build, and pins the copies there that the user may read.
+	PlaceInputs(context.Context, *PlaceInputsRequest) (*PlaceInputsResponse, error)
+	// Forwards inputs to the node that the first one names. ABORTED if that node fails.
+	UploadInputs(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error
+	// Forwards the request to its holder. NOT_FOUND if that is dead, and ABORTED if it is alive but does not answer.
+	DownloadRanges(context.Context, *ReadRangesRequest) (*ReadRangesResponse, error)
 	mustEmbedUnimplementedArtifactGatewayServiceServer()
 }
 
@@ -338,6 +466,15 @@ func (UnimplementedArtifactGatewayServiceServer) Download(*DownloadRequest, grpc
 }
 func (UnimplementedArtifactGatewayServiceServer) DownloadBatch(context.Context, *DownloadBatchRequest) (*DownloadBatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DownloadBatch not implemented")
+}
+func (UnimplementedArtifactGatewayServiceServer) PlaceInputs(context.Context, *PlaceInputsRequest) (*PlaceInputsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PlaceInputs not implemented")
+}
+func (UnimplementedArtifactGatewayServiceServer) UploadInputs(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error {
+	return status.Error(codes.Unimplemented, "method UploadInputs not implemented")
+}
+func (UnimplementedArtifactGatewayServiceServer) DownloadRanges(context.Context, *ReadRangesRequest) (*ReadRangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DownloadRanges not implemented")
 }
 func (UnimplementedArtifactGatewayServiceServer) mustEmbedUnimplementedArtifactGatewayServiceServer() {
 }
@@ -433,6 +570,49 @@ func _ArtifactGatewayService_DownloadBatch_Handler(srv interface{}, ctx context.
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ArtifactGatewayService_PlaceInputs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PlaceInputsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArtifactGatewayServiceServer).PlaceInputs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ArtifactGatewayService_PlaceInputs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArtifactGatewayServiceServer).PlaceInputs(ctx, req.(*PlaceInputsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ArtifactGatewayService_UploadInputs_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ArtifactGatewayServiceServer).UploadInputs(&grpc.GenericServerStream[WriteArtifactRequest, Empty]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ArtifactGatewayService_UploadInputsServer = grpc.ClientStreamingServer[WriteArtifactRequest, Empty]
+
+func _ArtifactGatewayService_DownloadRanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadRangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArtifactGatewayServiceServer).DownloadRanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ArtifactGatewayService_DownloadRanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArtifactGatewayServiceServer).DownloadRanges(ctx, req.(*ReadRangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ArtifactGatewayService_ServiceDesc is the grpc.ServiceDesc for ArtifactGatewayService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -452,6 +632,14 @@ var ArtifactGatewayService_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "DownloadBatch",
 			Handler:    _ArtifactGatewayService_DownloadBatch_Handler,
 		},
+		{
+			MethodName: "PlaceInputs",
+			Handler:    _ArtifactGatewayService_PlaceInputs_Handler,
+		},
+		{
+			MethodName: "DownloadRanges",
+			Handler:    _ArtifactGatewayService_DownloadRanges_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -463,6 +651,11 @@ var ArtifactGatewayService_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Download",
 			Handler:       _ArtifactGatewayService_Download_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "UploadInputs",
+			Handler:       _ArtifactGatewayService_UploadInputs_Handler,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "allstop/v1/artifact.proto",

@@ -24,6 +24,7 @@ type testPool struct{ nodes []*pb.NodeStatus }
 func (p *testPool) ListNodes() []*pb.NodeStatus               { return p.nodes }
 func (*testPool) ListControllerAddresses() []string           { return nil }
 func (*testPool) CheckHealth() error                          { return nil }
+func (*testPool) HasBuildEnded(uint64) bool                   { return false }
 func (*testPool) IsPinExpired(uint64) bool                    { return false }
 func (*testPool) SynchronizeState(context.Context) error      { return nil }
 func (*testPool) IsBuildOwner(identity.Identity, uint64) bool { return true }
