@@ -18,10 +18,50 @@ const FilterHelp = `A FILTER is a list of terms, all of which must match:
   WORD    threads whose name contains WORD
 In a pattern P, * matches any text and a comma separates alternatives.`
 
+// FilterKey is a key of a filter's terms.
+type FilterKey struct {
+	Name string `json:"name"`
+	// Values lists the texts that the key can have, or is nil for any.
+	Values []string `json:"values"`
+}
+
+// FilterKeys is in the order of FilterHelp.
+var FilterKeys = []FilterKey{
+	{Name: "name"}, {Name: "node"}, {Name: "label"}, {"activity", listEnumNames(pb.Activity_name, FormatActivity)},
+	{"state", listEnumNames(pb.ThreadState_name, FormatState)}, {Name: "function"}, {Name: "file"}, {Name: "id"},
+}
+
+// Attribute is one thing that a filter can match. The key of a label is "label=KEY".
+type Attribute struct{ Key, Text string }
+
+// ListAttributes returns all that any filter, here or in an HTML report, knows of the thread.
+func (t *Thread) ListAttributes() []Attribute {
+	attributes := []Attribute{{"id", strconv.Itoa(int(t.ID))}, {"name", t.Name}, {"node", t.Node}, {"state", FormatState(t.State)}}
+	if t.IsStopped() {
+		attributes = append(attributes, Attribute{"activity", FormatActivity(t.Activity)})
+	}
+	if t.Hit {
+		attributes = append(attributes, Attribute{Key: "hit"})
+	}
+	for _, key := range slices.Sorted(maps.Keys(t.Labels)) {
+		attributes = append(attributes, Attribute{"label=" + key, t.Labels[key]})
+	}
+	for _, frame := range t.Frames {
+		attributes = append(attributes, Attribute{"function", frame.Function}, Attribute{"file", frame.File})
+	}
+	return attributes
+}
+
 // Filter selects threads. The zero Filter matches all.
 type Filter struct {
 	text  string
-	terms []func(*Thread) bool
+	terms []filterTerm
+}
+
+// filterTerm matches a thread that has an attribute with key whose text matches pattern.
+type filterTerm struct {
+	key     string
+	pattern *regexp.Regexp
 }
 
 // ParseFilter parses the syntax of FilterHelp.
@@ -45,68 +85,42 @@ func (f Filter) IsEmpty() bool { return len(f.terms) == 0 }
 
 // MatchesThread reports whether thread satisfies every term.
 func (f Filter) MatchesThread(thread *Thread) bool {
-	for _, matches := range f.terms {
-		if !matches(thread) {
-			return false
-		}
+	if f.IsEmpty() {
+		return true
 	}
-	return true
+	attributes := thread.ListAttributes()
+	return !slices.ContainsFunc(f.terms, func(term filterTerm) bool { return !slices.ContainsFunc(attributes, term.matchesAttribute) })
 }
 
-func parseTerm(word string) (func(*Thread) bool, error) {
+func (t filterTerm) matchesAttribute(attribute Attribute) bool {
+	return attribute.Key == t.key && t.pattern.MatchString(attribute.Text)
+}
+
+func parseTerm(word string) (filterTerm, error) {
 	key, pattern, hasKey := strings.Cut(word, "=")
-	if word == "hit" {
-		return func(thread *Thread) bool { return thread.Hit }, nil
-	}
-	if !hasKey {
+	index := slices.IndexFunc(FilterKeys, func(known FilterKey) bool { return known.Name == key })
+	switch {
+	case word == "hit":
+	case !hasKey:
 		key, pattern = "name", "*"+strings.ReplaceAll(word, ",", "*,*")+"*"
-	}
-	var label string
-	if key == "label" {
-		var hasValue bool
-		if label, pattern, hasValue = strings.Cut(pattern, "="); !hasValue {
-			return nil, fmt.Errorf("filter term %q has no label value; expected label=KEY=VALUE", word)
+	case index < 0:
+		return filterTerm{}, fmt.Errorf("filter term %q has unknown key %q; expected name, node, label, activity, state, function, file or id", word, key)
+	case key == "label":
+		label, value, hasValue := strings.Cut(pattern, "=")
+		if key, pattern = "label="+label, value; !hasValue {
+			return filterTerm{}, fmt.Errorf("filter term %q has no label value; expected label=KEY=VALUE", word)
+		}
+	case FilterKeys[index].Values != nil:
+		if err := checkAlternatives(word, pattern, FilterKeys[index].Values); err != nil {
+			return filterTerm{}, err
 		}
 	}
 	expression, err := regexp.Compile("(?s)^(" + strings.NewReplacer(`\*`, ".*", ",", "|").Replace(regexp.QuoteMeta(pattern)) + ")$")
 	if err != nil {
-		return nil, fmt.Errorf("filter term %q: %w", word, err)
+		return filterTerm{}, fmt.Errorf("filter term %q: %w", word, err)
 	}
-	matches := expression.MatchString
-	switch key {
-	case "id":
-		return func(thread *Thread) bool { return matches(strconv.Itoa(int(thread.ID))) }, nil
-	case "name":
-		return func(thread *Thread) bool { return matches(thread.Name) }, nil
-	case "node":
-		return func(thread *Thread) bool { return matches(thread.Node) }, nil
-	case "label":
-		return func(thread *Thread) bool {
-			value, found := thread.Labels[label]
-			return found && matches(value)
-		}, nil
-	case "state":
-		return func(thread *Thread) bool { return matches(FormatState(thread.State)) }, checkAlternatives(word, pattern, ListStateNames())
-	case "activity":
-		err := checkAlternatives(word, pattern, ListActivityNames())
-		return func(thread *Thread) bool { return thread.IsStopped() && matches(FormatActivity(thread.Activity)) }, err
-	case "function":
-		return func(thread *Thread) bool {
-			return slices.ContainsFunc(thread.Frames, func(frame Frame) bool { return matches(frame.Function) })
-		}, nil
-	case "file":
-		return func(thread *Thread) bool {
-			return slices.ContainsFunc(thread.Frames, func(frame Frame) bool { return matches(frame.File) })
-		}, nil
-	}
-	return nil, fmt.Errorf("filter term %q has unknown key %q; expected name, node, label, activity, state, function, file or id", word, key)
+	return filterTerm{key, expression}, nil
 }
-
-// ListStateNames returns the values of the filter key state.
-func ListStateNames() []string { return listEnumNames(pb.ThreadState_name, FormatState) }
-
-// ListActivityNames returns the values of the filter key activity.
-func ListActivityNames() []string { return listEnumNames(pb.Activity_name, FormatActivity) }
 
 func listEnumNames[Enum ~int32](enumNames map[int32]string, format func(Enum) string) (names []string) {
 	for _, number := range slices.Sorted(maps.Keys(enumNames)) {

@@ -24,6 +24,8 @@ type NativeFrame struct {
 	Address uint64
 	// IsLabel is set for a frame without code, whose Function names the native thread of the frames above it.
 	IsLabel bool
+	// EndsThread is set for the label that names a native thread, as opposed to a problem.
+	EndsThread bool
 	// Source is the content of File, or nil if that is unknown.
 	Source []byte
 }
@@ -127,6 +129,7 @@ func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frame
 				frames = append(frames, newLabelFrame(group[0].Error))
 			}
 			frames = append(frames, newLabelFrame(fmt.Sprintf("%s of process %d: %s", label, process.Pid, formatCommandLine(process.Argv))))
+			frames[len(frames)-1].EndsThread = true
 		}
 	}
 	if problem := cmp.Or(command.Error, command.Notice); problem != "" {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"allstop/internal/pb"
 )
@@ -88,6 +89,16 @@ func (s *Stop) InspectWholeValue(ctx context.Context, selector Selector) (*pb.Va
 		return nil, errors.New(result.Error)
 	}
 	return result.GetVariable(), err
+}
+
+// ReadString returns the content of the selected value, which must be a string.
+func (s *Stop) ReadString(ctx context.Context, selector Selector) (string, error) {
+	variable, err := s.InspectWholeValue(ctx, selector)
+	if err != nil {
+		return "", err
+	}
+	// The repr of a Starlark string is a valid Go literal.
+	return strconv.Unquote(variable.Value)
 }
 
 // ListCompletions returns the names that can complete the last identifier of prefix.

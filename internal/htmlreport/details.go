@@ -38,6 +38,7 @@ type threadDetail struct {
 	// Frames are innermost first, so native ones precede those of Starlark.
 	Frames                 []frameDetail
 	Command                variableList
+	Outputs                []outputTail
 	Processes, NativeError string
 }
 

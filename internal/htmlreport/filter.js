@@ -1,17 +1,6 @@
-// The filter syntax of debugger.ParseFilter. test/clients/report.test.js compares the results and errors of the two.
+// The syntax of debugger.ParseFilter. The keys, and the attributes that each thread has, come from that package with the report.
+// test/clients/report.test.js compares the results and errors of the two.
 /* exported parseFilter */
-
-/** For each key, the texts of a thread of which one must match. */
-const FILTER_KEYS = new Map(Object.entries({
-  name: (thread) => [thread.name],
-  node: (thread) => [thread.node],
-  label: (thread, label) => thread.labels.has(label) ? [thread.labels.get(label)] : [],
-  activity: (thread) => thread.state === "stopped" ? [thread.status] : [],
-  state: (thread) => [thread.state],
-  function: (thread) => thread.frames.map((frame) => frame.function),
-  file: (thread) => thread.frames.map((frame) => frame.file),
-  id: (thread) => [String(thread.id)],
-}));
 
 /** Returns a predicate on threads, or throws a SyntaxError. */
 function parseFilter(text) {
@@ -20,26 +9,27 @@ function parseFilter(text) {
 }
 
 function parseTerm(word) {
-  if (word === "hit") {
-    return (thread) => thread.hit;
-  }
   const createError = (problem) => new SyntaxError(`filter term ${JSON.stringify(word)} has ${problem}`);
-  const [key, value] = splitAssignment(word) ?? ["name", `*${word.replaceAll(",", "*,*")}*`];
-  if (!FILTER_KEYS.has(key)) {
-    throw createError(`unknown key ${JSON.stringify(key)}; expected name, node, label, activity, state, function, file or id`);
+  let [key, pattern] = splitAssignment(word) ?? (word === "hit" ? [word, ""] : ["name", `*${word.replaceAll(",", "*,*")}*`]);
+  const known = report.filterKeys.find(({ name }) => name === key);
+  if (!known && word !== "hit") {
+    const names = report.filterKeys.map(({ name }) => name);
+    throw createError(`unknown key ${JSON.stringify(key)}; expected ${names.slice(0, -1).join(", ")} or ${names.at(-1)}`);
   }
-  if (key === "label" && !value.includes("=")) {
-    throw createError("no label value; expected label=KEY=VALUE");
+  if (key === "label") {
+    if (!pattern.includes("=")) {
+      throw createError("no label value; expected label=KEY=VALUE");
+    }
+    [key, pattern] = splitAssignment(pattern).map((part, index) => index === 0 ? `label=${part}` : part);
   }
-  const [label, pattern] = key === "label" ? splitAssignment(value) : ["", value];
-  const validValues = report.filterValues[key];
   const globs = pattern.split(",").map((alternative) => {
-    if (validValues && !alternative.includes("*") && !validValues.includes(alternative)) {
-      throw createError(`unknown value ${JSON.stringify(alternative)}; expected one of ${validValues.join(", ")}`);
+    if (known?.values && !alternative.includes("*") && !known.values.includes(alternative)) {
+      throw createError(`unknown value ${JSON.stringify(alternative)}; expected one of ${known.values.join(", ")}`);
     }
     return alternative.split("*");
   });
-  return (thread) => FILTER_KEYS.get(key)(thread, label).some((text) => globs.some((literals) => matchesGlob(literals, text)));
+  const isMatched = report.attributes.map(([name, text]) => name === key && globs.some((literals) => matchesGlob(literals, text)));
+  return (thread) => thread.attributes.some((index) => isMatched[index]);
 }
 
 /** Returns the parts of text around its first "=", or undefined. */

@@ -3,6 +3,8 @@ package htmlreport
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 
 	"allstop/internal/client"
@@ -11,7 +13,7 @@ import (
 )
 
 const (
-	// frameLimit bounds the Starlark frames of a thread, and separately its native ones. The middle of a deeper stack is omitted.
+	// frameLimit bounds the Starlark frames of a thread, and separately those of each native thread. The middle of a deeper stack is omitted.
 	frameLimit = 100
 	// expandedFrameLimit bounds the frames of each kind that are expanded at first.
 	expandedFrameLimit = 5
@@ -20,12 +22,16 @@ const (
 	// sourceWidth and valueWidth are in characters.
 	sourceWidth = 400
 	valueWidth  = 4000
+	// outputLineLimit is the number of last lines that the page shows of a command's stdout and of its stderr.
+	outputLineLimit = 40
 )
 
 type frameDetail struct {
 	Title, Function string
 	IsExpanded      bool
-	Excerpt         []sourceLine
+	// IsHeading is set for the name of the native thread whose frames follow.
+	IsHeading bool
+	Excerpt   []sourceLine
 	// Locals is nil for a native frame.
 	Locals *variableList
 }
@@ -44,6 +50,12 @@ type variableList struct {
 }
 
 type variable struct{ Name, Value string }
+
+// outputTail is the end of what a command has written to one stream.
+type outputTail struct {
+	Stream, Text     string
+	OmittedLineCount int
+}
 
 // frameFetcher is safe for concurrent use. Its methods fail only if the revision was replaced, and put other errors in their results.
 type frameFetcher struct {
@@ -93,24 +105,77 @@ func (f *frameFetcher) fetchFrames(ctx context.Context, detail *threadDetail) er
 
 func (f *frameFetcher) fetchCommand(ctx context.Context, detail *threadDetail) (err error) {
 	thread := detail.Thread
-	// The abbreviation of a command's output is its end, which a longer text would replace with its start.
-	if detail.Command, err = f.fetchVariables(ctx, debugger.Selector{Scope: debugger.ScopeCommand, Thread: thread.ID}, false); err != nil {
+	if err := f.fetchCommandScope(ctx, detail); err != nil {
 		return err
 	}
 	frames, err := f.stop.ListNativeFrames(ctx, thread)
 	if err == nil && len(f.commands[thread.ID].GetProcesses()) > 0 {
 		detail.Processes, err = f.stop.RunReport(ctx, fmt.Sprint("processes ", thread.ID))
 	}
-	excerptCount := 0
-	for index, frame := range frames {
-		if !detail.omitFrame(index, len(frames)) {
-			excerpt := newExcerpt(client.SplitSourceLines(frame.Source), int(frame.Line))
-			detail.Frames = append(detail.Frames, frameDetail{Title: frame.String(), IsExpanded: excerptCount < expandedFrameLimit, Excerpt: excerpt})
-			excerptCount += min(len(excerpt), 1)
+	for len(frames) > 0 {
+		// In a joined stack, the label of a native thread follows its frames.
+		count := slices.IndexFunc(frames, func(frame debugger.NativeFrame) bool { return frame.EndsThread })
+		if count < 0 {
+			detail.addNativeFrames(frames)
+			break
+		}
+		detail.Frames = append(detail.Frames, frameDetail{Title: strings.Trim(frames[count].Function, "<>"), IsHeading: true})
+		detail.addNativeFrames(frames[:count])
+		if frames = frames[count+1:]; len(frames) == 1 {
+			detail.Frames = append(detail.Frames, frameDetail{Title: "build thread", IsHeading: true})
 		}
 	}
 	detail.NativeError, err = splitError(err)
 	return err
+}
+
+func (d *threadDetail) addNativeFrames(frames []debugger.NativeFrame) {
+	excerptCount := 0
+	for index, frame := range frames {
+		if !d.omitFrame(index, len(frames)) {
+			excerpt := newExcerpt(client.SplitSourceLines(frame.Source), int(frame.Line))
+			d.Frames = append(d.Frames, frameDetail{Title: frame.String(), IsExpanded: excerptCount < expandedFrameLimit, Excerpt: excerpt})
+			excerptCount += min(len(excerpt), 1)
+		}
+	}
+}
+
+// fetchCommandScope shows the command's output as text, and its other variables as values.
+func (f *frameFetcher) fetchCommandScope(ctx context.Context, detail *threadDetail) (err error) {
+	scope := debugger.Selector{Scope: debugger.ScopeCommand, Thread: detail.Thread.ID}
+	if detail.Command, err = f.fetchVariables(ctx, scope, false); err != nil {
+		return err
+	}
+	variables := detail.Command.Variables
+	detail.Command.Variables = nil
+	for index, child := range variables {
+		if child.Name != "stdout" && child.Name != "stderr" {
+			detail.Command.Variables = append(detail.Command.Variables, child)
+			continue
+		}
+		text, err := f.stop.ReadString(ctx, scope.SelectChild(uint32(index)))
+		if err != nil {
+			detail.Command.Error, err = splitError(err)
+			return err
+		}
+		if text != "" {
+			detail.Outputs = append(detail.Outputs, newOutputTail(child.Name, text))
+		}
+	}
+	return nil
+}
+
+func newOutputTail(stream, text string) outputTail {
+	lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
+	omittedCount := max(len(lines)-outputLineLimit, 0)
+	lines = lines[omittedCount:]
+	for index, line := range lines {
+		// The end of a long line is its newest part, as that of a progress bar is.
+		if characters := []rune(line); len(characters) > sourceWidth {
+			lines[index] = "…" + string(characters[len(characters)-sourceWidth:])
+		}
+	}
+	return outputTail{stream, strings.Join(lines, "\n"), omittedCount}
 }
 
 // fetchVariables returns the variables of scope. If extendsValues is set, it requests a longer text of each abbreviated value.

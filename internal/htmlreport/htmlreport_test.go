@@ -72,7 +72,7 @@ func TestChartsAreBoundedAndKeepWhatMatters(t *testing.T) {
 	require.Equal(t, page, renderPage(t, stop))
 	require.Less(t, len(page), 1<<20)
 	require.Equal(t, 1+2*(icicleGroupLimit+1)+1, strings.Count(page, `class="cell`), "the root, the drawn stacks, the hit and the rest")
-	require.Contains(t, page, "<span>unit:4000</span>")
+	require.Contains(t, page, "<span>unit</span><em>:4000</em>")
 	require.Equal(t, vertexLimit, strings.Count(page, `class="vertex`))
 	require.Equal(t, 2, strings.Count(page, `class="edge cycle"`))
 	require.Equal(t, 2+sampleLimit, strings.Count(page, `class="thread"`), "the cycle, which includes the hit, and the samples")

@@ -1,7 +1,6 @@
 package htmlreport
 
 import (
-	"fmt"
 	"slices"
 
 	"allstop/internal/debugger"
@@ -18,6 +17,8 @@ const (
 // icicleCell is one frame, or at a leaf one status, of the threads whose stacks agree up to it.
 type icicleCell struct {
 	Title, Detail string
+	// Line follows Detail, and is never cut off. It is 0 for a cell that is no frame.
+	Line uint32
 	// Status is set for a leaf.
 	Status      string
 	ThreadCount int
@@ -53,7 +54,7 @@ func newIcicle(groups []*debugger.StackGroup) *icicleCell {
 func listCells(group *debugger.StackGroup) []icicleCell {
 	var path []icicleCell
 	for _, frame := range slices.Backward(group.Frames) {
-		path = append(path, icicleCell{Title: frame.Function, Detail: fmt.Sprintf("%s:%d", frame.File, frame.Line)})
+		path = append(path, icicleCell{Title: frame.Function, Detail: frame.File, Line: frame.Line})
 	}
 	if len(path) > icicleDepthLimit {
 		path = slices.Replace(path, icicleDepthLimit/2-1, len(path)-icicleDepthLimit/2, icicleCell{Title: "⋯", Detail: "more frames"})
@@ -63,7 +64,7 @@ func listCells(group *debugger.StackGroup) []icicleCell {
 
 func (c *icicleCell) findOrAddChild(child icicleCell) *icicleCell {
 	for _, existing := range c.Children {
-		if existing.Title == child.Title && existing.Detail == child.Detail {
+		if existing.Title == child.Title && existing.Detail == child.Detail && existing.Line == child.Line {
 			return existing
 		}
 	}

@@ -50,7 +50,7 @@ function createMessage({ sequence, inFlight, value }) {
 function createSenderList({ senders = [], senderCount }, receiver) {
   const list = createPagedList(senders, senderCount, "sender", ({ name, messageCount, messages = [] }) =>
     createCountedRow("sender", `from ${name}`, messageCount, receiver.pendingCount, () => createPagedList(messages, messageCount, "message", createMessage)));
-  const position = [receiver.status, ...receiver.frames.slice(0, 1).map((frame) => frame.title)].join(" in ");
+  const position = [receiver.status, ...receiver.stack.slice(0, 1).map((frame) => report.frames[frame])].join(" in ");
   const link = createElement("a", { href: `#filter=id=${receiver.id}` }, position);
   list.prepend(createElement("div", { className: "note" }, `${formatCount(senderCount, "sender")}. Receiver: `, link));
   return list;

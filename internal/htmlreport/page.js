@@ -1,5 +1,5 @@
 // The thread table. Its state is the URL fragment alone, so Back, Forward, a reload and a shared link restore it:
-// "filter" is the text of the input, "select" the index of a clicked chart element, and "thread" the id of an expanded thread.
+// "filter" is the text of the input, "select" the index of a clicked chart element, "rows" the number of rows after "Show more", and "thread" the id of an expanded thread.
 /* global createElement, parseFilter, renderMailboxes */
 const PAGE_SIZE = 25;
 const ROW_FRAME_LIMIT = 30;
@@ -9,18 +9,12 @@ const selectionButton = document.getElementById("selection");
 const moreButton = document.getElementById("more");
 const chartElements = [...document.querySelectorAll("[data-select]")];
 const threads = decodeThreads();
-let rowLimit = PAGE_SIZE;
 /** Set while keystrokes update one history entry. */
 let isEditing = false;
 
 function decodeThreads() {
-  const frames = report.frames?.map(([name, file, line]) => ({ function: name[0], file: file[0], title: `${name.at(-1)} at ${file.at(-1)}:${line}` }));
-  const nodes = report.nodes?.map(([name, labels]) => ({ node: name[0], escapedNode: name.at(-1), labels: new Map(Object.entries(labels ?? {})) }));
-  return report.rows.map(([id, name, node, group, pendingCount, hit, stack]) => {
-    const status = report.statuses[group];
-    const state = report.filterValues.state.includes(status) ? status : "stopped";
-    return { id, name: name[0], escapedName: name.at(-1), ...nodes[node], group, status, state, pendingCount, hit, frames: stack.map((index) => frames[index]) };
-  }).sort((a, b) => b.hit - a.hit || a.id - b.id);
+  return report.rows.map(([id, escapedName, node, group, pendingCount, hit, stack, attributes]) =>
+    ({ id, escapedName, node, group, status: report.statuses[group], pendingCount, hit, stack, attributes })).sort((a, b) => b.hit - a.hit || a.id - b.id);
 }
 
 function readState() {
@@ -42,13 +36,17 @@ function createRow(thread) {
   const hasDetails = document.getElementById(`thread-${thread.id}`);
   const name = hasDetails ? createElement("a", { href: formatFragment({ ...readState(), thread: thread.id }) }, thread.escapedName) : thread.escapedName;
   const status = [createElement("i", { className: thread.status }), thread.hit ? thread.status + ", hit" : thread.status];
-  const stack = thread.frames.slice(0, ROW_FRAME_LIMIT + 1).map((frame, index) => index < ROW_FRAME_LIMIT ? frame.title : "…").join(" ← ");
-  const cells = [[thread.id], [name], [thread.escapedNode], status, thread.pendingCount ? [thread.pendingCount] : [], [stack]];
+  const stack = thread.stack.slice(0, ROW_FRAME_LIMIT + 1).map((frame, index) => index < ROW_FRAME_LIMIT ? report.frames[frame] : "…").join(" ← ");
+  const cells = [[thread.id], [name], [thread.node], status, thread.pendingCount ? [thread.pendingCount] : [], [stack]];
   return createElement("tr", {}, ...cells.map((children) => createElement("td", {}, ...children)));
 }
 
-function renderTable(newRowLimit) {
-  rowLimit = newRowLimit;
+function getRowLimit() {
+  return Math.max(Number(readState().rows) || 0, PAGE_SIZE);
+}
+
+function renderTable() {
+  const rowLimit = getRowLimit();
   const { filter = "", select } = readState();
   const selected = chartElements[Number(select)];
   let matches = [];
@@ -70,7 +68,7 @@ function renderState() {
   const { filter = "", thread } = readState();
   isEditing = false;
   search.value = filter;
-  renderTable(PAGE_SIZE);
+  renderTable();
   const details = document.getElementById(`thread-${thread}`);
   details?.setAttribute("open", "");
   return details ?? document.getElementById("threads");
@@ -93,11 +91,14 @@ document.addEventListener("click", (event) => {
 });
 document.addEventListener("focusin", (event) => event.target.closest("dd")?.classList.add("expanded"));
 selectionButton.addEventListener("click", () => navigateTo(formatFragment({ filter: search.value })));
-moreButton.addEventListener("click", () => renderTable(rowLimit * 4));
+moreButton.addEventListener("click", () => {
+  history.replaceState(null, "", formatFragment({ ...readState(), rows: getRowLimit() * 4 }));
+  renderTable();
+});
 search.addEventListener("input", () => {
   history[isEditing ? "replaceState" : "pushState"](null, "", formatFragment({ filter: search.value, select: readState().select }));
   isEditing = true;
-  renderTable(PAGE_SIZE);
+  renderTable();
 });
 search.addEventListener("change", () => { isEditing = false; });
 addEventListener("popstate", renderState);

@@ -1,64 +1,51 @@
 package htmlreport
 
 import (
-	"encoding/json"
-	"fmt"
+	"slices"
 
 	"allstop/internal/debugger"
 	"allstop/internal/safetext"
 )
 
-// threadTable has everything about the threads that a filter can match.
+// threadTable has what the page shows of each thread, as escaped text, and what a filter can match.
 type threadTable struct {
-	// Rows are arrays of id, name, index into Nodes, stack group index, pending count, hit, and indexes into Frames.
-	Rows [][]any `json:"rows"`
-	// Nodes are arrays of name and labels.
-	Nodes [][]any `json:"nodes"`
-	// Frames are arrays of function, file and line.
-	Frames [][]any `json:"frames"`
+	// Rows are arrays of id, name, node, stack group index, pending count, hit, indexes into Frames, and indexes into Attributes.
+	Rows   [][]any  `json:"rows"`
+	Frames []string `json:"frames"`
+	// Attributes are pairs of key and text.
+	Attributes [][2]string `json:"attributes"`
 	// Statuses has the activity or state of each stack group.
-	Statuses []string `json:"statuses"`
-	// FilterValues has the valid values of the filter keys that are enumerations.
-	FilterValues map[string][]string `json:"filterValues"`
-}
-
-// filterText is text that a filter matches unchanged, and that the page shows escaped.
-type filterText string
-
-// MarshalJSON returns an array of the text and, if that differs, its escaped form.
-func (t filterText) MarshalJSON() ([]byte, error) {
-	forms := []string{string(t)}
-	if escaped := safetext.EscapeLine(string(t)); escaped != string(t) {
-		forms = append(forms, escaped)
-	}
-	return json.Marshal(forms)
+	Statuses   []string             `json:"statuses"`
+	FilterKeys []debugger.FilterKey `json:"filterKeys"`
 }
 
 func newThreadTable(groups []*debugger.StackGroup) threadTable {
-	table := threadTable{
-		Rows:         [][]any{},
-		FilterValues: map[string][]string{"state": debugger.ListStateNames(), "activity": debugger.ListActivityNames()},
-	}
-	nodeIndexes, frameIndexes := map[string]int{}, map[debugger.Frame]int{}
+	table := threadTable{Rows: [][]any{}, Attributes: [][2]string{}, FilterKeys: debugger.FilterKeys}
+	frameIndexes, attributeIndexes := map[string]int{}, map[[2]string]int{}
 	for groupIndex, group := range groups {
 		table.Statuses = append(table.Statuses, group.FormatStatus())
 		for _, thread := range group.Threads {
 			// In a Ninja build, the frames of a thread differ from those of its group.
-			stack := make([]int, len(thread.Frames))
-			for index, frame := range thread.Frames {
-				stack[index] = internRow(&table.Frames, frameIndexes, frame, filterText(frame.Function), filterText(frame.File), frame.Line)
+			stack, attributes := []int{}, []int{}
+			for _, frame := range thread.Frames {
+				stack = append(stack, internValue(&table.Frames, frameIndexes, safetext.EscapeLine(frame.String())))
 			}
-			node := internRow(&table.Nodes, nodeIndexes, fmt.Sprintf("%q%q", thread.Node, thread.Labels), filterText(thread.Node), thread.Labels)
-			table.Rows = append(table.Rows, []any{thread.ID, filterText(thread.Name), node, groupIndex, thread.PendingCount, thread.Hit, stack})
+			for _, attribute := range thread.ListAttributes() {
+				attributes = append(attributes, internValue(&table.Attributes, attributeIndexes, [2]string{attribute.Key, attribute.Text}))
+			}
+			slices.Sort(attributes)
+			table.Rows = append(table.Rows, []any{
+				thread.ID, safetext.EscapeLine(thread.Name), safetext.EscapeLine(thread.Node), groupIndex, thread.PendingCount, thread.Hit, stack, slices.Compact(attributes),
+			})
 		}
 	}
 	return table
 }
 
-// internRow returns the index in rows of the row for key, and appends fields as that row if there is none.
-func internRow[Key comparable](rows *[][]any, indexes map[Key]int, key Key, fields ...any) int {
-	if _, found := indexes[key]; !found {
-		indexes[key], *rows = len(*rows), append(*rows, fields)
+// internValue returns the index of value in values, to which it appends a new one.
+func internValue[Value comparable](values *[]Value, indexes map[Value]int, value Value) int {
+	if _, found := indexes[value]; !found {
+		indexes[value], *values = len(*values), append(*values, value)
 	}
-	return indexes[key]
+	return indexes[value]
 }

@@ -81,7 +81,7 @@ func newNodeMap(snapshot *pb.Snapshot, threads []*debugger.Thread) nodeMap {
 		threads := threadsByNode[node.Name]
 		tile := nodeTile{
 			Name: node.Name, State: debugger.FormatState(node.State), Labels: client.FormatLabels(node.Labels),
-			ThreadCount: len(threads), Statuses: countStatuses(threads), Selection: selection{Node: node.Name},
+			ThreadCount: len(threads), Statuses: countStatuses(threads), Selection: selection{Node: safetext.EscapeLine(node.Name)},
 			HasHit: slices.ContainsFunc(threads, func(thread *debugger.Thread) bool { return thread.Hit }),
 		}
 		nodes.Tiles = append(nodes.Tiles, tile)

@@ -57,7 +57,7 @@ async function checkLayout(page) {
     .evaluateAll((elements) => elements.map((element) => element.setAttribute("open", "")).length), 0));
   for (const viewport of [PHONE_VIEWPORT, DESKTOP_VIEWPORT]) {
     await page.setViewportSize(viewport);
-    const overflowing = await page.locator("html, section, .source, .source i, .tile em").evaluateAll((elements) =>
+    const overflowing = await page.locator("html, section, .source, .source i, .tile em, .position").evaluateAll((elements) =>
       elements.filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.outerHTML.slice(0, 80)));
     assert.deepEqual(overflowing, [], `at a width of ${viewport.width} px`);
   }
@@ -168,6 +168,27 @@ test("the report of a partial stop names the node, and filters its threads by st
     await page.locator("#search").fill(filter);
     assert.equal(await page.locator("tbody tr").count(), expectedCount, filter);
   }
+});
+
+test("the report of hung commands filters waiting ones, keeps its rows, and shows output and native threads", async (testContext) => {
+  const fixture = new Fixture(testContext);
+  const program = fixture.writeFile(`workspace/${"long".repeat(30)}.star`, [
+    "def hang():", `    run_command(["sh", "-c", "seq -f 'line %g <b>' 1000; sleep 1000 | cat"])`,
+    "def main():", "    [join_thread(thread) for thread in [spawn_thread(hang) for _ in range(30)]]",
+  ].join("\n"));
+  const cluster = await fixture.startCluster(3, 1);
+  const { build } = await cluster.runCommand("run", program, "--detach");
+  await pauseWhenMatching(cluster, build, { processes: /( sleep 1000\n.*){3}/s, stacks: /27 threads/ });
+  const page = await openReport(fixture, build, "--config", cluster.configPath);
+  await page.locator("#search").fill("activity=command");
+  assert.equal(await page.locator("#match-count").textContent(), "30 of 31");
+  await page.locator("#more").click();
+  await page.getByRole("link", { name: "hang" }).first().click();
+  await page.goBack();
+  await waitUntil(async () => assert.equal(await page.locator("tbody tr").count(), 30));
+  assert.match(await page.locator("pre.output").first().textContent(), /^line 961 <b>\n.*\nline 1000 <b>$/s);
+  assert.match((await page.locator(".native-thread").allTextContents()).join("\n"), /^thread \d+ of process \d+: sleep 1000$/m);
+  await checkLayout(page);
 });
 
 test("the reports of an ended build and of its dump label the locals of every frame", async (testContext) => {
