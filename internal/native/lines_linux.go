@@ -1,9 +1,11 @@
 package native
 
 import (
+	"cmp"
 	"debug/dwarf"
 	"path"
 	"slices"
+	"sync"
 )
 
 // maxReferenceDepth bounds the chain from an inlined call to the declaration that has its name.
@@ -21,13 +23,21 @@ type debugInfo struct {
 	units []compileUnit
 }
 
-type compileUnit struct {
-	entry  *dwarf.Entry
-	ranges [][2]uint64
+// unitTree is the entries of one unit, which are in another file if it is split.
+type unitTree struct {
+	data   *dwarf.Data
+	offset dwarf.Offset
 }
 
-// newDebugInfo returns nil if data is nil.
-func newDebugInfo(data *dwarf.Data) *debugInfo {
+type compileUnit struct {
+	entry   *dwarf.Entry
+	ranges  [][2]uint64
+	getTree func() unitTree
+}
+
+// newDebugInfo returns nil if file has no debug information.
+func newDebugInfo(file *mappedFile, files *debugFiles) *debugInfo {
+	data := file.readDWARF()
 	if data == nil {
 		return nil
 	}
@@ -38,7 +48,9 @@ func newDebugInfo(data *dwarf.Data) *debugInfo {
 			return info
 		}
 		if ranges, _ := data.Ranges(entry); len(ranges) > 0 {
-			info.units = append(info.units, compileUnit{entry, ranges})
+			info.units = append(info.units, compileUnit{entry, ranges, sync.OnceValue(func() unitTree {
+				return cmp.Or(files.loadSplitUnit(file, entry), unitTree{data, entry.Offset})
+			})})
 		}
 	}
 }
@@ -73,8 +85,9 @@ func (d *debugInfo) findLocations(address uint64) []location {
 	}
 	row := findLineRow(lines, address)
 	locations[0].file, locations[0].line = getPath(row.File), row.Line
-	for _, call := range slices.Backward(d.listInlinedCalls(unit, address)) {
-		locations[len(locations)-1].function = d.getFunctionName(call)
+	tree := d.units[index].getTree()
+	for _, call := range slices.Backward(tree.listInlinedCalls(address)) {
+		locations[len(locations)-1].function = tree.getFunctionName(call)
 		var caller location
 		if index, found := call.Val(dwarf.AttrCallFile).(int64); found && uint64(index) < uint64(len(lines.Files())) {
 			line, _ := call.Val(dwarf.AttrCallLine).(int64)
@@ -100,10 +113,10 @@ func findLineRow(lines *dwarf.LineReader, address uint64) dwarf.LineEntry {
 	return dwarf.LineEntry{}
 }
 
-// listInlinedCalls returns the inlined calls in unit that contain address, outermost first.
-func (d *debugInfo) listInlinedCalls(unit *dwarf.Entry, address uint64) (calls []*dwarf.Entry) {
-	reader := d.data.Reader()
-	reader.Seek(unit.Offset)
+// listInlinedCalls returns the inlined calls in the unit that contain address, outermost first.
+func (t unitTree) listInlinedCalls(address uint64) (calls []*dwarf.Entry) {
+	reader := t.data.Reader()
+	reader.Seek(t.offset)
 	// The walk ends when it leaves the unit, or the function that contains address.
 	for depth, endDepth := 0, 0; ; {
 		entry, _ := reader.Next()
@@ -111,7 +124,7 @@ func (d *debugInfo) listInlinedCalls(unit *dwarf.Entry, address uint64) (calls [
 			return calls
 		}
 		if entry.Tag == dwarf.TagSubprogram || entry.Tag == dwarf.TagInlinedSubroutine && endDepth > 0 {
-			if ranges, _ := d.data.Ranges(entry); containsAddress(ranges, address) {
+			if ranges, _ := t.data.Ranges(entry); containsAddress(ranges, address) {
 				if endDepth = depth; entry.Tag == dwarf.TagInlinedSubroutine {
 					calls = append(calls, entry)
 				}
@@ -129,8 +142,8 @@ func (d *debugInfo) listInlinedCalls(unit *dwarf.Entry, address uint64) (calls [
 }
 
 // getFunctionName prefers a mangled name, which includes namespaces and classes.
-func (d *debugInfo) getFunctionName(entry *dwarf.Entry) (name string) {
-	reader := d.data.Reader()
+func (t unitTree) getFunctionName(entry *dwarf.Entry) (name string) {
+	reader := t.data.Reader()
 	for depth := 0; entry != nil && depth < maxReferenceDepth; depth++ {
 		if mangled, _ := entry.Val(dwarf.AttrLinkageName).(string); demangleName(mangled) != mangled {
 			return demangleName(mangled)

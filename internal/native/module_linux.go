@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"debug/dwarf"
 	"debug/elf"
-	"fmt"
 	"os"
 	"slices"
 	"sort"
@@ -77,13 +76,8 @@ func (f *mappedFile) readBuildID() []byte {
 	return nil
 }
 
-// getDebugFilePath returns where distributions install the debug information of the file with buildID.
-func getDebugFilePath(buildID []byte) string {
-	return fmt.Sprintf("/usr/lib/debug/.build-id/%x/%x.debug", buildID[:1], buildID[1:])
-}
-
 // newModule takes debug information from debugFile, which may be file itself.
-func newModule(file, debugFile *mappedFile) *module {
+func newModule(file, debugFile *mappedFile, files *debugFiles) *module {
 	return &module{
 		mappedFile: file,
 		getExceptionFrames: sync.OnceValue(func() frame.FrameDescriptionEntries {
@@ -101,7 +95,7 @@ func newModule(file, debugFile *mappedFile) *module {
 			if names, _ := file.DynString(elf.DT_SONAME); slices.Contains(names, "libc.so.6") && debugFile != file {
 				return nil
 			}
-			return newDebugInfo(debugFile.readDWARF())
+			return newDebugInfo(debugFile, files)
 		}),
 	}
 }

@@ -27,6 +27,8 @@ const (
 // Unwinder parses each executable and library once for all the processes that it is given. It trusts none of them, and frees
 // nothing, so it belongs in a short-lived process without privileges. It is not safe for concurrent use.
 type Unwinder struct {
+	// files has the root of the process that is being unwound. Modules outlive that, and load split units later.
+	files debugFiles
 	// modules is indexed by the device and inode of a file, and also by its size and build id, which its copies share.
 	modules   map[any]*module
 	locations map[moduleAddress][]location
@@ -65,14 +67,14 @@ type process struct {
 	*Unwinder
 	image  *Image
 	memory addressSpace
-	root   *os.File
 	// modulesByPath holds nil for a file that cannot be loaded.
 	modulesByPath map[string]*module
 }
 
 // UnwindProcess returns the stacks of image, given its memory file and its root directory.
 func (u *Unwinder) UnwindProcess(image *Image, memory io.ReaderAt, root *os.File) []*pb.NativeThread {
-	p := &process{Unwinder: u, image: image, memory: addressSpace{image.Segments, memory}, root: root, modulesByPath: map[string]*module{}}
+	u.files.root = root
+	p := &process{Unwinder: u, image: image, memory: addressSpace{image.Segments, memory}, modulesByPath: map[string]*module{}}
 	threads := make([]*pb.NativeThread, len(image.Threads))
 	for index, thread := range image.Threads {
 		threads[index] = &pb.NativeThread{Tid: uint32(thread.TID), Name: cleanText(thread.Name)}
@@ -172,11 +174,11 @@ func (p *process) loadModule(mapping *Mapping) *module {
 		content := make([]byte, min(mapping.End-mapping.Start, maxVDSOSize))
 		size, _ := p.memory.ReadAt(content, int64(mapping.Start))
 		if file, err := parseFile(content[:size]); err == nil {
-			return p.internModule(file)
+			return p.internModule(file, mapping.Path)
 		}
 		return nil
 	}
-	file, info, err := OpenFile(p.root, mapping.Path)
+	file, info, err := OpenFile(p.files.root, mapping.Path)
 	if err != nil {
 		return nil
 	}
@@ -185,28 +187,22 @@ func (p *process) loadModule(mapping *Mapping) *module {
 	key := [2]any{status.Dev, status.Ino}
 	if p.modules[key] == nil {
 		if mapped, err := mapFile(file); err == nil {
-			p.modules[key] = p.internModule(mapped)
+			p.modules[key] = p.internModule(mapped, mapping.Path)
 		}
 	}
 	return p.modules[key]
 }
 
 // internModule returns the module of an earlier copy of file, or a new one.
-func (p *process) internModule(file *mappedFile) *module {
+func (p *process) internModule(file *mappedFile, filePath string) *module {
+	files := &p.files
 	buildID := file.readBuildID()
 	if buildID == nil {
-		return newModule(file, file)
+		return newModule(file, files.findDebugFile(file, filePath), files)
 	}
 	key := [2]any{len(file.content), string(buildID)}
 	if p.modules[key] == nil {
-		debugFile := file
-		if separate, _, err := OpenFile(p.root, getDebugFilePath(buildID)); err == nil {
-			defer separate.Close()
-			if mapped, err := mapFile(separate); err == nil {
-				debugFile = mapped
-			}
-		}
-		p.modules[key] = newModule(file, debugFile)
+		p.modules[key] = newModule(file, files.findDebugFile(file, filePath), files)
 	}
 	return p.modules[key]
 }

@@ -25,7 +25,9 @@ func crashSubject(t testing.TB, flags string) (core *os.File, backtrace string) 
 		}
 	}
 	directory := t.TempDir()
-	script := `c++ $1 -pthread testdata/subject.cc -o "$0/subject" && gdb -nx -batch -ex run -ex "gcore $0/core" -ex bt "$0/subject"`
+	script := `c++ $1 -pthread testdata/subject.cc -o "$0/subject" &&
+		case $1 in *-DDEBUG_LINK*) objcopy --only-keep-debug "$0/subject" "$0/subject.debug" && objcopy -S --add-gnu-debuglink="$0/subject.debug" "$0/subject" ;; esac &&
+		gdb -nx -batch -ex run -ex "gcore $0/core" -ex bt "$0/subject"`
 	output, err := exec.Command("sh", "-c", script, directory, flags).CombinedOutput()
 	require.NoError(t, err, string(output))
 	core, err = os.Open(filepath.Join(directory, "core"))
@@ -46,7 +48,10 @@ func unwindCore(t testing.TB, core *os.File) []*pb.NativeThread {
 // GDB also infers the frames of tail calls, so the subject has none, and the C library's frames are left out.
 func TestLinesMatchGDB(t *testing.T) {
 	position := regexp.MustCompile(`(?m)^#.* at \S*(/c\+\+/\S+|/subject.cc):(\d+)$`)
-	for _, flags := range []string{"-g -O0", "-g -O2 -fno-optimize-sibling-calls", "-g -O1 -flto -static-libstdc++ -ffunction-sections -Wl,--gc-sections", "-gdwarf-4 -gz -O1"} {
+	for _, flags := range []string{
+		"-g -O0", "-g -O2 -fno-optimize-sibling-calls", "-g -O1 -flto -static-libstdc++ -ffunction-sections -Wl,--gc-sections", "-gdwarf-4 -gz -O1",
+		"-g -O1 -DDEBUG_LINK", "-g -O1 -DDEBUG_LINK -Wl,--build-id=none", "-g -gsplit-dwarf -O2 -fno-optimize-sibling-calls", "-g -gsplit-dwarf -O1 -fno-inline-functions-called-once",
+	} {
 		t.Run(flags, func(t *testing.T) {
 			t.Parallel()
 			core, backtrace := crashSubject(t, flags)
