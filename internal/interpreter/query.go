@@ -97,13 +97,13 @@ func (t *Thread) listGlobals(frame guard.Frame) []value.Variable {
 }
 
 // listArtifacts returns each artifact that the variables of frames can reach, named after the
-// first variable that reaches it.
+// first variable that reaches it, and after its frame if an inner one has used that name.
 func (t *Thread) listArtifacts(frames []guard.Frame) []value.Variable {
 	var artifacts []value.Variable
 	isListed := map[value.Identity]bool{}
-	visitCount := 0
+	nameCounts, visitCount := map[string]int{}, 0
 	errLimit := errors.New("the limit is reached")
-	for _, frame := range frames {
+	for frameIndex, frame := range frames {
 		for _, local := range t.listLocals(frame) {
 			err := guard.VisitReachable([]starlark.Value{local.Value}, func(v starlark.Value, _ bool) error {
 				if artifact, isArtifact := v.(value.Artifact); isArtifact && !isListed[artifact.GetIdentity()] {
@@ -111,6 +111,9 @@ func (t *Thread) listArtifacts(frames []guard.Frame) []value.Variable {
 					name := local.Name
 					if _, isDirect := local.Value.(value.Artifact); !isDirect {
 						name = fmt.Sprintf("%.6x in %s", artifact.Ref.GetDigest(), local.Name)
+					}
+					if nameCounts[name]++; nameCounts[name] > 1 {
+						name = fmt.Sprintf("%s (frame %d)", name, frameIndex)
 					}
 					artifacts = append(artifacts, value.Variable{Name: name, Value: artifact})
 				}

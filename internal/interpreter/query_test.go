@@ -1,6 +1,7 @@
 package interpreter
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -123,5 +124,18 @@ func TestCompletions(t *testing.T) {
 			}
 			require.Equal(t, expected, names, text)
 		}
+	})
+}
+
+func TestArtifactsInVariablesOfOneNameHaveDistinctNames(t *testing.T) {
+	f := newFixture(t, `
+def link(source):
+    breakpoint()
+def main():
+    source = get_source("a")
+    link(get_source("lib.star"))`, "lib.star", "")
+	f.runWithInspection(func(Trap) {
+		artifacts := f.listChildren(&pb.Query{Root: &pb.Query_Artifacts{Artifacts: true}})
+		require.Regexp(t, `^source=Artifact\(.*\nsource \(frame 1\)=Artifact\(`, strings.Join(artifacts, "\n"))
 	})
 }
