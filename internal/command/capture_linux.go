@@ -108,17 +108,6 @@ func (s *stableState) runOperation(ctx context.Context, operation func()) error 
 	}
 }
 
-// parseInnerID returns the id in a supervisor's PID namespace, from the line name of a status file.
-func parseInnerID(status []byte, name string) int {
-	_, rest, _ := bytes.Cut(status, []byte("\n"+name))
-	line, _, _ := bytes.Cut(rest, []byte("\n"))
-	ids, _ := parseIntegers(strings.Fields(string(line)))
-	if len(ids) == 0 {
-		return 0
-	}
-	return ids[min(1, len(ids)-1)]
-}
-
 // readProcess reads what the threads of a process share. thread is its first one that has not exited.
 func readProcess(thread threadStatus, status []byte, state *stableState, mappingsName string) (*capturedProcess, error) {
 	stat, err := readKernelFile(fmt.Sprintf("/proc/%d/stat", thread.pid))

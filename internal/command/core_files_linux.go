@@ -19,7 +19,7 @@ import (
 	"allstop/internal/native"
 )
 
-// The stack of a crash comes from the kernel's core file, or else from that of a crashWatcher.
+// The stack of a crash comes from the kernel's core file, or else from that of a crashRecorder.
 
 // maxCoreCount bounds the core files of one command that are shown. The newest are chosen.
 const maxCoreCount = 8
@@ -107,8 +107,8 @@ func (p *linuxPlatform) findCoreFiles(ctx context.Context, c *Command, state *st
 	}
 	defer root.Close()
 	pattern, cause := readCorePattern(), errors.New("the process has disabled core files, or a file or directory of that name exists")
-	if tree, _ := c.tree.(*supervisedTree); tree != nil && tree.watcher != nil {
-		crashes, failure := tree.watcher.listCrashes()
+	if tree, _ := c.tree.(*supervisedTree); tree != nil && tree.crashes != nil {
+		crashes, failure := tree.crashes.listCrashes()
 		for _, crash := range crashes {
 			result.processes = append(result.processes, &capturedProcess{savedProcess: crash})
 		}

@@ -27,10 +27,9 @@ type job struct {
 	streams []*os.File
 	// outputReader is nil unless request.AwaitsOutputEnd is set. It is never read.
 	outputReader *os.File
-	// replyFiles accompany the reply to the preparation.
-	replyFiles []*os.File
-	// launcherTID is supervisorReply.LauncherTID.
-	launcherTID int
+	// preparation is the reply to the preparation, which replyFiles accompany.
+	preparation supervisorReply
+	replyFiles  []*os.File
 	// started and killed close at the agent's request, and done after the last reply.
 	started, killed, done chan struct{}
 	// finished delivers the end of the first process once the output has ended too, or the failure to create that process.
@@ -73,14 +72,14 @@ func (j *job) superviseCommand() {
 	if err == nil && j.IsIsolated {
 		err = <-launcher.submitOperation(j.mountView)
 	}
-	if err == nil && (j.request.IsObserved || j.launcherTID != 0) {
+	if err == nil && (j.request.IsObserved || j.preparation.NeedsCrashRecorder) {
 		err = <-launcher.submitOperation(j.installFilter)
 	}
 	if err != nil {
-		j.sendReply(supervisorReply{Error: err.Error()})
+		j.sendReply(supervisorReply{Error: err.Error(), IsUnobservable: j.preparation.IsUnobservable})
 		return
 	}
-	j.sendReply(supervisorReply{LauncherTID: j.launcherTID}, j.replyFiles...)
+	j.sendReply(j.preparation, j.replyFiles...)
 	closeFiles(j.replyFiles)
 	select {
 	case <-j.started:
@@ -143,15 +142,14 @@ func (j *job) signalProcessGroup(signal unix.Signal) {
 
 func (j *job) mountView() error {
 	if err := mountRoots(j.request, j.Sandbox.mountView); err != nil {
+		j.preparation.IsUnobservable = j.request.Overlay != nil
 		return err
 	}
 	j.memory.watchSharedMemory(sharedMemoryPath)
 	if j.request.Session != nil {
 		return j.completeSessionView()
 	}
-	if !j.canKernelWriteCore() {
-		j.launcherTID = unix.Gettid()
-	}
+	j.preparation.NeedsCrashRecorder = !j.canKernelWriteCore()
 	return nil
 }
 

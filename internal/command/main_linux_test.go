@@ -38,6 +38,8 @@ func TestMain(m *testing.M) {
 		runAllocator(os.Args[1])
 	case "client":
 		runClient(os.Args[1], os.Args[2], os.Args[3])
+	case "filter":
+		runBelowFilter(os.Args[1], os.Args[2:])
 	case "executor":
 		runExecutor()
 	}

@@ -138,6 +138,34 @@ func readThreadState(path string) (threadState, error) {
 	return stateRunning, nil
 }
 
+// readThreadStatus returns nil if the thread has exited.
+func readThreadStatus(tid int) []byte {
+	status, _ := readKernelFile(threadStatus{pid: tid, tid: tid}.getPath() + "status")
+	return status
+}
+
+// parseIDs returns the ids in the line name of a status file: one for each PID namespace, the outermost first. It returns a 0 for none.
+func parseIDs(status []byte, name string) []int {
+	_, rest, _ := bytes.Cut(status, []byte("\n"+name))
+	line, _, _ := bytes.Cut(rest, []byte("\n"))
+	if ids, _ := parseIntegers(strings.Fields(string(line))); len(ids) > 0 {
+		return ids
+	}
+	return []int{0}
+}
+
+// parseInnerID returns the id in a supervisor's PID namespace.
+func parseInnerID(status []byte, name string) int {
+	ids := parseIDs(status, name)
+	return ids[min(1, len(ids)-1)]
+}
+
+// parseInnermostID returns the id that a thread has for itself.
+func parseInnermostID(status []byte) int {
+	ids := parseIDs(status, "NSpid:")
+	return ids[len(ids)-1]
+}
+
 // hasSignal reports whether the set in the line name of a status file has signal.
 func hasSignal(status []byte, name string, signal unix.Signal) bool {
 	var set uint64

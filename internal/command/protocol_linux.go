@@ -47,7 +47,7 @@ type prepareRequest struct {
 	ThreadLimits threadLimits
 	Overlay      *Overlay
 	CorePattern  corePattern
-	// IsObserved requests a seccomp listener, as the last descriptor of the reply.
+	// IsObserved requests the interception of all calls that name a path.
 	IsObserved bool
 	// Session is nil for a command of a build.
 	Session *sessionView
@@ -56,8 +56,11 @@ type prepareRequest struct {
 type supervisorReply struct {
 	// Error is accompanied by Exit.Code if it is a ProgramError.
 	Error string
-	// LauncherTID, unless 0, asks the agent to watch for crashes. A seccomp listener then accompanies the reply to the preparation.
-	LauncherTID int
+	// IsUnobservable accompanies the Error of a preparation if the host has refused the overlay or the filter.
+	IsUnobservable bool
+	// LauncherTID, unless 0, asks the agent for a watcher. With HasListener, the last descriptor of the reply is a seccomp listener.
+	LauncherTID                     int
+	HasListener, NeedsCrashRecorder bool
 	// PID is that of the first process, in the supervisor's PID namespace.
 	PID      int
 	HasEnded bool
@@ -133,6 +136,14 @@ func (s *messageSocket) takeFiles() []*os.File {
 	files := s.receivedFiles
 	s.receivedFiles = nil
 	return files
+}
+
+// takeLastFile is takeFiles for the newest descriptor, and returns nil if there is none.
+func (s *messageSocket) takeLastFile() (file *os.File) {
+	if last := len(s.receivedFiles) - 1; last >= 0 {
+		file, s.receivedFiles = s.receivedFiles[last], s.receivedFiles[:last]
+	}
+	return file
 }
 
 // Read implements io.Reader for the decoder, and keeps the descriptors that arrive with the bytes.

@@ -39,7 +39,9 @@ type tracer struct {
 	// outcomes maps a tid to true if it will stop before it runs user code, and to false if it cannot be traced.
 	outcomes map[int]bool
 	// watcher is nil if each thread is detached at the end of its stop.
-	watcher *crashWatcher
+	watcher *watcher
+	// leavingTIDs holds the threads that are detached at the end of their next stop despite a watcher.
+	leavingTIDs map[int]bool
 }
 
 type traceStop struct {
@@ -51,7 +53,7 @@ type traceStop struct {
 func (s traceStop) getEvent() int { return int(s.status >> 16) }
 
 func newTracer(supervisorPID int) *tracer {
-	return &tracer{supervisorPID: supervisorPID, hasOperations: wakeup.NewSignal(), outcomes: map[int]bool{}}
+	return &tracer{supervisorPID: supervisorPID, hasOperations: wakeup.NewSignal(), outcomes: map[int]bool{}, leavingTIDs: map[int]bool{}}
 }
 
 func callPtrace(request, tid, data int) error {
@@ -153,13 +155,13 @@ func (t *tracer) recordEvent(stop traceStop) {
 	t.stops = slices.DeleteFunc(t.stops, func(earlier traceStop) bool { return earlier.tid == stop.tid })
 	switch {
 	case !stop.status.Stopped():
+		delete(t.leavingTIDs, stop.tid)
+	case t.watcher != nil && t.watcher.handleStop(stop):
+		t.stops, t.holdCount = append(t.stops, stop), t.holdCount+1
 	case t.watcher != nil && stop.tid == t.watcher.launcherTID:
 		t.endStopLocked(stop)
 	default:
 		t.stops = append(t.stops, stop)
-		if t.watcher != nil && t.watcher.handleStop(stop) {
-			t.holdCount++
-		}
 	}
 }
 
@@ -181,9 +183,14 @@ func (t *tracer) endStopLocked(stop traceStop) {
 	if stop.getEvent() == 0 {
 		signal = int(stop.status.StopSignal())
 	}
+	isGroupStop := stop.getEvent() == unix.PTRACE_EVENT_STOP && stop.status.StopSignal() != unix.SIGTRAP
+	switch {
+	case isGroupStop && t.watcher != nil && !t.watcher.hasListener:
+		request = unix.PTRACE_LISTEN
 	// A process that has stopped itself leaves the watch, because /proc would show its state as that of a traced one.
-	if isGroupStop := stop.getEvent() == unix.PTRACE_EVENT_STOP && stop.status.StopSignal() != unix.SIGTRAP; isGroupStop || t.watcher == nil {
+	case isGroupStop, t.watcher == nil, t.leavingTIDs[stop.tid]:
 		request = unix.PTRACE_DETACH
+		delete(t.leavingTIDs, stop.tid)
 	}
 	_ = callPtrace(request, stop.tid, signal) // This fails if the thread has been killed.
 }
@@ -235,15 +242,24 @@ func (t *tracer) getOutcomes() map[int]bool {
 	return maps.Clone(t.outcomes)
 }
 
-// detachThreads returns once no thread is traced. One in vfork cannot stop yet, and is detached before it runs again.
-func (t *tracer) detachThreads() {
+func (t *tracer) setWatcher(w *watcher) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watcher = w
+}
+
+// detachThreads returns once no thread for which isSelected holds is traced. One in vfork cannot stop yet, and is detached before it runs again.
+func (t *tracer) detachThreads(isSelected func(tid int) bool) {
 	for startTime, isTraced := time.Now(), true; isTraced; sleepBetweenPolls(time.Since(startTime)) {
 		isTraced = false
 		<-t.submitOperation(func() {
 			threads, _ := listDescendantThreads(t.supervisorPID)
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
 			for _, thread := range threads {
-				if unix.PtraceInterrupt(thread.tid) == nil && thread.state != stateInVfork && thread.state != stateExited {
-					isTraced = true
+				if isSelected(thread.tid) && unix.PtraceInterrupt(thread.tid) == nil {
+					t.leavingTIDs[thread.tid] = true
+					isTraced = isTraced || thread.state != stateInVfork && thread.state != stateExited
 				}
 			}
 		})

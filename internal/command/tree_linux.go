@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
+	"allstop/internal/intercept"
 	"allstop/internal/limits"
 	"allstop/internal/wakeup"
 
@@ -36,8 +36,8 @@ type supervisedTree struct {
 	tracer     *tracer
 	// stopsReleased is the result of tracer.releaseStops at the last thaw.
 	stopsReleased <-chan struct{}
-	// watcher is nil if the kernel writes the core files, or nobody does.
-	watcher *crashWatcher
+	// crashes is nil if the kernel writes the core files, or nobody does.
+	crashes *crashRecorder
 	// stderr is nil if the output is merged, and both are if the command has the caller's streams.
 	stdout, stderr *outputPipe
 	exit           chan Exit
@@ -90,7 +90,9 @@ func (t *supervisedTree) sendPreparation(request *prepareRequest, streams []*os.
 	}
 	t.tracer = newTracer(t.supervisor.process.Process.Pid)
 	if reply, err = t.supervisor.exchangeMessages(supervisorRequest{Prepare: request}, streams...); err != nil {
-		t.isSupervisorBroken = true
+		if t.isSupervisorBroken = true; reply.IsUnobservable {
+			err = fmt.Errorf("%w: %w", intercept.ErrUnavailable, err)
+		}
 		return reply, fmt.Errorf("prepare %q: %w", t.program, err)
 	}
 	if request.AwaitsOutputEnd {
@@ -100,6 +102,9 @@ func (t *supervisedTree) sendPreparation(request *prepareRequest, streams []*os.
 }
 
 func (t *supervisedTree) prepareSandboxed(process Process) error {
+	if !t.platform.isIsolated() && (process.Overlay != nil || process.Observer != nil) {
+		return fmt.Errorf("%w: it has no namespaces", intercept.ErrUnavailable)
+	}
 	if err := normalizeDirectory(t.directory, t.platform.account); err != nil {
 		return fmt.Errorf("set the modes and times of the command's files: %w", err)
 	}
@@ -123,11 +128,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 		return err
 	}
 	if reply.LauncherTID != 0 {
-		t.watcher = watchCrashes(t.tracer, t.directory, reply.LauncherTID)
-		process.Observer = watchedObserver{process.Observer, sync.OnceFunc(t.watcher.detachThreads)}
-	}
-	if process.Observer != nil {
-		return t.serveObserver(request.WorkPath, process.Observer)
+		return t.startWatcher(reply, request.WorkPath, process.Observer)
 	}
 	return nil
 }
@@ -275,13 +276,13 @@ func (t *supervisedTree) readOutput() (stdout, stderr []byte) {
 
 func (t *supervisedTree) releaseResources() {
 	if t.hasDaemons {
-		t.tracer.detachThreads()
+		t.tracer.detachThreads(func(int) bool { return true })
 	}
 	if t.tracer != nil {
 		t.tracer.close()
 	}
-	if t.watcher != nil {
-		t.watcher.close()
+	if t.crashes != nil {
+		t.crashes.close()
 	}
 	switch {
 	case t.hasSurvivors:

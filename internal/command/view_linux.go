@@ -3,7 +3,6 @@ package command
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"allstop/internal/filetree"
-	"allstop/internal/intercept"
 )
 
 func (p *linuxPlatform) describeSandbox() Sandbox {
@@ -50,40 +48,6 @@ func (s *sandbox) newHostFilter(argv, env []string) func(string) bool {
 		}
 		return !isWithin("/dev") && !slices.ContainsFunc(privatePaths, isWithin) || slices.ContainsFunc(namedEntries, isWithin)
 	}
-}
-
-// serveObserver passes the calls of a prepared command to observer, until its launcher thread has exited.
-func (t *supervisedTree) serveObserver(workPath string, observer intercept.Handler) error {
-	socket := t.supervisor.socket
-	last := len(socket.receivedFiles) - 1
-	if last < 0 {
-		t.isSupervisorBroken = true
-		return errors.New("the seccomp listener has not arrived; the agent may have too many open files")
-	}
-	listener := socket.receivedFiles[last]
-	socket.receivedFiles = socket.receivedFiles[:last]
-	go func() {
-		if err := intercept.ServeListener(listener, workPath, observer); err != nil {
-			slog.Error("cannot observe a command", "program", t.program, "error", errors.Join(err, observer.HandleUnobservable(err)))
-		}
-	}()
-	return nil
-}
-
-// installFilter runs on the launcher thread, and must be its last step before the start.
-func (j *job) installFilter() error {
-	install := intercept.InstallTraceFilter
-	if j.request.IsObserved {
-		install = intercept.InstallFilter
-	}
-	listener, err := install()
-	if err == nil {
-		j.replyFiles = append(j.replyFiles, listener)
-	} else if !j.request.IsObserved {
-		// The command then runs without a watcher.
-		j.launcherTID, err = 0, nil
-	}
-	return err
 }
 
 // mountRoots calls mountSandbox, which hides the layers, and then mounts the overlay of request, if it has one.

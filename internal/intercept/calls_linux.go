@@ -11,6 +11,12 @@ import (
 // lastKnownCall is the newest system call that callTable accounts for. Later ones fail as under Linux 6.10.
 const lastKnownCall = unix.SYS_MSEAL
 
+// multiplexedSocketCall is the key of socketcall in callTable. No native call has this number.
+const multiplexedSocketCall = lastKnownCall + 1
+
+// multiplexedSocketCalls maps the first argument of socketcall to a native call.
+var multiplexedSocketCalls = map[uint32]uint32{1: unix.SYS_SOCKET, 2: unix.SYS_BIND, 3: unix.SYS_CONNECT}
+
 // noArgument is the index of an argument that a call does not have.
 const noArgument = -1
 
@@ -28,10 +34,13 @@ type callKind int
 
 const (
 	kindPaths callKind = iota
+	kindOpen
 	kindChangeDirectory
 	kindSocket
 	kindSocketAddress
-	kindSignalAction
+	// kindMultiplexedSocket has the kind of socket call and the address of its arguments.
+	kindMultiplexedSocket
+	kindTrace
 	// kindMount changes what paths mean.
 	kindMount
 	// kindRefused fails with ENOSYS, after which programs use older calls.
@@ -94,7 +103,7 @@ var listedDescriptor = pathArgument{directoryIndex: 0, pathIndex: noArgument, ef
 // callTable maps the number of each intercepted call to its description.
 var callTable = func() map[uint32]callDescription {
 	table := map[uint32]callDescription{
-		unix.SYS_OPENAT:            describePaths(newPathAt(0, 0).addFlags(2, applyOpenFlags)),
+		unix.SYS_OPENAT:            {kindOpen, []pathArgument{newPathAt(0, 0).addFlags(2, applyOpenFlags)}},
 		unix.SYS_NEWFSTATAT:        describePaths(newPathAt(0, 0).addFlags(3, applyNoFollowFlag)),
 		unix.SYS_STATX:             describePaths(newPathAt(0, 0).addFlags(2, applyNoFollowFlag)),
 		unix.SYS_FACCESSAT:         describePaths(newPathAt(0, FollowsLink)),
@@ -131,7 +140,8 @@ var callTable = func() map[uint32]callDescription {
 		unix.SYS_SOCKET:            {kind: kindSocket},
 		unix.SYS_BIND:              {kind: kindSocketAddress},
 		unix.SYS_CONNECT:           {kind: kindSocketAddress},
-		unix.SYS_RT_SIGACTION:      {kind: kindSignalAction},
+		multiplexedSocketCall:      {kind: kindMultiplexedSocket},
+		unix.SYS_PTRACE:            {kind: kindTrace},
 		unix.SYS_CHROOT:            {kind: kindMount},
 		unix.SYS_MOUNT:             {kind: kindMount},
 		unix.SYS_MOVE_MOUNT:        {kind: kindMount},

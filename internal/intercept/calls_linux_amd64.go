@@ -2,12 +2,17 @@ package intercept
 
 import "golang.org/x/sys/unix"
 
-const nativeArchitecture = unix.AUDIT_ARCH_X86_64
+const (
+	nativeArchitecture = unix.AUDIT_ARCH_X86_64
+	compatArchitecture = unix.AUDIT_ARCH_I386
+	// compatSocketCall is socketcall, which multiplexes the socket calls of 32-bit programs.
+	compatSocketCall = 102
+)
 
 // legacyCalls are those that newer architectures lack.
 var legacyCalls = map[uint32]callDescription{
-	unix.SYS_OPEN:      describePaths(newPath(0, 0).addFlags(1, applyOpenFlags)),
-	unix.SYS_CREAT:     describePaths(newPath(0, Writes|FollowsLink)),
+	unix.SYS_OPEN:      {kindOpen, []pathArgument{newPath(0, 0).addFlags(1, applyOpenFlags)}},
+	unix.SYS_CREAT:     {kindOpen, []pathArgument{newPath(0, Writes|FollowsLink)}},
 	unix.SYS_STAT:      describePaths(newPath(0, FollowsLink)),
 	unix.SYS_LSTAT:     describePaths(newPath(0, 0)),
 	unix.SYS_ACCESS:    describePaths(newPath(0, FollowsLink)),
@@ -26,4 +31,24 @@ var legacyCalls = map[uint32]callDescription{
 	unix.SYS_UTIME:     describePaths(newPath(0, modifiesAttributes|FollowsLink)),
 	unix.SYS_UTIMES:    describePaths(newPath(0, modifiesAttributes|FollowsLink)),
 	unix.SYS_FUTIMESAT: describePaths(newPathAt(0, modifiesAttributes|FollowsLink)),
+}
+
+// compatCalls maps a call of a 32-bit program to the native one whose paths and flags are in the same arguments.
+var compatCalls = map[uint32]uint32{
+	5: unix.SYS_OPEN, 8: unix.SYS_CREAT, 9: unix.SYS_LINK, 10: unix.SYS_UNLINK, 11: unix.SYS_EXECVE,
+	12: unix.SYS_CHDIR, 14: unix.SYS_MKNOD, 15: unix.SYS_CHMOD, 16: unix.SYS_LCHOWN, 18: unix.SYS_STAT,
+	21: unix.SYS_MOUNT, 26: unix.SYS_PTRACE, 30: unix.SYS_UTIME, 33: unix.SYS_ACCESS, 38: unix.SYS_RENAME,
+	39: unix.SYS_MKDIR, 40: unix.SYS_RMDIR, 61: unix.SYS_CHROOT, 83: unix.SYS_SYMLINK, 84: unix.SYS_LSTAT,
+	85: unix.SYS_READLINK, 89: unix.SYS_GETDENTS, 92: unix.SYS_TRUNCATE, 99: unix.SYS_STATFS, 106: unix.SYS_STAT,
+	107: unix.SYS_LSTAT, 133: unix.SYS_FCHDIR, 141: unix.SYS_GETDENTS, 182: unix.SYS_CHOWN, 193: unix.SYS_TRUNCATE,
+	195: unix.SYS_STAT, 196: unix.SYS_LSTAT, 198: unix.SYS_LCHOWN, 212: unix.SYS_CHOWN, 217: unix.SYS_PIVOT_ROOT,
+	220: unix.SYS_GETDENTS64, 226: unix.SYS_SETXATTR, 227: unix.SYS_LSETXATTR, 229: unix.SYS_GETXATTR, 230: unix.SYS_LGETXATTR,
+	232: unix.SYS_LISTXATTR, 233: unix.SYS_LLISTXATTR, 235: unix.SYS_REMOVEXATTR, 236: unix.SYS_LREMOVEXATTR, 268: unix.SYS_STATFS,
+	271: unix.SYS_UTIMES, 292: unix.SYS_INOTIFY_ADD_WATCH, 295: unix.SYS_OPENAT, 296: unix.SYS_MKDIRAT, 297: unix.SYS_MKNODAT,
+	298: unix.SYS_FCHOWNAT, 299: unix.SYS_FUTIMESAT, 300: unix.SYS_NEWFSTATAT, 301: unix.SYS_UNLINKAT, 302: unix.SYS_RENAMEAT,
+	303: unix.SYS_LINKAT, 304: unix.SYS_SYMLINKAT, 305: unix.SYS_READLINKAT, 306: unix.SYS_FCHMODAT, 307: unix.SYS_FACCESSAT,
+	320: unix.SYS_UTIMENSAT, 341: unix.SYS_NAME_TO_HANDLE_AT, 353: unix.SYS_RENAMEAT2, 358: unix.SYS_EXECVEAT, 359: unix.SYS_SOCKET,
+	361: unix.SYS_BIND, 362: unix.SYS_CONNECT, 383: unix.SYS_STATX, 412: unix.SYS_UTIMENSAT, 425: unix.SYS_IO_URING_SETUP,
+	428: unix.SYS_OPEN_TREE, 429: unix.SYS_MOVE_MOUNT, 437: unix.SYS_OPENAT2, 439: unix.SYS_FACCESSAT2, 452: unix.SYS_FCHMODAT2,
+	compatSocketCall: multiplexedSocketCall,
 }

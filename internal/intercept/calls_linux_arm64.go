@@ -2,6 +2,13 @@ package intercept
 
 import "golang.org/x/sys/unix"
 
-const nativeArchitecture = unix.AUDIT_ARCH_AARCH64
+const (
+	nativeArchitecture = unix.AUDIT_ARCH_AARCH64
+	// compatArchitecture matches no call, so 32-bit programs are unobservable.
+	compatArchitecture = 0
+)
 
-var legacyCalls map[uint32]callDescription
+var (
+	legacyCalls map[uint32]callDescription
+	compatCalls map[uint32]uint32
+)

@@ -3,7 +3,8 @@
 package intercept
 
 import (
-	"fmt"
+	"errors"
+	"iter"
 	"maps"
 	"os"
 	"slices"
@@ -33,42 +34,110 @@ func guardBlock(comparison uint16, operand uint32, block ...unix.SockFilter) []u
 	return append([]unix.SockFilter{{Code: unix.BPF_JMP | comparison | unix.BPF_K, K: operand, Jf: uint8(len(block))}}, block...)
 }
 
-var getFilter = sync.OnceValue(func() []unix.SockFilter {
-	allow, notify := returnAction(unix.SECCOMP_RET_ALLOW), returnAction(unix.SECCOMP_RET_USER_NOTIF)
-	refuse := returnAction(unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS))
-	native := append([]unix.SockFilter{loadWord(numberOffset)}, guardBlock(unix.BPF_JGT, lastKnownCall, refuse)...)
-	for _, number := range slices.Sorted(maps.Keys(callTable)) {
-		block := []unix.SockFilter{loadWord(firstArgumentOffset)}
-		switch callTable[number].kind {
-		case kindRefused:
-			block = []unix.SockFilter{refuse}
-		case kindSocket:
-			block = append(slices.Concat(block, guardBlock(unix.BPF_JEQ, unix.AF_INET, notify), guardBlock(unix.BPF_JEQ, unix.AF_INET6, notify)), allow)
-		case kindSignalAction:
-			block = append(slices.Concat(block, guardBlock(unix.BPF_JEQ, uint32(unix.SIGCHLD), notify)), allow)
-		default:
-			block = []unix.SockFilter{notify}
-		}
-		native = append(native, guardBlock(unix.BPF_JEQ, number, block...)...)
-	}
-	return slices.Concat([]unix.SockFilter{loadWord(architectureOffset)},
-		guardBlock(unix.BPF_JEQ, nativeArchitecture, append(native, allow)...), []unix.SockFilter{notify})
-})
-
-// InstallFilter intercepts the calls of the calling thread, which needs no_new_privs, and of its future children.
-// They block until another process passes listener to ServeListener.
-func InstallFilter() (listener *os.File, err error) {
-	return installFilter(getFilter())
+// guardArchitecture is guardBlock for the architecture of the call, and for a block of any length.
+func guardArchitecture(architecture uint32, block []unix.SockFilter) []unix.SockFilter {
+	return append([]unix.SockFilter{
+		loadWord(architectureOffset),
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: architecture, Jt: 1},
+		{Code: unix.BPF_JMP | unix.BPF_JA, K: uint32(len(block))},
+	}, block...)
 }
 
-func installFilter(instructions []unix.SockFilter) (listener *os.File, err error) {
-	instructions = slices.Concat(traceFilter, instructions)
+var (
+	allowCall  = returnAction(unix.SECCOMP_RET_ALLOW)
+	refuseCall = returnAction(unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS))
+)
+
+// selectFirstArguments returns instructions that end with report if the first argument is among values.
+func selectFirstArguments(report unix.SockFilter, values ...uint32) []unix.SockFilter {
+	block := []unix.SockFilter{loadWord(firstArgumentOffset)}
+	for _, value := range values {
+		block = append(block, guardBlock(unix.BPF_JEQ, value, report)...)
+	}
+	return append(block, allowCall)
+}
+
+// filterCall returns the instructions for a call of callTable.
+func filterCall(number uint32, report unix.SockFilter) []unix.SockFilter {
+	switch callTable[number].kind {
+	case kindRefused:
+		return []unix.SockFilter{refuseCall}
+	case kindSocket:
+		return selectFirstArguments(report, unix.AF_INET, unix.AF_INET6)
+	case kindMultiplexedSocket:
+		return selectFirstArguments(report, slices.Sorted(maps.Keys(multiplexedSocketCalls))...)
+	case kindTrace:
+		return selectFirstArguments(report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE)
+	default:
+		return []unix.SockFilter{report}
+	}
+}
+
+// buildFilter returns a filter that ends with action for the calls that a Server gets: those of ptrace, and with reportsPaths all of callTable.
+func buildFilter(action uint32, reportsPaths bool) []unix.SockFilter {
+	report := returnAction(action)
+	filterArchitecture := func(architecture uint32, numbers iter.Seq[uint32]) []unix.SockFilter {
+		block := []unix.SockFilter{loadWord(numberOffset)}
+		if reportsPaths {
+			block = append(block, guardBlock(unix.BPF_JGT, lastKnownCall, refuseCall)...)
+		}
+		for _, number := range slices.Sorted(numbers) {
+			if native, _ := translateCall(architecture, number); reportsPaths || native == unix.SYS_PTRACE {
+				block = append(block, guardBlock(unix.BPF_JEQ, number, filterCall(native, report)...)...)
+			}
+		}
+		return guardArchitecture(architecture, append(block, allowCall))
+	}
+	filter := slices.Concat(filterArchitecture(nativeArchitecture, maps.Keys(callTable)), filterArchitecture(compatArchitecture, maps.Keys(compatCalls)))
+	if reportsPaths {
+		return append(filter, report)
+	}
+	return append(filter, allowCall)
+}
+
+// translateCall returns the key of a call in callTable, and whether it has one.
+func translateCall(architecture, number uint32) (native uint32, isKnown bool) {
+	if architecture == compatArchitecture {
+		native, isKnown = compatCalls[number]
+		return native, isKnown
+	}
+	_, isKnown = callTable[number]
+	return number, isKnown && architecture == nativeArchitecture
+}
+
+var getListenerFilter = sync.OnceValue(func() []unix.SockFilter { return buildFilter(unix.SECCOMP_RET_USER_NOTIF, true) })
+
+// InstallFilter intercepts the calls of the calling thread, which needs no_new_privs, and of its future children.
+// They block until another process passes listener to Server.ServeListener. The kernel allows a thread one listener. If it has one,
+// listener is nil, and the calls need a tracer with PTRACE_O_TRACESECCOMP that uses Server.PrepareStoppedCall.
+func InstallFilter() (listener *os.File, err error) {
+	listener, err = installListener(getListenerFilter())
+	if errors.Is(err, unix.EBUSY) {
+		_, err = installFilter(buildFilter(unix.SECCOMP_RET_TRACE, true), 0)
+	}
+	return listener, err
+}
+
+// InstallTraceFilter intercepts only the calls with which a process becomes a tracer, and always returns a listener.
+func InstallTraceFilter() (listener *os.File, err error) {
+	return installListener(buildFilter(unix.SECCOMP_RET_USER_NOTIF, false))
+}
+
+func installListener(instructions []unix.SockFilter) (*os.File, error) {
+	descriptor, err := installFilter(instructions, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(descriptor, "seccomp listener"), nil
+}
+
+func installFilter(instructions []unix.SockFilter, flags uintptr) (descriptor uintptr, err error) {
 	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]}
 	// Without SPEC_ALLOW, kernels before Linux 5.16 slow the process down with speculation mitigations.
 	descriptor, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER,
-		unix.SECCOMP_FILTER_FLAG_NEW_LISTENER|unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
+		flags|unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
-		return nil, fmt.Errorf("this node cannot record what a command reads, which needs seccomp user notification: %w", errno)
+		return 0, os.NewSyscallError("seccomp", errno)
 	}
-	return os.NewFile(descriptor, "seccomp listener"), nil
+	return descriptor, nil
 }

@@ -1,8 +1,25 @@
 // Package intercept reports every system call of a process tree that names a path, before the kernel performs it.
 //
-// It uses seccomp user notification. A thread that waits for its report to be handled sleeps interruptibly, so it
-// can be frozen, traced and killed; it then repeats the call. journal/command-views.md has the alternatives.
+// It uses seccomp user notification, or ptrace on a host that has a listener already. A thread that waits for its
+// report to be handled can be frozen, traced and killed; it then repeats the call. journal/command-views.md and
+// journal/transparent-recording.md have the alternatives.
 package intercept
+
+import "errors"
+
+// ErrUnavailable is wrapped by the errors of a host on which no command can be observed.
+var ErrUnavailable = errors.New("this node cannot record what a command reads")
+
+// Config configures a Server.
+type Config struct {
+	// WorkingDirectory is where the first process changes to before it uses a relative path.
+	WorkingDirectory string
+	// Handler is nil if the filter reports only calls of ptrace.
+	Handler Handler
+	// ReleaseThread must end the tracing of a thread for which the command is about to become the tracer. That is the caller
+	// if innerTID is 0, and otherwise the thread with innerTID in the command's PID namespace.
+	ReleaseThread func(callerTID, innerTID int) error
+}
 
 // Effect is a set of things that a system call may do with its path, beside examining it.
 type Effect uint8

@@ -8,10 +8,25 @@ import (
 	"runtime"
 )
 
-var errUnsupported = fmt.Errorf("system calls cannot be intercepted on %s/%s", runtime.GOOS, runtime.GOARCH)
+var errUnsupported = fmt.Errorf("%w: system calls cannot be intercepted on %s/%s", ErrUnavailable, runtime.GOOS, runtime.GOARCH)
 
 // InstallFilter fails on this system.
 func InstallFilter() (*os.File, error) { return nil, errUnsupported }
 
+// InstallTraceFilter fails on this system.
+func InstallTraceFilter() (*os.File, error) { return nil, errUnsupported }
+
+// Server gets no call on this system.
+type Server struct{}
+
+// NewServer returns a Server.
+func NewServer(Config) *Server { return &Server{} }
+
 // ServeListener fails on this system.
-func ServeListener(*os.File, string, Handler) error { return errUnsupported }
+func (*Server) ServeListener(*os.File) error { return errUnsupported }
+
+// PrepareStoppedCall fails on this system.
+func (*Server) PrepareStoppedCall(int) func() error { return func() error { return errUnsupported } }
+
+// UndoInterruption does nothing on this system.
+func (*Server) UndoInterruption(int, func() bool) {}

@@ -1,0 +1,140 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"allstop/internal/intercept"
+)
+
+// watcher keeps every thread of a command traced, in order to save its crashes or to hide the interception of its
+// calls. The agent is outside the command's PID namespace, so there TracerPid reads 0.
+// journal/failed-commands.md and journal/transparent-recording.md have the alternatives.
+type watcher struct {
+	tracer *tracer
+	// launcherTID is the supervisor's thread that forks the first process.
+	launcherTID int
+	server      *intercept.Server
+	// isObserved is set if the command has an Observer. Without hasListener, its calls arrive as stops, so no thread may be detached.
+	isObserved, hasListener bool
+	// crashes is nil if the kernel writes the core files.
+	crashes *crashRecorder
+}
+
+// watchOptions make the kernel trace the children of a traced thread.
+const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE
+
+// startWatcher follows the preparation of a command, and serves its calls until its launcher thread has exited.
+func (t *supervisedTree) startWatcher(reply supervisorReply, workPath string, observer intercept.Handler) error {
+	w := &watcher{tracer: t.tracer, launcherTID: findThread(t.tracer.supervisorPID, reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
+	w.server = intercept.NewServer(intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread})
+	if reply.NeedsCrashRecorder {
+		t.crashes = newCrashRecorder(t.tracer, t.directory)
+		w.crashes = t.crashes
+	}
+	if w.hasListener {
+		listener := t.supervisor.socket.takeLastFile()
+		if listener == nil {
+			t.isSupervisorBroken = true
+			return errors.New("the seccomp listener has not arrived; the agent may have too many open files")
+		}
+		go func() {
+			if err := w.server.ServeListener(listener); err != nil && observer != nil {
+				slog.Error("cannot observe a command", "program", t.program, "error", errors.Join(err, observer.HandleUnobservable(err)))
+			}
+		}()
+	}
+	t.tracer.setWatcher(w)
+	var err error
+	<-t.tracer.submitOperation(func() { err = callPtrace(unix.PTRACE_SEIZE, w.launcherTID, w.getOptions()) })
+	if err == nil {
+		return nil
+	}
+	t.tracer.setWatcher(nil)
+	err = fmt.Errorf("the agent may not trace the command: %w", err)
+	if w.crashes.recordFailure(err); w.isObserved {
+		t.isSupervisorBroken = true
+		return fmt.Errorf("%w: %w", intercept.ErrUnavailable, err)
+	}
+	return nil
+}
+
+// findThread returns the host's id of the thread of process pid that has innerTID in its PID namespace, or 0.
+func findThread(pid, innerTID int) int {
+	tids, _ := listThreadIDs(pid)
+	for _, tid := range slices.Backward(tids) {
+		if parseInnerID(readThreadStatus(tid), "NSpid:") == innerTID {
+			return tid
+		}
+	}
+	return 0
+}
+
+func (w *watcher) getOptions() int {
+	if w.hasListener {
+		return watchOptions
+	}
+	return watchOptions | unix.PTRACE_O_TRACESECCOMP
+}
+
+// handleStop runs on the tracer's thread. If it returns true, the tracer must hold its stops until a call of releaseStops.
+func (w *watcher) handleStop(stop traceStop) (isHeld bool) {
+	switch event := stop.getEvent(); {
+	case event == unix.PTRACE_EVENT_SECCOMP:
+		report := w.server.PrepareStoppedCall(stop.tid)
+		go func() {
+			defer w.tracer.releaseStops()
+			if report() != nil && stop.tid != w.launcherTID {
+				_ = unix.Kill(stop.tid, unix.SIGKILL) // It may have been killed already.
+			}
+		}()
+		return true
+	case stop.tid == w.launcherTID:
+	case event == unix.PTRACE_EVENT_STOP:
+		// The launcher thread cannot pass this option on, because its supervisor must outlive the agent.
+		_ = unix.PtraceSetOptions(stop.tid, w.getOptions()|unix.PTRACE_O_EXITKILL)
+	case event == 0:
+		if w.isObserved {
+			w.server.UndoInterruption(stop.tid, func() bool { return !hasSignal(readThreadStatus(stop.tid), "SigCgt:", stop.status.StopSignal()) })
+		}
+		return w.crashes != nil && w.crashes.handleSignal(stop)
+	}
+	return false
+}
+
+// releaseThread implements intercept.Config.ReleaseThread. A thread has only one tracer.
+func (w *watcher) releaseThread(callerTID, innerTID int) error {
+	if !w.hasListener {
+		return errors.New("it called ptrace, which the agent needs itself on a host that has a seccomp listener already")
+	}
+	w.crashes.recordFailure(errors.New("the command has used ptrace, so the agent has stopped watching the traced processes"))
+	w.tracer.detachThreads(func(tid int) bool {
+		if innerTID == 0 {
+			return tid == callerTID
+		}
+		return parseInnermostID(readThreadStatus(tid)) == innerTID
+	})
+	return nil
+}
+
+// installFilter runs on the launcher thread, and must be its last step before the start.
+func (j *job) installFilter() error {
+	install := intercept.InstallTraceFilter
+	if j.request.IsObserved {
+		install = intercept.InstallFilter
+	}
+	listener, err := install()
+	if err != nil && !j.request.IsObserved {
+		// The command then runs without a watcher.
+		return nil
+	}
+	j.preparation.LauncherTID, j.preparation.IsUnobservable = unix.Gettid(), err != nil
+	if j.preparation.HasListener = listener != nil; listener != nil {
+		j.replyFiles = append(j.replyFiles, listener)
+	}
+	return err
+}

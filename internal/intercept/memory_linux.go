@@ -1,0 +1,126 @@
+//go:build amd64 || arm64
+
+package intercept
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// memoryReader reads the arguments of calls from their processes.
+type memoryReader struct {
+	buffer [unix.PathMax]byte
+}
+
+// readMemory returns fewer than size bytes if the rest is not mapped. The result is valid until the next read.
+func (r *memoryReader) readMemory(tid int, address uint64, size int) ([]byte, error) {
+	size, err := unix.ProcessVMReadv(tid, []unix.Iovec{{Base: &r.buffer[0], Len: uint64(size)}},
+		[]unix.RemoteIovec{{Base: uintptr(address), Len: size}}, 0)
+	return r.buffer[:max(size, 0)], err
+}
+
+// readName returns the path as the caller has written it, or EFAULT for one that the kernel refuses too.
+func (r *memoryReader) readName(c *call, argument pathArgument) (string, error) {
+	if argument.pathIndex == noArgument {
+		return "", nil
+	}
+	const usualSize = 256
+	for _, size := range [...]int{usualSize, len(r.buffer)} {
+		content, err := r.readMemory(c.tid, c.arguments[argument.pathIndex], size)
+		if err != nil {
+			return "", err
+		}
+		if end := bytes.IndexByte(content, 0); end >= 0 {
+			return string(content[:end]), nil
+		}
+	}
+	return "", unix.EFAULT
+}
+
+// unpackSocketCall returns the call that socketcall performs. Its arguments are 0 if the kernel cannot read them either.
+func (r *memoryReader) unpackSocketCall(c call) call {
+	var words [3]uint32
+	content, _ := r.readMemory(c.tid, c.arguments[1], binary.Size(words))
+	_, _ = binary.Decode(content, binary.NativeEndian, &words)
+	c.number, c.isKnown = multiplexedSocketCalls[uint32(c.arguments[0])]
+	c.arguments = [6]uint64{uint64(words[0]), uint64(words[1]), uint64(words[2])}
+	return c
+}
+
+// readDirectoryPath returns the path of a descriptor of thread tid, or of its working directory for AT_FDCWD.
+func (r *memoryReader) readDirectoryPath(tid int, descriptor int32) (string, error) {
+	link := "/proc/" + strconv.Itoa(tid) + "/cwd"
+	if descriptor != unix.AT_FDCWD {
+		link = "/proc/" + strconv.Itoa(tid) + "/fd/" + strconv.Itoa(int(descriptor))
+	}
+	size, err := unix.Readlink(link, r.buffer[:])
+	if errors.Is(err, unix.ENAMETOOLONG) {
+		return findLongPath(link)
+	}
+	return string(r.buffer[:max(size, 0)]), err
+}
+
+// findLongPath returns the path of the directory to which link leads, although it exceeds PATH_MAX. As getcwd(3) does,
+// it searches the name of each directory in its parent, until the kernel can report the rest.
+func findLongPath(link string) (string, error) {
+	directory, err := os.OpenFile(link, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if errors.Is(err, unix.ENOTDIR) {
+		return "", unix.ENOENT // An open file has been reported already.
+	}
+	for suffix := ""; err == nil; {
+		var prefix, name string
+		link := fmt.Sprint("/proc/self/fd/", directory.Fd())
+		if prefix, err = os.Readlink(link); !errors.Is(err, unix.ENAMETOOLONG) {
+			return prefix + suffix, errors.Join(err, directory.Close())
+		}
+		var parent *os.File
+		if name, err = findNameInParent(link); err == nil {
+			parent, err = os.OpenFile(link+"/..", unix.O_PATH, 0)
+		}
+		directory.Close()
+		directory, suffix = parent, "/"+name+suffix
+	}
+	return "", err
+}
+
+func findNameInParent(directory string) (string, error) {
+	expected, statErr := os.Stat(directory)
+	entries, err := os.ReadDir(directory + "/..")
+	if err := errors.Join(statErr, err); err != nil {
+		return "", err
+	}
+	for _, entry := range entries {
+		if entry.Type() != fs.ModeDir {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && os.SameFile(info, expected) {
+			return entry.Name(), nil
+		}
+	}
+	return "", unix.ENOENT
+}
+
+// readFileType returns the type of the file that thread tid has at the absolute path, whose lookup must have been reported.
+// The overlay would otherwise remember as absent a file that is yet to be fetched. resolveFlags are those of openat2.
+func readFileType(tid int, path string, resolveFlags uint64) (uint32, error) {
+	root, err := unix.Open("/proc/"+strconv.Itoa(tid)+"/root", unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, unix.ESRCH
+	}
+	defer unix.Close(root)
+	file, err := unix.Openat2(root, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | resolveFlags})
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(file)
+	var status unix.Stat_t
+	err = unix.Fstat(file, &status)
+	return status.Mode & unix.S_IFMT, err
+}

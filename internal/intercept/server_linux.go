@@ -1,0 +1,163 @@
+//go:build amd64 || arm64
+
+package intercept
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// call is one intercepted system call, in the terms of the native architecture.
+type call struct {
+	tid int
+	// number is a key of callTable if isKnown is set.
+	number  uint32
+	isKnown bool
+	// returnAddress follows the instruction that made the call.
+	returnAddress uint64
+	arguments     [6]uint64
+}
+
+func newCall(tid int, architecture, number uint32, returnAddress uint64, arguments [6]uint64) call {
+	c := call{tid: tid, returnAddress: returnAddress, arguments: arguments}
+	if c.number, c.isKnown = translateCall(architecture, number); architecture == compatArchitecture {
+		for index := range c.arguments {
+			c.arguments[index] &= math.MaxUint32
+		}
+	}
+	return c
+}
+
+// Server decodes the calls of one process tree for its Handler. All methods are safe for concurrent use.
+type Server struct {
+	config        Config
+	blockingCalls blockingCalls
+
+	// mutex is held while a call is reported.
+	mutex sync.Mutex
+	// sharedDirectory is the working directory of all processes, or empty once one has left it.
+	sharedDirectory string
+	memory          memoryReader
+}
+
+// NewServer returns a Server that holds no resource before it is used.
+func NewServer(config Config) *Server {
+	return &Server{config: config, sharedDirectory: config.WorkingDirectory}
+}
+
+func (s *Server) reportCall(c call) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	handler := s.config.Handler
+	if !c.isKnown {
+		return handler.HandleUnobservable(errors.New("it ran a program of another architecture"))
+	}
+	if c.number == multiplexedSocketCall {
+		c = s.memory.unpackSocketCall(c)
+	}
+	switch description := callTable[c.number]; description.kind {
+	case kindSocket:
+		if family := int32(c.arguments[0]); family == unix.AF_INET || family == unix.AF_INET6 {
+			handler.HandleNetwork()
+		}
+		return nil
+	case kindSocketAddress:
+		return s.reportSocketAddress(&c)
+	case kindTrace:
+		return s.reportTraceCall(&c)
+	case kindMount:
+		return handler.HandleUnobservable(errors.New("it tried to mount a file system or to change its root directory"))
+	default:
+		return s.reportPaths(&c, description)
+	}
+}
+
+func (s *Server) reportTraceCall(c *call) error {
+	innerTID := int(int32(c.arguments[1]))
+	if c.arguments[0] == unix.PTRACE_TRACEME {
+		innerTID = 0
+	}
+	if err := s.config.ReleaseThread(c.tid, innerTID); err != nil {
+		return s.config.Handler.HandleUnobservable(err)
+	}
+	return nil
+}
+
+func (s *Server) reportPaths(c *call, description callDescription) error {
+	for _, argument := range description.paths {
+		effect := argument.effect
+		if argument.adjustEffect != nil {
+			effect = argument.adjustEffect(effect, c.arguments[argument.flagsIndex])
+		}
+		name, err := s.memory.readName(c, argument)
+		var path string
+		// An empty name stands for an open descriptor, which has been examined.
+		if err == nil && (name != "" || argument.pathIndex == noArgument || effect&Reads != 0) {
+			path, err = s.makeAbsolute(c.tid, c.getDirectory(argument), name)
+		}
+		if description.kind == kindChangeDirectory && path != s.sharedDirectory {
+			s.sharedDirectory = ""
+		}
+		if err := s.reportPath(c.tid, path, err, effect); err != nil {
+			return err
+		}
+		if description.kind == kindOpen {
+			s.blockingCalls.recordAnswer(c, name, path)
+		}
+	}
+	return nil
+}
+
+// getDirectory returns the descriptor of the directory to which a path is relative.
+func (c *call) getDirectory(argument pathArgument) int32 {
+	if argument.directoryIndex == noArgument {
+		return unix.AT_FDCWD
+	}
+	return int32(c.arguments[argument.directoryIndex])
+}
+
+// reportPath ignores a readError for which the call itself fails, or which shows that the caller has died.
+func (s *Server) reportPath(tid int, path string, readError error, effect Effect) error {
+	switch {
+	case readError == nil && strings.HasPrefix(path, "/"):
+		return s.config.Handler.HandlePath(tid, path, effect)
+	case readError == nil, errors.Is(readError, unix.EFAULT), errors.Is(readError, unix.ESRCH), errors.Is(readError, unix.ENOENT):
+		return nil
+	}
+	return s.config.Handler.HandleUnobservable(fmt.Errorf("the agent, which needs permission to trace it, cannot read a path that it uses: %w", readError))
+}
+
+// makeAbsolute returns no absolute path if there is nothing to report, as for a pipe.
+func (s *Server) makeAbsolute(tid int, directory int32, name string) (string, error) {
+	switch {
+	case strings.HasPrefix(name, "/"):
+		return name, nil
+	case directory == unix.AT_FDCWD && s.sharedDirectory != "":
+		return s.sharedDirectory + "/" + name, nil
+	}
+	parent, err := s.memory.readDirectoryPath(tid, directory)
+	return parent + "/" + name, err
+}
+
+func (s *Server) reportSocketAddress(c *call) error {
+	const familySize = 2
+	var path string
+	address, err := s.memory.readMemory(c.tid, c.arguments[1], int(min(uint32(c.arguments[2]), unix.SizeofSockaddrUnix)))
+	if len(address) > familySize && binary.NativeEndian.Uint16(address) == unix.AF_UNIX {
+		if name, _, _ := bytes.Cut(address[familySize:], []byte{0}); len(name) > 0 {
+			path, err = s.makeAbsolute(c.tid, unix.AT_FDCWD, string(name))
+		} else {
+			// An abstract address belongs to the node's network.
+			s.config.Handler.HandleNetwork()
+		}
+	}
+	defer s.blockingCalls.recordAnswer(c, "", "")
+	return s.reportPath(c.tid, path, err, FollowsLink|Writes)
+}

@@ -1,0 +1,50 @@
+package intercept
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel's results of an interrupted call say when it is repeated.
+const (
+	// restartWithFlag is ERESTARTSYS: unless a handler without SA_RESTART runs.
+	restartWithFlag = -512
+	// restartAlways is ERESTARTNOINTR.
+	restartAlways = -513
+	// restartWithoutHandler is ERESTARTNOHAND.
+	restartWithoutHandler = -514
+)
+
+// compatCodeSegment is the selector of 32-bit code.
+const compatCodeSegment = 0x23
+
+// UndoInterruption precedes the delivery of a signal to tid. If the signal has ended the wait for a report, the thread will repeat
+// its call after the handler, as if the signal had come just before it. It does the same for a call such as epoll_wait
+// if isIgnored, because the kernel lets an ignored signal interrupt a traced thread.
+func (s *Server) UndoInterruption(tid int, isIgnored func() bool) {
+	// Unlike PTRACE_GETREGSET, these requests use the layout of the tracer.
+	var r unix.PtraceRegs
+	transferRegisters := func(request uintptr) bool {
+		_, _, errno := unix.Syscall6(unix.SYS_PTRACE, request, uintptr(tid), 0, uintptr(unsafe.Pointer(&r)), 0, 0)
+		return errno == 0
+	}
+	if !transferRegisters(unix.PTRACE_GETREGS) || int32(r.Orig_rax) < 0 {
+		return
+	}
+	c := newCall(tid, nativeArchitecture, uint32(r.Orig_rax), r.Rip, [6]uint64{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9})
+	if r.Cs == compatCodeSegment {
+		c = newCall(tid, compatArchitecture, uint32(r.Orig_rax), r.Rip, [6]uint64{r.Rbx, r.Rcx, r.Rdx, r.Rsi, r.Rdi, r.Rbp})
+	}
+	result := int64(r.Rax)
+	switch {
+	case result == restartWithFlag && !s.isInterruptible(c):
+		result = restartAlways
+	case result == -int64(unix.EINTR) && isIgnored():
+		result = restartWithoutHandler
+	default:
+		return
+	}
+	r.Rax = uint64(result)
+	transferRegisters(unix.PTRACE_SETREGS)
+}
