@@ -126,3 +126,28 @@ func TestFailureOfNodeWithOnlyAMessageInFlightMakesARevision(t *testing.T) {
 	require.False(t, f.requireStop(1, 2, "s").Complete)
 	require.Zero(t, f.GetRevision().FindThread(1).PendingCount)
 }
+
+// The report of the parent's node overtakes its event of the spawn, and the child's node has already acknowledged that.
+func TestVerdictListsThreadWhoseSpawnArrivedAfterTheStop(t *testing.T) {
+	f := newPausedFixture(t)
+	f.confirmSender(0, 1)
+	f.advanceTime(epoch.StopTimeout)
+	f.requireStop(1, 1, "s")
+
+	f.config.Threads.PlaceThread(&pb.ThreadInfo{Id: 2, Shard: 1}, 1)
+	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_UNREACHABLE
+	f.applyTopology()
+	f.requireStop(1, 2, "su")
+}
+
+// The silent node has spawned a thread on itself, which only the recovery of its shard reveals.
+func TestRecoveryListsThreadThatOnlyTheSilentNodeKnew(t *testing.T) {
+	f := newPausedFixture(t)
+	f.confirmSender()
+	f.nodes[1].Health = pb.NodeHealth_NODE_HEALTH_DEAD
+	f.applyTopology()
+	f.requireStop(1, 1, "s")
+
+	f.sendShardState(1)
+	f.requireStop(1, 2, "sl")
+}

@@ -129,9 +129,15 @@ func (c *Coordinator) buildNextRevision(nodes []revisionNode) *revision {
 	return r
 }
 
-// isNewlyListed reports whether the thread table has learned the threads of an unreachable or lost shard since they were listed.
+// isNewlyListed reports whether the thread table has learned threads of an unreachable or lost shard that the published revision
+// lacks. The event of a spawn can arrive after the report of the parent's node, or only with the recovery of the shard.
 func (c *Coordinator) isNewlyListed(id ids.Shard, shard snapshot.Shard) bool {
-	return shard.IsUnlisted && shard.State > stateUnconfirmed && !c.unlistedShards[id]
+	if shard.State <= stateUnconfirmed || shard.Report != nil || c.unlistedShards[id] {
+		return false
+	}
+	return shard.IsUnlisted || slices.ContainsFunc(c.config.Threads.ListShardThreads(id), func(info *pb.ThreadInfo) bool {
+		return c.stop.revision.FindThread(ids.Thread(info.Id)) == nil
+	})
 }
 
 // publishRevision replaces the published revision. It keeps the old snapshot, and so its number, if users would see no change.

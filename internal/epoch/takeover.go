@@ -61,8 +61,8 @@ func (c *Coordinator) HandleShardState(shard ids.Shard, now time.Time) {
 	if c.unlistedShards[shard] {
 		delete(c.unlistedShards, shard)
 		c.publishIfReady(now)
-		c.reviseSilentShards()
 	}
+	c.reviseSilentShards()
 }
 
 // IsTakingOver reports whether the coordinator has yet to establish the state that its predecessor left.

@@ -18,14 +18,16 @@ import (
 )
 
 // orderProgram's result is right only if main, which numbers requests in their order of arrival,
-// stays consistent with the replies that it has sent.
-const orderProgram = `
+// stays consistent with the replies that it has sent. With the parameter release, no thread ends before that file exists.
+const orderProgram = e2e.WaitForFileFunction + `
 def request_tickets(parent, index):
     tickets = []
     for _ in range(150):
         send_message(parent, (get_current_thread(), index))
         tickets.append(receive_message())
         sleep_ms(10)
+    if get_param("release"):
+        receive_message()
     return tickets
 def main():
     threads = [spawn_thread(request_tickets, get_current_thread(), index) for index in range(12)]
@@ -35,6 +37,10 @@ def main():
         issued[index].append(ticket)
         send_message(thread, ticket)
         print("ticket", ticket)
+    if get_param("release"):
+        wait_for_file(get_param("release"))
+        for thread in threads:
+            send_message(thread, None)
     return issued == [join_thread(thread) for thread in threads]
 `
 
@@ -99,7 +105,9 @@ func TestNodeDiesDuringAPause(t *testing.T) {
 func TestSilentNodeIsNeverShownAsStoppedAndIsFenced(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 5)
-	build := cluster.SubmitProgram(orderProgram)
+	// The threads on the node of main need no commits for their messages, so they could otherwise end long before the others.
+	releasePath := filepath.Join(t.TempDir(), "release")
+	build := cluster.SubmitProgram(orderProgram, "release="+releasePath)
 	member := cluster.GetMember(pauseAndFindMain(t, cluster, build))
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.NoError(t, syscall.Kill(member.PID, syscall.SIGSTOP))
@@ -112,6 +120,7 @@ func TestSilentNodeIsNeverShownAsStoppedAndIsFenced(t *testing.T) {
 	waitForState(t, cluster, build, "main", "lost")
 	cluster.RunAllstop("resume", build).RequireSuccess(t)
 	require.NoError(t, syscall.Kill(member.PID, syscall.SIGCONT))
+	e2e.CreateFile(t, releasePath)
 	requireTicketsOnce(t, cluster, build)
 }
 
