@@ -36,6 +36,11 @@ func (s *buildService) WatchBuild(request *pb.WatchBuildRequest, stream grpc.Ser
 		}
 	}
 	if access.record.End != nil {
+		if request.Follow {
+			if err := c.waitForLastCoordinator(ctx, access.record); err != nil {
+				return err
+			}
+		}
 		return coordinator.WatchEndedBuild(ctx, access.record, c.artifacts, request, send)
 	}
 	return access.coordinator.WatchBuild(ctx, request, send)
@@ -75,7 +80,7 @@ func (s *buildService) KillBuild(ctx context.Context, request *pb.BuildRequest) 
 		}
 	}
 	if access.record.End != nil {
-		return c.describeBuild(access.record), nil
+		return c.describeBuild(access.record), c.waitForLastCoordinator(ctx, access.record)
 	}
 	return access.coordinator.KillBuild(ctx, access.user.Name)
 }

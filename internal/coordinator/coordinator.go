@@ -155,6 +155,9 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	}
 }
 
+// Done returns a channel that closes at the end of the term. If the build has ended, the coordinator has then had its commands killed.
+func (c *Coordinator) Done() <-chan struct{} { return c.done.Done() }
+
 // GetDebugServer returns the build's debug half.
 func (c *Coordinator) GetDebugServer() *debugserver.Server { return c.debug }
 

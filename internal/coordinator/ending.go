@@ -20,8 +20,8 @@ const (
 	// failedLogTimeout bounds the wait for nodes to store the last log lines of a build that has
 	// not succeeded, which may be for lack of nodes.
 	failedLogTimeout = 8 * time.Second
-	// endTimeout bounds the wait for nodes to confirm that the build's commands are dead.
-	endTimeout = 3 * time.Second
+	// EndTimeout bounds the wait for nodes to confirm that the build's commands are dead.
+	EndTimeout = 3 * time.Second
 	// silenceCheckInterval is how often waitForOwners drops the nodes that have fallen silent.
 	silenceCheckInterval = 250 * time.Millisecond
 )
@@ -184,7 +184,7 @@ func (c *Coordinator) endMembers() {
 		}
 	})
 	// describeSurvivors names the nodes that have not confirmed by the timeout.
-	_ = c.loop.WaitUntil(c.done, eventloop.Condition{Timeout: endTimeout, IsMet: func() bool {
+	_ = c.loop.WaitUntil(c.done, eventloop.Condition{Timeout: EndTimeout, IsMet: func() bool {
 		for len(pending) > 0 && pending[0].ended {
 			pending = pending[1:]
 		}

@@ -1012,9 +1012,10 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
 	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
-	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xad\x01\n" +
+	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xf0\x01\n" +
 	"\x11ControllerService\x12T\n" +
-	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12B\n" +
+	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12A\n" +
+	"\x12WaitForCoordinator\x12\x18.allstop.v1.BuildRequest\x1a\x11.allstop.v1.Empty\x12B\n" +
 	"\x10ListNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1b.allstop.v1.NodeSessionListB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
@@ -1081,24 +1082,26 @@ var file_allstop_v1_pool_api_proto_depIdxs = []int32{
 	15, // 19: allstop.v1.AdministrationService.AddController:input_type -> allstop.v1.AddControllerRequest
 	16, // 20: allstop.v1.AdministrationService.RemoveController:input_type -> allstop.v1.RemoveControllerRequest
 	1,  // 21: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
-	24, // 22: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	20, // 23: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	20, // 24: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	3,  // 25: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	4,  // 26: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	5,  // 27: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	7,  // 28: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	9,  // 29: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	11, // 30: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	13, // 31: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	24, // 32: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	24, // 33: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	5,  // 34: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	5,  // 35: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	3,  // 36: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	0,  // 37: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	23, // [23:38] is the sub-list for method output_type
-	8,  // [8:23] is the sub-list for method input_type
+	23, // 22: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
+	24, // 23: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
+	20, // 24: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	20, // 25: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	3,  // 26: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	4,  // 27: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	5,  // 28: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	7,  // 29: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	9,  // 30: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	11, // 31: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	13, // 32: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	24, // 33: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	24, // 34: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	5,  // 35: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	5,  // 36: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	3,  // 37: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	24, // 38: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	0,  // 39: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	24, // [24:40] is the sub-list for method output_type
+	8,  // [8:24] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

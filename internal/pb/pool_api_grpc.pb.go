@@ -674,6 +674,7 @@ var AdministrationService_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	ControllerService_ListCoordinatedBuilds_FullMethodName = "/allstop.v1.ControllerService/ListCoordinatedBuilds"
+	ControllerService_WaitForCoordinator_FullMethodName    = "/allstop.v1.ControllerService/WaitForCoordinator"
 	ControllerService_ListNodeSessions_FullMethodName      = "/allstop.v1.ControllerService/ListNodeSessions"
 )
 
@@ -685,6 +686,8 @@ const (
 type ControllerServiceClient interface {
 	// Omits the builds that have not ended and whose coordinator does not run on this controller.
 	ListCoordinatedBuilds(ctx context.Context, in *CoordinatedBuildsRequest, opts ...grpc.CallOption) (*BuildList, error)
+	// Returns once no coordinator of the build runs on this controller.
+	WaitForCoordinator(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Empty, error)
 	ListNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionList, error)
 }
 
@@ -700,6 +703,16 @@ func (c *controllerServiceClient) ListCoordinatedBuilds(ctx context.Context, in 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BuildList)
 	err := c.cc.Invoke(ctx, ControllerService_ListCoordinatedBuilds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controllerServiceClient) WaitForCoordinator(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, ControllerService_WaitForCoordinator_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -724,6 +737,8 @@ func (c *controllerServiceClient) ListNodeSessions(ctx context.Context, in *Empt
 type ControllerServiceServer interface {
 	// Omits the builds that have not ended and whose coordinator does not run on this controller.
 	ListCoordinatedBuilds(context.Context, *CoordinatedBuildsRequest) (*BuildList, error)
+	// Returns once no coordinator of the build runs on this controller.
+	WaitForCoordinator(context.Context, *BuildRequest) (*Empty, error)
 	ListNodeSessions(context.Context, *Empty) (*NodeSessionList, error)
 	mustEmbedUnimplementedControllerServiceServer()
 }
@@ -737,6 +752,9 @@ type UnimplementedControllerServiceServer struct{}
 
 func (UnimplementedControllerServiceServer) ListCoordinatedBuilds(context.Context, *CoordinatedBuildsRequest) (*BuildList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCoordinatedBuilds not implemented")
+}
+func (UnimplementedControllerServiceServer) WaitForCoordinator(context.Context, *BuildRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method WaitForCoordinator not implemented")
 }
 func (UnimplementedControllerServiceServer) ListNodeSessions(context.Context, *Empty) (*NodeSessionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNodeSessions not implemented")
@@ -780,6 +798,24 @@ func _ControllerService_ListCoordinatedBuilds_Handler(srv interface{}, ctx conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControllerService_WaitForCoordinator_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BuildRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControllerServiceServer).WaitForCoordinator(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControllerService_WaitForCoordinator_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControllerServiceServer).WaitForCoordinator(ctx, req.(*BuildRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ControllerService_ListNodeSessions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -808,6 +844,10 @@ var ControllerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListCoordinatedBuilds",
 			Handler:    _ControllerService_ListCoordinatedBuilds_Handler,
+		},
+		{
+			MethodName: "WaitForCoordinator",
+			Handler:    _ControllerService_WaitForCoordinator_Handler,
 		},
 		{
 			MethodName: "ListNodeSessions",

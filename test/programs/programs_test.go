@@ -1,7 +1,6 @@
 package programs_test
 
 import (
-	"bufio"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -220,7 +219,6 @@ def work():
     run_command(["sh", "-c", "touch %s/file; setsid tail -f %s/file & sleep 1000" % (get_param("directory"), get_param("directory"))])
 def main():
     spawn_thread(work)
-    print("spawned")
     wait_for_file(get_param("directory") + "/fail")
     fail("planned")
 `
@@ -230,17 +228,7 @@ def main():
 		pid := fmt.Sprint(e2e.WaitForProcess(t, "tail", "-f", filepath.Join(directory, "file")))
 		require.True(t, e2e.IsProcessAlive(pid))
 		if ending == "failed" {
-			// A client that connects after the end has been recorded does not wait for the nodes.
-			follower := cluster.NewCommand("wait", build)
-			log, err := follower.StderrPipe()
-			require.NoError(t, err)
-			require.NoError(t, follower.Start())
-			for lines := bufio.NewScanner(log); lines.Scan(); {
-				if strings.HasSuffix(lines.Text(), "] spawned") {
-					e2e.CreateFile(t, filepath.Join(directory, "fail"))
-				}
-			}
-			require.EqualError(t, follower.Wait(), "exit status 1")
+			e2e.CreateFile(t, filepath.Join(directory, "fail"))
 		} else {
 			cluster.RunAllstop("pause", build).RequireSuccess(t)
 			cluster.RunAllstop("kill", build).RequireSuccess(t)
