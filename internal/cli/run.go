@@ -194,7 +194,7 @@ func (app *application) printEnd(status *pb.BuildStatus, criticalPath []trace.Co
 		fmt.Fprintf(app.Stderr, "%s: dropped %s to threads that had ended\n", summary.Build, debugger.FormatCount(int(count), "message"))
 	}
 	if status.End.GetFailureCut() != nil && app.getConfigPath() != "" {
-		fmt.Fprintf(app.Stderr, "%s: `allstop debug --attach %[1]s` opens the build at its failure\n", summary.Build)
+		fmt.Fprintf(app.Stderr, "%s: `allstop debug --attach %[1]s` opens the build as it was at its end\n", summary.Build)
 	}
 }
 

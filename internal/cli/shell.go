@@ -21,7 +21,8 @@ import (
 	"allstop/internal/pb"
 )
 
-const sessionTargetHelp = `THREAD must be in a command of a stopped build, or have failed because of its command. A node keeps
+const sessionTargetHelp = `THREAD is an id, a name, or a part of only one name. The thread must be in a command of a stopped
+build, or have failed because of its command. A node keeps
 the command of a failed thread for up to 24 hours, also after the build has ended. A Ninja edge that
 runs locally can be opened only on that machine, by the same account, and until the build ends.`
 
@@ -87,20 +88,20 @@ func (app *application) setSessionRun(command *cobra.Command, start *pb.SessionS
 		command.Args = cobra.MinimumNArgs(2)
 	}
 	app.setBuildRun(command, func(ctx context.Context, pool *client.Client, build uint64, arguments []string) error {
-		id, err := debugger.ParseThreadID(arguments[0])
-		if err != nil {
-			return withExitCode(exitUsage, err)
-		}
+		id, nameErr := debugger.ParseThreadID(arguments[0])
 		start.Build, start.Target, start.Argv = build, &pb.CommandTarget{Thread: id}, arguments[1:]
-		// Without a stop that lists the thread, the controller searches all nodes.
-		if stop, err := debugger.OpenStop(ctx, pool, build); err == nil {
-			if thread, err := stop.GetThread(id); err == nil {
-				if start.Target.Node = thread.Node; start.Kind == pb.SessionKind_SESSION_KIND_GDB {
-					start.Sources = listSources(ctx, stop, thread)
-				}
+		// Without a stop that lists the thread, the controller searches all nodes for its id.
+		stop, err := debugger.OpenStop(ctx, pool, build)
+		if err != nil {
+			if nameErr != nil || status.Code(err) == codes.Unavailable {
+				return err
 			}
-		} else if status.Code(err) == codes.Unavailable {
-			return err
+		} else if thread, err := stop.FindThread(arguments[0]); err == nil {
+			if start.Target.Thread, start.Target.Node = thread.ID, thread.Node; start.Kind == pb.SessionKind_SESSION_KIND_GDB {
+				start.Sources = listSources(ctx, stop, thread)
+			}
+		} else if nameErr != nil {
+			return withExitCode(exitUsage, err)
 		}
 		return run(ctx, pool, start)
 	})

@@ -30,12 +30,12 @@ func (s *dumpService) GetFailureCut(ctx context.Context, request *pb.BuildReques
 		return nil, err
 	case end == nil:
 		return nil, status.Errorf(codes.FailedPrecondition, "build b-%d has not ended", request.Build)
-	case end.State != pb.BuildState_BUILD_STATE_FAILED:
+	case end.State == pb.BuildState_BUILD_STATE_SUCCEEDED:
 		_, err = requireRunning(access, nil)
-		return nil, status.Errorf(codes.FailedPrecondition, "%s, and only a failed build keeps its threads", status.Convert(err).Message())
+		return nil, status.Errorf(codes.FailedPrecondition, "%s, and only a failed or cancelled build keeps its threads", status.Convert(err).Message())
 	case end.FailureCut == nil:
 		return nil, status.Errorf(codes.FailedPrecondition,
-			"build b-%d has ended in the state failed without a cut of its threads: the pool could not store one, or had an earlier version", request.Build)
+			"build b-%d has ended without a cut of its threads: it had not started, or the pool could not store one or had an earlier version", request.Build)
 	default:
 		if err := s.controller.auditAccess(ctx, access, "open failure", ""); err != nil {
 			return nil, err

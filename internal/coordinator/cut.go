@@ -15,7 +15,7 @@ import (
 	"allstop/internal/snapshot"
 )
 
-// A failed build keeps one last stop. Each node closes its gate and stores its own part, as a report with the recordings
+// A build that fails or is cancelled keeps one last stop. Each node closes its gate and stores its own part, as a report with the recordings
 // of its threads. The coordinator only lists the parts, and whoever opens the cut merges them (package dump).
 
 const (

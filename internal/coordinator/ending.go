@@ -98,10 +98,8 @@ func (c *Coordinator) finishBuild() {
 	var writers sync.WaitGroup
 	var update *pb.BuildUpdate
 	writers.Go(func() { update = c.writeLastTraceSegment(pendingEnd) })
-	if pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
-		writers.Go(func() { pendingEnd.FailureCut = c.writeFailureCut(requestTime) })
-	}
 	if pendingEnd.State != pb.BuildState_BUILD_STATE_SUCCEEDED {
+		writers.Go(func() { pendingEnd.FailureCut = c.writeFailureCut(requestTime) })
 		defer time.AfterFunc(failedLogTimeout, abandonLog).Stop()
 	}
 	if err := c.saveAllLines(logContext); err != nil {
@@ -136,9 +134,7 @@ func (c *Coordinator) requestLastState() {
 		return
 	}
 	nodes := slices.Sorted(maps.Keys(c.members))
-	if c.pendingEnd.State == pb.BuildState_BUILD_STATE_FAILED {
-		c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, append(nodes, ids.ClientNode)...)
-	}
+	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_TakeCut{TakeCut: true}}, append(nodes, ids.ClientNode)...)
 	// A node answers an assignment that has the program with the whole state of its shards, unless it is still recovering them.
 	c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: &pb.Assignment{Program: c.record.Program}}}, nodes...)
 	for _, record := range c.shards {

@@ -16,6 +16,9 @@ import (
 // commandLineWidth bounds the characters of a command line in a frame or a report.
 const commandLineWidth = 100
 
+// NativeBreakpointNotice ends the refusal of a breakpoint whose location may be in a native program.
+const NativeBreakpointNotice = "breakpoints in native code are not supported"
+
 // NativeFrame is one frame above the Starlark frames of a thread. File and Line are set where there is debug information.
 type NativeFrame struct {
 	Frame

@@ -162,6 +162,25 @@ func (s *Stop) GetThread(id uint32) (*Thread, error) {
 	return threads[index], nil
 }
 
+// FindThread returns the thread whose id is text, or else the only one whose name is text, or else the only one whose name contains it.
+func (s *Stop) FindThread(text string) (*Thread, error) {
+	if id, err := ParseThreadID(text); err == nil {
+		return s.GetThread(id)
+	}
+	matches := slices.DeleteFunc(slices.Clone(s.ListThreads(Filter{})), func(thread *Thread) bool { return !strings.Contains(thread.Name, text) })
+	if exact := slices.DeleteFunc(slices.Clone(matches), func(thread *Thread) bool { return thread.Name != text }); len(exact) > 0 {
+		matches = exact
+	}
+	switch len(matches) {
+	case 0:
+		return nil, fmt.Errorf("no thread has the id or name %q", text)
+	case 1:
+		return matches[0], nil
+	}
+	names := joinSample(matches, sampleSize, func(thread *Thread) string { return s.FormatThread(thread.ID) })
+	return nil, fmt.Errorf("%q matches %d threads, expected one: %s", text, len(matches), names)
+}
+
 // GetHit returns the reason why a thread stopped the build, or nil if it did not hit.
 func (s *Stop) GetHit(thread uint32) *pb.Hit {
 	for _, hit := range s.snapshot.Hits {

@@ -72,6 +72,9 @@ func (s *Stop) describeCause() string {
 		return "Paused in the past"
 	}
 	if s.isFailureCut() {
+		if s.dump.Content.Status.GetState() == pb.BuildState_BUILD_STATE_CANCELLED {
+			return "The build was cancelled"
+		}
 		return "The build has failed"
 	}
 	switch hit := s.GetPrimaryHit(); hit.GetReason() {

@@ -69,14 +69,13 @@ func (s *shell) runThreadCommand(ctx context.Context, arguments string) error {
 		return s.applyToThreads(ctx, rest)
 	}
 	if arguments != "" {
-		id, err := debugger.ParseThreadID(arguments)
-		if err != nil {
+		thread, err := s.stop.FindThread(arguments)
+		if id, nameErr := debugger.ParseThreadID(arguments); err != nil && nameErr == nil {
+			return s.showEndedThread(ctx, id)
+		} else if err != nil {
 			return err
 		}
-		if _, err := s.stop.GetThread(id); err != nil {
-			return s.showEndedThread(ctx, id)
-		}
-		s.thread, s.frameIndex = id, 0
+		s.thread, s.frameIndex = thread.ID, 0
 	}
 	if _, err := s.getSelectedThread(); err != nil {
 		return err
@@ -84,14 +83,6 @@ func (s *shell) runThreadCommand(ctx context.Context, arguments string) error {
 	s.printThread()
 	s.printSourceLine()
 	return nil
-}
-
-func (s *shell) parseThread(text string) (*debugger.Thread, error) {
-	id, err := debugger.ParseThreadID(text)
-	if err != nil {
-		return nil, err
-	}
-	return s.stop.GetThread(id)
 }
 
 // cutThreads returns the threads that the first words of arguments select, and the remaining text.
@@ -106,7 +97,7 @@ func (s *shell) cutThreads(arguments string) (threads []*debugger.Thread, rest s
 		case word == "hit" || strings.Contains(word, "="):
 			terms = append(terms, word)
 		case word != "" && word[0] >= '0' && word[0] <= '9':
-			thread, err := s.parseThread(word)
+			thread, err := s.stop.FindThread(word)
 			if err != nil {
 				return nil, "", err
 			}

@@ -64,9 +64,9 @@ func resolveLocation(program *pb.Program, checkout *debugger.Checkout, currentFi
 		}
 	}
 	if program.TargetMap != nil {
-		return debugger.Frame{}, fmt.Errorf("no edge of this build has the output or rule %q; edges that are up to date or not needed do not run", text)
+		return debugger.Frame{}, fmt.Errorf("no edge of this build has the output or rule %q; edges that are up to date or not needed do not run, and %s", text, debugger.NativeBreakpointNotice)
 	}
-	return debugger.Frame{}, fmt.Errorf("no location %q in the program, expected FILE:LINE, LINE or FUNCTION", text)
+	return debugger.Frame{}, fmt.Errorf("no location %q in the program, expected FILE:LINE, LINE or FUNCTION; %s", text, debugger.NativeBreakpointNotice)
 }
 
 // findModule returns the module that name equals, or uniquely abbreviates, or else that of the local file name.

@@ -125,8 +125,12 @@ def main():
 		runScript(t, cluster.NewCommand("debug", "--attach", build), "detach stopped").RequireSuccess(t)
 		cluster.InspectBuild(build)
 		require.Equal(t, 1, runScript(t, cluster.NewCommand("debug", "--attach", build), "kill").ExitCode)
+		output = runScript(t, cluster.NewCommand("debug", "--attach", build), "thread serv", "thread 2", "thread mai").RequireSuccess(t)
+		requireInOrder(t, output, "The build was cancelled", `"serv" matches 3 threads`, `Thread 2 (server\x1b[2J)`, "Thread 1 (main)")
+
+		build = cluster.RunProgram("def main(): pass").Build
 		requireFailure(t, cluster.RunAllstop("inspect", build), 2, "`allstop wait "+build+"` prints its outcome")
-		requireFailure(t, cluster.RunAllstop("debug", "--attach", build), 2, "only a failed build keeps its threads")
+		requireFailure(t, cluster.RunAllstop("debug", "--attach", build), 2, "only a failed or cancelled build keeps its threads")
 	})
 }
 
