@@ -16,13 +16,21 @@ var mutants = listMutants()
 
 // listMutants returns the defects that the product once had, and those that test the fault suite.
 func listMutants() map[string][]patch {
-	const epoch = "allstop/internal/epoch"
+	const epoch, agent = "allstop/internal/epoch", "allstop/internal/clientagent"
 	mutants := map[string][]patch{
-		"stop-before-main-is-placed": {replaceText(epoch, "c.phase == PhaseStopping && len(c.shards) > 0", "c.phase == PhaseStopping")},
-		"stop-before-shard-state":    {replaceText(epoch, "len(c.unlistedShards) > 0 && ", "false && ")},
-		"refresh-beside-added-shard": {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
-		"clock-runs-during-stop":     {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
-		"revision-before-save":       {replaceText("allstop/internal/debugserver", "stopped.Revision > 1", "false")},
+		"stop-before-main-is-placed":   {replaceText(epoch, "c.phase == PhaseStopping && len(c.shards) > 0", "c.phase == PhaseStopping")},
+		"stop-before-shard-state":      {replaceText(epoch, "len(c.unlistedShards) > 0 && ", "false && ")},
+		"refresh-beside-added-shard":   {replaceText(epoch, " && !r.usesAddedShard(m.report)", "")},
+		"clock-runs-during-stop":       {replaceText("allstop/internal/node/gate", "g.config.Clock.StopClock()", "")},
+		"revision-before-save":         {replaceText("allstop/internal/debugserver", "stopped.Revision > 1", "false")},
+		"client-reports-before-freeze": {replaceText(agent, "case <-ordered.frozen:", "case <-time.After(0):")},
+		"client-reports-during-effect": {replaceText(agent, "ordered.idle != nil", "false")},
+		"client-repeats-call": {
+			replaceText(agent, "request.Sequence == previous.sequence && !previous.isAbandoned", "false"),
+			replaceText(agent, "request.Sequence <= previous.sequence", "request.Sequence < previous.sequence"),
+		},
+		"stop-ignores-client":      {replaceText(epoch, "r.SetClient(uint32(index), r.nodes[index].state,", "r.SetClient(uint32(index), stateStopped,")},
+		"recovery-begins-new-call": {replaceText("allstop/internal/node", "; !isRepeated {", "; !isRepeated || true {")},
 		"main-listed-in-first-term": {
 			replaceMatches("allstop/internal/coordinator", `c.threads.PlaceThread\(shard.NewMainInfo.*`, "if c.record.Term == 1 { ${0} }"),
 		},

@@ -83,7 +83,9 @@ var basePatches = []patch{
 	prependStatement("crypto/ecdh", "x25519ScalarMult(", "dst[0] = 1; return"),
 	prependStatement("runtime", "gcComputeStartingStackSize(", "startingStackSize = 16 << 10; return"),
 
-	// Native processes. This is the only patch of the product.
+	// Native processes, and the socket for shells beside them. These are the only patches of the product.
 	addFile("allstop/internal/command", commandSource),
 	prependStatement("allstop/internal/command", "newPlatform(", "return simulatedPlatform{directory: config.Directory}, nil"),
+	prependStatement("allstop/internal/command", "newInPlacePlatform(", "return simulatedPlatform{}, nil"),
+	prependStatement("allstop/internal/clientagent", "(a *Agent) serveSessions(", "return func() {}, nil"),
 }

@@ -26,6 +26,8 @@ type build struct {
 
 	threads    map[string]*threadTruth
 	callCounts map[string]int
+	// agent is nil unless the workload has local threads.
+	agent *agentTruth
 
 	session                   *debugger.Session
 	isStarted, hasBreakpoints bool
@@ -70,7 +72,7 @@ func runUndebuggedBuild(p *pool) {
 	var b *build
 	retryUntilSuccess("the submission of a build", func(ctx context.Context) error {
 		b = newBuild(p)
-		status, err := p.client.SubmitBuild(ctx, requireValue(client.PrepareBuild(ctx, b.getSubmission())))
+		status, err := b.submitWithAgent(ctx, requireValue(client.PrepareBuild(ctx, b.getSubmission())))
 		b.id = status.GetBuild()
 		return err
 	})
@@ -95,12 +97,13 @@ func appendTexts(texts []string, lines []*pb.LogLine) []string {
 // observedClient lets faults and requests coincide with the placement of a new build.
 type observedClient struct {
 	*client.Client
+	build            *build
 	handleSubmission func(*pb.BuildStatus)
 	once             sync.Once
 }
 
 func (c *observedClient) SubmitBuild(ctx context.Context, prepared *client.PreparedBuild) (*pb.BuildStatus, error) {
-	status, err := c.Client.SubmitBuild(ctx, prepared)
+	status, err := c.build.submitWithAgent(ctx, prepared)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +120,7 @@ func launchBuild(p *pool, handleSubmission func(*pb.BuildStatus)) *build {
 	observed := &observedClient{Client: p.client, handleSubmission: handleSubmission}
 	retryUntilSuccess("the launch of a build", func(ctx context.Context) (err error) {
 		b = newBuild(p)
-		b.isObserved = true
+		b.isObserved, observed.build = true, b
 		b.session, err = debugger.LaunchBuild(ctx, observed, b.getSubmission(), b.handleEvent, func(string) {})
 		return err
 	})

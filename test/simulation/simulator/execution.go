@@ -175,6 +175,11 @@ func (b *build) restartTask(ctx context.Context) error {
 			counts["tasks restarted"]++
 			return b.session.RestartThread(ctx, thread.ID)
 		}
+		if strings.HasPrefix(name, "local-") {
+			counts["local threads restarted"]++
+			b.agent.restartCounts[name]++
+			return b.session.RestartThread(ctx, thread.ID)
+		}
 	}
 	return nil
 }

@@ -210,7 +210,7 @@ func (f *fault) cutRandomRoutes() { f.cutRoutes(drawSubset(f.pool.listMembers())
 
 func (f *fault) isolateMember() {
 	f.noteSilence()
-	for _, other := range append(f.pool.listMembers(), &member{Host: f.pool.clientHost}) {
+	for _, other := range append(f.pool.listMembers(), &member{Host: f.pool.clientHost}, f.pool.agentHost) {
 		extendTime(&f.target.GetRoute(other.Host).ResumeTime, f.endTime)
 		extendTime(&other.GetRoute(f.target.Host).ResumeTime, f.endTime)
 	}

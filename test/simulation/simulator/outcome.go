@@ -16,6 +16,9 @@ func (b *build) checkOutcome() {
 	b.isChecked = true
 	counts["builds"]++
 	end := b.finalStatus.End
+	if end.GetState() == pb.BuildState_BUILD_STATE_CANCELLED && b.hasDeadAgent() {
+		return
+	}
 	if end.GetState() != pb.BuildState_BUILD_STATE_SUCCEEDED {
 		reportViolation("P5 build failed", "%s", end.GetError())
 	}

@@ -13,6 +13,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/controller"
 	"allstop/internal/identity"
+	"allstop/internal/ids"
 	"allstop/internal/node"
 	"allstop/internal/pb"
 	"allstop/test/simulation/kernel"
@@ -95,7 +96,10 @@ func copyDirectory(destination, source string) {
 type pool struct {
 	controllers, nodes []*member
 	clientHost         *kernel.Host
+	clientProcess      *kernel.Process
 	client             *client.Client
+	// agentHost runs the client agents. It has no daemon.
+	agentHost *member
 	// controlRecoveryTime is when the controllers and their links to the client have recovered from all faults so far.
 	controlRecoveryTime time.Time
 	// clockStepEndTime is when all wall clocks are right again.
@@ -105,9 +109,9 @@ type pool struct {
 
 func (p *pool) listMembers() []*member { return slices.Concat(p.controllers, p.nodes) }
 
-// findMember returns nil if no member has name.
+// findMember returns nil if neither a member nor the host of the client agents has name.
 func (p *pool) findMember(name string) *member {
-	for _, m := range p.listMembers() {
+	for _, m := range append(p.listMembers(), p.agentHost) {
 		if m.Name == name {
 			return m
 		}
@@ -118,7 +122,8 @@ func (p *pool) findMember(name string) *member {
 // startPool creates its files in the working directory, and returns once all members are ready.
 func startPool(clientHost *kernel.Host) *pool {
 	const validity = 365 * 24 * time.Hour
-	p := &pool{clientHost: clientHost}
+	p := &pool{clientHost: clientHost, clientProcess: kernel.GetProcess(), agentHost: &member{Host: kernel.NewHost(ids.ClientNode)}}
+	p.agentHost.process = p.agentHost.NewProcess()
 	authority := requireValue(identity.CreateAuthority("authority"))
 	newMember := func(role identity.Role, name string) *member {
 		m := &member{Host: kernel.NewHost(name), isController: role == identity.RoleController}

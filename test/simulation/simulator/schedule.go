@@ -137,6 +137,10 @@ func (d *driver) drawPlan(coordinator *member) {
 			addFailure(target)
 		}
 	}
+	if rand.N(4) == 0 {
+		kind, duration := drawAgentFault(d.repairDuration > 0)
+		addFault(kind, d.pool.agentHost, duration)
+	}
 	if rand.N(4*d.failureInterval) == 0 {
 		addFault(drain, drawElement(d.pool.nodes), kernel.DrawDuration(2*time.Second))
 	}

@@ -34,7 +34,7 @@ type reportedStop struct {
 
 type stoppedThread struct {
 	*debugger.Thread
-	// run is nil if the thread is queued, or if its node has been killed, which makes the reported run ambiguous.
+	// run is nil if the thread is queued or shown on the client, or if its node has been killed, which makes the reported run ambiguous.
 	run *threadRun
 }
 
@@ -80,7 +80,7 @@ func (b *build) checkRevision(revision *debugger.Stop) {
 
 func (b *build) findStoppedRun(thread *debugger.Thread) *threadRun {
 	node := b.pool.findMember(thread.Node)
-	if thread.Activity == pb.Activity_ACTIVITY_QUEUED || node.killTime.After(b.resumeTime) {
+	if thread.Activity == pb.Activity_ACTIVITY_QUEUED || node == b.pool.agentHost || node.killTime.After(b.resumeTime) {
 		return nil
 	}
 	return b.getThread(thread.Name).findLastRun(func(run *threadRun) bool { return run.process == node.process })

@@ -65,12 +65,15 @@ func installWorkload() {
 	}
 }
 
-// runCompiler is the command "compile NONCE THREAD LABEL DURATION".
+// runCompiler is the command "compile NONCE THREAD LABEL DURATION", and under the name "local" that of the client, which has no output.
 func runCompiler(directory string, argv []string, waitForThaw func() bool) (exitCode int) {
 	b, thread, label := buildsByNonce[argv[1]], argv[2], argv[3]
 	for remaining := requireValue(time.ParseDuration(argv[4])); waitForThaw() && !kernel.GetProcess().IsKilled; remaining -= commandTickInterval {
-		b.checkCommandMayRun(thread)
-		if remaining <= 0 {
+		if argv[0] == "local" {
+			if b.checkAgentMayRun(thread, "runs "+label); remaining <= 0 {
+				return 0
+			}
+		} else if b.checkCommandMayRun(thread); remaining <= 0 {
 			input, _ := os.ReadFile(filepath.Join(directory, "input")) // A job has none.
 			requireSuccess(os.WriteFile(filepath.Join(directory, "output"), []byte(b.workload.compileText(string(input), label)), 0o644))
 			return 0
@@ -82,7 +85,7 @@ func runCompiler(directory string, argv []string, waitForThaw func() bool) (exit
 
 // workload holds the parameters of one build.
 type workload struct {
-	nonce, peerCount, chainCount, jobCount, taskCount, roundCount, roundMs int
+	nonce, peerCount, chainCount, jobCount, taskCount, localCount, roundCount, roundMs int
 }
 
 // drawWorkload leaves out each kind of thread half of the time: a node with few threads hides fewer defects.
@@ -90,7 +93,7 @@ func drawWorkload() workload {
 	w := workload{
 		nonce:     rand.N(1 << 50),
 		peerCount: rand.N(2) * (2 + rand.N(2)), jobCount: rand.N(3) / 2 * (3 + rand.N(6)), taskCount: rand.N(3) / 2,
-		chainCount: rand.N(3), roundCount: 4 + rand.N(8), roundMs: 10 + rand.N(50),
+		chainCount: rand.N(3), localCount: rand.N(2) * (1 + rand.N(3)), roundCount: 4 + rand.N(8), roundMs: 10 + rand.N(50),
 	}
 	if w.peerCount == 0 {
 		w.chainCount = max(w.chainCount, 1)
@@ -101,7 +104,7 @@ func drawWorkload() workload {
 func (w workload) getParams() map[string]string {
 	return map[string]string{
 		"build": strconv.Itoa(w.nonce), "peer_count": strconv.Itoa(w.peerCount), "chain_count": strconv.Itoa(w.chainCount),
-		"job_count": strconv.Itoa(w.jobCount), "task_count": strconv.Itoa(w.taskCount),
+		"job_count": strconv.Itoa(w.jobCount), "task_count": strconv.Itoa(w.taskCount), "local_count": strconv.Itoa(w.localCount),
 		"round_count": strconv.Itoa(w.roundCount), "round_ms": strconv.Itoa(w.roundMs),
 	}
 }
@@ -150,6 +153,14 @@ func (w workload) computeCleanRun() cleanRun {
 		if run.reports = append(run.reports, w.compileText("", name)); w.drawNumber(name+" prints", 2) == 0 {
 			run.lineKeys = append(run.lineKeys, name)
 		}
+	}
+	for local := range w.localCount {
+		var answers []string
+		for step := range stepCount {
+			label := fmt.Sprintf("local-%d.%d", local, step)
+			answers = append(answers, w.compileText("", label+" call"), w.compileText("", label))
+		}
+		run.reports = append(run.reports, strings.Join(answers, " "))
 	}
 	for task := range w.taskCount {
 		content := fmt.Sprint("task-", task)

@@ -9,6 +9,7 @@ PEER_COUNT = get_param("peer_count", 0)
 CHAIN_COUNT = get_param("chain_count", 0)
 JOB_COUNT = get_param("job_count", 0)
 TASK_COUNT = get_param("task_count", 0)
+LOCAL_COUNT = get_param("local_count", 0)
 ROUND_COUNT = get_param("round_count", 0)
 ROUND_MS = get_param("round_ms", 0)
 STEP_COUNT = 2
@@ -116,6 +117,17 @@ def run_task(name, parent):
         observe("checkpoint", "", save_checkpoint())
     return artifact
 
+# Local threads call the client and run commands there. The debugger restarts them too.
+
+def run_local(name):
+    answers = []
+    for step in range(STEP_COUNT):
+        begin_round(step)
+        label = "%s.%d" % (name, step)
+        answers.append(observe("client", label, call_client(label + " call")))
+        answers.append(observe("client", label, run_on_client(label)))
+    return observe("write", "", write_artifact(" ".join(answers)))
+
 def run_main(_):
     self = get_current_thread()
     peers = {}
@@ -127,6 +139,7 @@ def run_main(_):
         start_thread(run_chain, "chain-%d.0" % index, index, 0, self)
     producers = [start_thread(run_task, "task-%d" % index, self, retries = STEP_COUNT) for index in range(TASK_COUNT)]
     producers += [start_thread(run_job, "job-%d" % index) for index in range(JOB_COUNT)]
+    producers += [start_thread(run_local, "local-%d" % index) for index in range(LOCAL_COUNT)]
     if JOB_COUNT:
         start_thread(run_timeouts, "timeouts")
     reports = []

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.starlark.net/starlark"
+
+	"allstop/internal/client"
+	"allstop/internal/clientagent"
+	"allstop/internal/command"
+	"allstop/internal/ids"
+	"allstop/internal/pb"
+	"allstop/internal/wakeup"
+	"allstop/test/simulation/kernel"
+)
+
+// This file has the client agents of the builds. They share one process, on another host than the debugger.
+
+// agentFaults may coincide with any other fault, since the client is no part of the pool.
+var agentFaults = []faultKind{
+	{"client: pause", (*fault).pauseProcess},
+	{"client: isolate", (*fault).isolateMember},
+	{"client: cut from random members", (*fault).cutRandomRoutes},
+	{"client: stall connections", (*fault).stallConnections},
+	{"client: reset connections", func(f *fault) { f.resetConnections(); f.endTime = time.Now() }},
+	{"client: stall disk", func(f *fault) { extendTime(&f.target.DiskResumeTime, f.endTime) }},
+	{"client: slow process", (*fault).slowProcess},
+}
+
+var agentKill = faultKind{"client: kill", (*fault).killAgents}
+
+// agentTruth is what the client agent of a build has really done.
+type agentTruth struct {
+	process *kernel.Process
+	// callCounts counts the runs of the handler by payload, and restartCounts the debugger's restarts by thread.
+	callCounts, restartCounts map[string]int
+	// activeThreads holds the threads whose handler has not returned.
+	activeThreads map[string]bool
+}
+
+// submitWithAgent submits prepared, with a client agent if the workload of b has local threads.
+func (b *build) submitWithAgent(ctx context.Context, prepared *client.PreparedBuild) (*pb.BuildStatus, error) {
+	if b.workload.localCount == 0 {
+		return b.pool.client.SubmitBuild(ctx, prepared)
+	}
+	b.agent = &agentTruth{process: b.pool.agentHost.process, callCounts: map[string]int{}, restartCounts: map[string]int{}, activeThreads: map[string]bool{}}
+	digests, statuses := make(chan []byte), make(chan *pb.BuildStatus, 1)
+	b.agent.process.StartGoroutine(func() { b.runAgent(digests, statuses) })
+	prepared.Options.ClientKeyDigest = <-digests
+	status, err := b.pool.client.SubmitBuild(ctx, prepared)
+	statuses <- status
+	return status, err
+}
+
+// runAgent sends its key digest, and joins the build of the status that follows, unless that is nil.
+func (b *build) runAgent(digests chan<- []byte, statuses <-chan *pb.BuildStatus) {
+	runner := requireValue(command.NewInPlaceRunner(command.FreezerAuto))
+	defer runner.Close()
+	var agent *clientagent.Agent
+	agent = requireValue(clientagent.New(clientagent.Config{
+		Pool: b.pool.client, Commands: runner.NewGroup("client"),
+		HandleCall: func(ctx context.Context, call *clientagent.Call) (starlark.Value, error) {
+			return b.handleCall(ctx, agent, call)
+		},
+	}))
+	defer agent.Close()
+	digests <- agent.GetKeyDigest()
+	status := <-statuses
+	if status == nil {
+		return
+	}
+	agent.JoinBuild(status.Build)
+	// A client also has effects that belong to no thread, such as printing.
+	for !wakeup.IsClosed(agent.Done()) && !b.agent.process.IsKilled {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		_ = agent.RunEffect(ctx, func() { b.runEffect(agent) }) // After a timeout, the loop checks whether the process is killed.
+		cancel()
+		time.Sleep(commandTickInterval)
+	}
+	if b.agent.process.IsKilled {
+		// This is the job of the client's watchdog.
+		b.pool.clientProcess.StartGoroutine(func() {
+			time.Sleep(rand.N(2 * verdictTimeout))
+			retryUntilSuccess("the kill of a dead client's build", func(ctx context.Context) error {
+				_, err := b.pool.client.KillBuild(ctx, status.Build)
+				return err
+			})
+		})
+	} else if err := agent.Err(); err != nil {
+		reportViolation("P0 client", "%v", err)
+	}
+}
+
+// runEffect takes as long as a write to the disk, and is checked at its end.
+func (b *build) runEffect(agent *clientagent.Agent) {
+	if time.Sleep(kernel.DrawDiskDelay()); !wakeup.IsClosed(agent.Done()) {
+		b.checkAgentMayRun("", "has an effect")
+	}
+}
+
+// handleCall answers with the compiled text of the payload.
+func (b *build) handleCall(ctx context.Context, agent *clientagent.Agent, call *clientagent.Call) (_ starlark.Value, err error) {
+	label, name, truth := string(call.Payload.(starlark.String)), call.ThreadName, b.agent
+	counts["client calls"]++
+	if truth.callCounts[label]++; truth.callCounts[label] > 1+truth.restartCounts[name] || truth.activeThreads[name] {
+		reportViolation("P5 repeated call", "the client got %s %d times after %d restarts; an earlier call is active: %t",
+			label, truth.callCounts[label], truth.restartCounts[name], truth.activeThreads[name])
+	}
+	truth.activeThreads[name] = true
+	defer delete(truth.activeThreads, name)
+	if call.IsCommand {
+		duration := time.Duration(b.workload.drawNumber(label, uint32(6*b.workload.roundMs))) * time.Millisecond
+		_, err = agent.RunCommand(ctx, call, command.Process{Argv: []string{"local", fmt.Sprint(b.workload.nonce), name, label, duration.String()}})
+	} else {
+		err = agent.RunEffect(ctx, func() { b.runEffect(agent) })
+	}
+	return starlark.String(b.workload.compileText("", label)), err
+}
+
+// checkAgentMayRun is called whenever the client has an effect, or its command of the named thread makes progress.
+func (b *build) checkAgentMayRun(name, action string) {
+	if b.stop == nil || b.agent.process.IsKilled {
+		return
+	}
+	counts["check: client runs during a stop"]++
+	if b.stop.revision.GetSnapshot().Complete {
+		reportViolation("P1 stopped client ran", "the stop is complete, and the client %s", action)
+	}
+	// The command of an earlier attempt runs until the client has heard of the restart.
+	if thread, isStopped := b.stop.stoppedThreads[name]; isStopped && (thread.Node == ids.ClientNode || b.agent.restartCounts[name] == 0) {
+		reportViolation("P1 stopped command ran", "%s is shown as stopped on %s, and the client %s", name, thread.Node, action)
+	}
+}
+
+// hasDeadAgent reports whether the build may end as cancelled.
+func (b *build) hasDeadAgent() bool { return b.agent != nil && b.agent.process.IsKilled }
+
+// killAgents is SIGKILL for the present agents. Later builds get a new process.
+func (f *fault) killAgents() {
+	f.target.process.KillProcess()
+	f.target.process = f.target.NewProcess()
+}
+
+// drawAgentFault returns a fault of the client, with a duration that reaches a verdict if isFailure is set.
+func drawAgentFault(isFailure bool) (faultKind, time.Duration) {
+	if !isFailure {
+		return drawElement(agentFaults), kernel.DrawDuration(maxDisturbanceDuration)
+	}
+	return drawElement(append(slices.Clone(agentFaults), agentKill)), rand.N(maxFailureDuration)
+}
