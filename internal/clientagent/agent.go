@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"go.starlark.net/starlark"
 
@@ -59,6 +60,8 @@ type Agent struct {
 	gate     *gate
 	calls    *callTable
 	debugger *commanddebug.Service
+	// endSignal is 0 until SetEndSignal.
+	endSignal atomic.Int32
 	// build is set by JoinBuild.
 	build uint64
 }
@@ -75,6 +78,7 @@ func New(config Config) (*Agent, error) {
 	go func() {
 		a.debugger.ExpireSubjects(a.ctx)
 		stopSessions()
+		a.interruptCommands()
 		config.Commands.Close()
 		a.gate.release()
 		close(a.done)

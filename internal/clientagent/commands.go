@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"allstop/internal/command"
 	"allstop/internal/commanddebug"
@@ -90,12 +92,31 @@ func (a *Agent) RunCommand(ctx context.Context, call *Call, process command.Proc
 	return result, err
 }
 
-// SignalCommands is command.Command.SignalProcesses for each command that runs.
-func (a *Agent) SignalCommands(signal syscall.Signal) {
+// interruptTimeout bounds the wait for commands to exit after the signal of SetEndSignal.
+const interruptTimeout = 5 * time.Second
+
+// SetEndSignal makes the agent send signal to its commands when it ends, and give them time to exit before it kills them.
+func (a *Agent) SetEndSignal(signal syscall.Signal) { a.endSignal.Store(int32(signal)) }
+
+func (a *Agent) interruptCommands() {
+	signal := syscall.Signal(a.endSignal.Load())
+	if signal == 0 {
+		return
+	}
 	a.calls.mutex.Lock()
-	defer a.calls.mutex.Unlock()
-	for process := range a.calls.commandThreads {
+	processes := slices.Collect(maps.Keys(a.calls.commandThreads))
+	a.calls.mutex.Unlock()
+	a.config.Commands.ThawCommands()
+	for _, process := range processes {
 		process.SignalProcesses(signal)
+	}
+	timeout := time.After(interruptTimeout)
+	for _, process := range processes {
+		select {
+		case <-process.Done():
+		case <-timeout:
+			return
+		}
 	}
 }
 
