@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
 	"allstop/internal/pb"
@@ -14,6 +15,8 @@ import (
 )
 
 const (
+	nodeCodec   = pb.ChunkCodec_CHUNK_CODEC_UNSPECIFIED
+	clientCodec = pb.ChunkCodec_CHUNK_CODEC_ZSTANDARD
 	// minCompressedSize is the smallest chunk whose compression can save a packet.
 	minCompressedSize = 1 << 10
 	// chunkCacheSize and chunkCacheLifetime cover the readers of a popular artifact, who arrive together.
@@ -23,24 +26,32 @@ const (
 
 // The options are valid, so neither constructor fails. The digest makes a checksum redundant.
 var (
-	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(chunkSize),
-		zstd.WithEncoderConcurrency(4), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
+	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(4*chunkSize),
+		zstd.WithEncoderConcurrency(4), zstd.WithEncoderCRC(false))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(8), zstd.WithDecoderMaxMemory(chunkSize))
 )
+
+var encodingBuffers = sync.Pool{New: func() any { return new(make([]byte, s2.MaxEncodedLen(chunkSize))) }}
 
 // chunkHandler receives successive chunks of content. A chunk is valid only during the call.
 type chunkHandler = func(*pb.ArtifactChunk) error
 
 // encodeChunk returns the chunk for up to chunkSize bytes. It shares the memory of content unless it is compressed.
-func encodeChunk(content []byte) *pb.ArtifactChunk {
-	chunk := &pb.ArtifactChunk{Size: uint32(len(content)), Content: content}
+func encodeChunk(content []byte, codec pb.ChunkCodec) *pb.ArtifactChunk {
+	chunk := &pb.ArtifactChunk{Size: uint32(len(content)), Content: content, Codec: codec}
 	if sparse.IsZero(content) {
 		chunk.Content = nil
 	} else if len(content) >= minCompressedSize {
-		buffer := bufferPool.Get().(*[chunkSize]byte)
-		defer bufferPool.Put(buffer)
+		buffer := encodingBuffers.Get().(*[]byte)
+		defer encodingBuffers.Put(buffer)
+		var compressed []byte
+		if codec == clientCodec {
+			compressed = compressor.EncodeAll(content, (*buffer)[:0])
+		} else {
+			compressed = s2.Encode(*buffer, content)
+		}
 		// A smaller gain does not pay for the decompression.
-		if compressed := compressor.EncodeAll(content, buffer[:0]); len(compressed) < len(content)-len(content)/16 {
+		if len(compressed) < len(content)-len(content)/16 {
 			chunk.Content = bytes.Clone(compressed)
 		}
 	}
@@ -57,7 +68,7 @@ func decodeChunk(chunk *pb.ArtifactChunk, buffer *[chunkSize]byte) ([]byte, erro
 	case size > chunkSize:
 		return nil, fmt.Errorf("%w: chunk has %d bytes, the limit is %d", errInvalid, size, chunkSize)
 	case isCompressed(chunk):
-		content, err := decompressor.DecodeAll(chunk.Content, buffer[:0])
+		content, err := decompressChunk(chunk, buffer)
 		if err != nil {
 			return nil, fmt.Errorf("%w: decompress a chunk: %w", ErrCorrupt, err)
 		}
@@ -70,6 +81,16 @@ func decodeChunk(chunk *pb.ArtifactChunk, buffer *[chunkSize]byte) ([]byte, erro
 		return buffer[:size], nil
 	}
 	return chunk.Content, nil
+}
+
+func decompressChunk(chunk *pb.ArtifactChunk, buffer *[chunkSize]byte) ([]byte, error) {
+	if chunk.Codec == clientCodec {
+		return decompressor.DecodeAll(chunk.Content, buffer[:0])
+	}
+	if size, err := s2.DecodedLen(chunk.Content); err != nil || size > chunkSize {
+		return nil, s2.ErrCorrupt
+	}
+	return s2.Decode(buffer[:], chunk.Content)
 }
 
 // newChunkDecoder returns a handler that writes the content of each chunk to destination.
@@ -116,16 +137,19 @@ type chunkCache struct {
 	size   int
 }
 
-// encodeChunk is the function encodeChunk for the content at offset in stored.
-func (c *chunkCache) encodeChunk(stored *storedCopy, offset int64, content []byte) *pb.ArtifactChunk {
+// encodeChunk is the function encodeChunk for the content at offset in stored. A chunk for a client is read once, and is not kept.
+func (c *chunkCache) encodeChunk(stored *storedCopy, offset int64, content []byte, codec pb.ChunkCodec) *pb.ArtifactChunk {
+	servedBytes.Add(float64(len(content)))
+	if codec == clientCodec {
+		return encodeChunk(content, codec)
+	}
 	c.mutex.Lock()
 	chunk := c.chunks[chunkKey{stored, offset, len(content)}]
 	c.mutex.Unlock()
 	if chunk == nil {
-		chunk = encodeChunk(content)
+		chunk = encodeChunk(content, nodeCodec)
 		c.addChunk(stored, offset, chunk)
 	}
-	servedBytes.Add(float64(len(content)))
 	return chunk
 }
 

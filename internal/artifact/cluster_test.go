@@ -46,6 +46,7 @@ type testCluster struct {
 	tunnelAddress string
 	members       sync.Map // node name -> *testNode
 	tunnelCount   atomic.Int32
+	countsTraffic bool
 }
 
 type testNode struct {
@@ -55,6 +56,8 @@ type testNode struct {
 	directory string
 	stop      func()
 	member    *transporttest.Member
+	// getTraffic is nil unless the cluster counts traffic.
+	getTraffic func(address string) *transport.Traffic
 	// hasNoSession makes the node unreachable through tunnels.
 	hasNoSession atomic.Bool
 
@@ -75,6 +78,9 @@ type testView struct {
 func (v testView) ListNodes() []*pb.NodeStatus {
 	v.cluster.mutex.Lock()
 	defer v.cluster.mutex.Unlock()
+	if len(v.cluster.addresses) == 0 {
+		return v.cluster.statuses
+	}
 	statuses := slices.Clone(v.cluster.statuses)
 	for index, status := range statuses {
 		if address, found := v.cluster.addresses[[2]string{v.name, status.GetRecord().GetPeer().GetName()}]; found {
@@ -117,10 +123,18 @@ func (c *testCluster) startTunnelServer() {
 }
 
 // startCluster starts nodes without background work; see startMaintenance.
-func startCluster(t testing.TB, nodeCount int) *testCluster {
+func startCluster(t testing.TB, nodeCount int) *testCluster { return newCluster(t, nodeCount, false) }
+
+// startCountedCluster is startCluster with slower sockets, which count their bytes.
+func startCountedCluster(t testing.TB, nodeCount int) *testCluster {
+	return newCluster(t, nodeCount, true)
+}
+
+func newCluster(t testing.TB, nodeCount int, countsTraffic bool) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx, pool: transporttest.NewPool(t), addresses: map[[2]string]string{}, expired: map[uint64]bool{}}
+	c.countsTraffic = countsTraffic
 	c.startTunnelServer()
 	for index := range nodeCount {
 		c.statuses = append(c.statuses, &pb.NodeStatus{Record: &pb.NodeRecord{}})
@@ -144,6 +158,9 @@ func (c *testCluster) startNode(index int, directory string) *testNode {
 	require.NoError(c.t, err)
 	n := &testNode{Service: service, cluster: c, index: index, directory: directory, member: member}
 	n.stop = func() { n.hasNoSession.Store(true); member.StopServer() }
+	if c.countsTraffic {
+		n.getTraffic = member.Dialer.CountTraffic()
+	}
 	c.members.Store(n.name, n)
 	n.freeSize.Store(1 << 60)
 	service.store.disk.writeAt = n.writeAt
@@ -193,6 +210,7 @@ func (n *testNode) updateStatus(update func(*pb.NodeStatus)) {
 	defer n.cluster.mutex.Unlock()
 	status := n.cluster.statuses[n.index].CloneVT()
 	update(status)
+	n.cluster.statuses = slices.Clone(n.cluster.statuses)
 	n.cluster.statuses[n.index] = status
 }
 

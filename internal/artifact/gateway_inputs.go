@@ -144,7 +144,7 @@ func (g *gateway) DownloadRanges(ctx context.Context, request *pb.ReadRangesRequ
 	if _, err := parseRanges(request); err != nil {
 		return nil, convertToStatus(err)
 	}
-	response, err := g.remote.readFromHolder(ctx, &pb.ReadRangesRequest{Build: request.Build, Holder: request.Holder, Ranges: request.Ranges})
+	response, err := g.remote.readFromHolder(ctx, &pb.ReadRangesRequest{Build: request.Build, Holder: request.Holder, Ranges: request.Ranges, Codec: clientCodec})
 	if errors.Is(err, ErrLost) || errors.Is(err, ErrUnreachable) {
 		// Without a quorum, it may be this controller that is cut off.
 		if err := g.access.SynchronizeState(ctx); err != nil {

@@ -104,7 +104,7 @@ func TestDigestAloneGrantsNoAccess(t *testing.T) {
 	stream, err := client.UploadStream(c.ctx)
 	require.NoError(t, err)
 	err = sendUpload(stream, &pb.WriteArtifactRequest{UploadId: "100", Artifacts: []*pb.ArtifactRef{private}}, func(handle chunkHandler) error {
-		return handle(encodeChunk([]byte("guessed")))
+		return handle(encodeChunk([]byte("guessed"), clientCodec))
 	})
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 

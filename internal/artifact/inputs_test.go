@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -249,16 +250,19 @@ func TestReaderForwardsTheChunksThatItReceived(t *testing.T) {
 	store := c.nodes[1].store
 	var decoded bytes.Buffer
 	// Only the cache has the content that this call returns.
-	require.NoError(t, newChunkDecoder(&decoded)(store.chunks.encodeChunk(store.findCopy(computeID(content)), 0, make([]byte, chunkSize))))
+	require.NoError(t, newChunkDecoder(&decoded)(store.chunks.encodeChunk(store.findCopy(computeID(content)), 0, make([]byte, chunkSize), nodeCodec)))
 	require.True(t, bytes.Equal(content, decoded.Bytes()))
 }
 
 func TestMalformedChunksAreRefused(t *testing.T) {
-	oversized := compressor.EncodeAll(make([]byte, 100*chunkSize), nil)
-	for _, chunk := range []*pb.ArtifactChunk{
-		{Size: chunkSize + 1}, {Size: 9, Content: []byte("no frame")}, {Size: chunkSize, Content: oversized},
-		{Size: 2001, Content: encodeChunk(generateText(1, 2000)).Content},
-	} {
-		require.Equal(t, codes.InvalidArgument, status.Code(convertToStatus(newChunkDecoder(io.Discard)(chunk))))
+	oversized := map[pb.ChunkCodec][]byte{clientCodec: compressor.EncodeAll(make([]byte, 100*chunkSize), nil), nodeCodec: s2.Encode(nil, make([]byte, 100*chunkSize))}
+	for codec := range oversized {
+		for _, chunk := range []*pb.ArtifactChunk{
+			{Size: chunkSize + 1}, {Size: 9, Content: []byte("no frame")}, {Size: chunkSize, Content: oversized[codec]},
+			{Size: 2001, Content: encodeChunk(generateText(1, 2000), codec).Content},
+		} {
+			chunk.Codec = codec
+			require.Equal(t, codes.InvalidArgument, status.Code(convertToStatus(newChunkDecoder(io.Discard)(chunk))))
+		}
 	}
 }

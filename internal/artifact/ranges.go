@@ -97,7 +97,7 @@ func (s *Service) serveRanges(ctx context.Context, request *pb.ReadRangesRequest
 			return id.size >= redirectSize && !hint.group.isInputGroup() && s.reads.readers.assignReader(id, request.GetReader()) != ""
 		}
 		if err == nil && part.GetLength() > 0 && !isRedirected() {
-			result.Chunks, err = s.readRange(ctx, id, part.GetOffset(), int64(part.GetLength()))
+			result.Chunks, err = s.readRange(ctx, id, part.GetOffset(), int64(part.GetLength()), request.GetCodec())
 		}
 		if result.IsLost = errors.Is(err, ErrLost) || errors.Is(err, errAbsent) && isHolder; err != nil && !result.IsLost {
 			return nil, status.Error(codes.Internal, err.Error())
@@ -108,7 +108,7 @@ func (s *Service) serveRanges(ctx context.Context, request *pb.ReadRangesRequest
 }
 
 // readRange verifies the copy if the range covers all of it, so that a corrupt one is discarded.
-func (s *Service) readRange(ctx context.Context, id contentID, offset, length int64) (chunks []*pb.ArtifactChunk, err error) {
+func (s *Service) readRange(ctx context.Context, id contentID, offset, length int64, codec pb.ChunkCodec) (chunks []*pb.ArtifactChunk, err error) {
 	if length > smallReadSize {
 		if err := s.reads.transferPermits.Acquire(ctx, 1); err != nil {
 			return nil, err
@@ -122,7 +122,7 @@ func (s *Service) readRange(ctx context.Context, id contentID, offset, length in
 	defer opened.Close()
 	content, position := io.NewSectionReader(opened, offset, length), offset
 	encoder := writerFunc(func(part []byte) error {
-		chunks = appendChunk(chunks, s.store.chunks.encodeChunk(opened.stored, position, part))
+		chunks = appendChunk(chunks, s.store.chunks.encodeChunk(opened.stored, position, part, codec))
 		position += int64(len(part))
 		return nil
 	})

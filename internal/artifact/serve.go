@@ -125,7 +125,7 @@ func (s *readServer) sendChunk(file io.ReaderAt, stored *storedCopy, offset, siz
 	if err != nil {
 		return err
 	}
-	chunk := s.service.store.chunks.encodeChunk(stored, offset, buffer[:size])
+	chunk := s.service.store.chunks.encodeChunk(stored, offset, buffer[:size], nodeCodec)
 	return stream.SendMessage(&pb.ReadArtifactResponse{ChunkSize: chunk.Size, ContentSize: uint32(len(chunk.Content))}, chunk.Content)
 }
 

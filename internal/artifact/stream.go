@@ -36,7 +36,7 @@ func encodeSources(sources []Source, handle chunkHandler) error {
 	chunker := bufio.NewWriterSize(writerFunc(func(content []byte) (err error) {
 		for part := range slices.Chunk(content, chunkSize) {
 			if err == nil {
-				err = handle(encodeChunk(part))
+				err = handle(encodeChunk(part, clientCodec))
 			}
 		}
 		return err

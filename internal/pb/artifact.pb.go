@@ -23,6 +23,54 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ChunkCodec int32
+
+const (
+	// S2, which is faster than the network between nodes.
+	ChunkCodec_CHUNK_CODEC_UNSPECIFIED ChunkCodec = 0
+	// Zstandard, which takes four times as long and saves up to half of the bytes on a client's link.
+	ChunkCodec_CHUNK_CODEC_ZSTANDARD ChunkCodec = 1
+)
+
+// Enum value maps for ChunkCodec.
+var (
+	ChunkCodec_name = map[int32]string{
+		0: "CHUNK_CODEC_UNSPECIFIED",
+		1: "CHUNK_CODEC_ZSTANDARD",
+	}
+	ChunkCodec_value = map[string]int32{
+		"CHUNK_CODEC_UNSPECIFIED": 0,
+		"CHUNK_CODEC_ZSTANDARD":   1,
+	}
+)
+
+func (x ChunkCodec) Enum() *ChunkCodec {
+	p := new(ChunkCodec)
+	*p = x
+	return p
+}
+
+func (x ChunkCodec) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChunkCodec) Descriptor() protoreflect.EnumDescriptor {
+	return file_allstop_v1_artifact_proto_enumTypes[0].Descriptor()
+}
+
+func (ChunkCodec) Type() protoreflect.EnumType {
+	return &file_allstop_v1_artifact_proto_enumTypes[0]
+}
+
+func (x ChunkCodec) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChunkCodec.Descriptor instead.
+func (ChunkCodec) EnumDescriptor() ([]byte, []int) {
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{0}
+}
+
 // Decides how much of its disk a node gives to copies that it lacks.
 type PersistPurpose int32
 
@@ -60,11 +108,11 @@ func (x PersistPurpose) String() string {
 }
 
 func (PersistPurpose) Descriptor() protoreflect.EnumDescriptor {
-	return file_allstop_v1_artifact_proto_enumTypes[0].Descriptor()
+	return file_allstop_v1_artifact_proto_enumTypes[1].Descriptor()
 }
 
 func (PersistPurpose) Type() protoreflect.EnumType {
-	return &file_allstop_v1_artifact_proto_enumTypes[0]
+	return &file_allstop_v1_artifact_proto_enumTypes[1]
 }
 
 func (x PersistPurpose) Number() protoreflect.EnumNumber {
@@ -73,7 +121,7 @@ func (x PersistPurpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PersistPurpose.Descriptor instead.
 func (PersistPurpose) EnumDescriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{0}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{1}
 }
 
 type LocateRequest struct {
@@ -337,7 +385,7 @@ func (x *ReadArtifactRequest) GetIsRedirected() bool {
 // else with is_end.
 type ReadArtifactResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The size of an ArtifactChunk, and that of its content, which follows this message.
+	// The size of an ArtifactChunk with the default codec, and that of its content, which follows this message.
 	ChunkSize   uint32 `protobuf:"varint,7,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
 	ContentSize uint32 `protobuf:"varint,1,opt,name=content_size,json=contentSize,proto3" json:"content_size,omitempty"`
 	IsEnd       bool   `protobuf:"varint,2,opt,name=is_end,json=isEnd,proto3" json:"is_end,omitempty"`
@@ -434,9 +482,10 @@ func (x *ReadArtifactResponse) GetQueueDepth() uint32 {
 // ArtifactChunk is up to 256 KiB of content. Gateways and routers forward it as it is.
 type ArtifactChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The bytes themselves if there are size of them, zeros if it is empty, and otherwise a Zstandard frame.
-	Content       []byte `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Size          uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// The bytes themselves if there are size of them, zeros if it is empty, and otherwise compressed with codec.
+	Content       []byte     `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Size          uint32     `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Codec         ChunkCodec `protobuf:"varint,3,opt,name=codec,proto3,enum=allstop.v1.ChunkCodec" json:"codec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +532,13 @@ func (x *ArtifactChunk) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *ArtifactChunk) GetCodec() ChunkCodec {
+	if x != nil {
+		return x.Codec
+	}
+	return ChunkCodec_CHUNK_CODEC_UNSPECIFIED
 }
 
 // WriteArtifactRequest carries only a chunk after the first message of a stream. The chunks hold the artifacts one after another.
@@ -618,7 +674,8 @@ type ReadRangesRequest struct {
 	// If it is an input group, a node that passes the request on keeps the artifacts.
 	ReplicaGroup uint64 `protobuf:"fixed64,4,opt,name=replica_group,json=replicaGroup,proto3" json:"replica_group,omitempty"`
 	// As in ReadArtifactRequest. A reader that would be redirected gets no chunks.
-	Reader        string `protobuf:"bytes,5,opt,name=reader,proto3" json:"reader,omitempty"`
+	Reader        string     `protobuf:"bytes,5,opt,name=reader,proto3" json:"reader,omitempty"`
+	Codec         ChunkCodec `protobuf:"varint,6,opt,name=codec,proto3,enum=allstop.v1.ChunkCodec" json:"codec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +743,13 @@ func (x *ReadRangesRequest) GetReader() string {
 		return x.Reader
 	}
 	return ""
+}
+
+func (x *ReadRangesRequest) GetCodec() ChunkCodec {
+	if x != nil {
+		return x.Codec
+	}
+	return ChunkCodec_CHUNK_CODEC_UNSPECIFIED
 }
 
 // ArtifactRange with the length 0 only asks whether the build pins the artifact.
@@ -1597,10 +1661,11 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1b\n" +
 	"\tis_absent\x18\x05 \x01(\bR\bisAbsent\x12\x1f\n" +
 	"\vqueue_depth\x18\x06 \x01(\rR\n" +
-	"queueDepth\"=\n" +
+	"queueDepth\"k\n" +
 	"\rArtifactChunk\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\xb1\x01\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12,\n" +
+	"\x05codec\x18\x03 \x01(\x0e2\x16.allstop.v1.ChunkCodecR\x05codec\"\xb1\x01\n" +
 	"\x14WriteArtifactRequest\x125\n" +
 	"\tartifacts\x18\x01 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\x04R\x05build\x12\x1b\n" +
@@ -1609,13 +1674,14 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x125\n" +
-	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"\xb1\x01\n" +
+	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"\xdf\x01\n" +
 	"\x11ReadRangesRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x121\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x19.allstop.v1.ArtifactRangeR\x06ranges\x12#\n" +
 	"\rreplica_group\x18\x04 \x01(\x06R\freplicaGroup\x12\x16\n" +
-	"\x06reader\x18\x05 \x01(\tR\x06reader\"k\n" +
+	"\x06reader\x18\x05 \x01(\tR\x06reader\x12,\n" +
+	"\x05codec\x18\x06 \x01(\x0e2\x16.allstop.v1.ChunkCodecR\x05codec\"k\n" +
 	"\rArtifactRange\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -1669,7 +1735,11 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x10ArtifactReferral\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tis_answer\x18\x02 \x01(\bR\bisAnswer\x12\x16\n" +
-	"\x06parent\x18\x03 \x01(\tR\x06parent*{\n" +
+	"\x06parent\x18\x03 \x01(\tR\x06parent*D\n" +
+	"\n" +
+	"ChunkCodec\x12\x1b\n" +
+	"\x17CHUNK_CODEC_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15CHUNK_CODEC_ZSTANDARD\x10\x01*{\n" +
 	"\x0ePersistPurpose\x12\x1f\n" +
 	"\x1bPERSIST_PURPOSE_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fPERSIST_PURPOSE_REQUIRED_REPAIR\x10\x01\x12#\n" +
@@ -1703,88 +1773,91 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_artifact_proto_rawDescData
 }
 
-var file_allstop_v1_artifact_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_allstop_v1_artifact_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_allstop_v1_artifact_proto_goTypes = []any{
-	(PersistPurpose)(0),           // 0: allstop.v1.PersistPurpose
-	(*LocateRequest)(nil),         // 1: allstop.v1.LocateRequest
-	(*LocateResponse)(nil),        // 2: allstop.v1.LocateResponse
-	(*ArtifactLocation)(nil),      // 3: allstop.v1.ArtifactLocation
-	(*ReadArtifactRequest)(nil),   // 4: allstop.v1.ReadArtifactRequest
-	(*ReadArtifactResponse)(nil),  // 5: allstop.v1.ReadArtifactResponse
-	(*ArtifactChunk)(nil),         // 6: allstop.v1.ArtifactChunk
-	(*WriteArtifactRequest)(nil),  // 7: allstop.v1.WriteArtifactRequest
-	(*PinRequest)(nil),            // 8: allstop.v1.PinRequest
-	(*ReadRangesRequest)(nil),     // 9: allstop.v1.ReadRangesRequest
-	(*ArtifactRange)(nil),         // 10: allstop.v1.ArtifactRange
-	(*ReadRangesResponse)(nil),    // 11: allstop.v1.ReadRangesResponse
-	(*RangeContent)(nil),          // 12: allstop.v1.RangeContent
-	(*PlaceInputsRequest)(nil),    // 13: allstop.v1.PlaceInputsRequest
-	(*PlaceInputsResponse)(nil),   // 14: allstop.v1.PlaceInputsResponse
-	(*PersistRequest)(nil),        // 15: allstop.v1.PersistRequest
-	(*ArtifactReplica)(nil),       // 16: allstop.v1.ArtifactReplica
-	(*PersistResponse)(nil),       // 17: allstop.v1.PersistResponse
-	(*PersistFailure)(nil),        // 18: allstop.v1.PersistFailure
-	(*UploadRequest)(nil),         // 19: allstop.v1.UploadRequest
-	(*UploadedArtifact)(nil),      // 20: allstop.v1.UploadedArtifact
-	(*ReuseResponse)(nil),         // 21: allstop.v1.ReuseResponse
-	(*DownloadRequest)(nil),       // 22: allstop.v1.DownloadRequest
-	(*DownloadBatchRequest)(nil),  // 23: allstop.v1.DownloadBatchRequest
-	(*DownloadBatchResponse)(nil), // 24: allstop.v1.DownloadBatchResponse
-	(*ArtifactReferral)(nil),      // 25: allstop.v1.ArtifactReferral
-	(*ArtifactRef)(nil),           // 26: allstop.v1.ArtifactRef
-	(*Empty)(nil),                 // 27: allstop.v1.Empty
+	(ChunkCodec)(0),               // 0: allstop.v1.ChunkCodec
+	(PersistPurpose)(0),           // 1: allstop.v1.PersistPurpose
+	(*LocateRequest)(nil),         // 2: allstop.v1.LocateRequest
+	(*LocateResponse)(nil),        // 3: allstop.v1.LocateResponse
+	(*ArtifactLocation)(nil),      // 4: allstop.v1.ArtifactLocation
+	(*ReadArtifactRequest)(nil),   // 5: allstop.v1.ReadArtifactRequest
+	(*ReadArtifactResponse)(nil),  // 6: allstop.v1.ReadArtifactResponse
+	(*ArtifactChunk)(nil),         // 7: allstop.v1.ArtifactChunk
+	(*WriteArtifactRequest)(nil),  // 8: allstop.v1.WriteArtifactRequest
+	(*PinRequest)(nil),            // 9: allstop.v1.PinRequest
+	(*ReadRangesRequest)(nil),     // 10: allstop.v1.ReadRangesRequest
+	(*ArtifactRange)(nil),         // 11: allstop.v1.ArtifactRange
+	(*ReadRangesResponse)(nil),    // 12: allstop.v1.ReadRangesResponse
+	(*RangeContent)(nil),          // 13: allstop.v1.RangeContent
+	(*PlaceInputsRequest)(nil),    // 14: allstop.v1.PlaceInputsRequest
+	(*PlaceInputsResponse)(nil),   // 15: allstop.v1.PlaceInputsResponse
+	(*PersistRequest)(nil),        // 16: allstop.v1.PersistRequest
+	(*ArtifactReplica)(nil),       // 17: allstop.v1.ArtifactReplica
+	(*PersistResponse)(nil),       // 18: allstop.v1.PersistResponse
+	(*PersistFailure)(nil),        // 19: allstop.v1.PersistFailure
+	(*UploadRequest)(nil),         // 20: allstop.v1.UploadRequest
+	(*UploadedArtifact)(nil),      // 21: allstop.v1.UploadedArtifact
+	(*ReuseResponse)(nil),         // 22: allstop.v1.ReuseResponse
+	(*DownloadRequest)(nil),       // 23: allstop.v1.DownloadRequest
+	(*DownloadBatchRequest)(nil),  // 24: allstop.v1.DownloadBatchRequest
+	(*DownloadBatchResponse)(nil), // 25: allstop.v1.DownloadBatchResponse
+	(*ArtifactReferral)(nil),      // 26: allstop.v1.ArtifactReferral
+	(*ArtifactRef)(nil),           // 27: allstop.v1.ArtifactRef
+	(*Empty)(nil),                 // 28: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
-	3,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
-	26, // 1: allstop.v1.WriteArtifactRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	6,  // 2: allstop.v1.WriteArtifactRequest.chunk:type_name -> allstop.v1.ArtifactChunk
-	26, // 3: allstop.v1.PinRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	10, // 4: allstop.v1.ReadRangesRequest.ranges:type_name -> allstop.v1.ArtifactRange
-	12, // 5: allstop.v1.ReadRangesResponse.ranges:type_name -> allstop.v1.RangeContent
-	6,  // 6: allstop.v1.RangeContent.chunks:type_name -> allstop.v1.ArtifactChunk
-	26, // 7: allstop.v1.PlaceInputsRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	26, // 8: allstop.v1.PlaceInputsResponse.handles:type_name -> allstop.v1.ArtifactRef
-	16, // 9: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
-	0,  // 10: allstop.v1.PersistRequest.purpose:type_name -> allstop.v1.PersistPurpose
-	26, // 11: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
-	18, // 12: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
-	20, // 13: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	26, // 14: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
-	6,  // 15: allstop.v1.UploadedArtifact.chunks:type_name -> allstop.v1.ArtifactChunk
-	26, // 16: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	26, // 17: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
-	1,  // 18: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
-	7,  // 19: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
-	8,  // 20: allstop.v1.ArtifactStoreService.Pin:input_type -> allstop.v1.PinRequest
-	9,  // 21: allstop.v1.ArtifactStoreService.ReadRanges:input_type -> allstop.v1.ReadRangesRequest
-	15, // 22: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	19, // 23: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	19, // 24: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	7,  // 25: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	22, // 26: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	23, // 27: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
-	13, // 28: allstop.v1.ArtifactGatewayService.PlaceInputs:input_type -> allstop.v1.PlaceInputsRequest
-	7,  // 29: allstop.v1.ArtifactGatewayService.UploadInputs:input_type -> allstop.v1.WriteArtifactRequest
-	9,  // 30: allstop.v1.ArtifactGatewayService.DownloadRanges:input_type -> allstop.v1.ReadRangesRequest
-	2,  // 31: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	27, // 32: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	21, // 33: allstop.v1.ArtifactStoreService.Pin:output_type -> allstop.v1.ReuseResponse
-	11, // 34: allstop.v1.ArtifactStoreService.ReadRanges:output_type -> allstop.v1.ReadRangesResponse
-	17, // 35: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	21, // 36: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	27, // 37: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	27, // 38: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	6,  // 39: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	24, // 40: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
-	14, // 41: allstop.v1.ArtifactGatewayService.PlaceInputs:output_type -> allstop.v1.PlaceInputsResponse
-	27, // 42: allstop.v1.ArtifactGatewayService.UploadInputs:output_type -> allstop.v1.Empty
-	11, // 43: allstop.v1.ArtifactGatewayService.DownloadRanges:output_type -> allstop.v1.ReadRangesResponse
-	31, // [31:44] is the sub-list for method output_type
-	18, // [18:31] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
+	0,  // 1: allstop.v1.ArtifactChunk.codec:type_name -> allstop.v1.ChunkCodec
+	27, // 2: allstop.v1.WriteArtifactRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	7,  // 3: allstop.v1.WriteArtifactRequest.chunk:type_name -> allstop.v1.ArtifactChunk
+	27, // 4: allstop.v1.PinRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	11, // 5: allstop.v1.ReadRangesRequest.ranges:type_name -> allstop.v1.ArtifactRange
+	0,  // 6: allstop.v1.ReadRangesRequest.codec:type_name -> allstop.v1.ChunkCodec
+	13, // 7: allstop.v1.ReadRangesResponse.ranges:type_name -> allstop.v1.RangeContent
+	7,  // 8: allstop.v1.RangeContent.chunks:type_name -> allstop.v1.ArtifactChunk
+	27, // 9: allstop.v1.PlaceInputsRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	27, // 10: allstop.v1.PlaceInputsResponse.handles:type_name -> allstop.v1.ArtifactRef
+	17, // 11: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
+	1,  // 12: allstop.v1.PersistRequest.purpose:type_name -> allstop.v1.PersistPurpose
+	27, // 13: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	19, // 14: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
+	21, // 15: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
+	27, // 16: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	7,  // 17: allstop.v1.UploadedArtifact.chunks:type_name -> allstop.v1.ArtifactChunk
+	27, // 18: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	27, // 19: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
+	2,  // 20: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
+	8,  // 21: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
+	9,  // 22: allstop.v1.ArtifactStoreService.Pin:input_type -> allstop.v1.PinRequest
+	10, // 23: allstop.v1.ArtifactStoreService.ReadRanges:input_type -> allstop.v1.ReadRangesRequest
+	16, // 24: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
+	20, // 25: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	20, // 26: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	8,  // 27: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	23, // 28: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	24, // 29: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
+	14, // 30: allstop.v1.ArtifactGatewayService.PlaceInputs:input_type -> allstop.v1.PlaceInputsRequest
+	8,  // 31: allstop.v1.ArtifactGatewayService.UploadInputs:input_type -> allstop.v1.WriteArtifactRequest
+	10, // 32: allstop.v1.ArtifactGatewayService.DownloadRanges:input_type -> allstop.v1.ReadRangesRequest
+	3,  // 33: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	28, // 34: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	22, // 35: allstop.v1.ArtifactStoreService.Pin:output_type -> allstop.v1.ReuseResponse
+	12, // 36: allstop.v1.ArtifactStoreService.ReadRanges:output_type -> allstop.v1.ReadRangesResponse
+	18, // 37: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	22, // 38: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	28, // 39: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	28, // 40: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	7,  // 41: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	25, // 42: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
+	15, // 43: allstop.v1.ArtifactGatewayService.PlaceInputs:output_type -> allstop.v1.PlaceInputsResponse
+	28, // 44: allstop.v1.ArtifactGatewayService.UploadInputs:output_type -> allstop.v1.Empty
+	12, // 45: allstop.v1.ArtifactGatewayService.DownloadRanges:output_type -> allstop.v1.ReadRangesResponse
+	33, // [33:46] is the sub-list for method output_type
+	20, // [20:33] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_artifact_proto_init() }
@@ -1800,7 +1873,7 @@ func file_allstop_v1_artifact_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,

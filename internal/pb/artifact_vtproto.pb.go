@@ -148,6 +148,7 @@ func (m *ArtifactChunk) CloneVT() *ArtifactChunk {
 	}
 	r := new(ArtifactChunk)
 	r.Size = m.Size
+	r.Codec = m.Codec
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -223,6 +224,7 @@ func (m *ReadRangesRequest) CloneVT() *ReadRangesRequest {
 	r.Holder = m.Holder
 	r.ReplicaGroup = m.ReplicaGroup
 	r.Reader = m.Reader
+	r.Codec = m.Codec
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*ArtifactRange, len(rhs))
 		for k, v := range rhs {
@@ -800,6 +802,9 @@ func (this *ArtifactChunk) EqualVT(that *ArtifactChunk) bool {
 	if this.Size != that.Size {
 		return false
 	}
+	if this.Codec != that.Codec {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -921,6 +926,9 @@ func (this *ReadRangesRequest) EqualVT(that *ReadRangesRequest) bool {
 		return false
 	}
 	if this.Reader != that.Reader {
+		return false
+	}
+	if this.Codec != that.Codec {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1793,6 +1801,11 @@ func (m *ArtifactChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Codec != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Codec))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
 		i--
@@ -1954,6 +1967,11 @@ func (m *ReadRangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Codec != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Codec))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Reader) > 0 {
 		i -= len(m.Reader)
@@ -2987,6 +3005,9 @@ func (m *ArtifactChunk) SizeVT() (n int) {
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
 	}
+	if m.Codec != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Codec))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3062,6 +3083,9 @@ func (m *ReadRangesRequest) SizeVT() (n int) {
 	l = len(m.Reader)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Codec != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Codec))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4243,6 +4267,25 @@ func (m *ArtifactChunk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Codec", wireType)
+			}
+			m.Codec = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Codec |= ChunkCodec(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4697,6 +4740,25 @@ func (m *ReadRangesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reader = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Codec", wireType)
+			}
+			m.Codec = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Codec |= ChunkCodec(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,12 +65,13 @@ def main():
 	}
 	p.requireResult(running, "96")
 
-	harness.WaitUntil(t, "both listings and the metric show the node as impaired", func() bool {
-		full.fillDisk() // The node may have reclaimed the space of the ended builds.
+	full.fillDisk()
+	harness.WaitUntil(t, "the node is listed as impaired", func() bool {
 		kind, _ := p.getImpairment(full.name)
-		return kind == "disk" && full.readMetric(diskImpairmentSeries) == 1 &&
-			strings.Contains(p.runClient("nodes"), "alive, impaired: the disk of "+full.getDataPath()+" is nearly full")
+		return kind == "disk"
 	})
+	require.Contains(t, p.runClient("nodes"), "alive, impaired: the disk of "+full.getDataPath()+" is nearly full")
+	require.EqualValues(t, 1, full.readMetric(diskImpairmentSeries))
 	require.Contains(t, full.readLog(), "node takes no work")
 
 	full.removeBallast()
@@ -91,13 +91,14 @@ func TestFullNodeReclaimsUnsyncedOutputsOfEndedBuilds(t *testing.T) {
 	full.moveToSmallDisk()
 	p.requireResult(p.submitProgram(`
 def produce():
-    run_command(["sh", "-c", "head -c 3000000 /dev/urandom > out"], outputs = ["out"])
+    run_command(["sh", "-c", "head -c 1500000 /dev/urandom > out"], outputs = ["out"])
     sync_artifact(write_artifact("kept"))
 
 def main(): return join_thread(spawn_thread(produce, labels = {"name": "n2"}))
 `), "null")
+	// The output takes under a quarter of the free space, so only the shortage evicts it.
 	full.fillDisk()
-	harness.WaitUntil(t, "the output is deleted", func() bool { return full.readMetric("allstop_artifact_reclaimed_bytes_total") >= 3000000 })
+	harness.WaitUntil(t, "the output is deleted", func() bool { return full.readMetric("allstop_artifact_reclaimed_bytes_total") >= 1500000 })
 	full.waitForMetric(diskImpairmentSeries, 0)
 	_, err := os.Stat(filepath.Join(full.getDataPath("artifacts", "objects"), computeDigest("kept")))
 	require.NoError(t, err)
