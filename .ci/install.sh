@@ -27,15 +27,15 @@ install_debian_packages() {
   DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
 }
 
-# Puts only the named program on the PATH, so that the environment's node and compilers do not shadow the machine's.
+# Puts only the named program on the PATH, optionally under another name, so that the environment's node and compilers do not shadow the machine's.
 install_conda_program() {
-  local program=$1 package=$2
+  local program=$1 package=$2 installed_name=${3:-$1}
   local prefix=$TOOLS_DIRECTORY/conda/${package/=/-}
   [[ -x $prefix/bin/$program ]] || micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "$package"
   mkdir -p "$TOOLS_DIRECTORY/bin"
   # shellcheck disable=SC2016 # The wrapper expands $PATH and $@ when it runs.
-  printf '#!/usr/bin/env bash\nPATH=%q:$PATH exec %q "$@"\n' "$prefix/bin" "$prefix/bin/$program" >"$TOOLS_DIRECTORY/bin/$program"
-  chmod +x "$TOOLS_DIRECTORY/bin/$program"
+  printf '#!/usr/bin/env bash\nPATH=%q:$PATH exec %q "$@"\n' "$prefix/bin" "$prefix/bin/$program" >"$TOOLS_DIRECTORY/bin/$installed_name"
+  chmod +x "$TOOLS_DIRECTORY/bin/$installed_name"
 }
 
 install_npm_packages() {

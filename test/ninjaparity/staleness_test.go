@@ -1,0 +1,182 @@
+//go:build linux
+
+package ninjaparity_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The header is a side output in the source directory. Something else builds version 2 of it, and the user reverts the input.
+func TestRevertedInputRegeneratesASideOutput(t *testing.T) {
+	runCases(t, allModes, map[string]func(*project){
+		"ninja": func(p *project) { p.runNinja() },
+		"otherDirectory": func(p *project) {
+			p.writeFile("other/build.ninja", p.manifest)
+			p.requireBuild("-C", p.getPath("other"))
+		},
+		"killedClient": func(p *project) {
+			build := p.startUntilGate()
+			require.NoError(p.t, build.command.Process.Signal(syscall.SIGKILL))
+			build.waitForExit()
+			p.gate.openGate()
+		},
+	}, func(_ *testing.T, p *project, buildSecondVersion func(*project)) {
+		p.addProgram(`#include "generated.h"`, "TEXT", "")
+		p.editManifest("cc ../main.c", "cc ../main.c | stamp")
+		p.addEdge("stamp: ../input", "cp ../input ../generated.h; touch stamp")
+		p.addStatements(formatEdge("slow: app", waitAtGate))
+		p.writeFile("input", "#define TEXT \"v1\"\n")
+		p.requireBuild()
+		p.writeFile("input", "#define TEXT \"v2\"\n")
+		buildSecondVersion(p)
+		p.requireFile("generated.h", "#define TEXT \"v2\"\n")
+		p.writeFile("input", "#define TEXT \"v1\"\n")
+		p.requireBuild()
+		p.requireProgramOutput("v1")
+	})
+}
+
+func TestShadowingHeaderRebuilds(t *testing.T) {
+	type shadow struct {
+		edit          string
+		isDuringBuild bool
+	}
+	const newDirectory = `mkdir over; echo '#define TEXT "shadow"' > over/text.h`
+	runCases(t, []mode{withoutPool, withPool}, map[string]shadow{
+		"newDirectoryDuringBuild": {newDirectory, true},
+		"newDirectoryAfterBuild":  {newDirectory, false},
+		"oldFile":                 {newDirectory + "; touch -d @1000000000 over/text.h over", false},
+		"existingDirectory":       {`echo '#define TEXT "shadow"' > empty/text.h`, true},
+		"besideTheSource":         {`echo '#define TEXT "shadow"' > text.h`, false},
+	}, func(_ *testing.T, p *project, shadow shadow) {
+		p.runShell(`mkdir empty default; echo '#define TEXT "default"' > default/text.h`)
+		p.addProgram(`#include "text.h"`, "TEXT", "-I../over -I../empty -I../default")
+		p.addEdge("slow: main.o", waitAtGate+" && touch slow")
+		if shadow.isDuringBuild {
+			p.buildWithEdit(shadow.edit)
+		} else {
+			p.requireBuild()
+			p.runShell(shadow.edit)
+		}
+		p.requireBuild()
+		p.requireProgramOutput("shadow")
+		p.requireNoWork()
+	})
+}
+
+func TestEndedBuildRecordsItsFinishedEdges(t *testing.T) {
+	endBySignal := func(signal syscall.Signal) func(*project) {
+		return func(p *project) {
+			build := p.startUntilGate()
+			require.NoError(p.t, build.command.Process.Signal(signal))
+			require.NotZero(p.t, build.waitForExit())
+			p.gate.openGate()
+		}
+	}
+	runCases(t, defaultModes, map[string]func(*project){
+		"failure": func(p *project) { p.requireFailedBuild() },
+		"SIGINT":  endBySignal(syscall.SIGINT),
+		"SIGTERM": endBySignal(syscall.SIGTERM),
+		"SIGKILL": endBySignal(syscall.SIGKILL),
+	}, func(t *testing.T, p *project, endBuild func(*project)) {
+		p.addProgram("", "TEXT", `-DTEXT='"A"'`)
+		p.addEdge("checked: app", waitAtGate+` && test "$(./app)" = A && touch checked`)
+		p.requireBuild()
+		p.editManifest(`"A"`, `"B"`)
+		endBuild(p)
+		require.Contains(t, p.runNinja("-n", "app"), "no work to do")
+		p.editManifest(`"B"`, `"A"`)
+		p.runNinja()
+		p.requireProgramOutput("A")
+		p.requireNoWork()
+	})
+}
+
+func TestInterruptedCommandRunsAgain(t *testing.T) {
+	runCases(t, allModes, map[string]syscall.Signal{"SIGINT": syscall.SIGINT, "SIGTERM": syscall.SIGTERM}, func(t *testing.T, p *project, signal syscall.Signal) {
+		p.addEdge("result:", "echo partial > result && "+waitAtGate+" && echo complete > result")
+		p.requireBuild()
+		p.runShell("rm out/result")
+		arguments := []string{}
+		if p.mode == withRemoteScripts {
+			arguments = []string{"--no-cache"}
+		}
+		build := p.startUntilGate(arguments...)
+		require.NoError(t, build.command.Process.Signal(signal))
+		require.NotZero(t, build.waitForExit())
+		p.gate.openGate()
+		require.NoFileExists(t, p.getPath("out/result"))
+		p.requireBuild()
+		p.requireFile("out/result", "complete\n")
+	})
+}
+
+func TestAlteredOutputIsRepaired(t *testing.T) {
+	runCases(t, allstopModes, map[string]string{
+		"file":               "echo altered > out/file",
+		"fileInDirectory":    "echo altered > out/directory/nested/file",
+		"removedInDirectory": "rm out/directory/nested/file",
+		"sameSizeAndAge":     "cp -p out/file time; echo TEXT > out/file; touch -r time out/file",
+	}, func(_ *testing.T, p *project, edit string) {
+		p.addEdge("file:", "echo text > file")
+		p.addEdge("directory:", "mkdir -p directory/nested && echo text > directory/nested/file")
+		p.requireBuild()
+		p.runShell(edit)
+		p.requireBuild()
+		p.requireFile("out/file", "text\n")
+		p.requireFile("out/directory/nested/file", "text\n")
+		p.requireNoWork()
+	})
+}
+
+func TestRestatOutputOverwrittenDuringABuildIsRepaired(t *testing.T) {
+	runInModes(t, allstopModes, func(_ *testing.T, p *project) {
+		p.writeFile("source", "text\n")
+		p.addEdge("copy: ../source", "cmp -s ../source copy || cp ../source copy", "restat = 1")
+		p.addStatements(formatEdge("slow: copy ../source", waitAtGate+" && touch slow"))
+		for range 2 {
+			p.buildWithEdit("echo altered > out/copy")
+			p.requireBuild()
+			p.requireFile("out/copy", "text\n")
+			p.runShell("touch source")
+		}
+	})
+}
+
+func TestOutputThatALaterEdgeChangesIsNotRebuiltForEver(t *testing.T) {
+	runInModes(t, allModes, func(_ *testing.T, p *project) {
+		p.addProgram("", `"text"`, "")
+		p.addEdge("stripped: app", "strip app && touch stripped")
+		p.addEdge("directory:", "mkdir -p directory")
+		p.addEdge("directory/file: || directory", "touch directory/file")
+		p.requireBuild()
+		p.requireNoWork()
+	})
+}
+
+func TestEdgeWithoutAnOutputFileAlwaysRuns(t *testing.T) {
+	runInModes(t, allModes, func(_ *testing.T, p *project) {
+		p.addEdge("check:", "echo ran >> log")
+		p.requireBuild()
+		p.requireBuild()
+		p.requireFile("out/log", "ran\nran\n")
+	})
+}
+
+func TestRemoteEdgeRunsWhenAnUndeclaredInputChanges(t *testing.T) {
+	runCases(t, []mode{withRemoteScripts}, map[string]string{
+		"content": "echo changed > data/a", "added": "echo added > data/b", "removed": "rm data/a", "mode": "chmod +x data/a",
+	}, func(_ *testing.T, p *project, edit string) {
+		const script = "for name in ../data/*; do cat $name; test -x $name && echo executable; done 2>&1 | cat"
+		p.runShell("mkdir data; echo a > data/a; echo z > data/z")
+		p.addEdge("summary:", script+" > summary")
+		p.requireBuild()
+		p.runShell(edit)
+		p.requireBuild()
+		p.requireFile("out/summary", p.runShell("cd out; set +e; "+script))
+		p.requireNoWork()
+	})
+}
