@@ -24,8 +24,6 @@ type Action struct {
 	RequestTime time.Time
 
 	key *Key
-	// outputObstacle is why InspectOutput has ruled out caching.
-	outputObstacle string
 }
 
 // IsCacheable reports, after FindResult, whether AddResult needs a session.
@@ -62,18 +60,19 @@ func (a *Action) FindResult(ctx context.Context, tree *filetree.Tree, forceReaso
 	return result, runReason
 }
 
-// AddResult caches the result of a successful run in session since startTime, or adds to its reason why it cannot.
-func (a *Action) AddResult(ctx context.Context, session *view.Session, result *pb.CommandResult, startTime time.Time) {
+// AddResult caches the result of a successful run in session, or adds to its reason why it cannot.
+func (a *Action) AddResult(ctx context.Context, session *view.Session, result *pb.CommandResult) {
 	if a.key == nil || result.ExitCode != 0 || len(result.Outputs) < len(a.Request.Outputs) {
 		return
 	}
 	dependencies, obstacle := session.ListDependencies()
-	if obstacle = cmp.Or(obstacle, a.outputObstacle); obstacle == "" && a.Request.View != nil {
-		obstacle = a.findTimestamp(ctx, session.GetTree(), dependencies, result, startTime)
-	}
 	if obstacle == "" {
 		obstacle = status.Convert(a.Cache.AddResult(ctx, *a.key, dependencies, result)).Message()
 	}
+	noteObstacle(result, obstacle)
+}
+
+func noteObstacle(result *pb.CommandResult, obstacle string) {
 	if obstacle != "" {
 		result.RunReason += "; the result was not cached, because " + obstacle
 	}

@@ -16,11 +16,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"allstop/internal/artifact"
+	"allstop/internal/facts"
 	"allstop/internal/limits"
 	"allstop/internal/membership"
 	"allstop/internal/pb"
@@ -32,12 +32,6 @@ const (
 	callTimeout = 5 * time.Second
 	// verifiedBytesPerSecond is a rate of hashing outputs that a healthy node exceeds.
 	verifiedBytesPerSecond = 50 << 20
-)
-
-// The constructors fail only for invalid options.
-var (
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(2))
-	decoder, _ = zstd.NewReader(nil)
 )
 
 // Config holds the dependencies of a Cache.
@@ -81,8 +75,15 @@ func (c *Cache) ReclaimSpace() {
 // FindResult returns the newest result under key for whose dependencies findDifference returns "", with its outputs
 // pinned for build. Otherwise it returns why the command must run, and only then do the dependencies remain valid.
 func (c *Cache) FindResult(ctx context.Context, key Key, build uint64, findDifference func([]*pb.Dependency) string) (_ *pb.CommandResult, reason string) {
-	owner := c.findOwner(key)
-	record, err := callNode(ctx, c, owner, 0, &pb.ListEntriesRequest{Key: key[:]}, c.listEntries, pb.ActionCacheServiceClient.ListEntries)
+	entry, reason := c.findEntry(ctx, &pb.ListEntriesRequest{Key: key[:]}, build, func(entry *pb.CacheEntry) string { return findDifference(entry.Dependencies) })
+	defer entry.ReturnToVTPool()
+	return entry.GetResult(), reason
+}
+
+// findEntry is FindResult for whole entries.
+func (c *Cache) findEntry(ctx context.Context, request *pb.ListEntriesRequest, build uint64, findDifference func(*pb.CacheEntry) string) (_ *pb.CacheEntry, reason string) {
+	owner := c.findOwner(Key(request.Key))
+	record, err := callNode(ctx, c, owner, 0, request, c.listEntries, pb.ActionCacheServiceClient.ListEntries)
 	if err != nil {
 		reason = fmt.Sprintf("the cache on %s did not answer: %s", owner, status.Convert(err).Message())
 	}
@@ -90,14 +91,13 @@ func (c *Cache) FindResult(ctx context.Context, key Key, build uint64, findDiffe
 		entry, err := unpackEntry(packed)
 		if err != nil {
 			reason = cmp.Or(reason, "its entry in the cache is damaged")
-		} else if difference := findDifference(entry.Dependencies); difference != "" {
+		} else if difference := findDifference(entry); difference != "" {
 			reason = cmp.Or(reason, difference)
 		} else if err := c.claimResult(ctx, build, entry.Result); err != nil {
 			reason = fmt.Sprintf("its cached outputs on %s are unavailable: %s", entry.Result.Node, status.Convert(err).Message())
 		} else {
 			hitCount.Inc()
-			defer entry.ReturnToVTPool()
-			return entry.Result, ""
+			return entry, ""
 		}
 	}
 	missCount.Inc()
@@ -105,11 +105,8 @@ func (c *Cache) FindResult(ctx context.Context, key Key, build uint64, findDiffe
 }
 
 func unpackEntry(packed *pb.PackedEntry) (*pb.CacheEntry, error) {
-	encoded, err := decoder.DecodeAll(packed.Content, nil)
 	entry := pb.CacheEntryFromVTPool()
-	if err == nil {
-		err = entry.UnmarshalVT(encoded)
-	}
+	err := facts.DecodeMessage(packed.Content, entry)
 	if err == nil && entry.Result == nil {
 		err = errors.New("the entry has no result")
 	}
@@ -141,14 +138,18 @@ func sumOutputSizes(result *pb.CommandResult) (size int64) {
 
 // AddResult stores the result of a command that has just run on this node.
 func (c *Cache) AddResult(ctx context.Context, key Key, dependencies []*pb.Dependency, result *pb.CommandResult) error {
+	if err := c.keepOutputs(result); err != nil {
+		return err
+	}
+	return c.sendEntry(ctx, key, 0, &pb.CacheEntry{Dependencies: dependencies, Result: &pb.CommandResult{
+		Stdout: result.Stdout, Stderr: result.Stderr, Outputs: result.Outputs, Changes: result.Changes, Updates: result.Updates, Node: c.config.NodeName,
+	}})
+}
+
+// keepOutputs makes the outputs of result, which this node has, outlive their build.
+func (c *Cache) keepOutputs(result *pb.CommandResult) error {
 	if size := sumOutputSizes(result); size > c.config.Capacity/2 {
 		return fmt.Errorf("its outputs take %d bytes, which is more than half of the node's cache", size)
-	}
-	packed, err := packEntry(dependencies, &pb.CommandResult{
-		Stdout: result.Stdout, Stderr: result.Stderr, Outputs: result.Outputs, Changes: result.Changes, Updates: result.Updates, Node: c.config.NodeName,
-	})
-	if err != nil {
-		return err
 	}
 	for _, output := range result.Outputs {
 		ref := output.Artifact
@@ -156,20 +157,25 @@ func (c *Cache) AddResult(ctx context.Context, key Key, dependencies []*pb.Depen
 			return err
 		}
 	}
-	_, err = callNode(ctx, c, c.findOwner(key), 0, &pb.AddEntryRequest{Key: key[:], Entry: packed}, c.addEntry, pb.ActionCacheServiceClient.AddEntry)
-	return err
+	return nil
 }
 
-func packEntry(dependencies []*pb.Dependency, result *pb.CommandResult) (*pb.PackedEntry, error) {
-	// The concatenation of two messages is the message with the fields of both.
-	first, firstErr := (&pb.CacheEntry{Dependencies: dependencies}).MarshalVT()
-	second, secondErr := (&pb.CacheEntry{Result: result}).MarshalVT()
-	digest := sha256.Sum256(first)
-	packed := &pb.PackedEntry{Digest: digest[:], Content: encoder.EncodeAll(append(first, second...), nil)}
-	if size := len(packed.Content); size > limits.CacheEntrySize {
-		return nil, fmt.Errorf("its entry takes %d bytes, which exceeds the limit of %d", size, limits.CacheEntrySize)
+// sendEntry gives entry to the owner of key.
+func (c *Cache) sendEntry(ctx context.Context, key Key, selector uint64, entry *pb.CacheEntry) error {
+	conditions := &pb.CacheEntry{Dependencies: entry.Dependencies}
+	if run := entry.SharedRun; run != nil {
+		conditions.SharedRun = &pb.SharedRun{Variables: run.Variables, Trace: run.Trace}
 	}
-	return packed, errors.Join(firstErr, secondErr)
+	encoded, err := conditions.MarshalVT()
+	if err != nil {
+		return err
+	}
+	packed := &pb.PackedEntry{Digest: new(sha256.Sum256(encoded))[:], Content: facts.EncodeMessage(entry), Selector: selector}
+	if size := len(packed.Content); size > limits.CacheEntrySize {
+		return fmt.Errorf("its entry takes %d bytes, which exceeds the limit of %d", size, limits.CacheEntrySize)
+	}
+	_, err = callNode(ctx, c, c.findOwner(key), 0, &pb.AddEntryRequest{Key: key[:], Entry: packed}, c.addEntry, pb.ActionCacheServiceClient.AddEntry)
+	return err
 }
 
 func isDead(node *pb.NodeStatus) bool { return node.Health == pb.NodeHealth_NODE_HEALTH_DEAD }

@@ -54,7 +54,16 @@ func (c *Cache) listEntries(request *pb.ListEntriesRequest) (*pb.CacheRecord, er
 	}
 	c.recordLocks[request.Key[0]].RLock()
 	defer c.recordLocks[request.Key[0]].RUnlock()
-	return c.readRecord(request.Key), nil
+	entries := c.readRecord(request.Key).Entries
+	if len(request.SecondKey) > 0 {
+		entries = append(entries, c.readRecord(request.SecondKey).Entries...)
+	}
+	selected := slices.DeleteFunc(slices.Clone(entries), func(entry *pb.PackedEntry) bool { return entry.Selector != request.Selector })
+	if len(selected) == 0 {
+		// It tells the caller what has changed.
+		selected = entries[:min(len(entries), 1)]
+	}
+	return &pb.CacheRecord{Entries: selected[:min(len(selected), limits.CachedRunCount)]}, nil
 }
 
 // readRecord returns an empty record for a file that is absent or damaged.
@@ -73,7 +82,17 @@ func (c *Cache) addEntry(request *pb.AddEntryRequest) (*pb.Empty, error) {
 	c.recordLocks[request.Key[0]].Lock()
 	defer c.recordLocks[request.Key[0]].Unlock()
 	older := slices.DeleteFunc(c.readRecord(request.Key).Entries, func(entry *pb.PackedEntry) bool { return bytes.Equal(entry.Digest, request.Entry.GetDigest()) })
-	record := &pb.CacheRecord{Entries: slices.Insert(older[:min(len(older), limits.CachedRunCount-1)], 0, request.Entry)}
+	record, selectedCount, size := &pb.CacheRecord{}, 0, 0
+	for _, entry := range slices.Insert(older, 0, request.Entry) {
+		if entry.GetSelector() == request.Entry.GetSelector() {
+			if selectedCount++; selectedCount > limits.CachedRunCount {
+				continue
+			}
+		}
+		if size += entry.SizeVT(); len(record.Entries) < limits.SharedRunCount && size <= 2*limits.CachedRunCount*limits.CacheEntrySize {
+			record.Entries = append(record.Entries, entry)
+		}
+	}
 	encoded, err := record.MarshalVT()
 	if err != nil {
 		return nil, err

@@ -51,12 +51,22 @@ func (p corePattern) compileName() *regexp.Regexp {
 	return regexp.MustCompile("(?s)^" + regexp.MustCompile(`%\\?.`).ReplaceAllString(name, ".*") + `(\.\d+)?$`)
 }
 
+func getCorePath(workPath string) string { return readCorePattern().getPath(workPath) }
+
+// getPath returns the file that an isolated command's crash would replace, or "".
+func (p corePattern) getPath(workPath string) string {
+	if !p.isPrivate(true) {
+		return ""
+	}
+	return filepath.Join(workPath, string(p))
+}
+
 // canKernelWriteCore runs on the launcher thread. The kernel would replace an input that has the name of the core file.
 func (j *job) canKernelWriteCore() bool {
 	if !j.request.CorePattern.isPrivate(j.IsIsolated) {
 		return false
 	}
-	_, err := os.Lstat(filepath.Join(j.request.WorkPath, string(j.request.CorePattern)))
+	_, err := os.Lstat(j.request.CorePattern.getPath(j.request.WorkPath))
 	return err != nil
 }
 

@@ -34,10 +34,10 @@ type sessionView struct {
 }
 
 // newSessionProcess returns a process that runs argv in a copy of the view of c. closeView must follow its end.
-func (c *Command) newSessionProcess(ctx context.Context, argv []string, killProcesses func()) (process Process, closeView func(), err error) {
+func (c *Command) newSessionProcess(ctx context.Context, argv []string, needsRoot bool, killProcesses func()) (process Process, closeView func(), err error) {
 	process = Process{
 		Argv: argv, Env: c.process.Env, WorkPath: c.process.WorkPath, MemoryLimit: c.process.MemoryLimit, HandleClose: func() {},
-		session: &sessionView{Directory: c.directory, Argv: c.process.Argv},
+		session: &sessionView{Directory: c.directory, Argv: c.process.Argv, NeedsRoot: needsRoot},
 	}
 	if c.process.Overlay != nil {
 		err = c.process.CopyOverlay(ctx, &process, killProcesses)
@@ -72,7 +72,7 @@ func (c *Command) RunSession(ctx context.Context, session Session, handleStarted
 	if err = state.checkStable(err); err != nil {
 		return Exit{}, err
 	}
-	process, closeView, err := c.newSessionProcess(ctx, argv, program.KillProcesses)
+	process, closeView, err := c.newSessionProcess(ctx, argv, false, program.KillProcesses)
 	if err != nil {
 		return Exit{}, err
 	}

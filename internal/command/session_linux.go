@@ -121,7 +121,11 @@ func protectHostFiles(overlay *Overlay) error {
 	if err := unix.MountSetattr(unix.AT_FDCWD, "/", unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
 		return fmt.Errorf("make the node's files read-only, which needs Linux 5.12: %w", err)
 	}
-	for _, path := range slices.Concat([]string{sandboxPath, "/proc"}, privatePaths, cmp.Or(overlay, &Overlay{}).Roots) {
+	writablePaths := slices.Concat(privatePaths, cmp.Or(overlay, &Overlay{}).Roots)
+	if overlay != nil && overlay.IsRoot {
+		writablePaths = []string{"/", sharedMemoryPath}
+	}
+	for _, path := range append(writablePaths, sandboxPath, "/proc") {
 		err := unix.MountSetattr(unix.AT_FDCWD, path, 0, &unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY})
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("make %s writable: %w", path, err)
@@ -152,13 +156,13 @@ func (p *linuxPlatform) openEndedView(ctx context.Context, c *Command) (root *os
 	if err != nil {
 		return nil, nil, err
 	}
-	process, closeView, err := c.newSessionProcess(ctx, c.process.Argv, func() {})
+	process, closeView, err := c.newSessionProcess(ctx, c.process.Argv, true, func() {})
 	removeView := func() {
 		closeView()
 		_ = removal.RemoveTree(string(directory)) // The next agent removes what is left.
 	}
 	var tree processTree
-	if process.session.NeedsRoot = true; err == nil {
+	if err == nil {
 		tree, err = p.prepareTree(directory, process)
 	}
 	if err != nil {

@@ -5,10 +5,20 @@ import (
 	"strings"
 )
 
+// SandboxPath holds the command's own directories.
+const SandboxPath = sandboxPath
+
+// KernelDirectories are the node's in every sandbox.
+var KernelDirectories = []string{"/dev", "/proc"}
+
 // Overlay describes an overlay file system. Its subdirectory with the name i appears at Roots[i], which need not
 // exist on the host. The command must not be able to reach the layers by any other path.
 type Overlay struct {
 	Roots []string
+	// IsRoot makes the whole overlay the command's root directory instead. It must have the KernelDirectories and SandboxPath.
+	IsRoot bool
+	// Umask is that of the command, if IsRoot is set.
+	Umask int
 	// LowerDirectories has the uppermost one first.
 	LowerDirectories              []string
 	UpperDirectory, WorkDirectory string
@@ -26,6 +36,8 @@ type Sandbox struct {
 	// NewHostFilter returns a function that reports whether an isolated command sees a file of the host at a path
 	// without links. It does not for its private directories, hidden paths and the kernel's file systems.
 	NewHostFilter func(argv, env []string) func(path string) bool
+	// GetCorePath returns the path that the supervisor looks up before it observes a command, or "".
+	GetCorePath func(workPath string) string
 }
 
 // DescribeSandbox returns the same description for the whole life of r.
@@ -35,6 +47,9 @@ func (r *Runner) DescribeSandbox() Sandbox { return r.platform.describeSandbox()
 func (p *Process) ListSearchPath() []string {
 	return filepath.SplitList(findSearchPath(p.Env))
 }
+
+// IsInspection reports whether the process of CopyOverlay never starts. Its files are then read without an Observer.
+func (p *Process) IsInspection() bool { return p.session.NeedsRoot }
 
 func findSearchPath(env []string) string {
 	searchPath := defaultPath

@@ -15,7 +15,7 @@ import (
 )
 
 func (p *linuxPlatform) describeSandbox() Sandbox {
-	description := Sandbox{IsIsolated: p.isIsolated(), NewHostFilter: p.sandbox.newHostFilter}
+	description := Sandbox{IsIsolated: p.isIsolated(), NewHostFilter: p.sandbox.newHostFilter, GetCorePath: getCorePath}
 	if p.account != nil {
 		description.HasOwnAccount, description.UID, description.GID = true, int(p.account.Uid), int(p.account.Gid)
 		description.CanExecute = p.account.canExecute
@@ -68,7 +68,9 @@ func mountRoots(request *prepareRequest, mountSandbox func(*prepareRequest) erro
 	if err := mountSandbox(request); err != nil {
 		return err
 	}
+	target := commandDirectory(sandboxPath).getWorkPath()
 	for _, root := range overlay.Roots {
+		target = overlay.Roots[0]
 		if err := createMountPoint(root, request.Account); err != nil {
 			return fmt.Errorf("create a mount point at %s: %w", root, err)
 		}
@@ -76,9 +78,13 @@ func mountRoots(request *prepareRequest, mountSandbox func(*prepareRequest) erro
 	// Without volatile, the end of each command would sync the whole file system of the upper layer.
 	// With an index, that layer could not also lie below the overlay of a session.
 	options := fmt.Sprintf("userxattr,volatile,index=off,upperdir=%s,workdir=%s,lowerdir=%s", layers[0], layers[1], strings.Join(layers[2:], ":"))
-	if err := mountFileSystem("overlay", overlay.Roots[0], unix.MS_NODEV, options); err != nil {
+	if err := mountFileSystem("overlay", target, unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("%w; to show a command its source and build directories, a node needs Linux 5.11 with overlayfs, "+
 			"and a data directory on a local file system that is not itself an overlay", err)
+	}
+	if overlay.IsRoot {
+		unix.Umask(overlay.Umask)
+		return enterRoot(target)
 	}
 	// The first root comes last, and covers the top of the overlay.
 	for index, root := range slices.Backward(overlay.Roots) {
@@ -87,6 +93,26 @@ func mountRoots(request *prepareRequest, mountSandbox func(*prepareRequest) erro
 		}
 	}
 	return nil
+}
+
+// enterRoot makes the mount at path, which is below sandboxPath, the root directory of the calling thread.
+func enterRoot(path string) error {
+	for _, directory := range KernelDirectories {
+		if err := bindPath(directory, path+directory); err != nil {
+			return err
+		}
+	}
+	if err := unix.Mount(sandboxPath, path+sandboxPath, "", unix.MS_BIND, ""); err != nil {
+		return fmt.Errorf("bind %s: %w", sandboxPath, err)
+	}
+	// pivot_root would visit every thread of the machine. On top of "/", the mount has the same paths in /proc.
+	if err := unix.Chdir(path); err != nil {
+		return os.NewSyscallError("chdir", err)
+	}
+	if err := unix.Mount(".", "/", "", unix.MS_MOVE, ""); err != nil {
+		return fmt.Errorf("move %s to /: %w", path, err)
+	}
+	return os.NewSyscallError("chroot", unix.Chroot("."))
 }
 
 // createMountPoint makes path a directory that the commands of owner reach without a link. It writes nothing on the host.

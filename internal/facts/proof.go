@@ -3,6 +3,8 @@ package facts
 import (
 	"crypto/sha256"
 	"hash"
+	"io"
+	"sync"
 )
 
 const (
@@ -32,4 +34,22 @@ func (h Hasher) FinishContent() (digest []byte, secret Secret) {
 	digest = h.Sum(nil)
 	h.Write([]byte(secretSuffix))
 	return digest, Secret(h.Sum(nil))
+}
+
+var bufferPool = sync.Pool{New: func() any { return new([64 << 10]byte) }}
+
+// AddContent hashes the rest of content, and returns its size.
+func (h Hasher) AddContent(content io.Reader) (int64, error) {
+	buffer := bufferPool.Get().(*[64 << 10]byte)
+	defer bufferPool.Put(buffer)
+	// The wrapper hides WriteTo, which would allocate a buffer of its own.
+	return io.CopyBuffer(h.Hash, struct{ io.Reader }{content}, buffer[:])
+}
+
+// ComputeSecret returns the secret and the size of the rest of content.
+func ComputeSecret(content io.Reader) (Secret, int64, error) {
+	hasher := NewHasher()
+	size, err := hasher.AddContent(content)
+	_, secret := hasher.FinishContent()
+	return secret, size, err
 }

@@ -1,8 +1,10 @@
 package facts
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"allstop/internal/pb"
 )
@@ -12,6 +14,8 @@ type View struct {
 	Hints  *pb.FileHints
 	table  *Table
 	hinted map[key]*pb.FileFact
+	// kept is nil before KeepFacts.
+	kept *sync.Map
 }
 
 // OpenView returns the view for the argument hints of run_on_user_files.
@@ -41,18 +45,23 @@ func (v *View) ListDirectory(ctx context.Context, path string) (*pb.FileFact, er
 	return v.resolveKey(ctx, key{pb.FileQueryKind_FILE_QUERY_KIND_LISTING, path, 0}, "")
 }
 
-func (v *View) resolveKey(ctx context.Context, k key, remainingPath string) (*pb.FileFact, error) {
-	if fact := v.hinted[k]; fact != nil {
+// KeepFacts makes all later lookups of one path return the same fact. It must not be concurrent with a lookup.
+func (v *View) KeepFacts() { v.kept = cmp.Or(v.kept, &sync.Map{}) }
+
+func (v *View) resolveKey(ctx context.Context, k key, remainingPath string) (fact *pb.FileFact, err error) {
+	if fact = v.hinted[k]; fact != nil {
 		return fact, nil
 	}
-	if fact := v.table.findFact(k); fact != nil {
-		return fact, nil
+	if fact = v.table.findFact(k); fact == nil {
+		if fact, err = v.table.resolveQuery(ctx, &pb.FileQuery{Kind: k.kind, Path: k.path, RemainingPath: remainingPath}); fact == nil {
+			return nil, cmp.Or(err, fmt.Errorf("the client's answer has no fact for %q", k.path))
+		}
 	}
-	fact, err := v.table.resolveQuery(ctx, &pb.FileQuery{Kind: k.kind, Path: k.path, RemainingPath: remainingPath})
-	if fact == nil && err == nil {
-		err = fmt.Errorf("the client's answer has no fact for %q", k.path)
+	if v.kept != nil {
+		first, _ := v.kept.LoadOrStore(k, fact)
+		fact = first.(*pb.FileFact)
 	}
-	return fact, err
+	return fact, nil
 }
 
 // LocateContent returns a version of fact that has content or an artifact. lostArtifact is nil, or that of an earlier result.

@@ -241,7 +241,7 @@ func (c *command) convertResult(result *pb.CommandResult) (starlark.Value, error
 		"reason":        starlark.String(result.GetRunReason()),
 	}
 	if len(c.request.View.GetHints()) > 0 {
-		fields["report"] = starlark.Bytes(result.GetReport())
+		fields["report"], fields["duration_ms"] = starlark.Bytes(result.GetReport()), starlark.MakeUint(uint(result.GetDurationMs()))
 	} else if c.request.View != nil {
 		fields["changes"], fields["accesses"] = convertViewResult(result)
 		tools := make(starlark.Tuple, len(result.GetTools()))

@@ -46,7 +46,7 @@ func runInTree(t *Thread, c call) (starlark.Value, error) {
 	var cwd, prefetch, tools starlark.Value
 	var changes *starlark.Dict
 	var force starlark.Value = starlark.String("")
-	view, shared := &pb.CommandView{}, commandArguments{cpuCount: 1, check: true, cache: true}
+	view, shared := &pb.CommandView{}, commandArguments{cpuCount: 1, check: true}
 	err := c.unpackArguments("argv", &shared.argv, "tree", &tree, "cwd", &cwd, "changes??", &changes, "prefetch??", &prefetch,
 		"cache?", &shared.cache, "force??", &force, "list_accesses?", &view.ListsAccesses, "env??", &shared.env, "cpus?", &shared.cpuCount,
 		"memory_mib??", &shared.memory, "timeout_ms??", &shared.timeout, "check?", &shared.check, "priority?", &view.Priority, "tools??", &tools)

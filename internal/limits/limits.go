@@ -120,10 +120,14 @@ const (
 	ObservedPathCount = 1_000_000
 	// TreeChangeCount bounds the paths that one command writes or removes in its tree, which go into event logs.
 	TreeChangeCount = 50_000
+	// ViewCacheSize bounds the files that a node keeps for the views of later commands.
+	ViewCacheSize = 8 << 30
 	// CacheEntrySize bounds the compressed dependencies, stdout and stderr of a cached run.
 	CacheEntrySize = 4 << 20
 	// CachedRunCount is the number of runs of one command that the cache keeps. One message carries them all.
 	CachedRunCount = 8
+	// SharedRunCount is that number for a Ninja edge, over all users and versions of its declared inputs.
+	SharedRunCount = 32
 )
 
 // Limits on debugging, which keep stops fast and the state that a coordinator saves in Raft small.

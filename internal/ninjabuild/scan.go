@@ -104,7 +104,7 @@ func (w *walker) readDirectory(pending pendingDirectory) (subdirectories []pendi
 		return nil, err
 	}
 	placeholders := map[string]bool{}
-	isPrivate := workspace.NewPrivateNameFilter(directory, entries)
+	isPrivate := workspace.NewPrivateNameFilter(directory)
 	for _, entry := range entries {
 		entryPath := directory + "/" + entry.Name()
 		isExcluded := pending.isExcluded && directory != w.state.directory || exclusions.ExcludesPath(entryPath, entry.IsDir())

@@ -28,6 +28,7 @@ import (
 	"allstop/internal/eventlog"
 	"allstop/internal/identity"
 	"allstop/internal/interpreter/guard"
+	"allstop/internal/limits"
 	"allstop/internal/membership"
 	"allstop/internal/mesh"
 	"allstop/internal/metrics"
@@ -166,12 +167,16 @@ func RunDaemon(ctx context.Context, config Config) error {
 	}
 	defer n.runner.Close()
 	n.shared = &executor.Shared{Peers: peers}
-	if n.shared.Views, err = view.OpenService(filepath.Join(config.DataDirectory, "views"), n.runner.DescribeSandbox(), n.artifacts); err != nil {
+	cacheLimit := health.ComputeCacheLimit(config.DataDirectory)
+	n.shared.Views, err = view.OpenService(view.ServiceConfig{
+		Directory: filepath.Join(config.DataDirectory, "views"), Capacity: min(limits.ViewCacheSize, cacheLimit), Sandbox: n.runner.DescribeSandbox(), Artifacts: n.artifacts,
+	})
+	if err != nil {
 		return err
 	}
 	n.shared.Cache, err = actioncache.Open(actioncache.Config{
 		Directory: filepath.Join(config.DataDirectory, "cache"),
-		Capacity:  int64(config.CacheSizeMiB) << 20, NodeName: self.Name, Artifacts: n.artifacts, Peers: peers, ListNodes: n.agent.ListNodes,
+		Capacity:  min(int64(config.CacheSizeMiB)<<20, cacheLimit), NodeName: self.Name, Artifacts: n.artifacts, Peers: peers, ListNodes: n.agent.ListNodes,
 	})
 	if err != nil {
 		return err

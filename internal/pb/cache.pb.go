@@ -32,7 +32,7 @@ const (
 	TraceStepKind_TRACE_STEP_KIND_LISTING TraceStepKind = 1
 	// Entering the root that the name stands for.
 	TraceStepKind_TRACE_STEP_KIND_ROOT TraceStepKind = 2
-	// Leaving a root through "..". The state has the relative paths between the roots.
+	// The name is a path that leaves a root through "..", and the state is the root at which it ends.
 	TraceStepKind_TRACE_STEP_KIND_LAYOUT TraceStepKind = 3
 	// The search of PATH for the name.
 	TraceStepKind_TRACE_STEP_KIND_PROGRAM TraceStepKind = 4
@@ -223,9 +223,13 @@ type SharedRun struct {
 	// As in a FileReport. The artifacts are in CacheEntry.result, and each proof is the secret from which proofs derive.
 	Changes []*FileFact `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The new files have all permissions that the umask of the run allowed.
-	FollowsUmask  bool `protobuf:"varint,4,opt,name=follows_umask,json=followsUmask,proto3" json:"follows_umask,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FollowsUmask bool `protobuf:"varint,4,opt,name=follows_umask,json=followsUmask,proto3" json:"follows_umask,omitempty"`
+	// The strings have the roots themselves.
+	IsTiedToRoots bool `protobuf:"varint,5,opt,name=is_tied_to_roots,json=isTiedToRoots,proto3" json:"is_tied_to_roots,omitempty"`
+	// Unless empty, the hash of the run's roots. For other roots, the preprocessor must first show that it does not expand one.
+	UnconfirmedRoots []byte `protobuf:"bytes,6,opt,name=unconfirmed_roots,json=unconfirmedRoots,proto3" json:"unconfirmed_roots,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SharedRun) Reset() {
@@ -284,6 +288,20 @@ func (x *SharedRun) GetFollowsUmask() bool {
 		return x.FollowsUmask
 	}
 	return false
+}
+
+func (x *SharedRun) GetIsTiedToRoots() bool {
+	if x != nil {
+		return x.IsTiedToRoots
+	}
+	return false
+}
+
+func (x *SharedRun) GetUnconfirmedRoots() []byte {
+	if x != nil {
+		return x.UnconfirmedRoots
+	}
+	return nil
 }
 
 // Trace lists what a command has learned about its files, in the order in which it did. The fields are parallel. The
@@ -648,12 +666,14 @@ const file_allstop_v1_cache_proto_rawDesc = "" +
 	"\fdependencies\x18\x01 \x03(\v2\x16.allstop.v1.DependencyR\fdependencies\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.allstop.v1.CommandResultR\x06result\x124\n" +
 	"\n" +
-	"shared_run\x18\x03 \x01(\v2\x15.allstop.v1.SharedRunR\tsharedRun\"\xa7\x01\n" +
+	"shared_run\x18\x03 \x01(\v2\x15.allstop.v1.SharedRunR\tsharedRun\"\xfd\x01\n" +
 	"\tSharedRun\x12\x1c\n" +
 	"\tvariables\x18\x01 \x03(\tR\tvariables\x12'\n" +
 	"\x05trace\x18\x02 \x01(\v2\x11.allstop.v1.TraceR\x05trace\x12.\n" +
 	"\achanges\x18\x03 \x03(\v2\x14.allstop.v1.FileFactR\achanges\x12#\n" +
-	"\rfollows_umask\x18\x04 \x01(\bR\ffollowsUmask\"\x80\x01\n" +
+	"\rfollows_umask\x18\x04 \x01(\bR\ffollowsUmask\x12'\n" +
+	"\x10is_tied_to_roots\x18\x05 \x01(\bR\risTiedToRoots\x12+\n" +
+	"\x11unconfirmed_roots\x18\x06 \x01(\fR\x10unconfirmedRoots\"\x80\x01\n" +
 	"\x05Trace\x12/\n" +
 	"\x05kinds\x18\x01 \x03(\x0e2\x19.allstop.v1.TraceStepKindR\x05kinds\x12\x18\n" +
 	"\aparents\x18\x02 \x03(\rR\aparents\x12\x14\n" +

@@ -80,6 +80,7 @@ func (m *SharedRun) CloneVT() *SharedRun {
 	r := new(SharedRun)
 	r.Trace = m.Trace.CloneVT()
 	r.FollowsUmask = m.FollowsUmask
+	r.IsTiedToRoots = m.IsTiedToRoots
 	if rhs := m.Variables; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -91,6 +92,11 @@ func (m *SharedRun) CloneVT() *SharedRun {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Changes = tmpContainer
+	}
+	if rhs := m.UnconfirmedRoots; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnconfirmedRoots = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -362,6 +368,12 @@ func (this *SharedRun) EqualVT(that *SharedRun) bool {
 		}
 	}
 	if this.FollowsUmask != that.FollowsUmask {
+		return false
+	}
+	if this.IsTiedToRoots != that.IsTiedToRoots {
+		return false
+	}
+	if string(this.UnconfirmedRoots) != string(that.UnconfirmedRoots) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -718,6 +730,23 @@ func (m *SharedRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnconfirmedRoots) > 0 {
+		i -= len(m.UnconfirmedRoots)
+		copy(dAtA[i:], m.UnconfirmedRoots)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedRoots)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.IsTiedToRoots {
+		i--
+		if m.IsTiedToRoots {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.FollowsUmask {
 		i--
@@ -1225,6 +1254,13 @@ func (m *SharedRun) SizeVT() (n int) {
 	}
 	if m.FollowsUmask {
 		n += 2
+	}
+	if m.IsTiedToRoots {
+		n += 2
+	}
+	l = len(m.UnconfirmedRoots)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1815,6 +1851,60 @@ func (m *SharedRun) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsUmask = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTiedToRoots", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTiedToRoots = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedRoots", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedRoots = append(m.UnconfirmedRoots[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnconfirmedRoots == nil {
+				m.UnconfirmedRoots = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

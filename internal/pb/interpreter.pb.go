@@ -2242,7 +2242,9 @@ type CommandResult struct {
 	Tools   []string      `protobuf:"bytes,24,rep,name=tools,proto3" json:"tools,omitempty"`
 	Updates []*FileUpdate `protobuf:"bytes,25,rep,name=updates,proto3" json:"updates,omitempty"`
 	// For run_on_user_files: a compressed FileReport. stdout then includes stderr, and there are no outputs or changes.
-	Report        []byte `protobuf:"bytes,26,opt,name=report,proto3" json:"report,omitempty"`
+	Report []byte `protobuf:"bytes,26,opt,name=report,proto3" json:"report,omitempty"`
+	// For run_on_user_files: how long the process took, also in the run that the cache has kept.
+	DurationMs    uint32 `protobuf:"varint,27,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2373,6 +2375,13 @@ func (x *CommandResult) GetReport() []byte {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *CommandResult) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
 }
 
 // FileUpdate is a path in a view whose new state derives from its previous content or absence.
@@ -3268,7 +3277,7 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"\vpack_offset\x18\b \x01(\rR\n" +
 	"packOffset\x123\n" +
 	"\x15directory_permissions\x18\t \x01(\rR\x14directoryPermissionsB\x06\n" +
-	"\x04kind\"\xd6\x03\n" +
+	"\x04kind\"\xf7\x03\n" +
 	"\rCommandResult\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x1b\n" +
 	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\x12\x16\n" +
@@ -3284,7 +3293,9 @@ const file_allstop_v1_interpreter_proto_rawDesc = "" +
 	"run_reason\x18\x13 \x01(\tR\trunReason\x12\x14\n" +
 	"\x05tools\x18\x18 \x03(\tR\x05tools\x120\n" +
 	"\aupdates\x18\x19 \x03(\v2\x16.allstop.v1.FileUpdateR\aupdates\x12\x16\n" +
-	"\x06report\x18\x1a \x01(\fR\x06report\"\\\n" +
+	"\x06report\x18\x1a \x01(\fR\x06report\x12\x1f\n" +
+	"\vduration_ms\x18\x1b \x01(\rR\n" +
+	"durationMs\"\\\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12(\n" +

@@ -887,6 +887,7 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.MemoryLimitMib = m.MemoryLimitMib
 	r.Cached = m.Cached
 	r.RunReason = m.RunReason
+	r.DurationMs = m.DurationMs
 	if rhs := m.Stdout; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2735,6 +2736,9 @@ func (this *CommandResult) EqualVT(that *CommandResult) bool {
 		}
 	}
 	if string(this.Report) != string(that.Report) {
+		return false
+	}
+	if this.DurationMs != that.DurationMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5191,6 +5195,13 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DurationMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurationMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.Report) > 0 {
 		i -= len(m.Report)
 		copy(dAtA[i:], m.Report)
@@ -6977,6 +6988,9 @@ func (m *CommandResult) SizeVT() (n int) {
 	l = len(m.Report)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DurationMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DurationMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12588,6 +12602,25 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 				m.Report = []byte{}
 			}
 			iNdEx = postIndex
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurationMs", wireType)
+			}
+			m.DurationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DurationMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

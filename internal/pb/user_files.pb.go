@@ -454,8 +454,10 @@ type FileHints struct {
 	UsesFileTimes    bool     `protobuf:"varint,7,opt,name=uses_file_times,json=usesFileTimes,proto3" json:"uses_file_times,omitempty"`
 	IsRelocatable    bool     `protobuf:"varint,8,opt,name=is_relocatable,json=isRelocatable,proto3" json:"is_relocatable,omitempty"`
 	PreprocessorArgv []string `protobuf:"bytes,9,rep,name=preprocessor_argv,json=preprocessorArgv,proto3" json:"preprocessor_argv,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A hash of the content of the declared inputs, which selects among the entries of the cache.
+	InputHash     uint64 `protobuf:"fixed64,10,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileHints) Reset() {
@@ -549,6 +551,13 @@ func (x *FileHints) GetPreprocessorArgv() []string {
 		return x.PreprocessorArgv
 	}
 	return nil
+}
+
+func (x *FileHints) GetInputHash() uint64 {
+	if x != nil {
+		return x.InputHash
+	}
+	return 0
 }
 
 // FileQuery goes from a node to the coordinator, and on to the client unless the coordinator has the answer.
@@ -1076,7 +1085,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xd6\x02\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xf5\x02\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -1086,7 +1095,10 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\adepfile\x18\x06 \x01(\tR\adepfile\x12&\n" +
 	"\x0fuses_file_times\x18\a \x01(\bR\rusesFileTimes\x12%\n" +
 	"\x0eis_relocatable\x18\b \x01(\bR\risRelocatable\x12+\n" +
-	"\x11preprocessor_argv\x18\t \x03(\tR\x10preprocessorArgv\"\xd0\x02\n" +
+	"\x11preprocessor_argv\x18\t \x03(\tR\x10preprocessorArgv\x12\x1d\n" +
+	"\n" +
+	"input_hash\x18\n" +
+	" \x01(\x06R\tinputHash\"\xd0\x02\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +

@@ -135,6 +135,7 @@ func (m *FileHints) CloneVT() *FileHints {
 	r.Depfile = m.Depfile
 	r.UsesFileTimes = m.UsesFileTimes
 	r.IsRelocatable = m.IsRelocatable
+	r.InputHash = m.InputHash
 	if rhs := m.Facts; rhs != nil {
 		tmpContainer := make([]*FileFact, len(rhs))
 		for k, v := range rhs {
@@ -545,6 +546,9 @@ func (this *FileHints) EqualVT(that *FileHints) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.InputHash != that.InputHash {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1117,6 +1121,12 @@ func (m *FileHints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InputHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InputHash))
+		i--
+		dAtA[i] = 0x51
 	}
 	if len(m.PreprocessorArgv) > 0 {
 		for iNdEx := len(m.PreprocessorArgv) - 1; iNdEx >= 0; iNdEx-- {
@@ -1810,6 +1820,9 @@ func (m *FileHints) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.InputHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3001,6 +3014,16 @@ func (m *FileHints) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PreprocessorArgv = append(m.PreprocessorArgv, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputHash", wireType)
+			}
+			m.InputHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InputHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,7 +80,7 @@ func (s *Session) ListDependencies() (dependencies []*pb.Dependency, obstacle st
 	for _, e := range s.listEntries() {
 		name := cmp.Or(e.path, "/")
 		dependency := &pb.Dependency{Path: []byte(name), HasContent: e.hasContent, State: []byte(e.hostState)}
-		if dependencies = append(dependencies, dependency); e.zone == zoneTree {
+		if dependencies = append(dependencies, dependency); e.zone == zoneProvided {
 			if dependency.State = []byte(fileState); !e.isOnlyNonDirectory() {
 				dependency.State = appendTreeState(nil, e.node, e.hasContent)
 			}
@@ -113,15 +113,12 @@ func (s *Session) ListAccesses() *pb.AccessList {
 			accesses.Found = append(accesses.Found, name)
 		case !e.isWritten && !e.isRelinked:
 			accesses.Missing = append(accesses.Missing, name)
-		case e.zone == zoneTree && e.parent.node != nil:
+		case e.zone == zoneProvided && e.parent.node != nil:
 			accesses.AbsentTargets = append(accesses.AbsentTargets, name)
 		}
 	}
 	for _, name := range slices.Concat(accesses.Found, accesses.Listed, accesses.Missing, accesses.NonDirectories) {
 		accesses.HostFingerprints = append(accesses.HostFingerprints, fingerprints[name])
-	}
-	if s.tree != nil {
-		s.addOutsidePaths(accesses)
 	}
 	return accesses
 }

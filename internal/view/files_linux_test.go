@@ -13,18 +13,10 @@ import (
 
 func TestPackedFileNeedsItsContentInAnUploadedPack(t *testing.T) {
 	f := newFixture(t, command.Config{})
-	f.RetainedLayers = &RetainedLayers{}
-	defer f.RetainedLayers.ReclaimSpace()
-	f.ReadFile = func(_ context.Context, ref *pb.ArtifactRef) ([]byte, error) { return []byte(f.getContent(ref)), nil }
-	f.ReadManifest = f.ReadFile
-	config := f.Config
-	// runBuild follows the earlier ones, whose shared layer it may adopt.
+	// runBuild follows the earlier ones, whose layer it inherits.
 	runBuild := func(upload, pack string, offset uint32) error {
-		config.ListUploads = func() ([]*pb.WorkspaceFile, error) {
-			return []*pb.WorkspaceFile{{Artifact: f.putContent(upload, false)}}, nil
-		}
-		f.Store = NewStore(config)
-		defer f.Close()
+		f.beginBuild("alice")
+		f.uploads = []*pb.WorkspaceFile{{Artifact: f.putContent(upload, false)}}
 		entries := f.convertFiles(files{"data": "secret"})
 		entries[0].PackNumber, entries[0].PackOffset = 1, offset
 		manifest := &pb.TreeManifest{FormatVersion: 1, Roots: []string{sourceRoot}, Entries: entries, Packs: []*pb.ArtifactRef{f.putContent(pack, false)}}

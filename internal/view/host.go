@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxDigestCount bounds the memory of HostFiles to about 100 MB.
+	// maxDigestCount bounds the memory of hostFiles to about 100 MB.
 	maxDigestCount = 500_000
 	// timestampResolution is that of the coarsest file systems. A file that changed more recently
 	// may change again and keep its stamp.
@@ -42,26 +42,26 @@ func (s fileStamp) exists() bool      { return s.mode != 0 }
 func (s fileStamp) isDirectory() bool { return s.mode&typeMask == typeDirectory }
 func (s fileStamp) isRegular() bool   { return s.mode&typeMask == typeRegular }
 
-// HostFiles remembers the digests of a node's own files, such as its compilers. The zero value is ready for concurrent use.
-type HostFiles struct {
+// hostFiles remembers the digests of a node's own files, such as its compilers. The zero value is ready for concurrent use.
+type hostFiles struct {
 	mutex   sync.RWMutex
 	digests map[fileStamp]func() (string, error)
 }
 
 // isDenied reports whether commands cannot execute or search the path name on this node, although the agent can.
-func (s *Store) isDenied(name string, stamp fileStamp) bool {
+func (s *Service) isDenied(name string, stamp fileStamp) bool {
 	return s.Sandbox.HasOwnAccount && stamp.mode&0o001 == 0 && !s.Sandbox.CanExecute(name)
 }
 
 // computeHostState returns pb.Dependency.State for the path name on this node, which has stamp.
-func (s *Store) computeHostState(name string, stamp fileStamp, hasContent bool) string {
+func (s *Service) computeHostState(name string, stamp fileStamp, hasContent bool) string {
 	if stamp.isDirectory() && s.isDenied(name, stamp) {
 		return deniedState
 	}
-	return s.HostFiles.computeState(name, stamp, hasContent)
+	return s.hostFiles.computeState(name, stamp, hasContent)
 }
 
-func (h *HostFiles) computeState(name string, stamp fileStamp, hasContent bool) string {
+func (h *hostFiles) computeState(name string, stamp fileStamp, hasContent bool) string {
 	state := directoryState
 	switch stamp.mode & typeMask {
 	case 0:
@@ -96,7 +96,7 @@ func (h *HostFiles) computeState(name string, stamp fileStamp, hasContent bool) 
 }
 
 // findDigest returns a function that concurrent callers share.
-func (h *HostFiles) findDigest(name string, stamp fileStamp) func() (string, error) {
+func (h *hostFiles) findDigest(name string, stamp fileStamp) func() (string, error) {
 	h.mutex.RLock()
 	getDigest := h.digests[stamp]
 	h.mutex.RUnlock()

@@ -1,103 +1,141 @@
 package view
 
 import (
-	"context"
+	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"slices"
 	"strconv"
-
-	"golang.org/x/sync/semaphore"
+	"strings"
+	"sync"
 
 	"allstop/internal/command"
-	"allstop/internal/filetree"
+	"allstop/internal/pb"
+	"allstop/internal/removal"
 )
 
-// A command's overlay has three layers, each with a subdirectory for every root, named by its index:
-//
-//   - The shared layer holds entries of the tree's first manifest. All commands of the build fill and use it.
-//   - The private layer holds what later manifests have changed: hard links to files, and whiteouts.
-//   - The upper layer receives the command's writes.
-//
-// The kernel does not notice a change to a lower layer at a path that it has already looked up. An entry is therefore
-// complete in both layers before the first lookup of its name, and a directory's entries before its first listing.
+// A command's overlay has one lower layer, which no other command uses at the same time, and which later commands of the
+// same user inherit. The kernel does not notice a change to it at a path that it has already looked up. A session
+// therefore corrects each path just before its first lookup, and the entries of a directory before its first listing.
+// For most paths there is nothing to correct. What the command never looks up may be stale.
 
-// creation is a file or directory that the commands of a build create once.
-type creation struct {
-	lock *semaphore.Weighted
-	// path is empty until an attempt has succeeded.
-	path string
+const (
+	maxIdleLayerCount = 64
+	// maxLayerNodeCount bounds the memory of a layer that is kept.
+	maxLayerNodeCount = 100_000
+)
+
+// reservedPaths are mount points in a user's file system. /sys stays empty.
+var reservedPaths = append([]string{command.SandboxPath, "/sys"}, command.KernelDirectories...)
+
+type layerKey struct {
+	owner string
+	// isRoot is set for a user's file system. The layer of a tree has a subdirectory for each root, named by its index.
+	isRoot bool
 }
 
-// fileKey identifies a file that private layers link to. Two paths never share an inode, because compilers
-// identify headers by it.
-type fileKey struct {
-	path, digest string
-	permissions  os.FileMode
+type layer struct {
+	key        layerKey
+	top        *layerNode
+	nodeCount  int
+	generation int
 }
 
-// createOnce returns the result of the first successful call of create for key.
-func (s *Store) createOnce(ctx context.Context, key any, create func() (string, error)) (string, error) {
-	found, exists := s.creations.Load(key)
-	if !exists {
-		found, _ = s.creations.LoadOrStore(key, &creation{lock: semaphore.NewWeighted(1)})
-	}
-	c := found.(*creation)
-	if err := c.lock.Acquire(ctx, 1); err != nil {
-		return "", err
-	}
-	defer c.lock.Release(1)
-	if c.path == "" {
-		path, err := create()
-		if err != nil {
-			return "", err
+// layerNode mirrors a path of a layer.
+type layerNode struct {
+	diskPath string
+	kind     pb.FileKind
+	// fact is nil for a placeholder, which has only the name and kind that a listing shows.
+	fact     *pb.FileFact
+	file     *cachedFile
+	children map[string]*layerNode
+}
+
+// layerPool holds the layers that no command is using. The zero value is ready for concurrent use.
+type layerPool struct {
+	mutex sync.Mutex
+	// idleLayers has the least recently used one first.
+	idleLayers []*layer
+	// generation counts the calls of removeLayers.
+	generation int
+}
+
+func (s *Service) acquireLayer(key layerKey) (*layer, error) {
+	p := &s.layers
+	p.mutex.Lock()
+	generation := p.generation
+	for index, idle := range slices.Backward(p.idleLayers) {
+		if idle.key == key {
+			p.idleLayers = slices.Delete(p.idleLayers, index, index+1)
+			p.mutex.Unlock()
+			return idle, nil
 		}
-		c.path = path
 	}
-	return c.path, nil
+	p.mutex.Unlock()
+	created := &layer{key: key, generation: generation, top: &layerNode{diskPath: s.newPath("layer"), children: map[string]*layerNode{}}}
+	err := createDirectory(created.top.diskPath, 0o755)
+	for index := 0; index < len(reservedPaths) && key.isRoot && err == nil; index++ {
+		err = createDirectory(created.top.diskPath+reservedPaths[index], 0o755)
+	}
+	return created, err
 }
 
-func (s *Store) newPath(kind string) string {
-	return fmt.Sprintf("%s/%s-%d", s.Directory, kind, s.lastNumber.Add(1))
-}
-
-// createEntry is writeNode with the attributes that commands see.
-func (s *Store) createEntry(ctx context.Context, path string, node *filetree.Node) (err error) {
-	if err := s.writeNode(ctx, path, node); err != nil {
+// createDirectory ignores the agent's umask.
+func createDirectory(path string, permissions os.FileMode) error {
+	if err := os.Mkdir(path, permissions); err != nil {
 		return err
 	}
-	if node.Link == "" {
-		// The agent's umask may have reduced the mode.
-		err = os.Chmod(path, node.GetPermissions())
-	}
-	if !node.IsDirectory() {
-		err = errors.Join(err, setModificationTime(path, node.ModifiedNs))
-	}
-	if s.Sandbox.HasOwnAccount {
-		err = errors.Join(err, os.Lchown(path, s.Sandbox.UID, s.Sandbox.GID))
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
+	return os.Chmod(path, permissions)
 }
 
-// createLayers returns the overlay of a session that has a tree.
-func (s *Session) createLayers() (_ *command.Overlay, err error) {
-	s.sharedLayer, err = s.store.createOnce(s.ctx, s.tree.Base, func() (string, error) { return s.store.createSharedLayer(s.tree) })
-	if err != nil {
+// releaseLayer keeps released for a later command if isIntact is set.
+func (p *layerPool) releaseLayer(released *layer, isIntact bool) {
+	p.mutex.Lock()
+	if isIntact && released.generation == p.generation && released.nodeCount <= maxLayerNodeCount {
+		if p.idleLayers, released = append(p.idleLayers, released), nil; len(p.idleLayers) > maxIdleLayerCount {
+			released, p.idleLayers = p.idleLayers[0], p.idleLayers[1:]
+		}
+	}
+	p.mutex.Unlock()
+	if released != nil {
+		removeDirectory(released.top.diskPath)
+	}
+}
+
+func (p *layerPool) removeLayers() {
+	p.mutex.Lock()
+	removed := p.idleLayers
+	p.idleLayers, p.generation = nil, p.generation+1
+	p.mutex.Unlock()
+	for _, idle := range removed {
+		removeDirectory(idle.top.diskPath)
+	}
+}
+
+func removeDirectory(path string) {
+	if err := removal.RemoveTree(path); err != nil {
+		slog.Warn("cannot remove the view of a command", "error", err)
+	}
+}
+
+// createOverlay gives a session that has a source its layers.
+func (s *Session) createOverlay() (_ *command.Overlay, err error) {
+	if s.layer, err = s.store.acquireLayer(layerKey{s.owner, s.tree == nil}); err != nil {
+		s.isLayerDamaged = true
 		return nil, err
 	}
 	s.directory = s.store.newPath("command")
-	overlay := &command.Overlay{
-		Roots: s.tree.Roots, LowerDirectories: []string{s.getPrivateLayer(), s.sharedLayer},
-		UpperDirectory: s.getUpperLayer(), WorkDirectory: s.directory + "/work",
+	overlay := &command.Overlay{LowerDirectories: []string{s.layer.top.diskPath}, UpperDirectory: s.getUpperLayer(), WorkDirectory: s.directory + "/work"}
+	if err := errors.Join(os.Mkdir(s.directory, 0o700), createDirectory(overlay.UpperDirectory, 0o755), os.Mkdir(overlay.WorkDirectory, 0o700)); err != nil {
+		return nil, err
 	}
-	for _, path := range []string{s.directory, s.getPrivateLayer(), overlay.UpperDirectory, overlay.WorkDirectory} {
-		if err := os.Mkdir(path, 0o700); err != nil {
-			return nil, err
-		}
+	if s.tree == nil {
+		s.top.layerNode, overlay.IsRoot, overlay.Umask = s.layer.top, true, int(s.userFiles.Hints.Umask)
+		return overlay, nil
 	}
+	overlay.Roots = s.tree.Roots
 	for _, root := range s.tree.Roots {
 		if _, err := s.resolvePath(0, root, false); err != nil {
 			return nil, err
@@ -106,42 +144,144 @@ func (s *Session) createLayers() (_ *command.Overlay, err error) {
 	return overlay, nil
 }
 
-func (s *Session) getPrivateLayer() string { return s.directory + "/private" }
-func (s *Session) getUpperLayer() string   { return s.directory + "/upper" }
+func (s *Session) getUpperLayer() string { return s.directory + "/upper" }
 
-func getRootLayerPath(index int) string { return "/" + strconv.Itoa(index) }
-
-// materializeEntry makes the lower layers show e, whose parent they show.
-func (s *Session) materializeEntry(e *entry) (err error) {
-	store, privatePath := s.store, s.getPrivateLayer()+e.layerPath
-	if e.base != nil && e.node == e.base || e.node.IsDirectory() && e.base.IsDirectory() {
-		e.diskPath, err = store.createOnce(s.ctx, e.base, func() (string, error) {
-			path := s.sharedLayer + e.layerPath
-			return path, store.createEntry(s.ctx, path, e.base)
-		})
+// materializeEntry makes the lower layer show e, whose parent it shows.
+func (s *Session) materializeEntry(e *entry) error {
+	if e.fact.GetKind() == pb.FileKind_FILE_KIND_WITHHELD {
+		return &InputError{Path: e.path, cause: errors.New(e.fact.Text)}
 	}
-	switch {
-	case err != nil || e.node == e.base:
-	case e.node == nil:
-		err = createWhiteout(privatePath)
-	case e.node.File == nil:
-		err = store.createEntry(s.ctx, privatePath, e.node)
-	default:
-		e.diskPath, err = store.createOnce(s.ctx, fileKey{e.path, string(e.node.File.Digest), e.node.GetPermissions()}, func() (string, error) {
-			path := store.newPath("file")
-			return path, store.createEntry(s.ctx, path, e.node)
-		})
-		if err == nil {
-			err = os.Link(e.diskPath, privatePath)
-		}
+	if e.zone != zoneProvided || s.layer == nil || e.layerNode != nil {
+		return nil
 	}
+	parent, name := e.parent.layerNode, e.path[len(e.parent.path)+1:]
+	if e.parent.zone == zoneAncestor {
+		parent, name = s.layer.top, strconv.Itoa(slices.Index(s.tree.Roots, e.path))
+	} else if !e.parent.isDirectory || parent == nil {
+		return nil
+	}
+	node, err := s.correctNode(parent, name, e.fact)
 	if err != nil {
 		return &InputError{Path: e.path, cause: err}
+	}
+	if e.layerNode = node; node != nil {
+		e.diskPath = node.diskPath
 	}
 	return nil
 }
 
-// InputError reports that a path of the tree could not be provided.
+func showsSameFile(a, b *pb.FileFact) bool {
+	return a == b || a != nil && a.Kind == b.Kind && a.Permissions == b.Permissions && a.ModifiedNs == b.ModifiedNs &&
+		a.Size == b.Size && a.Text == b.Text && bytes.Equal(a.Proof, b.Proof)
+}
+
+// correctNode makes the entry name of parent show fact, which is nil for an absent path.
+func (s *Session) correctNode(parent *layerNode, name string, fact *pb.FileFact) (node *layerNode, err error) {
+	switch node = parent.children[name]; {
+	case fact == nil:
+		return nil, s.removeNode(parent, name)
+	case node != nil && showsSameFile(node.fact, fact):
+		return node, nil
+	case node == nil || node.kind != pb.FileKind_FILE_KIND_DIRECTORY || fact.Kind != node.kind:
+		if node != nil && node.file != nil {
+			// A later command is unlikely to need the old version.
+			s.store.files.removeFile(node.file.key)
+		}
+		if err := s.removeNode(parent, name); err != nil {
+			return nil, err
+		}
+		if node, err = s.createNode(parent, name, fact.Kind, fact); err != nil {
+			return nil, err
+		}
+	}
+	switch fact.Kind {
+	case pb.FileKind_FILE_KIND_DIRECTORY:
+		err = errors.Join(os.Chmod(node.diskPath, getPermissions(fact)), s.store.setOwner(node.diskPath))
+	case pb.FileKind_FILE_KIND_LINK:
+		err = errors.Join(setModificationTime(node.diskPath, fact.ModifiedNs), s.store.setOwner(node.diskPath))
+	}
+	if err == nil {
+		// The location of the content belongs to one build.
+		node.fact = &pb.FileFact{Kind: fact.Kind, Permissions: fact.Permissions, ModifiedNs: fact.ModifiedNs, Size: fact.Size, Text: fact.Text, Proof: fact.Proof}
+	}
+	return node, err
+}
+
+// createNode creates a placeholder if fact is nil.
+func (s *Session) createNode(parent *layerNode, name string, kind pb.FileKind, fact *pb.FileFact) (node *layerNode, err error) {
+	node = &layerNode{diskPath: parent.diskPath + "/" + name, kind: kind}
+	switch {
+	case kind == pb.FileKind_FILE_KIND_DIRECTORY:
+		node.children, err = map[string]*layerNode{}, os.Mkdir(node.diskPath, 0o700)
+	case kind == pb.FileKind_FILE_KIND_LINK && fact == nil:
+		err = os.Symlink(name, node.diskPath)
+	case kind == pb.FileKind_FILE_KIND_LINK:
+		err = os.Symlink(fact.Text, node.diskPath)
+	case kind != pb.FileKind_FILE_KIND_REGULAR:
+		err = fmt.Errorf("its kind is %v, expected a file, directory or link", kind)
+	case fact == nil:
+		err = createEmptyFile(node.diskPath)
+	default:
+		node.file, err = s.source.provideFile(s.ctx, fact, node.diskPath)
+	}
+	if err != nil {
+		return nil, err
+	}
+	parent.children[name] = node
+	s.layer.nodeCount++
+	return node, nil
+}
+
+func (s *Session) removeNode(parent *layerNode, name string) error {
+	node := parent.children[name]
+	if node == nil {
+		return nil
+	}
+	delete(parent.children, name)
+	err := os.RemoveAll(node.diskPath)
+	s.isLayerDamaged = s.isLayerDamaged || err != nil
+	return err
+}
+
+// materializeListing makes the lower layer list the entries of directory. It fetches none, and the command depends on none.
+func (s *Session) materializeListing(directory *entry) (err error) {
+	if directory.listing, err = s.source.listDirectory(s.ctx, directory); err == nil && s.layer != nil {
+		err = s.correctListing(directory)
+	}
+	if err != nil {
+		return &InputError{Path: directory.path + "/", cause: err}
+	}
+	s.tracer.addStep(pb.TraceStepKind_TRACE_STEP_KIND_LISTING, directory, "", "")
+	return nil
+}
+
+func (s *Session) correctListing(directory *entry) (err error) {
+	parent, kinds := directory.layerNode, make(map[string]pb.FileKind, len(directory.listing))
+	for _, child := range directory.listing {
+		if child.Name == "" || child.Name == "." || child.Name == ".." || strings.Contains(child.Name, "/") {
+			return fmt.Errorf("it lists %q, expected a file name", child.Name)
+		}
+		kinds[child.Name] = child.Kind
+	}
+	// The kernel may have looked up the entries that the session knows.
+	isFixed := func(name string) bool {
+		known := directory.children[name]
+		return known != nil && known.isUsed || directory == s.top && slices.Contains(reservedPaths, "/"+name)
+	}
+	for name, node := range parent.children {
+		if kinds[name] != node.kind && !isFixed(name) {
+			err = errors.Join(err, s.removeNode(parent, name))
+		}
+	}
+	for name, kind := range kinds {
+		if err == nil && parent.children[name] == nil && !isFixed(name) {
+			_, err = s.createNode(parent, name, kind, nil)
+		}
+	}
+	return err
+}
+
+// InputError reports that a path could not be provided.
 type InputError struct {
 	Path  string
 	cause error

@@ -43,6 +43,7 @@ type fixture struct {
 	*Store
 	group    *command.Group
 	contents sync.Map
+	uploads  []*pb.WorkspaceFile
 	// beforeCopy, unless nil, precedes the creation of each file, and can fail it.
 	beforeCopy func(ctx context.Context, content string) error
 }
@@ -56,16 +57,36 @@ func newFixture(t testing.TB, config command.Config) *fixture {
 	}
 	require.NoError(t, err)
 	f := &fixture{TB: t, group: runner.NewGroup("test")}
-	f.Store = NewStore(Config{
-		Directory: filepath.Join(directory, "views"), Sandbox: runner.DescribeSandbox(), HostFiles: &HostFiles{}, CopyFile: f.copyFile,
-		PrefetchFile: func(context.Context, *pb.ArtifactRef) error { return nil },
-	})
+	service, err := OpenService(ServiceConfig{Directory: filepath.Join(directory, "views"), Capacity: 1 << 30, Sandbox: runner.DescribeSandbox(), Artifacts: f})
+	require.NoError(t, err)
+	f.Store = service.NewStore(f.newConfig("alice"))
 	t.Cleanup(func() {
 		runner.Close()
-		require.NoError(t, f.Close())
+		f.Close()
 	})
 	return f
 }
+
+func (f *fixture) newConfig(owner string) Config {
+	return Config{
+		GetOwner:     func() string { return owner },
+		ReadManifest: func(ctx context.Context, ref *pb.ArtifactRef) ([]byte, error) { return f.ReadArtifact(ctx, 0, ref) },
+		ListUploads:  func() ([]*pb.WorkspaceFile, error) { return f.uploads, nil },
+	}
+}
+
+// beginBuild replaces the store with that of another build on the same node.
+func (f *fixture) beginBuild(owner string) {
+	f.Close()
+	f.Store = f.NewStore(f.newConfig(owner))
+}
+
+func (f *fixture) ReadArtifact(_ context.Context, _ uint64, ref *pb.ArtifactRef) ([]byte, error) {
+	return []byte(f.getContent(ref)), nil
+}
+
+func (f *fixture) PrefetchArtifact(context.Context, uint64, *pb.ArtifactRef) error { return nil }
+func (f *fixture) CheckPinned(context.Context, uint64, ...*pb.ArtifactRef) error   { return nil }
 
 func (f *fixture) putContent(content string, isExecutable bool) *pb.ArtifactRef {
 	digest := sha256.Sum256([]byte(content))
@@ -78,7 +99,7 @@ func (f *fixture) getContent(ref *pb.ArtifactRef) string {
 	return content.(string)
 }
 
-func (f *fixture) copyFile(ctx context.Context, ref *pb.ArtifactRef, path string) error {
+func (f *fixture) CopyToFile(ctx context.Context, _ uint64, ref *pb.ArtifactRef, path string) error {
 	if f.beforeCopy != nil {
 		if err := f.beforeCopy(ctx, f.getContent(ref)); err != nil {
 			return err
@@ -88,7 +109,6 @@ func (f *fixture) copyFile(ctx context.Context, ref *pb.ArtifactRef, path string
 }
 
 func (f *fixture) storeFile(file *os.File) (*pb.ArtifactRef, error) {
-	defer file.Close()
 	info, err := file.Stat()
 	require.NoError(f, err)
 	content, err := io.ReadAll(file)
@@ -198,6 +218,7 @@ func (f *fixture) recordDependencies(tree *filetree.Tree, script string) []*pb.D
 	dependencies, obstacle := r.ListDependencies()
 	require.Empty(f, obstacle, script)
 	require.Empty(f, f.findDifference(tree, dependencies), script)
+	r.command.Close()
 	return dependencies
 }
 

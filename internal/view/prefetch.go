@@ -86,7 +86,7 @@ func (s *Store) PrefetchDependencies(tree *filetree.Tree, dependencies []*pb.Dep
 }
 
 // prefetchSiblings counts the command's first use of the tree entry e, and may start to fetch the rest of its siblingGroup.
-func (s *Session) prefetchSiblings(e *entry) {
+func (s *treeSource) prefetchSiblings(e *entry) {
 	if e.node == nil || e.node.File == nil {
 		return
 	}

@@ -84,7 +84,7 @@ func TestBlockedPrefetchDelaysNoCommandAndEndsWithTheStore(t *testing.T) {
 		return ctx.Err()
 	}, maxTransferCount)
 	require.Equal(t, "ab", f.startScript(f.newTree(files{"a.h": "a", "b.h": "b", "c.h": "c"}), "cat a.h b.h").waitForSuccess())
-	require.NoError(t, f.Close())
+	f.Close()
 	f.waitForPrefetcher()
 }
 
@@ -126,13 +126,13 @@ func BenchmarkColdNode(b *testing.B) {
 				f.prefetcher = newPrefetcher(network.fetchFile, maxTransferCount)
 			}
 			var waitDuration time.Duration
-			f.CopyFile = func(ctx context.Context, ref *pb.ArtifactRef, path string) error {
+			f.beforeCopy = func(ctx context.Context, content string) error {
 				startTime := time.Now()
-				err := network.fetchFile(ctx, ref)
+				err := network.fetchFile(ctx, f.putContent(content, false))
 				network.mutex.Lock()
 				waitDuration += time.Since(startTime)
 				network.mutex.Unlock()
-				return errors.Join(err, f.copyFile(ctx, ref, path))
+				return err
 			}
 			for index := 0; b.Loop(); index++ {
 				// The preprocessor alone reads the same files.

@@ -8,17 +8,16 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"allstop/internal/filetree"
 	"allstop/internal/intercept"
 	"allstop/internal/limits"
+	"allstop/internal/pb"
 )
 
 const (
 	// maxLinkCount is the number of links after which the kernel fails a lookup.
 	maxLinkCount = 40
-	// maxTransferCount bounds the concurrent transfers for the listing of a directory.
+	// maxTransferCount bounds the concurrent transfers of one command's inputs.
 	maxTransferCount = 16
 )
 
@@ -28,7 +27,8 @@ type zone uint8
 const (
 	// zoneAncestor is "/" or another ancestor of a root, and is a directory on every node.
 	zoneAncestor zone = iota
-	zoneTree
+	// zoneProvided is a tree or a user's file system, which the session's source provides.
+	zoneProvided
 	zoneHost
 	// zonePrivate is not recorded: the command's own directories, hidden paths, and the kernel's file systems.
 	zonePrivate
@@ -44,10 +44,16 @@ type entry struct {
 
 	isDirectory bool
 	link        string
-	// node and base are what the tree and its first layer have at path.
-	node, base *filetree.Node
-	// layerPath is path within a layer, and diskPath is where the agent can read a file.
-	layerPath, diskPath string
+	// fact is nil unless the source has something at path, and listing unless the command has listed that.
+	fact    *pb.FileFact
+	listing []*pb.DirectoryEntry
+	// node is what the tree has at path.
+	node *filetree.Node
+	// layerNode shows fact in the lower layer.
+	layerNode *layerNode
+	// diskPath is where the agent can read a file.
+	diskPath string
+	traceState
 	// stamp and hostState describe a path on the node.
 	stamp     fileStamp
 	hostState string
@@ -65,11 +71,13 @@ type entry struct {
 	contentUse contentUse
 }
 
-func (e *entry) exists() bool { return e.isDirectory || e.node != nil || e.stamp.exists() }
-func (e *entry) isFile() bool { return e.node != nil && e.node.File != nil || e.stamp.isRegular() }
+func (e *entry) exists() bool { return e.isDirectory || e.fact != nil || e.stamp.exists() }
+func (e *entry) isFile() bool { return isRegular(e.fact) || e.stamp.isRegular() }
+
+func isRegular(fact *pb.FileFact) bool { return fact.GetKind() == pb.FileKind_FILE_KIND_REGULAR }
 
 func (e *entry) isExecutable() bool {
-	return e != nil && e.isFile() && (e.stamp.mode&0o111 != 0 || e.node != nil && e.node.File.Executable)
+	return e != nil && e.isFile() && (e.stamp.mode|e.fact.GetPermissions())&0o111 != 0
 }
 
 // usePath records and provides all that a system call of thread tid needs. It returns the result of resolvePath.
@@ -100,8 +108,10 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 func (s *Session) useContent(e *entry) error {
 	e.hasContent = true
 	switch e.zone {
-	case zoneTree:
-		return s.materializeChildren(e)
+	case zoneProvided:
+		if e.isDirectory {
+			return s.materializeListing(e)
+		}
 	case zoneAncestor:
 		if e != s.top && !s.isHostPath(e.path) {
 			// The command has a directory of its own here, such as /tmp.
@@ -143,6 +153,7 @@ func (s *Session) useInterpreter(tid int, e *entry) error {
 // nil if the lookup fails before the last component. tid is 0 before the command has a process.
 func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, error) {
 	current := s.top
+	defer s.tracer.endExcursion()
 	for linkCount := 0; name != ""; {
 		component, rest, hasSlash := strings.Cut(name, "/")
 		if name = rest; component == "" || component == "." {
@@ -152,10 +163,11 @@ func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, e
 			return nil, nil
 		}
 		if component == ".." {
+			s.tracer.leaveDirectory(current)
 			current = current.parent
 			continue
 		}
-		child, err := s.useChild(current, component)
+		child, err := s.useChild(current, component, rest)
 		if err != nil {
 			return nil, err
 		}
@@ -214,47 +226,40 @@ func getSandboxPath(tid int, name string) string {
 	return "/proc/" + strconv.Itoa(tid) + "/root" + name
 }
 
-func (s *Session) useChild(parent *entry, name string) (*entry, error) {
+// useChild returns the entry name of parent, below which the command is about to look up remainingPath.
+func (s *Session) useChild(parent *entry, name, remainingPath string) (*entry, error) {
 	e := parent.children[name]
 	if e == nil {
 		if s.pathCount++; s.pathCount > limits.ObservedPathCount {
 			return nil, fmt.Errorf("the command used more than %d paths, which is the limit", limits.ObservedPathCount)
 		}
-		if e = s.newChild(parent, name); e.zone == zoneTree {
-			s.prefetchSiblings(e)
-			if err := s.materializeEntry(e); err != nil {
-				return nil, err
-			}
+		var err error
+		if e, err = s.addChild(parent, name, remainingPath); err != nil {
+			return nil, err
 		}
-		parent.addChild(e)
 	}
-	if !e.isUsed && (e.zone == zoneTree || e.zone == zoneHost) {
+	if !e.isUsed && (e.zone == zoneProvided || e.zone == zoneHost) {
 		e.isUsed, s.entries = true, append(s.entries, e)
+		if err := s.materializeEntry(e); err != nil {
+			return nil, err
+		}
 	}
+	s.tracer.enterChild(e)
 	e.isRelinked = e.isRelinked || parent.isRelinked
 	return e, nil
 }
 
-func (e *entry) addChild(child *entry) {
-	if e.children == nil {
-		e.children = map[string]*entry{}
-	}
-	e.children[child.path[len(e.path)+1:]] = child
-}
-
-func (s *Session) newChild(parent *entry, name string) *entry {
-	e := &entry{path: parent.path + "/" + name, parent: parent, node: parent.node.FindChild(name)}
-	if parent.node.IsDirectory() {
-		e.base = parent.base.FindChild(name)
-	}
+// addChild creates an entry that is neither used nor in the lower layer.
+func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry, err error) {
+	e = &entry{path: parent.path + "/" + name, parent: parent, node: parent.node.FindChild(name)}
 	switch {
-	case parent.zone == zoneTree:
-		e.zone, e.layerPath = zoneTree, parent.layerPath+"/"+name
+	case parent.zone == zoneProvided && (parent != s.top || !slices.Contains(reservedPaths, e.path)):
+		e.zone = zoneProvided
 	case e.node != nil:
-		if index := slices.Index(s.tree.Roots, e.path); index >= 0 {
-			e.zone, e.layerPath = zoneTree, getRootLayerPath(index)
+		if e.isDirectory = true; slices.Contains(s.tree.Roots, e.path) {
+			e.zone = zoneProvided
 		}
-	case s.isHostPath(e.path):
+	case s.top.zone != zoneProvided && s.isHostPath(e.path):
 		e.zone, e.diskPath, e.stamp = zoneHost, e.path, readStamp(e.path)
 		e.hostState = s.store.computeHostState(e.path, e.stamp, false)
 		e.isDirectory = e.hostState == directoryState
@@ -264,24 +269,18 @@ func (s *Session) newChild(parent *entry, name string) *entry {
 	default:
 		e.zone, e.isDirectory = zonePrivate, true
 	}
-	if e.node != nil {
-		e.isDirectory, e.link = e.node.IsDirectory(), e.node.Link
-	}
-	return e
-}
-
-// materializeChildren completes the listing of directory. The command does not depend on the children for that.
-func (s *Session) materializeChildren(directory *entry) error {
-	var transfers errgroup.Group
-	transfers.SetLimit(maxTransferCount)
-	for _, node := range []*filetree.Node{directory.node, directory.base} {
-		for name := range node.IterateChildren() {
-			if directory.children[name] == nil {
-				child := s.newChild(directory, name)
-				directory.addChild(child)
-				transfers.Go(func() error { return s.materializeEntry(child) })
-			}
+	if e.zone == zoneProvided && parent.isDirectory {
+		if e.fact, err = s.source.findFile(s.ctx, e, remainingPath); err != nil {
+			return nil, &InputError{Path: e.path, cause: err}
+		}
+		if e.isDirectory = e.fact.GetKind() == pb.FileKind_FILE_KIND_DIRECTORY; e.fact.GetKind() == pb.FileKind_FILE_KIND_LINK {
+			e.link = e.fact.Text
 		}
 	}
-	return transfers.Wait()
+	if parent.children == nil {
+		parent.children = map[string]*entry{}
+	}
+	parent.children[e.path[len(parent.path)+1:]] = e
+	s.tracer.classifyEntry(e)
+	return e, nil
 }

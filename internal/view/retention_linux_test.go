@@ -14,8 +14,6 @@ import (
 
 func TestNextBuildCopiesOnlyChangedFiles(t *testing.T) {
 	f := newFixture(t, command.Config{})
-	f.RetainedLayers = &RetainedLayers{}
-	config := f.Config
 	var copyCount atomic.Int64
 	f.beforeCopy = func(context.Context, string) error {
 		copyCount.Add(1)
@@ -34,11 +32,10 @@ func TestNextBuildCopiesOnlyChangedFiles(t *testing.T) {
 		r.waitForSuccess()
 		r.Close()
 		require.Equal(t, build.expectedCopyCount, copyCount.Swap(0))
-		require.NoError(t, f.Close())
-		f.Store = NewStore(config)
+		f.beginBuild("alice")
 	}
-	f.RetainedLayers.ReclaimSpace()
-	remaining, err := filepath.Glob(config.Directory + "*")
+	f.ReclaimSpace()
+	remaining, err := filepath.Glob(f.directory + "/*")
 	require.NoError(t, err)
 	require.Empty(t, remaining)
 }

@@ -3,96 +3,160 @@ package view
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"path"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/command"
 	"allstop/internal/filetree"
 	"allstop/internal/intercept"
 	"allstop/internal/pb"
-	"allstop/internal/removal"
 )
+
+// source provides the paths of zoneProvided.
+type source interface {
+	// findFile returns nil if the path of e, whose parent is a directory, is absent. remainingPath will be looked up below it.
+	findFile(ctx context.Context, e *entry, remainingPath string) (*pb.FileFact, error)
+	listDirectory(ctx context.Context, e *entry) ([]*pb.DirectoryEntry, error)
+	// provideFile caches the regular file of fact. linkPath is as in fileRequest. It is safe for concurrent use.
+	provideFile(ctx context.Context, fact *pb.FileFact, linkPath string) (*cachedFile, error)
+}
 
 // Session serves and observes one run of a command. It is safe for concurrent use.
 type Session struct {
 	store *Store
-	// tree is nil for a command that has a private working directory instead.
-	tree *filetree.Tree
+	owner string
+	// source provides tree or userFiles. All three are nil for a command that has a private working directory instead.
+	source    source
+	tree      *filetree.Tree
+	userFiles *UserFiles
 	// ctx bounds the transfers of files.
 	ctx           context.Context
 	cancel        context.CancelFunc
 	killProcesses func()
 	isHostPath    func(path string) bool
-	// directory holds the command's own layers. It and sharedLayer are empty without a tree.
-	directory, sharedLayer string
-	isClosed               atomic.Bool
+	// directory holds the upper layer. It is empty without a source.
+	directory string
+	isClosed  atomic.Bool
 
 	mutex sync.Mutex
-	top   *entry
+	// layer is nil without a source, and if the session only replays a trace.
+	layer *layer
+	// isLayerDamaged is set if the nodes of layer may not mirror its files.
+	isLayerDamaged bool
+	top            *entry
 	// entries lists all that the command has used.
 	entries   []*entry
 	pathCount int
-	// groupUseCounts counts the files of the tree that the command has looked up.
-	groupUseCounts map[siblingGroup]int
+	// tracer is nil unless the command runs on userFiles.
+	tracer *tracer
 	// failure is why the command was killed.
 	failure error
 	// sideEffect describes the first thing that the command did which its dependencies and outputs do not cover.
 	sideEffect string
 }
 
+func (s *Store) newSession(ctx context.Context) *Session {
+	session := &Session{store: s, top: &entry{zone: zoneAncestor, isDirectory: true}}
+	session.ctx, session.cancel = context.WithCancel(ctx)
+	session.top.parent = session.top
+	return session
+}
+
+func (s *Store) newTreeSession(ctx context.Context, owner string, tree *filetree.Tree) *Session {
+	session := s.newSession(ctx)
+	session.owner, session.tree, session.top.node = owner, tree, tree.Top
+	session.source = &treeSource{store: s, owner: owner, tree: tree, groupUseCounts: map[siblingGroup]int{}}
+	return session
+}
+
+func (u *UserFiles) newSession(ctx context.Context) *Session {
+	session := u.store.newSession(ctx)
+	session.owner, session.userFiles, session.source = u.owner, u, u
+	session.top.zone, session.top.fact = zoneProvided, &pb.FileFact{Kind: pb.FileKind_FILE_KIND_DIRECTORY}
+	return session
+}
+
 // StartSession adds to process what shows it tree, which may be nil, and observes it. killProcesses must kill
 // the command. The command closes the session once StartProcess has got process. inputs come from ListInputs.
 func (s *Store) StartSession(ctx context.Context, tree *filetree.Tree, process *command.Process, killProcesses func(), inputs ...*pb.CommandFile) (*Session, error) {
-	session := &Session{store: s, tree: tree, killProcesses: killProcesses, isHostPath: s.Sandbox.NewHostFilter(process.Argv, process.Env)}
-	session.ctx, session.cancel = context.WithCancel(ctx)
-	session.top = &entry{zone: zoneAncestor, isDirectory: true}
-	session.top.parent = session.top
-	process.Observer, process.HandleClose = session, session.Close
-	if tree == nil {
-		return session, nil
-	}
-	s.sessionCount.Add(1)
-	session.groupUseCounts = map[siblingGroup]int{}
-	process.CopyOverlay = session.startCopy
-	session.top.node, session.top.base = tree.Top, tree.Base
-	var err error
-	if process.Overlay, err = session.createLayers(); err == nil {
-		err = session.materializeProgram(process)
-	}
-	if err == nil {
-		err = session.materializeInputs(inputs)
-	}
+	config, err := s.getConfig()
 	if err != nil {
+		return nil, err
+	}
+	if tree == nil {
+		session := s.newSession(ctx)
+		return session, session.attachProcess(process, killProcesses)
+	}
+	session, files := s.newTreeSession(ctx, config.GetOwner(), tree), make([]*pb.FileFact, len(inputs))
+	for index, input := range inputs {
+		files[index] = describeNode(input.Path, tree.FindNode(input.Path))
+	}
+	if err := fetchFiles(ctx, session.source, files); err != nil {
 		session.Close()
 		return nil, err
 	}
-	return session, nil
+	return session, session.attachProcess(process, killProcesses)
 }
 
-// startCopy implements command.Process.CopyOverlay. The copy records nothing in s.
-func (s *Session) startCopy(ctx context.Context, process *command.Process, killProcesses func()) error {
-	copied, err := s.store.StartSession(ctx, s.tree, process, killProcesses)
-	if err != nil {
-		return err
+// StartSession is Store.StartSession for u. The session is also returned with an error, for ListUses.
+func (u *UserFiles) StartSession(ctx context.Context, process *command.Process, killProcesses func()) (*Session, error) {
+	session := u.newSession(ctx)
+	session.tracer = newTracer(u.Hints.Roots, process.ListSearchPath())
+	process.Env = setVariable(process.Env, "PATH", SearchMarker+":"+strings.Join(session.tracer.searchPath, ":"))
+	if !hasVariable(process.Env, "TMPDIR") {
+		// /tmp is the user's.
+		process.Env = append(process.Env, "TMPDIR="+command.SandboxPath+"/tmp")
 	}
-	// Only the kernel knows the links that the command of s has made.
-	copied.top.isRelinked = true
-	process.Overlay.LowerDirectories = slices.Insert(process.Overlay.LowerDirectories, 0, s.getUpperLayer(), s.getPrivateLayer())
-	return nil
+	return session, session.attachProcess(process, killProcesses)
+}
+
+// fetchFiles caches files concurrently, and uses none.
+func fetchFiles(ctx context.Context, from source, files []*pb.FileFact) error {
+	var transfers errgroup.Group
+	transfers.SetLimit(maxTransferCount)
+	for _, fact := range files {
+		transfers.Go(func() error {
+			if _, err := from.provideFile(ctx, fact, ""); err != nil {
+				return &InputError{Path: fact.Path, cause: err}
+			}
+			return nil
+		})
+	}
+	return transfers.Wait()
+}
+
+// attachProcess closes the session if it fails.
+func (s *Session) attachProcess(process *command.Process, killProcesses func()) (err error) {
+	s.killProcesses, s.isHostPath = killProcesses, s.store.Sandbox.NewHostFilter(process.Argv, process.Env)
+	process.Observer, process.HandleClose = s, s.Close
+	if s.source == nil {
+		return nil
+	}
+	process.CopyOverlay = s.startCopy
+	if process.Overlay, err = s.createOverlay(); err == nil {
+		err = s.materializeProgram(process)
+	}
+	if err != nil {
+		s.Close()
+	}
+	return err
 }
 
 // materializeProgram fetches what the first execve needs, because a freeze waits for that call.
 func (s *Session) materializeProgram(process *command.Process) error {
-	if directory, err := s.resolvePath(0, process.WorkPath, true); err != nil {
+	directory, err := s.resolvePath(0, process.WorkPath, true)
+	if err != nil {
 		return err
 	} else if directory == nil || !directory.isDirectory {
 		return fmt.Errorf("cwd %q is not a directory", process.WorkPath)
+	}
+	if err := s.materializeCorePath(directory); err != nil {
+		return err
 	}
 	candidates := []string{process.Argv[0]}
 	if !strings.Contains(process.Argv[0], "/") {
@@ -105,25 +169,52 @@ func (s *Session) materializeProgram(process *command.Process) error {
 		if !path.IsAbs(candidate) {
 			candidate = process.WorkPath + "/" + candidate
 		}
-		if program, err := s.usePath(0, candidate, intercept.FollowsLink|intercept.Reads|intercept.Executes); err != nil || program.isExecutable() {
+		if program, err := s.observePath(0, candidate, intercept.FollowsLink|intercept.Reads|intercept.Executes); err != nil || program.isExecutable() {
 			return err
 		}
 	}
 	return nil
 }
 
+// materializeCorePath precedes the supervisor's lookup of a core file, on which the command does not depend.
+func (s *Session) materializeCorePath(directory *entry) error {
+	name, _, _ := strings.Cut(strings.TrimPrefix(s.store.Sandbox.GetCorePath("/"), "/"), "/")
+	if name == "" || directory.zone != zoneProvided || directory.children[name] != nil {
+		return nil
+	}
+	e, err := s.addChild(directory, name, "")
+	if err != nil || e.fact.GetKind() == pb.FileKind_FILE_KIND_WITHHELD {
+		return err
+	}
+	return s.materializeEntry(e)
+}
+
 // HandlePath implements intercept.Handler.
 func (s *Session) HandlePath(tid int, name string, effect intercept.Effect) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.failure != nil {
-		return s.failure
+	// After the end of its transfers, the session may have passed its layer to another command.
+	if err := cmp.Or(s.failure, s.ctx.Err()); err != nil {
+		return err
 	}
-	_, err := s.usePath(tid, name, effect)
+	_, err := s.observePath(tid, name, effect)
 	if err != nil && s.ctx.Err() == nil {
 		s.failCommand(err)
 	}
 	return err
+}
+
+// observePath is usePath for a path that the command itself has spelled.
+func (s *Session) observePath(tid int, name string, effect intercept.Effect) (*entry, error) {
+	// Reading the clock takes no system call. But a program that formats a date, as for __DATE__, __TIME__ or
+	// __TIMESTAMP__, first looks up the time zone.
+	if s.source != nil && (name == "/etc/localtime" || strings.Contains(name, "/zoneinfo/")) {
+		s.noteSideEffect("it looked up the time zone, and so may have written a date")
+	}
+	if s.tracer == nil {
+		return s.usePath(tid, name, effect)
+	}
+	return s.tracePath(tid, name, effect)
 }
 
 // HandleNetwork implements intercept.Handler.
@@ -137,7 +228,7 @@ func (s *Session) HandleNetwork() {
 func (s *Session) HandleUnobservable(cause error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.noteSideEffect(cause.Error()); s.tree != nil {
+	if s.noteSideEffect(cause.Error()); s.source != nil {
 		s.failCommand(fmt.Errorf("the command cannot be shown its source and build directories, because %w", cause))
 	}
 	return s.failure
@@ -160,13 +251,18 @@ func (s *Session) EndTransfers() error {
 	return s.failure
 }
 
-// Close removes the command's layers. It may be repeated.
+// Close removes the command's upper layer, and passes its lower one on. It may be repeated.
 func (s *Session) Close() {
-	_ = s.EndTransfers() // The caller that needs the error has had it.
-	if s.tree == nil || s.isClosed.Swap(true) {
+	s.cancel()
+	if s.isClosed.Swap(true) {
 		return
 	}
-	if err := errors.Join(removal.RemoveTree(s.directory), s.store.releaseFiles()); err != nil {
-		slog.Warn("cannot remove the view of a command", "error", err)
+	s.mutex.Lock()
+	released, isIntact := s.layer, !s.isLayerDamaged
+	s.layer = nil
+	s.mutex.Unlock()
+	if released != nil {
+		s.store.layers.releaseLayer(released, isIntact)
+		removeDirectory(s.directory)
 	}
 }

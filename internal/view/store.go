@@ -1,9 +1,9 @@
-// Package view shows a command directory trees at their absolute paths, and records what it does with them and with
-// the node's own files.
+// Package view shows a command a user's whole file system, or directory trees among the node's own files, and records
+// what it does with them.
 //
-// The trees are an overlay file system whose lower layers start empty. Package intercept reports each path before
-// the kernel looks it up. A Session then resolves the path in its own model, records every component, and
-// creates the ones that are not on disk yet. journal/command-views.md has the reasons.
+// The command gets an overlay file system. Package intercept reports each path before the kernel looks it up. A Session
+// then resolves the path in its own model, records every component, and makes the lower layer agree with it.
+// journal/command-views.md and journal/user-files.md have the reasons.
 package view
 
 import (
@@ -18,48 +18,47 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"allstop/internal/command"
+	"allstop/internal/facts"
 	"allstop/internal/filetree"
 	"allstop/internal/pb"
-	"allstop/internal/removal"
 )
 
-// Config holds the dependencies of a Store.
-type Config struct {
-	// Directory is created on first use. Commands must not see it.
-	Directory string
-	Sandbox   command.Sandbox
-	HostFiles *HostFiles
-	// RetainedLayers may be nil. Its layers are beside Directory.
-	RetainedLayers *RetainedLayers
-	// CopyFile creates the file path with the content of ref.
-	CopyFile func(ctx context.Context, ref *pb.ArtifactRef, path string) error
-	// ReadFile returns the content of an upload, and ReadManifest that of an artifact which may need regeneration.
-	ReadFile     func(ctx context.Context, ref *pb.ArtifactRef) ([]byte, error)
-	ReadManifest func(ctx context.Context, ref *pb.ArtifactRef) ([]byte, error)
-	// PrefetchFile brings the content of ref to the node, so that a later CopyFile needs no transfer.
-	PrefetchFile func(ctx context.Context, ref *pb.ArtifactRef) error
-	// ListUploads returns the files of the build's workspace.
-	ListUploads func() ([]*pb.WorkspaceFile, error)
+// Artifacts is the part of artifact.Service that views use.
+type Artifacts interface {
+	CopyToFile(ctx context.Context, build uint64, ref *pb.ArtifactRef, path string) error
+	ReadArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) ([]byte, error)
+	PrefetchArtifact(ctx context.Context, build uint64, ref *pb.ArtifactRef) error
+	CheckPinned(ctx context.Context, build uint64, refs ...*pb.ArtifactRef) error
 }
 
-// Store holds the trees of one build on one node, and the files of theirs that commands have used. It is safe for concurrent use.
+// Config describes the build of a Store.
+type Config struct {
+	Build uint64
+	// GetOwner returns the name of the build's user. It is first called for the first command.
+	GetOwner func() string
+	// ReadManifest returns the content of an artifact which may need regeneration.
+	ReadManifest func(ctx context.Context, ref *pb.ArtifactRef) ([]byte, error)
+	// ListUploads returns the files of the build's workspace.
+	ListUploads func() ([]*pb.WorkspaceFile, error)
+	QueryClient facts.QueryFunc
+}
+
+// Store holds the trees and facts of one build on one node. It is safe for concurrent use.
 type Store struct {
-	Config
+	*Service
+	build uint64
+	// config is nil after Close, because the session of a failed command may last for hours, and must not keep the
+	// memory of its build.
+	config atomic.Pointer[Config]
+	facts  *facts.Table
 	// toolPrefetcher has one worker, so that it leaves bandwidth to running commands.
 	prefetcher, toolPrefetcher *prefetcher
 	toolSize                   atomic.Int64
 	observations               hostObservations
+	packs                      packCache
 	// trees maps a treeKey to its *filetree.Tree. loadLock serializes additions.
 	trees    sync.Map
 	loadLock *semaphore.Weighted
-	// creations maps a key to its *creation.
-	creations       sync.Map
-	lastNumber      atomic.Uint64
-	lastSharedLayer atomic.Pointer[retainedLayer]
-	// sessionCount counts the open sessions with a tree, minus one after Close.
-	sessionCount atomic.Int64
-	isClosed     atomic.Bool
 }
 
 type treeKey struct {
@@ -67,43 +66,49 @@ type treeKey struct {
 	kind   pb.ArtifactKind
 }
 
+var errNotIsolated = errors.New("this node cannot show a command its source and build directories, because it cannot create " +
+	"namespaces; run the agent as root with CAP_SYS_ADMIN, or allow it user namespaces")
+
 // NewStore returns an empty Store.
-func NewStore(config Config) *Store {
-	return &Store{
-		Config: config, loadLock: semaphore.NewWeighted(1),
-		prefetcher: newPrefetcher(config.PrefetchFile, maxTransferCount), toolPrefetcher: newPrefetcher(config.PrefetchFile, 1),
+func (s *Service) NewStore(config Config) *Store {
+	store := &Store{Service: s, build: config.Build, facts: facts.NewTable(config.QueryClient), loadLock: semaphore.NewWeighted(1)}
+	store.config.Store(&config)
+	prefetchFile := func(ctx context.Context, ref *pb.ArtifactRef) error {
+		return s.artifacts.PrefetchArtifact(ctx, store.build, ref)
 	}
+	store.prefetcher, store.toolPrefetcher = newPrefetcher(prefetchFile, maxTransferCount), newPrefetcher(prefetchFile, 1)
+	return store
 }
 
-// Close removes all files, once all sessions are closed too. LoadTree fails afterwards. Close may be repeated.
-func (s *Store) Close() error {
-	if s.isClosed.Swap(true) {
-		return nil
-	}
+// Close makes later commands fail. It may be repeated.
+func (s *Store) Close() {
+	s.config.Store(nil)
 	s.prefetcher.cancel()
 	s.toolPrefetcher.cancel()
-	// The session of a failed command may last for hours, and must not keep the memory of its build.
-	_ = s.loadLock.Acquire(context.Background(), 1) // It fails only with its context.
-	s.ReadManifest, s.ListUploads = func(context.Context, *pb.ArtifactRef) ([]byte, error) { return nil, fs.ErrClosed }, nil
+	s.facts.Close()
 	s.trees.Clear()
-	s.loadLock.Release(1)
-	return s.releaseFiles()
+	s.packs.removePacks()
 }
 
-func (s *Store) releaseFiles() error {
-	if s.sessionCount.Add(-1) >= 0 {
-		return nil
+// getConfig returns the configuration, if the store can show files to a command.
+func (s *Store) getConfig() (*Config, error) {
+	config := s.config.Load()
+	switch {
+	case config == nil:
+		return nil, fs.ErrClosed
+	case !s.Sandbox.IsIsolated:
+		return nil, errNotIsolated
 	}
-	return errors.Join(s.retainSharedLayer(), removal.RemoveTree(s.Directory))
+	return config, nil
 }
 
 // LoadTree returns the tree that view describes.
 func (s *Store) LoadTree(ctx context.Context, view *pb.CommandView) (*filetree.Tree, error) {
-	if !s.Sandbox.IsIsolated {
-		return nil, errors.New("this node cannot show a command its source and build directories, because it cannot create " +
-			"namespaces; run the agent as root with CAP_SYS_ADMIN, or allow it user namespaces")
+	config, err := s.getConfig()
+	if err != nil {
+		return nil, err
 	}
-	tree, err := s.loadLayers(ctx, view.GetTree())
+	tree, err := s.loadLayers(ctx, config, view.GetTree())
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +122,7 @@ func (s *Store) findTree(ref *pb.ArtifactRef) *filetree.Tree {
 }
 
 // loadLayers reads the chain of manifests from ref back to one that is known, or to the first.
-func (s *Store) loadLayers(ctx context.Context, ref *pb.ArtifactRef) (tree *filetree.Tree, err error) {
+func (s *Store) loadLayers(ctx context.Context, config *Config, ref *pb.ArtifactRef) (tree *filetree.Tree, err error) {
 	if tree = s.findTree(ref); tree != nil {
 		return tree, nil
 	}
@@ -128,7 +133,7 @@ func (s *Store) loadLayers(ctx context.Context, ref *pb.ArtifactRef) (tree *file
 	var keys []treeKey
 	var manifests []*pb.TreeManifest
 	for tree = s.findTree(ref); tree == nil && ref != nil; tree = s.findTree(ref) {
-		manifest, err := s.readLayer(ctx, ref)
+		manifest, err := config.readLayer(ctx, ref)
 		if err != nil {
 			return nil, fmt.Errorf("read tree: %w", err)
 		}
@@ -150,8 +155,8 @@ func (s *Store) loadLayers(ctx context.Context, ref *pb.ArtifactRef) (tree *file
 }
 
 // readLayer refuses a manifest that would give the build an artifact of which it knows only the digest.
-func (s *Store) readLayer(ctx context.Context, ref *pb.ArtifactRef) (*pb.TreeManifest, error) {
-	encoded, err := s.ReadManifest(ctx, ref)
+func (c *Config) readLayer(ctx context.Context, ref *pb.ArtifactRef) (*pb.TreeManifest, error) {
+	encoded, err := c.ReadManifest(ctx, ref)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +167,7 @@ func (s *Store) readLayer(ctx context.Context, ref *pb.ArtifactRef) (*pb.TreeMan
 	if manifest.Parent != nil {
 		return nil, errors.New("it has a parent, but write_tree did not make it")
 	}
-	uploads, err := s.ListUploads()
+	uploads, err := c.ListUploads()
 	if err != nil {
 		return nil, err
 	}

@@ -12,5 +12,5 @@ import (
 func readStamp(string) fileStamp               { return fileStamp{} }
 func openRegularFile(string) (*os.File, error) { return nil, errors.ErrUnsupported }
 func setModificationTime(string, int64) error  { return errors.ErrUnsupported }
-func createWhiteout(string) error              { return errors.ErrUnsupported }
+func createEmptyFile(string) error             { return errors.ErrUnsupported }
 func hasOpaqueAttribute(*os.File) bool         { return false }

@@ -20,7 +20,7 @@ func (s *Session) ListTools() (paths []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, e := range s.entries {
-		if len(paths) < maxToolCount && e.hasContent && e.node == e.base && isTool(path.Base(e.path), e.node) {
+		if len(paths) < maxToolCount && e.hasContent && isTool(path.Base(e.path), e.node) && e.node == s.tree.Base.FindDescendant(e.path[1:]) {
 			paths = append(paths, e.path)
 		}
 	}

@@ -42,7 +42,7 @@ func (s *Session) ListUpdates(changes []*pb.TreeEntry) (updates []*pb.FileUpdate
 		if file := change.GetFile(); file != nil && !file.Executable && file.Permissions == 0 && e.contentUse == contentAppended && !e.isRelinked {
 			update.AppendOffset = new(int64)
 			if e.isFile() {
-				*update.AppendOffset = e.node.File.Size
+				*update.AppendOffset = e.fact.Size
 			}
 		}
 		updates = append(updates, update)

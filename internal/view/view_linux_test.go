@@ -78,6 +78,12 @@ func TestViewEqualsRealDirectory(t *testing.T) {
 			require.Equal(t, string(expected), r.waitForSuccess(), "seed %d, step %d:\n%s", seed, step, script)
 			changes, err := r.ListChanges(f.storeFile)
 			require.NoError(t, err)
+			// The next script inherits the lower layer, and every third one that of an earlier script.
+			if step%3 != 1 {
+				r.command.Close()
+			} else {
+				defer r.command.Close()
+			}
 			// Halfway, a new build begins with all files in its first layer.
 			if history = append(history, changes...); step == 4 {
 				tree, err = filetree.NewTree(tree.Roots, history)
@@ -142,8 +148,7 @@ func TestExitsOfChildrenInterruptNoCall(t *testing.T) {
 func TestManifestCannotNameForeignArtifacts(t *testing.T) {
 	f := newFixture(t, command.Config{})
 	entries := f.convertFiles(files{"foreign": "secret", "uploaded": "own"})
-	f.ReadManifest = func(_ context.Context, ref *pb.ArtifactRef) ([]byte, error) { return []byte(f.getContent(ref)), nil }
-	f.ListUploads = func() ([]*pb.WorkspaceFile, error) { return []*pb.WorkspaceFile{{Artifact: entries[1].GetFile()}}, nil }
+	f.uploads = []*pb.WorkspaceFile{{Artifact: entries[1].GetFile()}}
 	loadManifest := func(manifest *pb.TreeManifest) (*pb.ArtifactRef, error) {
 		encoded, err := manifest.MarshalVT()
 		require.NoError(t, err)
@@ -175,7 +180,7 @@ func TestRootsAtUnusualPaths(t *testing.T) {
 		require.NoError(t, err)
 		return f.tryProcess(tree, command.Process{Argv: []string{"sh", "-ec", "pwd -P; ls; touch new /tmp/new; test -e " + directory}, WorkPath: root})
 	}
-	for _, root := range []string{directory + "/real", directory + "/link", directory + "/link/a", directory + "/file/a,b:c", "/tmp/allstop-absent/a", f.Directory} {
+	for _, root := range []string{directory + "/real", directory + "/link", directory + "/link/a", directory + "/file/a,b:c", "/tmp/allstop-absent/a", f.directory} {
 		r, err := startInRoot(root)
 		require.NoError(t, err, root)
 		require.Equal(t, root+"\nown\n", r.waitForSuccess())

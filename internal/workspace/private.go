@@ -3,16 +3,17 @@ package workspace
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 )
 
-// NewPrivateNameFilter returns a function that reports whether a name in directory, which has entries, is that of
+// NewPrivateNameFilter returns a function that reports whether a name in directory is that of
 // credentials, of version control data or of a local cluster's files.
-func NewPrivateNameFilter(directory string, entries []fs.DirEntry) func(name string) bool {
+func NewPrivateNameFilter(directory string) func(name string) bool {
 	isCluster := false
-	if findEntry(entries, clusterFileName) != nil {
+	if info, err := os.Lstat(filepath.Join(directory, clusterFileName)); err == nil {
 		if root, err := os.OpenRoot(directory); err == nil {
 			defer root.Close()
-			isCluster = isClusterDirectory(root, ".", entries)
+			isCluster = isClusterDirectory(root, ".", []fs.DirEntry{fs.FileInfoToDirEntry(info)})
 		}
 	}
 	return func(name string) bool {

@@ -47,7 +47,7 @@ func TestCompilationInATreeIsCachedUntilItsInputsChange(t *testing.T) {
 	requirePrograms(t, "cc")
 	const source = `
 def compile():
-    return run_in_tree(["cc", "-I../first", "-I../second", "/project/main.c", "-o", "app"], TREE, "/project/out", changes = {"/project/out/app": None})
+    return run_in_tree(["cc", "-I../first", "-I../second", "/project/main.c", "-o", "app"], TREE, "/project/out", changes = {"/project/out/app": None}, cache = True)
 def main():
     result = join_thread(spawn_thread(compile))
     output = run_in_tree(["out/app"], write_tree(TREE, result.changes), "/project", cache = False).stdout

@@ -22,7 +22,7 @@ func (e *Executor) exposeCommand(job *Job, process *command.Command, session *vi
 	}
 	// A subject may outlive the build, so it refers to neither the host nor the job.
 	exporter := exporter{&Executor{Config: Config{Build: e.Build, Artifacts: e.Artifacts}}, job.Request, process, session}
-	job.subject = &commanddebug.Subject{Build: e.Build, Thread: job.Producer.GetId(), Command: process, HasTree: job.tree != nil, WriteExport: exporter.writeExport}
+	job.subject = &commanddebug.Subject{Build: e.Build, Thread: job.Producer.GetId(), Command: process, HasTree: job.Request.View != nil, WriteExport: exporter.writeExport}
 	e.Shared.Debugger.AddSubject(job.subject)
 }
 

@@ -35,6 +35,8 @@ type Host interface {
 	HandleSlotChange()
 	// TraceRegeneration sets the handlers of a job that has no thread.
 	TraceRegeneration(job *Job)
+	// QueryClient sends a query to the build's client, through the coordinator.
+	QueryClient(ctx context.Context, query []byte) ([]byte, error)
 }
 
 // Shared holds what the executors of one node have in common.

@@ -26,10 +26,8 @@ func (x exporter) writeExport(ctx context.Context, directory string) error {
 	inputs, outputs := filepath.Join(directory, "inputs"), filepath.Join(directory, "outputs")
 	writeFiles, roots := x.writeDeclaredFiles, []string(nil)
 	if x.request.View != nil {
-		roots = x.session.GetTree().Roots
-		writeFiles = func(ctx context.Context, inputs, outputs string) error {
-			return x.session.ExportFiles(ctx, inputs, outputs, x.storeFile)
-		}
+		roots = x.session.GetRoots()
+		writeFiles = func(_ context.Context, inputs, outputs string) error { return x.session.ExportFiles(inputs, outputs) }
 	}
 	return errors.Join(
 		os.WriteFile(filepath.Join(directory, "stdout"), stdout, 0o644), os.WriteFile(filepath.Join(directory, "stderr"), stderr, 0o644),

@@ -106,6 +106,7 @@ func (e *Executor) storeOutput(process *command.Command, path string) (*pb.Artif
 	if err != nil {
 		return nil, err
 	}
+	defer file.Close()
 	return e.storeFile(file)
 }
 
@@ -117,9 +118,7 @@ func (e *Executor) storeContent(content io.Reader, kind pb.ArtifactKind) (*pb.Ar
 	return ref, err
 }
 
-// storeFile closes file.
 func (e *Executor) storeFile(file *os.File) (*pb.ArtifactRef, error) {
-	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err

@@ -1,11 +1,22 @@
 package executor
 
-import "allstop/internal/pb"
+import (
+	"allstop/internal/facts"
+	"allstop/internal/pb"
+)
 
 // ListInputArtifacts returns the artifacts that the command of request is known to read, as far as request itself names them.
 func ListInputArtifacts(request *pb.CommandRequest) (inputs []*pb.ArtifactRef) {
 	for _, input := range request.Inputs {
 		inputs = append(inputs, input.Artifact)
+	}
+	hints := &pb.FileHints{}
+	if encoded := request.View.GetHints(); len(encoded) > 0 && facts.DecodeMessage(encoded, hints) == nil {
+		for _, fact := range hints.Facts {
+			if fact.Artifact != nil {
+				inputs = append(inputs, fact.Artifact)
+			}
+		}
 	}
 	return inputs
 }

@@ -46,6 +46,8 @@ type Job struct {
 	tree      *filetree.Tree
 	lostPaths []string
 	action    actioncache.Action
+	// userRun is nil unless Request is a call of run_on_user_files.
+	userRun *userRun
 	// runReason is why the cache did not answer.
 	runReason string
 	// startTime precedes the start of the process.
@@ -96,6 +98,9 @@ func (j *Job) setProgress(process *command.Command, result *pb.CommandResult) {
 // RunJob runs an enqueued job to its end, or until ctx ends. The job holds no CPU slot while its inputs arrive in
 // the node's store, and takes no disk space of its own until it has one.
 func (e *Executor) RunJob(ctx context.Context, job *Job) (*pb.CommandResult, error) {
+	if len(job.Request.View.GetHints()) > 0 {
+		return e.runOnUserFiles(ctx, job)
+	}
 	if result, err := e.stageJob(ctx, job); result != nil || err != nil {
 		return result, err
 	}
@@ -104,6 +109,9 @@ func (e *Executor) RunJob(ctx context.Context, job *Job) (*pb.CommandResult, err
 
 // prepareJob returns the result of job if the cache has it. Otherwise it fetches the job's inputs, and returns nil.
 func (e *Executor) prepareJob(ctx context.Context, job *Job, requestTime time.Time) (result *pb.CommandResult, err error) {
+	if job.userRun != nil {
+		return e.prepareUserRun(ctx, job)
+	}
 	if request := job.Request.View; request != nil {
 		if job.tree, err = e.views.LoadTree(ctx, request); err != nil {
 			return nil, err
@@ -182,6 +190,8 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	}
 	switch {
 	case err != nil:
+	case job.userRun != nil:
+		err = e.storeUserChanges(ctx, job, process, result)
 	case job.tree != nil:
 		err = e.storeChanges(job, session, result)
 	default:
@@ -193,7 +203,7 @@ func (e *Executor) executeInSlot(ctx context.Context, job *Job) (result *pb.Comm
 	if err != nil {
 		return nil, err
 	}
-	job.action.AddResult(ctx, session, result, job.startTime)
+	job.action.AddResult(ctx, session, result)
 	return result, nil
 }
 

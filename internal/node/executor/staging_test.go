@@ -39,8 +39,7 @@ func TestJobWithSlowInputsCountsUntilItIsStaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := &slotChangeCounter{}
 		e := &Executor{Config: Config{Host: host}, staging: stagingQueue{capacity: 1}}
-		e.views = view.NewStore(view.Config{
-			Sandbox: command.Sandbox{IsIsolated: true},
+		e.views = (&view.Service{Sandbox: command.Sandbox{IsIsolated: true}}).NewStore(view.Config{
 			ReadManifest: func(context.Context, *pb.ArtifactRef) ([]byte, error) {
 				time.Sleep(2 * stagingTimeout)
 				require.Equal(t, 1, e.CountStagingJobs())

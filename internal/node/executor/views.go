@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"log/slog"
-	"os"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -28,24 +26,22 @@ func (e *Executor) SetSubmission(owner string, index *workspace.Index) {
 }
 
 func (e *Executor) newViewStore() *view.Store {
-	config := e.Shared.Views.NewConfig(e.Build)
-	config.ReadManifest = func(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
-		err = e.useArtifact(ctx, ref, func(ctx context.Context, build uint64, ref *pb.ArtifactRef) (err error) {
-			content, err = e.Artifacts.ReadArtifact(ctx, build, ref)
-			return err
-		})
-		return content, err
-	}
-	config.ListUploads = func() ([]*pb.WorkspaceFile, error) { return e.submission.Load().index.ListFiles() }
-	return view.NewStore(config)
+	return e.Shared.Views.NewStore(view.Config{
+		Build: e.Build, QueryClient: e.Host.QueryClient,
+		GetOwner:    func() string { return e.submission.Load().owner },
+		ListUploads: func() ([]*pb.WorkspaceFile, error) { return e.submission.Load().index.ListFiles() },
+		ReadManifest: func(ctx context.Context, ref *pb.ArtifactRef) (content []byte, err error) {
+			err = e.useArtifact(ctx, ref, func(ctx context.Context, build uint64, ref *pb.ArtifactRef) (err error) {
+				content, err = e.Artifacts.ReadArtifact(ctx, build, ref)
+				return err
+			})
+			return content, err
+		},
+	})
 }
 
-// RemoveViews removes the files of the build's trees. It must follow the end of all commands.
-func (e *Executor) RemoveViews() {
-	if err := e.views.Close(); err != nil {
-		slog.Warn("cannot remove the views of a build", "build", e.Build, "error", err)
-	}
-}
+// RemoveViews frees the build's trees and facts. It must follow the end of all commands.
+func (e *Executor) RemoveViews() { e.views.Close() }
 
 // fetchPredictedFiles brings the files that a job with a tree is known to need into the node's store.
 func (e *Executor) fetchPredictedFiles(ctx context.Context, job *Job) error {
@@ -72,6 +68,9 @@ func (j *Job) noteLostInput(err error) bool {
 
 // startSession returns nil for a job that has no tree and is not cached.
 func (e *Executor) startSession(ctx context.Context, job *Job, process *command.Command, description *command.Process) (*view.Session, error) {
+	if job.userRun != nil {
+		return job.userRun.startSession(ctx, process, description)
+	}
 	if job.tree == nil && !job.action.IsCacheable() {
 		return nil, nil
 	}
@@ -81,10 +80,7 @@ func (e *Executor) startSession(ctx context.Context, job *Job, process *command.
 
 // storeChanges adds to result what the ended command of job has done in its tree.
 func (e *Executor) storeChanges(job *Job, session *view.Session, result *pb.CommandResult) error {
-	changes, err := session.ListChanges(func(file *os.File) (*pb.ArtifactRef, error) {
-		job.action.InspectOutput(file)
-		return e.storeFile(file)
-	})
+	changes, err := session.ListChanges(e.storeFile)
 	if err != nil {
 		return err
 	}

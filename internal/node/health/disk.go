@@ -71,6 +71,13 @@ func (m *Monitor) watchDisk(ctx context.Context, endTime time.Time) {
 	}
 }
 
+// ComputeCacheLimit returns the bytes that each cache of a node may take of the disk of directory.
+func ComputeCacheLimit(directory string) int64 {
+	const diskShareDivisor = 8
+	space, _, _ := measureDisk(directory)
+	return cmp.Or(int64(space.capacity/diskShareDivisor), math.MaxInt64)
+}
+
 // computeBuildLimit returns what the commands of one build may keep of a disk that is short.
 func computeBuildLimit(directory string) command.DiskUsage {
 	// A capacity of 0 is unknown or unlimited.

@@ -1,0 +1,125 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"allstop/internal/actioncache"
+	"allstop/internal/artifact"
+	"allstop/internal/command"
+	"allstop/internal/facts"
+	"allstop/internal/limits"
+	"allstop/internal/pb"
+	"allstop/internal/view"
+)
+
+// userRun is the state of a call of run_on_user_files.
+type userRun struct {
+	files  *view.UserFiles
+	action *actioncache.SharedAction
+	// unconfirmed, unless nil, is a cached result for which the job runs the preprocessor instead of its command.
+	unconfirmed *pb.CommandResult
+	// session is that of the last process, and outputs is nil unless that has succeeded.
+	session *view.Session
+	outputs *actioncache.Outputs
+}
+
+// runOnUserFiles is RunJob. Whatever keeps the command from running here goes into the report, so that the client can run it itself.
+func (e *Executor) runOnUserFiles(ctx context.Context, job *Job) (*pb.CommandResult, error) {
+	run := &userRun{}
+	job.userRun = run
+	result, err := e.stageJob(ctx, job)
+	if result != nil {
+		return result, nil
+	}
+	if err == nil && run.unconfirmed != nil {
+		if result, err = e.confirmResult(ctx, job); result != nil {
+			return result, nil
+		}
+	}
+	if err == nil {
+		result, err = e.executeWithDiskSpace(ctx, job)
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	report := &pb.FileReport{}
+	if run.session != nil {
+		report = run.session.ListUses()
+	}
+	if err != nil {
+		result = &pb.CommandResult{ExitCode: 1, Node: e.Node.Peer.Name}
+		if input, isInput := errors.AsType[*view.InputError](err); isInput && (errors.Is(err, facts.ErrNoContent) || errors.Is(err, artifact.ErrLost)) {
+			report.LostPath = input.Path
+		}
+		report.Obstacle = err.Error()
+	} else if result.ExitCode == 0 {
+		report.Changes = run.outputs.Changes
+	}
+	result.Stdout, result.Stderr, result.Report = append(result.Stdout, result.Stderr...), nil, facts.EncodeMessage(report)
+	return result, nil
+}
+
+// prepareUserRun is prepareJob.
+func (e *Executor) prepareUserRun(ctx context.Context, job *Job) (result *pb.CommandResult, err error) {
+	run := job.userRun
+	if run.files, err = e.views.OpenUserFiles(job.Request.View.Hints); err != nil {
+		return nil, err
+	}
+	run.action = e.Shared.Cache.NewSharedAction(e.Build, job.Request, run.files)
+	if result, job.runReason = run.action.FindResult(ctx, job.ForceReason); result != nil && !run.action.NeedsConfirmation() {
+		return result, nil
+	}
+	run.unconfirmed = result
+	run.files.FetchInputs(ctx)
+	return nil, nil
+}
+
+// confirmResult runs the preprocessor, and returns the job's cached result if that is valid in its roots.
+func (e *Executor) confirmResult(ctx context.Context, job *Job) (*pb.CommandResult, error) {
+	run := job.userRun
+	_, err := e.executeInSlot(ctx, job)
+	if job.NeedsRelease() {
+		e.ReleaseJob(ctx, job, false)
+		job.subject = nil
+	}
+	result := run.unconfirmed
+	if run.unconfirmed = nil; err != nil || run.outputs == nil {
+		job.runReason = "its cached result may depend on its directory"
+		return nil, ctx.Err()
+	}
+	return result, nil
+}
+
+func (r *userRun) startSession(ctx context.Context, process *command.Command, description *command.Process) (_ *view.Session, err error) {
+	if description.MergesOutput, r.outputs = true, nil; r.unconfirmed != nil {
+		description.Argv = r.files.Hints.PreprocessorArgv
+	}
+	r.session, err = r.files.StartSession(ctx, description, process.KillProcesses)
+	return r.session, err
+}
+
+// storeUserChanges follows the end of process.
+func (e *Executor) storeUserChanges(ctx context.Context, job *Job, process *command.Command, result *pb.CommandResult) (err error) {
+	run := job.userRun
+	result.DurationMs = uint32(time.Since(job.startTime).Milliseconds())
+	switch {
+	case process.GetExit().IsOutputTruncated:
+		return fmt.Errorf("its output exceeds the limit of %d bytes", limits.CommandOutputSize)
+	case result.ExitCode != 0:
+		return nil
+	case run.unconfirmed != nil:
+		if run.action.ConfirmResult(ctx, run.session) {
+			run.outputs = &actioncache.Outputs{}
+		}
+		return nil
+	}
+	// A command whose files the node has removed has not succeeded.
+	if run.outputs, err = run.action.StoreOutputs(run.session, result.Stdout, e.storeFile); err == nil && process.GetDiskNotice() == "" {
+		run.action.AddResult(ctx, run.session, run.outputs, result)
+	}
+	return cmp.Or(err, ctx.Err())
+}

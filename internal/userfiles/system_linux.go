@@ -1,0 +1,41 @@
+package userfiles
+
+import (
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+func newFileStamp(info fs.FileInfo) fileStamp {
+	status := info.Sys().(*syscall.Stat_t)
+	return fileStamp{status.Dev, status.Ino, info.Mode(), status.Size, status.Mtim.Nano(), status.Ctim.Nano()}
+}
+
+func countLinks(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Nlink) }
+
+// openFile neither follows a link nor waits for the writer of a FIFO, which may have replaced a regular file.
+func openFile(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+}
+
+// readFileClock returns the Unix time in nanoseconds that a file gets at least if it is written now.
+func readFileClock() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) // Every supported kernel has this clock.
+	return now.Nano()
+}
+
+// readUmask does not set the umask, which other goroutines are using.
+func readUmask() uint32 {
+	status, _ := os.ReadFile("/proc/self/status") // Without it, the result is the usual umask.
+	_, rest, _ := strings.Cut(string(status), "\nUmask:\t")
+	digits, _, _ := strings.Cut(rest, "\n")
+	if umask, err := strconv.ParseUint(digits, 8, 9); err == nil {
+		return uint32(umask)
+	}
+	return 0o022
+}
