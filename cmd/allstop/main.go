@@ -14,5 +14,5 @@ import (
 func main() {
 	command.RunHelperIfRequested()
 	localcluster.RunLauncherIfRequested()
-	os.Exit(cli.ExecuteCommand(context.Background(), os.Args[1:], cli.Streams{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
+	os.Exit(cli.ExecuteProgram(context.Background(), os.Args, cli.Streams{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
 }

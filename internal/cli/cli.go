@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,9 @@ type application struct {
 	Streams
 	configFlag string
 	json       bool
+	// arguments follow the name of the program, and isStandIn is set if that is ninja.
+	arguments []string
+	isStandIn bool
 	// isNinjaBuild selects the format in which followBuild shows the log.
 	isNinjaBuild bool
 	// monitor has the trace of the last build that followBuild followed.
@@ -39,11 +43,29 @@ type application struct {
 
 // ExecuteCommand runs the command in arguments and returns the exit code.
 func ExecuteCommand(ctx context.Context, arguments []string, streams Streams) int {
-	app := &application{Streams: streams, monitor: trace.NewMonitor()}
+	return (&application{Streams: streams}).executeCommand(ctx, arguments)
+}
+
+// ExecuteProgram is ExecuteCommand for all of argv. Under the name ninja, the program is `allstop ninja`.
+func ExecuteProgram(ctx context.Context, argv []string, streams Streams) int {
+	if name := filepath.Base(argv[0]); name == "ninja" || name == "ninja-build" {
+		return (&application{Streams: streams, isStandIn: true}).executeCommand(ctx, append([]string{"ninja"}, argv[1:]...))
+	}
+	return ExecuteCommand(ctx, argv[1:], streams)
+}
+
+func (app *application) executeCommand(ctx context.Context, arguments []string) int {
+	app.monitor, app.arguments = trace.NewMonitor(), arguments
 	root := app.newRootCommand()
+	if command, _, err := root.Find(arguments); err == nil && command.Name() == "ninja" {
+		arguments = endFlagsAfterTool(arguments)
+	}
 	root.SetArgs(arguments)
 	validateHelpTopics(root)
 	command, err := root.ExecuteContextC(ctx)
+	if app.isStandIn {
+		return app.reportStandInError(err)
+	}
 	return app.reportError(command, err)
 }
 

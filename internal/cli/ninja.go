@@ -3,11 +3,15 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"allstop/internal/client"
 	"allstop/internal/ninjabuild"
@@ -17,11 +21,17 @@ import (
 type ninjaFlags struct {
 	poolFlags
 	options ninjabuild.Options
-	env     []string
-	detach  bool
+	// The flags of the pool executor.
+	remotePatterns, workspaces []string
+	labels                     map[string]string
+	ignoresCache               bool
+
+	envAssignments, labelAssignments, debugModes, warningFlags []string
+	tool, statusFormat                                         string
+	detach, isBackgroundCopy, showsVersion                     bool
 }
 
-// ninjaSummary is the output of `ninja --json`. It covers the whole invocation, and Build is its last build on the pool, if any.
+// ninjaSummary is the output of `ninja --json`. Build is null if no build ran on a pool.
 type ninjaSummary struct {
 	Build  *string      `json:"build"`
 	State  string       `json:"state"`
@@ -39,161 +49,141 @@ func (app *application) newNinjaCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "ninja [TARGET...]",
 		Short: "Run a build.ninja from CMake, Meson or GN",
-		Long: `Bring the targets of an unmodified Ninja manifest up to date, with a thread for each edge that must run,
-and leave the outputs where ninja would. If nothing is out of date, no build or cluster is started.
+		Long: `Do what ninja does. With a client configuration, compilers and linkers run on the pool, and each edge is a thread
+of one build. A link to allstop that is named ninja runs this command, with Ninja's messages and exit codes.
 
-After --detach, "allstop wait" on this machine writes the outputs. "allstop debug DIR/build.ninja" runs
-the build in the debugger.
-
-With --json, the output is that of run. build is null if no edge ran on the pool, and result
-is {"edges", "cached"}.`,
+With --json, status lines go to stderr, and the output is that of run. build is null without a pool
+or without work, and result is {"edges", "cached"}.`,
 		Example: `  allstop ninja -C build
-  allstop ninja -C build --config client.json -k 0 --explain app`,
-		RunE: app.wrapRun(func(ctx context.Context, targets []string) error {
-			flags.options.Targets = targets
-			return app.runNinja(ctx, &flags)
-		}),
+  allstop ninja -C build --config client.json -k 0 --remote llvm-tblgen app`,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			app.hasStarted, flags.options.Targets = true, arguments
+			return app.runNinjaCommand(command, &flags)
+		},
 	}
 	set, options := command.Flags(), &flags.options
-	set.StringVarP(&options.Directory, "directory", "C", ".", "the build directory `DIR`")
+	set.StringVarP(&options.Directory, "directory", "C", "", "the build directory `DIR`")
 	set.StringVarP(&options.File, "file", "f", "build.ninja", "the manifest `FILE`, relative to the build directory")
 	set.IntVarP(&options.FailureLimit, "keep-going", "k", 1, "keep going until `N` edges have failed; 0 for no limit")
-	set.IntVarP(&options.JobCount, "jobs", "j", 0, "run at most `N` edges at once (default as many as keep the pool busy)")
+	set.IntVarP(&options.JobCount, "jobs", "j", 0, "run at most `N` edges at once; 0 for no limit (default Ninja's here, and as many as keep the pool busy)")
+	set.Float64VarP(&options.MaxLoad, "load-average", "l", 0, "start no further local edge above the load average `N`")
+	set.BoolVarP(&options.IsDryRun, "dry-run", "n", false, "print the edges, and run none")
 	set.BoolVarP(&options.IsVerbose, "verbose", "v", false, "show command lines instead of descriptions")
+	set.BoolVar(&options.IsQuiet, "quiet", false, "show only the output of edges")
+	set.StringVar(&flags.statusFormat, "status", "", "the `FORMAT` of status lines, such as '$finished/$total $description'")
+	set.StringArrayVarP(&flags.debugModes, "debug", "d", nil, "a debugging `MODE` of Ninja; list shows them")
+	set.StringArrayVarP(&flags.warningFlags, "warning", "w", nil, "a warning `FLAG` of Ninja; list shows them")
+	set.StringVarP(&flags.tool, "tool", "t", "", "run Ninja's `TOOL` with the remaining arguments")
+	set.BoolVar(&flags.showsVersion, "version", false, "print the version of Ninja that this command implements")
 	set.BoolVar(&options.Explains, "explain", false, "say why each edge is out of date, and why the cache did not have its result")
-	set.BoolVar(&options.IgnoresCache, "no-cache", false, "run each edge that is out of date, whatever the cache holds")
-	set.StringArrayVar(&options.Roots, "workspace", nil, "also upload `DIR`; repeatable")
-	set.StringArrayVar(&flags.env, "env", nil, "set `KEY=VALUE` in the environment of commands on nodes; repeatable")
-	set.BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and leave it running")
+	set.BoolVar(&flags.ignoresCache, "no-cache", false, "run each edge that is out of date, whatever the cache holds")
+	set.StringArrayVar(&flags.remotePatterns, "remote", nil, "let programs whose name or path matches `PATTERN` run on the pool; repeatable")
+	set.StringArrayVar(&flags.labelAssignments, "label", nil, "use only nodes with the label `KEY=VALUE`; repeatable")
+	set.StringArrayVar(&flags.workspaces, "workspace", nil, "let the pool also read `DIR`; repeatable")
+	set.StringArrayVar(&flags.envAssignments, "env", nil, "set `KEY=VALUE` in the environment of all commands; repeatable")
+	set.BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and carry on in the background")
+	set.BoolVar(&flags.isBackgroundCopy, backgroundCopyFlag, false, "")
 	flags.registerPoolFlags(command)
 	app.addJSONFlag(command)
+	_ = set.MarkHidden(backgroundCopyFlag)
 	_ = command.MarkFlagDirname("directory")
 	return command
 }
 
-func (app *application) runNinja(ctx context.Context, flags *ninjaFlags) (err error) {
-	options := flags.options
-	options.Env, err = parseAssignments("env", flags.env)
-	if err := cmp.Or(err, flags.validatePoolFlags(), app.validateRunFlags(&runFlags{detach: flags.detach})); err != nil {
+func (app *application) runNinjaCommand(command *cobra.Command, flags *ninjaFlags) error {
+	options := &flags.options
+	options.IsStandIn, options.Stdin, options.Stdout, options.Stderr = app.isStandIn, app.Stdin, app.Stdout, app.Stderr
+	if err := app.validateNinjaFlags(command, flags); err != nil {
 		return err
 	}
-	if options.FailureLimit < 0 || options.JobCount < 0 {
-		return newUsageError("-k is %d and -j is %d, expected at least 0", options.FailureLimit, options.JobCount)
+	switch {
+	case flags.showsVersion:
+		return app.printNinjaVersion()
+	case flags.tool != "":
+		return app.runNinjaTool(flags)
 	}
-	options.Announce, options.Stdin, options.Stdout, options.Stderr = app.printNotice, app.Stdin, app.Stdout, app.Stderr
+	ctx, stop := notifyOfInterrupts(command.Context())
+	defer stop()
+	if flags.detach && !flags.isBackgroundCopy {
+		return app.startBackgroundCopy(ctx)
+	}
 	if app.json = app.json || flags.detach; app.json {
 		options.Stdout = app.Stderr
 	}
-	app.isNinjaBuild, options.RepeatsRounds = true, !flags.detach
+	if options.Directory != "" && !options.IsQuiet {
+		fmt.Fprintf(options.Stdout, "ninja: Entering directory `%s'\n", options.Directory)
+	}
 	setHeapFloor(ninjaHeapFloor)
-	driver, err := ninjabuild.NewDriver(options)
-	if err != nil {
-		return err
-	}
-	status, err := app.runNinjaRounds(ctx, driver, flags)
-	if err := cmp.Or(err, driver.Close()); err != nil {
-		return err
-	}
-	return app.reportNinjaResult(driver, status)
+	summary, status, err := app.runNinjaBuild(ctx, flags)
+	return app.reportNinjaResult(flags, summary, status, err)
 }
 
-// runNinjaRounds returns the status of the build that failed, or else of the last one, or nil.
-func (app *application) runNinjaRounds(ctx context.Context, driver *ninjabuild.Driver, flags *ninjaFlags) (result *pb.BuildStatus, err error) {
-	if err := app.checkHostFiles(ctx, driver); err != nil {
-		return nil, err
+func (app *application) validateNinjaFlags(command *cobra.Command, flags *ninjaFlags) error {
+	options := &flags.options
+	var envErr, labelErr error
+	options.Env, envErr = parseAssignments("env", flags.envAssignments)
+	flags.labels, labelErr = parseAssignments("label", flags.labelAssignments)
+	if options.FailureLimit < 0 || options.JobCount < 0 {
+		return newUsageError("-k is %d and -j is %d, expected at least 0", options.FailureLimit, options.JobCount)
 	}
-	round, err := driver.PrepareRound(ctx)
-	if round == nil || err != nil {
-		return nil, err
+	if command.Flags().Changed("jobs") {
+		options.JobCount = cmp.Or(options.JobCount, math.MaxInt32)
 	}
-	if flags.detach && round.NextLocalEdge != "" {
-		return nil, newUsageError("--detach is not supported here, because %s must run on this machine after other edges", round.NextLocalEdge)
+	if command.Flags().Changed("status") {
+		options.StatusFormat = &flags.statusFormat
 	}
-	pool, closePool, err := app.openPool(ctx, flags.nodeCount)
-	if err != nil {
-		return nil, err
-	}
-	defer closePool()
-	for ; round != nil && err == nil; round, err = driver.PrepareRound(ctx) {
-		round.Build.Options.MaxNodes = flags.maxNodeCount
-		status, err := round.SubmitBuild(ctx, pool)
-		if err != nil {
-			return nil, err
-		}
-		if flags.detach && ctx.Err() == nil {
-			round.DetachBuild()
-			return status, nil
-		}
-		previousFailureCount := len(driver.ListFailures())
-		status, isComplete, err := app.superviseRound(ctx, pool, round, status.Build)
-		if err != nil {
-			return nil, err
-		}
-		if !isComplete && status.State != pb.BuildState_BUILD_STATE_CANCELLED {
-			continue
-		}
-		app.printEnd(status, app.monitor.FindLongestChain(round.GetDependencies()))
-		if result == nil || client.GetExitCode(result) == exitSuccess {
-			result = status
-		}
-		if client.GetExitCode(status) != exitSuccess && (status.State != pb.BuildState_BUILD_STATE_FAILED || len(driver.ListFailures()) == previousFailureCount) {
-			return status, nil
-		}
-	}
-	return result, err
+	return cmp.Or(envErr, labelErr, flags.validatePoolFlags(), app.validateRunFlags(&runFlags{detach: flags.detach}), app.applyNinjaModes(flags))
 }
 
-// checkHostFiles skips a temporary cluster, whose nodes have the files of this machine.
-func (app *application) checkHostFiles(ctx context.Context, driver *ninjabuild.Driver) error {
-	configPath := app.getConfigPath()
-	if configPath == "" {
-		return nil
-	}
-	pool, err := openClient(configPath)
-	if err != nil {
-		return err
-	}
-	defer pool.Close()
-	pool.AnnounceWaits(app.printNotice)
-	return driver.CheckHostFiles(ctx, pool)
-}
-
-// superviseRound is superviseBuild, and writes the outputs meanwhile. It kills the build if that fails.
-func (app *application) superviseRound(ctx context.Context, pool *client.Client, round *ninjabuild.Round, build uint64) (status *pb.BuildStatus, isComplete bool, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// After an interruption, the edges that have finished are still written.
-	group, writeCtx := errgroup.WithContext(context.WithoutCancel(ctx))
-	context.AfterFunc(writeCtx, cancel)
-	group.Go(func() (err error) {
-		isComplete, err = round.WriteOutputs(writeCtx, pool)
-		return err
-	})
-	group.Go(func() (err error) {
-		status, err = app.superviseBuild(ctx, pool, build)
-		return err
-	})
-	err = group.Wait()
-	return status, isComplete, err
-}
-
-func (app *application) reportNinjaResult(driver *ninjabuild.Driver, status *pb.BuildStatus) error {
-	summary, exitCode := ninjaSummary{State: client.FormatBuildState(pb.BuildState_BUILD_STATE_SUCCEEDED)}, exitSuccess
-	if status != nil {
-		build := client.NewBuildSummary(status)
-		summary.Build, summary.State, summary.Error, exitCode = &build.Build, build.State, build.Error, client.GetExitCode(status)
-	}
-	switch failures := driver.ListFailures(); {
-	case exitCode != exitSuccess || status != nil && status.End == nil:
-	case len(failures) > 0:
-		summary.State, exitCode = client.FormatBuildState(pb.BuildState_BUILD_STATE_FAILED), exitBuildFailed
-		summary.Error = new("cannot build " + strings.Join(failures, ", "))
-		app.printNotice(*summary.Error)
-	default:
-		summary.Result = &ninjaResult{}
-		if summary.Result.Edges, summary.Result.Cached = driver.CountEdges(); summary.Result.Edges == 0 {
-			fmt.Fprintln(app.Stderr, "ninja: no work to do.")
+// notifyOfInterrupts returns a context that the first SIGINT, SIGTERM or SIGHUP ends, with that signal as its cause. A second ends the process.
+func notifyOfInterrupts(parent context.Context) (ctx context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, append(listTerminationSignals(), os.Interrupt)...)
+	go func() {
+		defer signal.Stop(signals)
+		select {
+		case received := <-signals:
+			cancel(&ninjabuild.SignalError{Signal: received.(syscall.Signal)})
+		case <-ctx.Done():
 		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// reportNinjaResult prints the end of a build, and returns an error with the exit code. status is nil if no build ran on a pool.
+func (app *application) reportNinjaResult(flags *ninjaFlags, counts ninjabuild.Summary, status *pb.BuildStatus, err error) error {
+	var summary ninjaSummary
+	state, exitCode := pb.BuildState_BUILD_STATE_FAILED, exitBuildFailed
+	failure, isFailure := errors.AsType[*ninjabuild.FailureError](err)
+	inputError, isInputError := errors.AsType[*ninjabuild.InputError](err)
+	_, isRegeneration := errors.AsType[*ninjabuild.RegenerationError](err)
+	switch {
+	case err == nil:
+		state, exitCode, summary.Result = pb.BuildState_BUILD_STATE_SUCCEEDED, exitSuccess, &ninjaResult{counts.EdgeCount, counts.CachedCount}
+	case isFailure:
+		if summary.Error = new("cannot build " + strings.Join(failure.Outputs, ", ")); app.isStandIn && !isRegeneration {
+			exitCode = failure.ExitCode
+		}
+	case errors.Is(err, ninjabuild.ErrInterrupted):
+		state, exitCode = pb.BuildState_BUILD_STATE_CANCELLED, exitInterrupted
+	case status.GetState() == pb.BuildState_BUILD_STATE_CANCELLED:
+		state = status.State
+	case isInputError && !(app.isStandIn && inputError.IsDuringPlan):
+		return withExitCode(exitUsage, err)
+	case !isInputError:
+		return err
+	}
+	if isRegeneration {
+		fmt.Fprintf(app.Stderr, "ninja: error: %v\n", err)
+	} else if err != nil {
+		fmt.Fprintf(flags.options.Stdout, "ninja: build stopped: %v.\n", err)
+	}
+	if summary.State = client.FormatBuildState(state); status != nil {
+		summary.Build = new(client.FormatBuildID(status.Build))
+	}
+	if err != nil && summary.Error == nil {
+		summary.Error = new(err.Error())
 	}
 	var printErr error
 	if app.json {

@@ -152,10 +152,7 @@ func (app *application) newWaitCommand() *cobra.Command {
 			return err
 		}
 		app.isNinjaBuild = ninjabuild.IsNinjaBuild(status)
-		if status, err = app.followBuild(ctx, pool, build); err == nil {
-			err = ninjabuild.WriteDetachedOutputs(ctx, pool, status, app.printNotice)
-		}
-		if err != nil {
+		if status, err = app.followBuild(ctx, pool, build); err != nil {
 			return err
 		}
 		return app.reportResult(ctx, pool, status, outputDirectory)

@@ -16,7 +16,8 @@ import (
 // Pool is the part of *client.Client that a Session uses.
 type Pool interface {
 	Caller
-	ninjabuild.Pool
+	SubmitBuild(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
+	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
 	SetCleanup(cleanup client.Cleanup)
 	GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
 	KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)

@@ -77,13 +77,14 @@ func (g *Graph) ApplyDyndeps(edges []*Edge, text string) error {
 	}
 	for index, dyndep := range dyndeps {
 		edge := edges[index]
-		if err := g.addOutputs(edge, dyndep.ImplicitOutputs, dyndep.Position); err != nil {
-			return err
+		for _, output := range g.AddNodes(dyndep.ImplicitOutputs) {
+			if output.Producer != nil {
+				return fmt.Errorf("multiple rules generate %s", output.Path)
+			}
+			output.Producer, edge.Outputs = edge, append(edge.Outputs, output)
 		}
-		edge.ImplicitInputs = append(edge.ImplicitInputs, g.addNodes(dyndep.ImplicitInputs)...)
-		if dyndep.Restat {
-			edge.bindings = append(edge.bindings, binding{"restat", "1"})
-		}
+		edge.ImplicitInputs = append(edge.ImplicitInputs, g.AddNodes(dyndep.ImplicitInputs)...)
+		edge.hasDyndepRestat = dyndep.Restat
 	}
 	return nil
 }

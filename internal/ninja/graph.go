@@ -1,12 +1,15 @@
-// Package ninja reads the files of the Ninja build system: manifests, dyndep files and depfiles.
+// Package ninja reads the files of the Ninja build system: manifests, dyndep files, depfiles and logs.
 //
 // It has no I/O of its own. Every syntax error begins with FILE:LINE.
 package ninja
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"strings"
+
+	"github.com/agnivade/levenshtein"
 )
 
 // Position is the extent of a statement, with its indented variables.
@@ -25,9 +28,16 @@ type Graph struct {
 	Edges []*Edge
 	Nodes []*Node
 	// Files lists the manifest and the files that it includes.
-	Files    []string
-	defaults []*Node
-	nodes    map[string]*Node
+	Files []string
+	// LogDirectory is the value of builddir, which may be empty.
+	LogDirectory string
+	// PhonyCycles lists the phony edges that named their output as an input, which the parser has dropped.
+	PhonyCycles []*Edge
+
+	// declaredCount is the number of nodes that the manifest names, which come first.
+	declaredCount int
+	defaults      []*Node
+	nodes         map[string]*Node
 }
 
 // Node is a path that an edge names.
@@ -70,6 +80,7 @@ type Edge struct {
 	Inputs, ImplicitInputs, OrderOnlyInputs, Validations []*Node
 
 	explicitOutputCount int
+	hasDyndepRestat     bool
 	bindings            []binding
 	scope               *scope
 }
@@ -91,19 +102,30 @@ func (e *Edge) GetName() string { return e.Outputs[0].Path }
 // FindNode returns nil if no edge names nodePath.
 func (g *Graph) FindNode(nodePath string) *Node { return g.nodes[path.Clean(nodePath)] }
 
-func (g *Graph) addNodes(paths []string) []*Node {
-	nodes := make([]*Node, len(paths))
-	for index, nodePath := range paths {
-		if nodes[index] = g.nodes[nodePath]; nodes[index] == nil {
-			nodes[index] = &Node{Index: len(g.Nodes), Path: nodePath}
-			g.nodes[nodePath], g.Nodes = nodes[index], append(g.Nodes, nodes[index])
-		}
+// IsDeclared reports whether the manifest names node, and not only a depfile or a dyndep file.
+func (g *Graph) IsDeclared(node *Node) bool { return node.Index < g.declaredCount }
+
+// AddNode returns the node of cleanPath, which it adds if it is new.
+func (g *Graph) AddNode(cleanPath string) *Node {
+	node := g.nodes[cleanPath]
+	if node == nil {
+		node = &Node{Index: len(g.Nodes), Path: cleanPath}
+		g.nodes[cleanPath], g.Nodes = node, append(g.Nodes, node)
+	}
+	return node
+}
+
+// AddNodes is AddNode for each of cleanPaths.
+func (g *Graph) AddNodes(cleanPaths []string) []*Node {
+	nodes := make([]*Node, len(cleanPaths))
+	for index, cleanPath := range cleanPaths {
+		nodes[index] = g.AddNode(cleanPath)
 	}
 	return nodes
 }
 
 func (g *Graph) addOutputs(edge *Edge, paths []string, position Position) error {
-	for _, node := range g.addNodes(paths) {
+	for _, node := range g.AddNodes(paths) {
 		if other := node.Producer; other != nil {
 			return position.NewError("multiple rules generate %s; the first is at %s:%d", node.Path, other.File, other.Line)
 		}
@@ -113,27 +135,50 @@ func (g *Graph) addOutputs(edge *Edge, paths []string, position Position) error 
 }
 
 // ResolveTargets returns the nodes that names select, or the default targets if there is no name.
-// PATH^ selects the first output that is built from PATH.
-func (g *Graph) ResolveTargets(names []string) ([]*Node, error) {
+// PATH^ selects the first output that is built from PATH, according to the manifest or else to deps, which may be nil.
+func (g *Graph) ResolveTargets(names []string, deps *DepsLog) ([]*Node, error) {
 	if len(names) == 0 {
 		return g.listDefaultTargets(), nil
 	}
 	targets := make([]*Node, len(names))
 	for index, name := range names {
-		nodePath, selectsConsumer := strings.CutSuffix(name, "^")
-		node := g.FindNode(nodePath)
-		switch {
+		nodePath, selectsConsumer := strings.CutSuffix(path.Clean(name), "^")
+		switch node := g.nodes[nodePath]; {
+		case name == "":
+			return nil, errors.New("empty path")
 		case node == nil:
-			return nil, fmt.Errorf("unknown target %q", name)
+			return nil, fmt.Errorf("unknown target '%s'%s", nodePath, g.suggestTarget(nodePath))
 		case !selectsConsumer:
 			targets[index] = node
-		case node.firstConsumer == nil:
-			return nil, fmt.Errorf("target %q: no edge has the input %s", name, node.Path)
-		default:
+		case node.firstConsumer != nil:
 			targets[index] = node.firstConsumer.Outputs[0]
+		default:
+			if targets[index] = g.nodes[deps.findFirstConsumer(nodePath)]; targets[index] == nil {
+				return nil, fmt.Errorf("'%s' has no out edge", nodePath)
+			}
 		}
 	}
 	return targets, nil
+}
+
+// suggestTarget returns the end of the message about an unknown target, which may be empty.
+func (g *Graph) suggestTarget(name string) string {
+	const maxDistance = 3
+	suggestion, bestDistance := map[string]string{"clean": "ninja -t clean", "help": "ninja -h"}[name], maxDistance+1
+	if suggestion == "" {
+		for _, node := range g.Nodes {
+			if max(len(node.Path)-len(name), len(name)-len(node.Path)) >= bestDistance {
+				continue
+			}
+			if distance := levenshtein.ComputeDistance(name, node.Path); distance < bestDistance {
+				suggestion, bestDistance = node.Path, distance
+			}
+		}
+	}
+	if suggestion == "" {
+		return ""
+	}
+	return ", did you mean '" + suggestion + "'?"
 }
 
 func (g *Graph) listDefaultTargets() []*Node {
@@ -141,14 +186,16 @@ func (g *Graph) listDefaultTargets() []*Node {
 		return g.defaults
 	}
 	var targets []*Node
-	for _, node := range g.Nodes {
-		if node.Producer != nil && node.firstConsumer == nil {
-			targets = append(targets, node)
+	for _, edge := range g.Edges {
+		for _, node := range edge.Outputs {
+			if node.firstConsumer == nil {
+				targets = append(targets, node)
+			}
 		}
 	}
 	if targets == nil {
 		// Every output is an input, so a walk from all nodes finds the cycle.
-		return g.Nodes
+		return g.Nodes[:g.declaredCount]
 	}
 	return targets
 }

@@ -8,8 +8,11 @@ import (
 	"strings"
 )
 
-// The newest version of the language that this package implements.
-const majorVersion, minorVersion = 1, 13
+// Version is the newest Ninja whose language this package implements.
+const (
+	Version                    = "1.13.2"
+	majorVersion, minorVersion = 1, 13
+)
 
 var ruleVariables = []string{
 	"command", "depfile", "deps", "description", "dyndep", "generator", "msvc_deps_prefix", "pool", "restat", "rspfile", "rspfile_content",
@@ -34,7 +37,9 @@ func ParseManifest(file string, readFile func(path string) (string, error)) (*Gr
 	}
 	p := parser{graph: &Graph{nodes: map[string]*Node{}}, scope: newScope(nil), pools: map[string]*Pool{consolePool.Name: consolePool}, readFile: readFile}
 	p.scope.rules[phonyRule.Name] = phonyRule
-	return p.graph, p.parseFile(path.Clean(file), text)
+	err = p.parseFile(path.Clean(file), text)
+	p.graph.LogDirectory, p.graph.declaredCount = p.scope.getVariable("builddir"), len(p.graph.Nodes)
+	return p.graph, err
 }
 
 // parseFile works on a copy of its receiver.
@@ -181,8 +186,12 @@ func (p *parser) parseEdge(position Position) {
 		}, position)
 	}
 	addInputs := func(templates []template) []*Node {
+		nodes := p.graph.AddNodes(expandPaths(templates))
 		// Old versions of CMake make a phony edge its own input, which Ninja ignores.
-		nodes := slices.DeleteFunc(p.graph.addNodes(expandPaths(templates)), func(node *Node) bool { return edge.IsPhony() && node.Producer == edge })
+		if edge.IsPhony() && len(edge.Outputs) == 1 && len(implicitOutputs)+len(implicitInputs) == 0 && slices.Contains(nodes, edge.Outputs[0]) {
+			nodes = slices.DeleteFunc(nodes, func(node *Node) bool { return node == edge.Outputs[0] })
+			p.graph.PhonyCycles = append(p.graph.PhonyCycles, edge)
+		}
 		for _, node := range nodes {
 			if node.firstConsumer == nil {
 				node.firstConsumer = edge
@@ -192,7 +201,7 @@ func (p *parser) parseEdge(position Position) {
 	}
 	p.setError(p.graph.addOutputs(edge, expandPaths(append(outputs, implicitOutputs...)), position))
 	edge.Inputs, edge.ImplicitInputs, edge.OrderOnlyInputs = addInputs(inputs), addInputs(implicitInputs), addInputs(orderOnlyInputs)
-	edge.Validations = p.graph.addNodes(expandPaths(validations))
+	edge.Validations = p.graph.AddNodes(expandPaths(validations))
 	p.graph.Edges = append(p.graph.Edges, edge)
 	if p.err == nil {
 		p.setError(p.resolveVariables(edge))

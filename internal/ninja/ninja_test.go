@@ -54,7 +54,7 @@ func TestManifestHasNinjaScopesAndEscapes(t *testing.T) {
 		require.Equal(t, []Position{{"build.ninja", 9, 11}, {"build.ninja", 3, 7}}, []Position{edge.Position, edge.Rule.Position})
 		require.Equal(t, [][]string{{"out/a b.o", "a.gcno"}, {"a.h"}, {"gen"}, {"check"}},
 			[][]string{ListPaths(edge.Outputs), ListPaths(edge.ImplicitInputs), ListPaths(edge.OrderOnlyInputs), ListPaths(edge.Validations)})
-		targets, err := graph.ResolveTargets([]string{"./b.c^", "c.o"})
+		targets, err := graph.ResolveTargets([]string{"./b.c^", "c.o"}, nil)
 		require.NoError(t, err)
 		require.Equal(t, []string{"b.o", "c.o"}, ListPaths(targets))
 	}
@@ -90,10 +90,10 @@ func TestInvalidManifestNamesItsLine(t *testing.T) {
 }
 
 func TestDepfileHasEscapesOfGCC(t *testing.T) {
-	paths, err := ParseDepfile("a.d", "a.o b.o : a\\ b.c \\\r\n c\\#.h d$$.h e\\f.h\n\nc\\#.h:\nother: g.h")
+	depfile, err := ParseDepfile("a.d", "# env-dep:X=y\na.o b.o : a\\ b.c \\\r\n c\\#.h d$$.h e\\f.h\n\nc\\#.h:\nother: g.h")
 	require.NoError(t, err)
-	require.Equal(t, []string{"a b.c", "c#.h", "d$.h", `e\f.h`, "g.h"}, paths)
-	_, err = ParseDepfile("a.d", "a: b\nc d\n")
+	require.Equal(t, &Depfile{Outputs: []string{"a.o", "b.o", "other"}, Inputs: []string{"a b.c", "c#.h", "d$.h", `e\f.h`, "g.h"}}, depfile)
+	_, err = ParseDepfile("a.d", "a b\nc d\n")
 	require.ErrorContains(t, err, "a.d:2: expected ':'")
 }
 

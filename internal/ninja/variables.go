@@ -3,6 +3,7 @@ package ninja
 import (
 	"slices"
 	"strings"
+	"sync"
 )
 
 // template is text as a manifest spells it, whose escapes the scanner has checked.
@@ -40,19 +41,24 @@ func (s *scope) findRule(name string) *Rule {
 }
 
 func (t template) expandText(getVariable func(name string) string) string {
-	literal, rest, hasEscape := strings.Cut(string(t), "$")
-	if !hasEscape {
-		return literal
+	if !strings.Contains(string(t), "$") {
+		return string(t)
 	}
-	parts := make([]string, 0, 32)
-	for ; hasEscape; literal, rest, hasEscape = strings.Cut(rest, "$") {
-		text, name, length := decodeEscape(rest)
-		if name != "" {
-			text = getVariable(name)
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	*buffer = t.appendText((*buffer)[:0], func(buffer []byte, name string) []byte { return append(buffer, getVariable(name)...) })
+	return string(*buffer)
+}
+
+func (t template) appendText(buffer []byte, appendVariable func(buffer []byte, name string) []byte) []byte {
+	for rest := string(t); rest != ""; {
+		literal, escape, _ := strings.Cut(rest, "$")
+		text, name, length := decodeEscape(escape)
+		if buffer, rest = append(append(buffer, literal...), text...), escape[length:]; name != "" {
+			buffer = appendVariable(buffer, name)
 		}
-		parts, rest = append(parts, literal, text), rest[length:]
 	}
-	return strings.Join(append(parts, literal), "")
+	return buffer
 }
 
 // findVariableCycle returns the names through which a variable of the edge's rule refers to itself, or nil.
@@ -73,33 +79,59 @@ func (e *Edge) findVariableCycle(chain []string) (cycle []string) {
 	return nil
 }
 
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // GetVariable returns the value of a variable, in which the paths of $in and $out are quoted for a shell.
-func (e *Edge) GetVariable(name string) string { return e.expandVariable(name, quoteWord) }
+func (e *Edge) GetVariable(name string) string { return e.expandVariable(name, true) }
 
 // GetPathVariable returns the value of a variable that holds one path, such as depfile.
-func (e *Edge) GetPathVariable(name string) string {
-	return e.expandVariable(name, func(word string) string { return word })
-}
+func (e *Edge) GetPathVariable(name string) string { return e.expandVariable(name, false) }
 
-// HasVariable reports whether a variable such as restat is not empty.
+// HasVariable reports whether a variable such as generator is not empty.
 func (e *Edge) HasVariable(name string) bool { return e.GetVariable(name) != "" }
 
-func (e *Edge) expandVariable(name string, quote func(string) string) string {
+// IsRestat reports whether the manifest or a dyndep file sets restat.
+func (e *Edge) IsRestat() bool { return e.hasDyndepRestat || e.HasVariable("restat") }
+
+// lookUpVariable returns either a value, or the template of the rule.
+func (e *Edge) lookUpVariable(name string) (value string, text template) {
+	if value, found := e.findBinding(name); found {
+		return value, ""
+	}
+	text, found := e.Rule.variables[name]
+	if !found {
+		return e.scope.getVariable(name), ""
+	}
+	// In Ninja, an edge without variables uses the scope of its file as its own, which precedes the rule.
+	if value, found := e.scope.variables[name]; found && len(e.bindings) == 0 {
+		return value, ""
+	}
+	return "", text
+}
+
+func (e *Edge) expandVariable(name string, quotesPaths bool) string {
+	if name != "in" && name != "in_newline" && name != "out" {
+		if value, text := e.lookUpVariable(name); !strings.Contains(string(text), "$") {
+			return value + string(text)
+		}
+	}
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	*buffer = e.appendVariable((*buffer)[:0], name, quotesPaths)
+	return string(*buffer)
+}
+
+func (e *Edge) appendVariable(buffer []byte, name string, quotesPaths bool) []byte {
 	switch name {
 	case "in":
-		return joinPaths(e.Inputs, " ", quote)
+		return appendPaths(buffer, e.Inputs, ' ', quotesPaths)
 	case "in_newline":
-		return joinPaths(e.Inputs, "\n", quote)
+		return appendPaths(buffer, e.Inputs, '\n', quotesPaths)
 	case "out":
-		return joinPaths(e.Outputs[:e.explicitOutputCount], " ", quote)
+		return appendPaths(buffer, e.Outputs[:e.explicitOutputCount], ' ', quotesPaths)
 	}
-	if value, found := e.findBinding(name); found {
-		return value
-	}
-	if text, found := e.Rule.variables[name]; found {
-		return text.expandText(func(name string) string { return e.expandVariable(name, quote) })
-	}
-	return e.scope.getVariable(name)
+	value, text := e.lookUpVariable(name)
+	return text.appendText(append(buffer, value...), func(buffer []byte, name string) []byte { return e.appendVariable(buffer, name, quotesPaths) })
 }
 
 func (e *Edge) findBinding(name string) (value string, found bool) {
@@ -111,17 +143,23 @@ func (e *Edge) findBinding(name string) (value string, found bool) {
 	return "", false
 }
 
-func joinPaths(nodes []*Node, separator string, quote func(string) string) string {
-	words := make([]string, 0, 4)
-	for _, node := range nodes {
-		words = append(words, quote(node.Path))
+func appendPaths(buffer []byte, nodes []*Node, separator byte, quotesPaths bool) []byte {
+	for index, node := range nodes {
+		if index > 0 {
+			buffer = append(buffer, separator)
+		}
+		if quotesPaths && shellBytes.measurePrefix(node.Path) < len(node.Path) {
+			buffer = append(buffer, "'"+strings.ReplaceAll(node.Path, "'", `'\''`)+"'"...)
+		} else {
+			buffer = append(buffer, node.Path...)
+		}
 	}
-	return strings.Join(words, separator)
+	return buffer
 }
 
-func quoteWord(word string) string {
-	if shellBytes.measurePrefix(word) == len(word) {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+// ExpandText expands the variables in text, which has the syntax of a value in a manifest.
+func ExpandText(text string, getVariable func(name string) string) (string, error) {
+	s := newScanner("format", text)
+	parsed := s.readTemplate(newByteSet("$"))
+	return parsed.expandText(getVariable), s.err
 }

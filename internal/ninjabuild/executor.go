@@ -13,6 +13,9 @@ import (
 // remaining plans with a LocalExecutor.
 var ErrUnavailable = errors.New("the pool is unavailable")
 
+// ErrNotStarted is returned by Job.SwitchToLocal, and then by RunJob, once the failure limit is reached.
+var ErrNotStarted = errors.New("the job was not started")
+
 // Executor runs the commands of a build. The engine decides which, prints their results and writes the logs.
 type Executor interface {
 	// BeginPlan precedes the first job of a plan, and is not called if there is no work. An invocation has one plan for
@@ -38,7 +41,7 @@ type Executor interface {
 type Queue int
 
 const (
-	// LocalQueue starts a job once its prerequisites are on disk, and holds one of Plan.LocalSlots for it.
+	// LocalQueue starts a job once its prerequisites are on disk, within Ninja's default for -j, -l and a jobserver.
 	LocalQueue Queue = iota
 	// RemoteQueue starts a job once its prerequisites are released, within Executor.GetRemoteCapacity.
 	RemoteQueue
@@ -56,8 +59,6 @@ type Plan struct {
 	Edges []*PlannedEdge
 	// Environment is the whole environment of local commands, which includes Options.Env.
 	Environment []string
-	// LocalSlots limits the commands on this machine. A job of RemoteQueue that runs here after all must acquire one.
-	LocalSlots *Slots
 	// ReadFileClock returns the modification time that a file in the build directory would get now. It may lag behind
 	// time.Now. It is safe for concurrent use, and writes Ninja's lock file.
 	ReadFileClock func() time.Time
@@ -74,8 +75,8 @@ type PlannedEdge struct {
 	Producers []*PlannedEdge
 	// Duration is that of the last run, or an estimate. CriticalPath adds the longest chain of edges that wait for this one.
 	Duration, CriticalPath time.Duration
-	// HasOutputs is set if all outputs exist.
-	HasOutputs bool
+	// HasOutputs is set if all outputs exist, and HasHistory if Duration is no estimate.
+	HasOutputs, HasHistory bool
 }
 
 // Job is one run of an edge's command. The directories of its outputs and its response file exist.
@@ -99,10 +100,12 @@ type Job struct {
 	// StartTime is Plan.ReadFileClock just before RunJob.
 	StartTime time.Time
 	// ReleaseDependents declares that the command has succeeded, although its outputs are not on disk yet, so that the engine
-	// may start the jobs that need them. The executor must then return success or an error from RunJob.
+	// may start the jobs that need them. If the job fails after all, the plan ends at once.
 	// It also frees the job's slot, and does only that for an edge with restat or one that writes a dyndep file.
 	// It does not block, and may be called once, during RunJob.
 	ReleaseDependents func()
+	// SwitchToLocal gives up the job's slot, and waits as a job of LocalQueue does. It updates StartTime.
+	SwitchToLocal func(ctx context.Context) error
 	// WaitForPrerequisites returns once every edge that this one needs is on disk and logged, or else the error of ctx.
 	WaitForPrerequisites func(ctx context.Context) error
 	// ListPrerequisites returns the jobs that this one needs, directly or through edges that do not run, and that have been

@@ -2,10 +2,12 @@ package ninjabuild
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -13,222 +15,267 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
-	"allstop/internal/ninja"
-	"allstop/internal/pb"
-	"allstop/internal/workspace"
+	"github.com/cespare/xxhash/v2"
 )
 
-const (
-	kindMissing    = pb.NinjaFileKind_NINJA_FILE_KIND_UNSPECIFIED
-	kindRegular    = pb.NinjaFileKind_NINJA_FILE_KIND_REGULAR
-	kindExecutable = pb.NinjaFileKind_NINJA_FILE_KIND_EXECUTABLE
-	kindLink       = pb.NinjaFileKind_NINJA_FILE_KIND_LINK
-	kindDirectory  = pb.NinjaFileKind_NINJA_FILE_KIND_DIRECTORY
-	kindOther      = pb.NinjaFileKind_NINJA_FILE_KIND_OTHER
+type fileKind uint8
 
-	// A write this soon after another may leave the times of a file as they are. The second is for file systems that store whole seconds.
-	timeResolution       = 20 * time.Millisecond
+const (
+	kindMissing fileKind = iota
+	kindRegular
+	kindDirectory
+	kindLink
+	kindOther
+)
+
+// A write this soon after another may leave the times of a file as they are. The second is for file systems that store whole seconds.
+const (
+	timeResolution       = 10 * time.Millisecond
 	coarseTimeResolution = 2 * time.Second
 )
 
-// forEachIndex calls process on all processors.
-func forEachIndex(count int, process func(index int)) {
-	var next atomic.Int64
-	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), count) {
-		workers.Go(func() {
-			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
-				process(index)
-			}
-		})
+// fileStatus is the result of stat. Times are in nanoseconds, and time is 0 only for a missing file.
+type fileStatus struct {
+	time, changeTime, size int64
+	inode                  uint64
+	// errno is set if the path cannot be examined, in which case it counts as missing.
+	errno uint16
+	kind  fileKind
+}
+
+func (s fileStatus) exists() bool { return s.kind != kindMissing }
+
+// computeSignature returns a hash of all fields.
+func (s fileStatus) computeSignature() uint64 {
+	return mixHash(uint64(s.kind)|uint64(s.errno)<<8, uint64(s.time), uint64(s.changeTime), uint64(s.size), s.inode)
+}
+
+func mixHash(hash uint64, fields ...uint64) uint64 {
+	for _, field := range fields {
+		hash = (hash ^ hash>>32 ^ field) * 0x9e3779b97f4a7c15
 	}
-	workers.Wait()
+	return hash
 }
 
-func isListing(file *pb.NinjaFile) bool { return strings.HasSuffix(file.Path, "/") && file.Path != "/" }
-
-func isRegular(file *pb.NinjaFile) bool {
-	return file.GetKind() == kindRegular || file.GetKind() == kindExecutable
+// directory is the build directory, from which relative paths start. The process may have another working directory.
+type directory struct {
+	// path is absolute, and has no symbolic links.
+	path string
+	file *os.File
+	// descriptor is that of file.
+	descriptor int
+	// isReadOnly suppresses all writes to logs, and isStateReadOnly those to .allstop.
+	isReadOnly, isStateReadOnly bool
 }
 
-// classifyFile accepts nil for a missing file.
-func classifyFile(info fs.FileInfo) pb.NinjaFileKind {
-	switch {
-	case info == nil:
-		return kindMissing
-	case info.IsDir():
-		return kindDirectory
-	case info.Mode()&fs.ModeSymlink != 0:
-		return kindLink
-	case !info.Mode().IsRegular():
-		return kindOther
-	case info.Mode()&0o100 != 0:
-		return kindExecutable
+func openDirectory(name string) (*directory, error) {
+	if runtime.GOOS != "linux" {
+		return nil, fmt.Errorf("a build directory on %s is not supported; expected Linux", runtime.GOOS)
 	}
-	return kindRegular
-}
-
-func computeSignature(info fs.FileInfo) uint64 {
-	signature := uint64(1)
-	if info != nil {
-		changeTime, inode := getInodeStatus(info)
-		for _, field := range [...]uint64{uint64(info.Mode()), uint64(info.Size()), uint64(info.ModTime().UnixNano()), uint64(changeTime.UnixNano()), inode} {
-			signature = (signature ^ signature>>32 ^ field) * 0x9e3779b97f4a7c15
-		}
+	// filepath.Abs would apply ".." to the logical working directory.
+	resolved, err := filepath.EvalSymlinks(name)
+	if err == nil && !path.IsAbs(resolved) {
+		var current string
+		current, err = syscall.Getwd()
+		resolved = path.Join(current, resolved)
 	}
-	return signature
-}
-
-// hasChangedSince reports whether a write after moment could have left info as it is, or has produced it.
-func hasChangedSince(info fs.FileInfo, moment time.Time) bool {
-	if info == nil {
-		return false
+	if err != nil {
+		return nil, fmt.Errorf("chdir to '%s' - %w", name, unwrapPathError(err))
 	}
-	changeTime, _ := getInodeStatus(info)
-	return moment.Sub(changeTime) < timeResolution || changeTime.Nanosecond() == 0 && moment.Sub(changeTime) < coarseTimeResolution
-}
-
-// examineFiles brings files up to date, and returns the result of lstat for each, or nil. It reads a file only
-// if that result has changed, and then only if needsContent is set or the file has been read before.
-func (s *state) examineFiles(files []*pb.NinjaFile, needsContent bool) []fs.FileInfo {
-	infos, now := make([]fs.FileInfo, len(files)), time.Now()
-	var isModified atomic.Bool
-	forEachIndex(len(files), func(index int) {
-		file := files[index]
-		info, _ := os.Lstat(strings.TrimSuffix(file.Path, interfaceSuffix)) // A path that cannot be examined counts as missing.
-		infos[index] = info
-		if computeSignature(info) == file.Signature && (!needsContent || !isRegular(file) || len(file.Content) > 0) {
-			return
-		}
-		isModified.Store(true)
-		kind := classifyFile(info)
-		content, err := s.readContent(file, kind, needsContent || len(file.Content) > 0 || hasChangedSince(info, now))
-		if err != nil {
-			kind, content = kindOther, nil
-		}
-		if s.updateFile(file, info, kind, content) {
-			file.EditGeneration = file.Generation
-		}
-		if hasChangedSince(info, now) {
-			file.Signature = 0
-		}
-	})
-	s.isModified = s.isModified || isModified.Load()
-	return infos
-}
-
-func (s *state) updateFile(file *pb.NinjaFile, info fs.FileInfo, kind pb.NinjaFileKind, content []byte) (isChanged bool) {
-	signature := computeSignature(info)
-	isChanged = signature != file.Signature && (kind != file.Kind || !bytes.Equal(content, file.Content) || isRegular(file) && len(content) == 0)
-	if isChanged {
-		file.Generation, file.ReplicaGroup = max(file.Generation, s.Generation), 0
+	file, err := os.Open(resolved)
+	if err != nil {
+		return nil, err
 	}
-	if kind != file.Kind {
-		file.KindGeneration = file.Generation
-	}
-	file.Kind, file.Signature, file.Content = kind, signature, content
-	return isChanged
+	return &directory{path: resolved, file: file, descriptor: int(file.Fd())}, nil
 }
 
-func (s *state) readContent(file *pb.NinjaFile, kind pb.NinjaFileKind, needsDigest bool) ([]byte, error) {
-	switch {
-	case kind == kindLink:
-		target, err := os.Readlink(file.Path)
-		return []byte(target), err
-	case kind == kindDirectory && isListing(file):
-		return s.hashListing(file.Path)
-	case kind != kindRegular && kind != kindExecutable:
-	case isInterface(file):
-		return hashInterface(strings.TrimSuffix(file.Path, interfaceSuffix))
-	case needsDigest:
-		return hashFile(file)
+func unwrapPathError(err error) error {
+	if pathError, found := errors.AsType[*fs.PathError](err); found {
+		return pathError.Err
 	}
-	return nil, nil
+	return err
 }
 
-// hashListing leaves out what builds create, whose presence depends on the order in which edges finish.
-func (s *state) hashListing(directory string) ([]byte, error) {
-	entries, err := os.ReadDir(directory)
-	hasher := sha256.New()
-	for _, entry := range entries {
-		if !isBookkeepingName(entry.Name()) && !s.findFile(directory+entry.Name()).GetIsGenerated() {
-			hasher.Write([]byte(entry.Name() + "/"))
-		}
+func (d *directory) Close() { _ = d.file.Close() }
+
+func (d *directory) resolvePath(name string) string {
+	if path.IsAbs(name) {
+		return name
 	}
-	return hasher.Sum(nil), err
+	return d.path + "/" + name
 }
 
-func isBookkeepingName(name string) bool {
-	return name == stateDirectory || strings.HasPrefix(name, ".ninja_")
+// containsPath reports whether the clean path name is below the build directory.
+func (d *directory) containsPath(name string) bool {
+	return filepath.IsLocal(name) && name != "." || strings.HasPrefix(name, d.path+"/")
+}
+
+// statFile follows symbolic links, as Ninja does.
+func (d *directory) statFile(name string) fileStatus { return statAt(d.descriptor, name, true) }
+
+func (d *directory) statLink(name string) fileStatus { return statAt(d.descriptor, name, false) }
+
+func (d *directory) createParent(name string) error {
+	if parent := path.Dir(name); parent != "." && !d.statFile(parent).exists() {
+		return os.MkdirAll(d.resolvePath(parent), 0o777)
+	}
+	return nil
+}
+
+// removeFile accepts a missing file.
+func (d *directory) removeFile(name string) error {
+	if err := os.Remove(d.resolvePath(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// readText returns the content of a file, and notes its version in sources, which may be nil.
+func (d *directory) readText(name string, sources *observations) (string, error) {
+	if sources != nil {
+		sources.addContent(name, d.statFile(name))
+	}
+	content, err := os.ReadFile(d.resolvePath(name))
+	if err != nil {
+		return "", fmt.Errorf("loading '%s': %w", name, unwrapPathError(err))
+	}
+	return convertToString(content), nil
+}
+
+// convertToString does not copy content, which must never change again.
+func convertToString(content []byte) string {
+	return unsafe.String(unsafe.SliceData(content), len(content))
 }
 
 var readBuffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
 
-// openSource does not block if a FIFO has replaced the file. The flag also saves package os four calls of fcntl.
-func openSource(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+// hashContent returns 0 for a file that is unreadable, or so large that reading it would delay a build.
+func (d *directory) hashContent(name string, status fileStatus) uint64 {
+	const maxSize = 64 << 20
+	hasher := xxhash.New()
+	if status.kind != kindRegular || status.size > maxSize || status.size > 0 && d.copyContent(hasher, name) != nil {
+		return 0
+	}
+	return hasher.Sum64()
 }
 
-func hashFile(file *pb.NinjaFile) ([]byte, error) {
-	opened, err := openSource(file.Path)
+func (d *directory) copyContent(destination io.Writer, name string) error {
+	// The flag prevents blocking if a FIFO has replaced the file, and saves package os four calls of fcntl.
+	file, err := os.OpenFile(d.resolvePath(name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer opened.Close()
-	buffer, hasher := readBuffers.Get().(*[64 << 10]byte), sha256.New()
+	defer file.Close()
+	buffer := readBuffers.Get().(*[64 << 10]byte)
 	defer readBuffers.Put(buffer)
-	for isHead := true; ; isHead = false {
-		size, err := opened.Read(buffer[:])
-		if isHead {
-			file.HasPrivateKey = workspace.IsCredentialContent(buffer[:size])
-		}
-		hasher.Write(buffer[:size])
-		if err == io.EOF {
-			return hasher.Sum(nil), nil
-		} else if err != nil {
-			return nil, err
-		}
-	}
+	_, err = io.CopyBuffer(destination, struct{ io.Reader }{file}, buffer[:])
+	return err
 }
 
-// appendDependency appends the index of a path that a command has used since startTime and, for a link, that of its target.
-// startTime is zero if the path has yet to be used.
-func (s *state) appendDependency(indexes []int, filePath string, startTime time.Time) []int {
-	index := s.addFile(filePath)
-	file := s.Files[index]
-	if !file.IsDependency && (!isListing(file) || file.Kind == kindMissing) {
-		// The next generation marks a version that the command may not have seen.
-		previous := file.CloneVT()
-		info := s.examineFiles([]*pb.NinjaFile{file}, true)[0]
-		isChanged := previous.Kind != file.Kind || !bytes.Equal(previous.Content, file.Content)
-		if isChanged && !startTime.IsZero() && file.Kind != kindDirectory && (previous.Kind != kindMissing || hasChangedSince(info, startTime.Add(timeResolution))) {
-			file.Generation, file.KindGeneration = s.Generation+1, s.Generation+1
+// walkFiles calls visit for root and all below it, except for the files of Allstop and Ninja. It skips what it cannot read.
+func (d *directory) walkFiles(root string, visit func(name string, entry fs.DirEntry)) {
+	_ = fs.WalkDir(os.DirFS(d.resolvePath(root)), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case entry.Name() == stateDirectory && entry.IsDir():
+			return fs.SkipDir
+		case !strings.HasPrefix(entry.Name(), ".ninja_"):
+			visit(path.Join(root, name), entry)
 		}
-	}
-	file.IsDependency = true
-	if file.Kind == kindLink {
-		if target, err := filepath.EvalSymlinks(filePath); err == nil && target != filePath {
-			indexes = s.appendDependency(indexes, target, startTime)
-		}
-	}
-	return append(indexes, index)
+		return nil
+	})
 }
 
-// resolveOutput returns the path under which a node reports a write to nodePath: absolute, and with no link among its directories.
-func (s *state) resolveOutput(nodePath string) string {
-	filePath := ninja.ResolvePath(s.directory, nodePath)
-	directory := getParent(filePath)
-	resolved, isKnown := s.resolvedDirectories[directory]
-	if !isKnown {
-		resolved = s.resolveOutput(directory)
-		if target, err := filepath.EvalSymlinks(resolved); err == nil {
-			resolved = target
+// forEachChunk calls process for consecutive ranges of indexes below count, on all processors.
+func forEachChunk(count int, process func(start, end int)) {
+	const chunkSize = 256
+	var next atomic.Int64
+	work := func() {
+		for end := int(next.Add(chunkSize)); end-chunkSize < count; end = int(next.Add(chunkSize)) {
+			process(end-chunkSize, min(end, count))
 		}
-		s.resolvedDirectories[directory] = resolved
 	}
-	if resolved == directory {
-		return filePath
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), count/chunkSize) - 1 {
+		workers.Go(work)
 	}
-	return resolved + filePath[len(directory):]
+	work()
+	workers.Wait()
+}
+
+// logFile is a file that grows by records, and that a nested Ninja may extend or replace. It is never synced, as in Ninja.
+type logFile struct {
+	files *directory
+	name  string
+	// isReadOnly turns writes into no-ops.
+	isReadOnly bool
+	// status is the version that this process has last read or written, of which the first validSize bytes are whole records.
+	status    fileStatus
+	validSize int
+	writer    *os.File
+}
+
+// readContent returns nothing for a missing file. The caller must set validSize.
+func (f *logFile) readContent() ([]byte, error) {
+	f.Close()
+	f.status = f.files.statFile(f.name)
+	content, err := os.ReadFile(f.files.resolvePath(f.name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
+
+// isOutdated reports whether another process has changed the file.
+func (f *logFile) isOutdated() bool {
+	status := f.files.statFile(f.name)
+	return !f.isReadOnly && (status.inode != f.status.inode || status.size != f.status.size || status.time != f.status.time)
+}
+
+// appendRecords first removes a damaged end, and begins an empty file with header.
+func (f *logFile) appendRecords(header, records []byte) (err error) {
+	if f.isReadOnly || len(records) == 0 {
+		return nil
+	}
+	if f.writer == nil {
+		if err = f.files.createParent(f.name); err == nil {
+			f.writer, err = os.OpenFile(f.files.resolvePath(f.name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+		}
+		if err == nil && int64(f.validSize) < f.status.size {
+			err = f.writer.Truncate(int64(f.validSize))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if f.validSize == 0 {
+		records = append(bytes.Clone(header), records...)
+	}
+	_, err = f.writer.Write(records)
+	f.status, f.validSize = f.files.statFile(f.name), f.validSize+len(records)
+	return err
+}
+
+// replaceContent is atomic.
+func (f *logFile) replaceContent(content []byte) error {
+	if f.isReadOnly {
+		return nil
+	}
+	f.Close()
+	target := f.files.resolvePath(f.name)
+	if err := os.WriteFile(target+".recompact", content, 0o666); err != nil {
+		return err
+	}
+	err := os.Rename(target+".recompact", target)
+	f.status, f.validSize = f.files.statFile(f.name), len(content)
+	return err
+}
+
+func (f *logFile) Close() {
+	if f.writer != nil {
+		_ = f.writer.Close()
+		f.writer = nil
+	}
 }

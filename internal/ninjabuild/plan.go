@@ -1,200 +1,227 @@
 package ninjabuild
 
 import (
-	"cmp"
-	"os"
+	"fmt"
 	"slices"
-	"unicode/utf8"
+	"time"
 
 	"allstop/internal/ninja"
-	"allstop/internal/pb"
 )
 
-// plan is what main in ninja.star needs to order the edges. Its lists are parallel to the steps of the round.
-type plan struct {
-	Names        []string                   `json:"names"`
-	Reasons      []string                   `json:"reasons"`
-	HasCommand   []bool                     `json:"has_command"`
-	Dependencies map[dependencyKind][][]int `json:"dependencies"`
-	// PoolIndexes index PoolDepths.
-	PoolIndexes []int `json:"pool_indexes"`
-	PoolDepths  []int `json:"pool_depths"`
-	// RestatOutputs holds the absolute outputs of the edges with restat.
-	RestatOutputs map[int][]string `json:"restat_outputs"`
-	// Dyndeps holds the dyndep files to load, by their producer.
-	Dyndeps map[int][]plannedDyndep `json:"dyndeps"`
-	// Producers holds the edge of each output that a dyndep file may name and that is not up to date, or -1 if it is not in the plan.
-	Producers map[string]int `json:"producers"`
+// task is an edge of the plan: one that is out of date, or needs one that is.
+type task struct {
+	PlannedEdge
+	// isDirty is cleared when restat shows that the edge need not run.
+	isDirty bool
+	// dirtyInputIndex counts the first inputs that restat has shown to be unchanged.
+	dirtyInputIndex int
+	// producers are the tasks that this one needs, and dependents those that need it.
+	producers, dependents []*task
+	// linkedTo is the task whose producers have last been extended by this one.
+	linkedTo *task
+	// depth is the number of commands on the longest chain from this task to a target.
+	depth int
+	taskProgress
 }
 
-type plannedDyndep struct {
-	File string `json:"file"`
-	Path string `json:"path"`
-	// Edges lists the planned edges that name the file. Outputs begins with theirs.
-	Edges   []int      `json:"edges"`
-	Outputs [][]string `json:"outputs"`
+type planState struct {
+	// tasks has each task after its producers, unless a dyndep file has added those.
+	tasks []*task
+	// commandCount is the number of tasks with a command.
+	commandCount int
+	// hasBegun is set once commands may have changed files.
+	hasBegun bool
 }
 
-// plannedEdge is what run_edge in ninja.star needs.
-type plannedEdge struct {
-	Rule            string   `json:"rule"`
-	Command         string   `json:"command"`
-	Description     string   `json:"description"`
-	Inputs          []string `json:"inputs"`
-	ImplicitInputs  []string `json:"implicit_inputs"`
-	OrderOnlyInputs []string `json:"order_only_inputs"`
-	Outputs         []string `json:"outputs"`
-	IncludePrefix   string   `json:"include_prefix"`
-	IsCacheable     bool     `json:"is_cacheable"`
-	// The remaining paths are absolute. A cached result that does not create ExpectedPath is not used.
-	ResponseFile string   `json:"response_file"`
-	HiddenPaths  []string `json:"hidden_paths"`
-	// TemporaryDepfile is one that Ninja would delete. The accesses of the command make it redundant.
-	TemporaryDepfile string `json:"temporary_depfile"`
-	ExpectedPath     string `json:"expected_path"`
-}
-
-// estimateDuration returns milliseconds. Before its first run, an edge is judged by the size of its first input.
-func (p *planner) estimateDuration(s *step) int64 {
-	const startMs, bytesPerMs = 100, 100
-	if !s.hasCommand() {
-		return 0
-	}
-	if duration := p.state.Records[s.GetName()].GetDurationMs(); duration > 0 {
-		return int64(duration)
-	}
-	if len(s.Inputs) > 0 {
-		if info, err := os.Stat(p.getFile(s.Inputs[0]).Path); err == nil {
-			return startMs + info.Size()/bytesPerMs
-		}
-	}
-	return startMs
-}
-
-// sortByCriticalPath takes steps in which each follows its dependencies, and puts those first that have the longest way to the end.
-func (p *planner) sortByCriticalPath(steps []*step) {
-	remainingMs := make([]int64, len(p.steps))
-	for _, s := range slices.Backward(steps) {
-		remainingMs[s.Index] += p.estimateDuration(s)
-		for _, d := range s.dependencies {
-			remainingMs[d.producer.Index] = max(remainingMs[d.producer.Index], remainingMs[s.Index])
-		}
-	}
-	slices.SortStableFunc(steps, func(a, b *step) int { return cmp.Compare(remainingMs[b.Index], remainingMs[a.Index]) })
-}
-
-func (p *planner) newPlan(steps []*step, indexes map[*ninja.Edge]int) *plan {
-	result := &plan{
-		Dependencies: map[dependencyKind][][]int{}, PoolDepths: []int{0}, RestatOutputs: map[int][]string{},
-		Dyndeps: map[int][]plannedDyndep{}, Producers: map[string]int{},
-	}
-	poolIndexes := map[*ninja.Pool]int{nil: 0}
-	for index, s := range steps {
-		if _, found := poolIndexes[s.Pool]; !found {
-			poolIndexes[s.Pool], result.PoolDepths = len(result.PoolDepths), append(result.PoolDepths, s.Pool.Depth)
-		}
-		result.Names, result.Reasons = append(result.Names, s.GetName()), append(result.Reasons, s.reason)
-		result.HasCommand, result.PoolIndexes = append(result.HasCommand, s.hasCommand()), append(result.PoolIndexes, poolIndexes[s.Pool])
-		for _, kind := range []dependencyKind{dependsOnOrder, dependsOnOutput, dependsOnRun} {
-			producers := []int{}
-			for _, d := range s.dependencies {
-				if d.kind == kind {
-					producers = append(producers, indexes[d.producer.Edge])
-				}
+// addTargets plans targets, and the validations of all that they need.
+func (s *scan) addTargets(targets []*ninja.Node) error {
+	for targets = slices.Concat(targets, s.validations); len(targets) > 0; targets = s.validations {
+		s.validations = nil
+		for _, target := range targets {
+			if err := s.visitNode(target); err != nil {
+				return err
 			}
-			slices.Sort(producers)
-			result.Dependencies[kind] = append(result.Dependencies[kind], slices.Compact(producers))
-		}
-		if s.hasCommand() && s.HasVariable("restat") {
-			result.RestatOutputs[index] = p.listAbsolutePaths(slices.DeleteFunc(slices.Clone(s.Outputs), func(output *ninja.Node) bool {
-				return getDependencyKind(output) != dependsOnOutput
-			}))
-		}
-	}
-	p.planDyndeps(result, indexes)
-	return result
-}
-
-func (p *planner) planDyndeps(result *plan, indexes map[*ninja.Edge]int) {
-	for file, users := range p.dyndepUsers {
-		dyndep := plannedDyndep{File: file.Path, Path: p.getFile(file).Path}
-		var otherOutputs [][]string
-		for _, user := range users {
-			if index, isPlanned := indexes[user]; isPlanned {
-				dyndep.Edges, dyndep.Outputs = append(dyndep.Edges, index), append(dyndep.Outputs, ninja.ListPaths(user.Outputs))
-			} else {
-				otherOutputs = append(otherOutputs, ninja.ListPaths(user.Outputs))
+			if _, err := s.addTask(target, nil); err != nil {
+				return err
 			}
 		}
-		if dyndep.Outputs = append(dyndep.Outputs, otherOutputs...); dyndep.Edges != nil {
-			result.Dyndeps[indexes[file.Producer]] = append(result.Dyndeps[indexes[file.Producer]], dyndep)
+	}
+	return nil
+}
+
+// addTask returns the task that produces the visited node, or nil if there is nothing to wait for.
+func (s *scan) addTask(node *ninja.Node, parent *task) (*task, error) {
+	edge := node.Producer
+	switch {
+	case edge == nil && (!s.getNode(node).isDirty || !s.graph.IsDeclared(node)):
+		return nil, nil
+	case edge == nil && parent == nil:
+		return nil, fmt.Errorf("'%s' missing and no known rule to make it", node.Path)
+	case edge == nil:
+		return nil, s.newEdgeError(parent.Edge, "'%s', needed by '%s', missing and no known rule to make it", node.Path, parent.GetName())
+	}
+	state := &s.edges[edge.Index]
+	if !state.isPending || state.task != nil {
+		return state.task, nil
+	}
+	t := &task{PlannedEdge: PlannedEdge{Edge: edge}}
+	if state.task = t; parent != nil {
+		t.Parent = &parent.PlannedEdge
+	}
+	err := s.linkTask(t)
+	s.tasks = append(s.tasks, t)
+	return t, err
+}
+
+// linkTask plans what t needs. After a dyndep file has changed the graph, it adds what is new.
+func (s *scan) linkTask(t *task) error {
+	s.setDirty(t, s.edges[t.Index].reason != "")
+	var producers []*task
+	for _, inputs := range s.listInputs(t.Edge) {
+		for _, input := range inputs {
+			producer, err := s.addTask(input, t)
+			if err != nil {
+				return err
+			} else if producer != nil {
+				producers = append(producers, producer)
+			}
 		}
 	}
-	if len(result.Dyndeps) == 0 {
+	for _, producer := range t.producers {
+		producer.linkedTo = t
+	}
+	for _, producer := range producers {
+		if producer.linkedTo != t {
+			producer.linkedTo, producer.dependents, t.producers = t, append(producer.dependents, t), append(t.producers, producer)
+			t.countProducer(producer)
+		}
+	}
+	return nil
+}
+
+func (s *scan) setDirty(t *task, isDirty bool) {
+	if t.isDirty == isDirty {
 		return
 	}
-	for _, node := range p.graph.Nodes {
-		if index, isPlanned := indexes[node.Producer]; isPlanned {
-			result.Producers[node.Path] = index
-		} else if node.Producer != nil && (p.steps[node.Producer.Index] == nil || p.steps[node.Producer.Index].isPending()) {
-			result.Producers[node.Path] = -1
+	t.isDirty, t.HasCommand = isDirty, isDirty && !t.IsPhony()
+	if t.HasCommand {
+		t.Duration = s.estimateDuration(t.Edge)
+		s.commandCount++
+	} else if !t.IsPhony() {
+		s.commandCount--
+	}
+	if s.hasBegun && !t.IsPhony() {
+		s.printer.countEdge(t.Duration, isDirty)
+	}
+}
+
+// estimateDuration returns the duration of the last run, or else one that grows with the size of the first input.
+func (s *scan) estimateDuration(edge *ninja.Edge) time.Duration {
+	const startDuration, durationPerByte, maxDuration = 100 * time.Millisecond, 10 * time.Microsecond, time.Minute
+	if entry, isLogged := s.logs.build.Entries[edge.GetName()]; isLogged {
+		return time.Duration(max(entry.EndMs-entry.StartMs, 1)) * time.Millisecond
+	}
+	if len(edge.Inputs) == 0 {
+		return startDuration
+	}
+	return min(startDuration+time.Duration(s.getNode(edge.Inputs[0]).status.size)*durationPerByte, maxDuration)
+}
+
+// computePriorities sets the critical paths of tasks, none of which may precede one of its producers.
+func computePriorities(tasks []*task) {
+	for _, t := range slices.Backward(tasks) {
+		for _, dependent := range t.dependents {
+			t.CriticalPath, t.depth = max(t.CriticalPath, dependent.CriticalPath), max(t.depth, dependent.depth)
+		}
+		if t.CriticalPath += t.Duration; !t.IsPhony() {
+			t.depth++
 		}
 	}
 }
 
-// newPlannedEdge returns nil for a step without a command.
-func (p *planner) newPlannedEdge(s *step) (*plannedEdge, error) {
-	if !s.hasCommand() {
-		return nil, nil
-	}
-	edge := &plannedEdge{
-		Rule: s.Rule.Name, Command: s.GetVariable("command"), Description: p.describeEdge(s.Edge), IsCacheable: !s.isVolatile,
-		Inputs: ninja.ListPaths(s.Inputs), ImplicitInputs: ninja.ListPaths(s.ImplicitInputs), OrderOnlyInputs: ninja.ListPaths(s.OrderOnlyInputs),
-		Outputs: ninja.ListPaths(s.Outputs), ResponseFile: p.resolveVariable(s.Edge, "rspfile"),
-		HiddenPaths: []string{},
-	}
-	if !utf8.ValidString(edge.Command + p.getFile(s.Outputs[0]).Path) {
-		return nil, s.NewError("a command or path that is not valid UTF-8 is not supported")
-	}
-	if s.HasVariable("deps") {
-		edge.TemporaryDepfile = p.resolveVariable(s.Edge, "depfile")
-	}
-	if s.GetVariable("deps") == "msvc" {
-		edge.IncludePrefix = cmp.Or(s.GetVariable("msvc_deps_prefix"), "Note: including file: ")
-	}
-	if depfile := p.resolveVariable(s.Edge, "depfile"); depfile != "" && !keepsOutputs(s) {
-		edge.HiddenPaths = append(edge.HiddenPaths, depfile)
-	}
-	for _, output := range s.Outputs {
-		if file := p.getFile(output); file.Kind == kindMissing || !keepsOutputs(s) && file.Kind != kindDirectory {
-			edge.ExpectedPath = cmp.Or(edge.ExpectedPath, file.Path)
-			if file.Kind != kindMissing {
-				edge.HiddenPaths = append(edge.HiddenPaths, file.Path)
-			}
+// describeTasks returns Plan.Edges. They are copies, which restat and dyndep files do not change.
+func (s *scan) describeTasks() []*PlannedEdge {
+	edges := make([]*PlannedEdge, len(s.tasks))
+	copies := make(map[*PlannedEdge]*PlannedEdge, len(s.tasks))
+	for index, t := range s.tasks {
+		edge := t.PlannedEdge
+		edge.HasOutputs = !slices.ContainsFunc(t.Outputs, func(output *ninja.Node) bool { return !s.getNode(output).status.exists() })
+		_, edge.HasHistory = s.logs.build.Entries[t.GetName()]
+		for _, producer := range t.producers {
+			edge.Producers = append(edge.Producers, copies[&producer.PlannedEdge])
 		}
+		edges[index], copies[&t.PlannedEdge] = &edge, &edge
 	}
-	return edge, nil
+	for _, edge := range edges {
+		edge.Parent = copies[edge.Parent]
+	}
+	return edges
 }
 
-// addTargets lets debuggers show the threads of program as steps.
-func (p *planner) addTargets(program *pb.Program, steps []*step, indexes map[*ninja.Edge]int) {
-	program.TargetMap = &pb.TargetMap{Directory: p.state.directory, EntryFunction: "run_edge"}
-	ruleNumbers := map[*ninja.Rule]uint32{}
-	for _, s := range steps {
-		target := &pb.Target{EndLine: uint32(s.EndLine), OtherOutputs: ninja.ListPaths(s.Outputs[1:])}
-		for parent := s.parent; parent != nil && parent.isComplete && target.Parent == 0; parent = parent.parent {
-			if index, isPlanned := indexes[parent.Edge]; isPlanned {
-				target.Parent = uint32(index + 1)
-			}
+// cleanDependents removes from the plan the commands that were out of date only because of outputs of t, which have since
+// turned out unchanged.
+func (s *scan) cleanDependents(t *task) {
+	for _, dependent := range t.dependents {
+		state := &s.edges[dependent.Index]
+		if !dependent.isDirty || state.lacksDeps || s.hasDirtyInput(dependent) {
+			continue
 		}
-		if rule := s.Rule; s.hasCommand() {
-			if ruleNumbers[rule] == 0 {
-				program.TargetMap.Rules = append(program.TargetMap.Rules, &pb.Rule{Name: rule.Name, File: rule.File, Line: uint32(rule.Line), EndLine: uint32(rule.EndLine)})
-				ruleNumbers[rule] = uint32(len(program.TargetMap.Rules))
+		if state.reason = s.findOutputReason(dependent.Edge); state.reason == "" {
+			for _, output := range dependent.Outputs {
+				s.getNode(output).isDirty = false
 			}
-			target.Rule = ruleNumbers[rule]
+			s.setDirty(dependent, false)
+			s.cleanDependents(dependent)
 		}
-		program.TargetMap.Targets = append(program.TargetMap.Targets, target)
-		program.Functions = append(program.Functions, &pb.Function{Name: s.GetName(), File: s.File, Line: uint32(s.Line)})
 	}
+}
+
+// hasDirtyInput resumes where its last call for t has stopped, so that an edge with many inputs takes linear time.
+func (s *scan) hasDirtyInput(t *task) bool {
+	lists, offset := s.listInputs(t.Edge), 0
+	for _, inputs := range lists[:orderOnlyIndex] {
+		for ; t.dirtyInputIndex-offset < len(inputs); t.dirtyInputIndex++ {
+			if s.getNode(inputs[t.dirtyInputIndex-offset]).isDirty {
+				return true
+			}
+		}
+		offset += len(inputs)
+	}
+	return false
+}
+
+// extendPlan loads a dyndep file that has become ready, and decides again about all that waits for it. It returns the new tasks.
+func (s *scan) extendPlan(file *ninja.Node) ([]*task, error) {
+	users, err := s.applyDyndeps(file)
+	if err != nil {
+		return nil, err
+	}
+	var affected []*task
+	unmarkTask := func(t *task) {
+		if t != nil && s.edges[t.Index].mark == markVisited {
+			s.edges[t.Index].mark, t.dirtyInputIndex, affected = markUnvisited, 0, append(affected, t)
+		}
+	}
+	for _, user := range users {
+		unmarkTask(s.edges[user.Index].task)
+	}
+	for index := 0; index < len(affected); index++ {
+		for _, dependent := range affected[index].dependents {
+			unmarkTask(dependent)
+		}
+	}
+	oldCount := len(s.tasks)
+	for _, t := range affected {
+		if err := s.visitNode(t.Outputs[0]); err != nil {
+			return nil, err
+		}
+	}
+	for _, t := range affected {
+		if err := s.linkTask(t); err != nil {
+			return nil, err
+		}
+	}
+	err = s.addTargets(nil)
+	computePriorities(s.tasks[oldCount:])
+	return s.tasks[oldCount:], err
 }

@@ -1,225 +1,319 @@
 package ninjabuild
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"os"
 	"slices"
 	"strings"
-	"sync"
-	"unicode/utf8"
+	"syscall"
 
-	"allstop/internal/filetree"
-	"allstop/internal/limits"
-	"allstop/internal/pb"
-	"allstop/internal/workspace"
+	"allstop/internal/ninja"
 )
 
-// walker lists the paths below the roots. Its methods may run concurrently.
-type walker struct {
-	state *state
-	// isDeclared holds the paths of the graph's nodes, and the directories above them. They are never omitted.
-	isDeclared map[string]bool
-	// isUnused reports whether an undeclared directory need not be uploaded.
-	isUnused         func(directory string) bool
-	inputDirectories []string
-
-	mutex sync.Mutex
-	// paths has each directory twice: also with a final slash, for its listing.
-	paths, omissions, unusedDirectories []string
-	// placeholders is as in pb.NinjaRound.
-	placeholders map[string]bool
+type nodeState struct {
+	status fileStatus
+	// time is that of status or, for the missing output of a phony edge, that of its newest input.
+	time int64
+	// hasStatus may be set ahead of isExamined, which is set once the scan depends on status.
+	hasStatus, isExamined bool
+	// isDirty is set for a source that is missing, and for an output that is or was out of date.
+	isDirty bool
 }
 
-// pendingDirectory is a directory with the exclusions of its parent.
-type pendingDirectory struct {
-	path       string
-	exclusions workspace.Exclusions
-	// isExcluded is set if a rule excludes the directory or one above it.
-	isExcluded bool
-	isRoot     bool
-	// isIgnored holds what Git ignores in the checkout of its parent.
-	isIgnored map[string]bool
+type visitMark uint8
+
+const (
+	markUnvisited visitMark = iota
+	markActive
+	markVisited
+)
+
+type edgeState struct {
+	mark visitMark
+	// isPending is set while the edge, or one that it needs, has yet to run.
+	isPending bool
+	// lacksDeps is set if the discovered inputs are unknown, so that only a run makes the edge up to date.
+	hasLoadedDeps, lacksDeps bool
+	// commandHash is 0 until it is computed.
+	commandHash uint64
+	reason      string
+	discovered  []*ninja.Node
+	// task is set for an edge of the plan.
+	task *task
 }
 
-// newPendingDirectory reads the exclusions of all directories above directory.
-func newPendingDirectory(directory string) (pendingDirectory, error) {
-	if directory == "/" {
-		return pendingDirectory{path: directory}, nil
+// scan applies Ninja's rule for what is out of date to the files as they were when it examined them, and holds the resulting plan.
+type scan struct {
+	*build
+	// nodes and edges are parallel to those of the graph. Use getNode, because discovered inputs add nodes.
+	nodes []nodeState
+	edges []edgeState
+	// stack has the outputs of the edges that are being visited.
+	stack []*ninja.Node
+	// validations have yet to be added as targets.
+	validations []*ninja.Node
+	// notes are explanations that belong to no edge.
+	notes []string
+	// sources has the files other than nodes on which the result depends.
+	sources observations
+	// isIncomplete is set if the scan has left out the manifest's edge.
+	isIncomplete bool
+	reasonState
+	planState
+}
+
+// newScan examines all files and hashes all commands in parallel, which is faster than doing so for the needed ones in sequence.
+func (b *build) newScan() *scan {
+	b.logs.addDepsNodes(b.graph)
+	s := &scan{build: b, nodes: make([]nodeState, len(b.graph.Nodes)), edges: make([]edgeState, len(b.graph.Edges))}
+	s.examineVersions()
+	forEachChunk(len(s.nodes), func(start, end int) {
+		for index := start; index < end; index++ {
+			s.nodes[index].status, s.nodes[index].hasStatus = b.files.statFile(b.graph.Nodes[index].Path), true
+		}
+	})
+	forEachChunk(len(s.edges), func(start, end int) {
+		for _, edge := range b.graph.Edges[start:end] {
+			if !edge.IsPhony() && s.nodes[edge.Outputs[0].Index].status.exists() {
+				s.getCommandHash(edge)
+			}
+		}
+	})
+	return s
+}
+
+// getNode returns a pointer that is valid until the graph gets another node.
+func (s *scan) getNode(node *ninja.Node) *nodeState {
+	if node.Index >= len(s.nodes) {
+		s.nodes = append(s.nodes, make([]nodeState, len(s.graph.Nodes)-len(s.nodes))...)
 	}
-	parent, err := newPendingDirectory(getParent(directory))
-	if err != nil {
-		return parent, err
-	}
-	exclusions, err := parent.exclusions.EnterDirectory(parent.path)
-	return pendingDirectory{path: directory, isRoot: true, exclusions: exclusions, isExcluded: parent.isExcluded || exclusions.ExcludesPath(directory, true)}, err
+	return &s.nodes[node.Index]
 }
 
-// walkDirectories reads one level of the trees at a time.
-func (w *walker) walkDirectories(roots []string) (err error) {
-	directories := make([]pendingDirectory, len(roots))
-	for index, root := range roots {
-		if directories[index], err = newPendingDirectory(root); err != nil {
+func (s *scan) getCommandHash(edge *ninja.Edge) uint64 {
+	state := &s.edges[edge.Index]
+	if state.commandHash == 0 {
+		state.commandHash = ninja.HashCommand(edge, s.logs.build.Version)
+	}
+	return state.commandHash
+}
+
+func (s *scan) examineNode(node *ninja.Node) (*nodeState, error) {
+	state := s.getNode(node)
+	if state.isExamined {
+		return state, nil
+	}
+	if !state.hasStatus || s.hasBegun {
+		state.status = s.files.statFile(node.Path)
+	}
+	state.time, state.hasStatus, state.isExamined = state.status.time, true, true
+	state.isDirty = node.Producer == nil && !state.status.exists()
+	if state.status.errno != 0 {
+		return state, fmt.Errorf("stat(%s): %w", node.Path, syscall.Errno(state.status.errno))
+	}
+	return state, nil
+}
+
+// listInputs returns the inputs of edge. Only the last list is order-only.
+func (s *scan) listInputs(edge *ninja.Edge) [4][]*ninja.Node {
+	return [4][]*ninja.Node{edge.Inputs, edge.ImplicitInputs, s.edges[edge.Index].discovered, edge.OrderOnlyInputs}
+}
+
+const orderOnlyIndex = 3
+
+// visitNode decides whether node and all that it needs are out of date.
+func (s *scan) visitNode(node *ninja.Node) error {
+	if node.Producer == nil {
+		_, err := s.examineNode(node)
+		return err
+	}
+	state := &s.edges[node.Producer.Index]
+	switch state.mark {
+	case markVisited:
+		return nil
+	case markActive:
+		start := slices.IndexFunc(s.stack, func(other *ninja.Node) bool { return other.Producer == node.Producer })
+		cycle := slices.Concat([]*ninja.Node{node}, s.stack[start+1:], []*ninja.Node{node})
+		return s.newEdgeError(node.Producer, "dependency cycle: %s", strings.Join(ninja.ListPaths(cycle), " -> "))
+	case markUnvisited:
+	}
+	state.mark, s.stack = markActive, append(s.stack, node)
+	err := s.visitEdge(node.Producer, state)
+	state.mark, s.stack = markVisited, s.stack[:len(s.stack)-1]
+	return err
+}
+
+func (s *scan) visitEdge(edge *ninja.Edge, state *edgeState) error {
+	if err := s.visitDyndep(edge); err != nil {
+		return err
+	}
+	for _, output := range edge.Outputs {
+		if _, err := s.examineNode(output); err != nil {
 			return err
 		}
 	}
-	for len(directories) > 0 {
-		children, errs := make([][]pendingDirectory, len(directories)), make([]error, len(directories))
-		forEachIndex(len(directories), func(index int) { children[index], errs[index] = w.readDirectory(directories[index]) })
-		if err := cmp.Or(errs...); err != nil {
+	if !state.hasLoadedDeps {
+		reason, err := s.loadDiscoveredInputs(edge, state)
+		if state.hasLoadedDeps, state.lacksDeps, state.reason = true, reason != "", reason; err != nil {
 			return err
 		}
-		if len(w.paths) > limits.WorkspaceFileCount {
-			return fmt.Errorf("they have at least %d files, and the limit is %d", len(w.paths), limits.WorkspaceFileCount)
+	}
+	s.validations = append(s.validations, edge.Validations...)
+	var dirtyInput *ninja.Node
+	inputCount := 0
+	for listIndex, inputs := range s.listInputs(edge) {
+		inputCount += len(inputs)
+		for _, input := range inputs {
+			if err := s.visitNode(input); err != nil {
+				return err
+			}
+			state.isPending = state.isPending || input.Producer != nil && s.edges[input.Producer.Index].isPending
+			if dirtyInput == nil && listIndex != orderOnlyIndex && s.nodes[input.Index].isDirty {
+				dirtyInput = input
+			}
 		}
-		directories = slices.Concat(children...)
+	}
+	switch {
+	case state.reason != "":
+	case dirtyInput != nil:
+		state.reason = dirtyInput.Path + " is dirty"
+	default:
+		state.reason = s.findOutputReason(edge)
+	}
+	if state.reason != "" {
+		for _, output := range edge.Outputs {
+			s.getNode(output).isDirty = true
+		}
+		// A phony edge without inputs makes others out of date, but has nothing to wait for.
+		state.isPending = state.isPending || !edge.IsPhony() || inputCount > 0
 	}
 	return nil
 }
 
-// isBuildOutput reports whether entryPath is generated, or is a directory that leads to the outputs in the build directory.
-func (w *walker) isBuildOutput(entryPath string, isDirectory bool) bool {
-	return w.state.findFile(entryPath).GetIsGenerated() ||
-		isDirectory && (filetree.IsWithin(w.state.directory, entryPath) || w.isDeclared[entryPath] && filetree.IsWithin(entryPath, w.state.directory))
+// visitDyndep loads the dyndep file of edge unless that has yet to be built, in which case the scheduler loads it.
+func (s *scan) visitDyndep(edge *ninja.Edge) error {
+	if edge.Dyndep == nil || s.dyndepUsers[edge.Dyndep] == nil {
+		return nil
+	}
+	if err := s.visitNode(edge.Dyndep); err != nil {
+		return err
+	}
+	if producer := edge.Dyndep.Producer; producer != nil && s.edges[producer.Index].isPending {
+		return nil
+	}
+	_, err := s.applyDyndeps(edge.Dyndep)
+	return err
 }
 
-func (w *walker) readDirectory(pending pendingDirectory) (subdirectories []pendingDirectory, _ error) {
-	var paths, omissions, unusedDirectories []string
-	directory, exclusions := pending.path, pending.exclusions
-	entries, err := os.ReadDir(directory)
-	isOtherBuild := !w.isDeclared[directory] && slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		return entry.Name() == "CMakeCache.txt" || entry.Name() == "meson-private" || isBookkeepingName(entry.Name())
-	})
-	if err != nil || isOtherBuild {
-		entries, omissions = nil, []string{directory}
-	} else if exclusions, err = exclusions.EnterDirectory(directory); err != nil {
-		return nil, err
-	} else {
-		paths = []string{directory, directory + "/"}
+func (s *scan) applyDyndeps(file *ninja.Node) ([]*ninja.Edge, error) {
+	if s.Explains {
+		s.notes = append(s.notes, fmt.Sprintf("loading dyndep file '%s'", file.Path))
 	}
-	isIgnored, err := w.listIgnoredPaths(pending, entries)
-	if err != nil {
-		return nil, err
-	}
-	placeholders := map[string]bool{}
-	isPrivate := workspace.NewPrivateNameFilter(directory)
-	for _, entry := range entries {
-		entryPath := directory + "/" + entry.Name()
-		isExcluded := pending.isExcluded && directory != w.state.directory || exclusions.ExcludesPath(entryPath, entry.IsDir())
-		switch {
-		case entry.Name() == stateDirectory:
-		case !utf8.ValidString(entry.Name()), isExcluded && !w.isBuildOutput(entryPath, entry.IsDir()),
-			(isPrivate(entry.Name()) || isBookkeepingName(entry.Name())) && (entry.IsDir() || !w.isDeclared[entryPath]):
-			omissions = append(omissions, entryPath)
-		case isIgnored[entryPath] && !w.isNeeded(entryPath, entry):
-			placeholders[entryPath] = entry.IsDir()
-		case entry.IsDir() && !w.isDeclared[entryPath] && w.isUnused(entryPath):
-			unusedDirectories = append(unusedDirectories, entryPath)
-		case entry.IsDir():
-			subdirectories = append(subdirectories, pendingDirectory{path: entryPath, exclusions: exclusions, isExcluded: isExcluded, isIgnored: isIgnored})
-		default:
-			paths = append(paths, entryPath)
-		}
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.paths, w.omissions = append(w.paths, paths...), append(w.omissions, omissions...)
-	w.unusedDirectories = append(w.unusedDirectories, unusedDirectories...)
-	maps.Copy(w.placeholders, placeholders)
-	return subdirectories, nil
+	return s.loadDyndeps(file)
 }
 
-// scanTree returns the tree that the commands of steps start from, and those of its entries that belong in packs.
-// It notes in r what it leaves out.
-func (p *planner) scanTree(r *Round, steps []*step) (_ *pb.TreeManifest, smallFiles []*pb.TreeEntry, _ error) {
-	roots, isPartial := r.summary.Roots, p.options.RepeatsRounds && !slices.ContainsFunc(steps, p.hasUnknownAccesses)
-	w := &walker{
-		state: p.state, isDeclared: map[string]bool{}, placeholders: map[string]bool{}, inputDirectories: p.inputDirectories,
-		isUnused: func(directory string) bool { return isPartial && p.state.isUnusedDirectory(directory) },
+func (s *scan) takeNotes() (notes []string) {
+	notes, s.notes = s.notes, nil
+	return notes
+}
+
+// loadDiscoveredInputs returns a reason if they are unknown.
+func (s *scan) loadDiscoveredInputs(edge *ninja.Edge, state *edgeState) (reason string, err error) {
+	if edge.IsPhony() {
+		return "", nil
 	}
-	for _, declared := range slices.Concat(p.listAbsolutePaths(p.graph.Nodes), roots, []string{p.state.directory}) {
-		for ; !w.isDeclared[declared]; declared = getParent(declared) {
-			w.isDeclared[declared] = true
+	if !edge.HasVariable("deps") {
+		if file := edge.GetPathVariable("depfile"); file != "" {
+			return s.loadDepfile(edge, state, file)
+		}
+		return "", nil
+	}
+	record := s.logs.deps.FindRecord(edge.GetName())
+	if record == nil {
+		return "deps for '" + edge.GetName() + "' are missing", nil
+	}
+	if outputTime := s.getNode(edge.Outputs[0]).time; outputTime > record.GetTime() {
+		return fmt.Sprintf("stored deps info out of date for '%s' (%d vs %d)", edge.GetName(), record.GetTime(), outputTime), nil
+	}
+	s.logs.addDepsNodes(s.graph)
+	state.discovered = make([]*ninja.Node, 0, record.CountInputs())
+	for id := range record.ListInputs() {
+		state.discovered = append(state.discovered, s.logs.depsNodes[id])
+	}
+	return "", nil
+}
+
+func (s *scan) loadDepfile(edge *ninja.Edge, state *edgeState, file string) (reason string, err error) {
+	text, err := s.files.readText(file, &s.sources)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	} else if text == "" {
+		return "depfile '" + file + "' is missing", nil
+	}
+	depfile, err := ninja.ParseDepfile(file, text)
+	switch {
+	case err != nil:
+		return "", err
+	case len(depfile.Outputs) == 0:
+		return "", fmt.Errorf("%s: no outputs declared", file)
+	case depfile.Outputs[0] != edge.GetName():
+		return fmt.Sprintf("expected depfile '%s' to mention '%s', got '%s'", file, edge.GetName(), depfile.Outputs[0]), nil
+	}
+	for _, output := range depfile.Outputs {
+		if node := s.graph.FindNode(output); node == nil || node.Producer != edge {
+			return "", fmt.Errorf("%s: depfile mentions '%s' as an output, but no such output was declared", file, output)
 		}
 	}
-	if err := w.walkDirectories(roots); err != nil {
-		return nil, nil, fmt.Errorf("upload %s: %w", strings.Join(roots, ", "), err)
-	}
-	slices.Sort(w.paths)
-	files := p.state.addScannedFiles(w.paths, isPartial)
-	isObsolete := map[*pb.NinjaFile]bool{}
-	for _, s := range steps {
-		for _, output := range s.Outputs {
-			isObsolete[p.getFile(output)] = s.reason != "" && !keepsOutputs(s)
-		}
-	}
-	tree, omissions := &pb.TreeManifest{FormatVersion: filetree.FormatVersion, Roots: roots}, w.omissions
-	var totalSize int64
-	firstFiles := make(map[string]*pb.NinjaFile, len(files))
-	for index, info := range p.state.examineFiles(files, true) {
-		file := files[index]
-		entry := &pb.TreeEntry{Path: file.Path}
-		switch {
-		case file.Kind == kindMissing || isListing(file) || isObsolete[file] && file.Kind != kindDirectory:
-			continue
-		case file.Kind == kindDirectory:
-			entry.Kind, entry.DirectoryPermissions = &pb.TreeEntry_Directory{Directory: true}, uint32(info.Mode().Perm())
-		case file.Kind == kindLink:
-			entry.Kind = &pb.TreeEntry_Link{Link: string(file.Content)}
-		case file.Kind == kindOther || file.HasPrivateKey && !file.IsGenerated && !w.isDeclared[file.Path]:
-			omissions = append(omissions, file.Path)
-			continue
-		default:
-			// Equal content is uploaded once, to the group of its first file.
-			first := cmp.Or(firstFiles[string(file.Content)], file)
-			firstFiles[string(file.Content)] = first
-			entry.Kind = &pb.TreeEntry_File{File: &pb.ArtifactRef{
-				Digest: file.Content, Size: info.Size(), Executable: file.Kind == kindExecutable, ReplicaGroup: first.ReplicaGroup,
-				Permissions: filetree.EncodeFilePermissions(info.Mode()),
-			}}
-			if totalSize += info.Size(); info.Size() <= maxPackedFileSize && file.Kind == kindRegular && !file.IsGenerated && !w.isDeclared[file.Path] {
-				smallFiles = append(smallFiles, entry)
+	state.discovered = s.graph.AddNodes(depfile.Inputs)
+	return "", nil
+}
+
+// findNewestInput leaves out order-only inputs. It returns nil and 0 if there is no other.
+func (s *scan) findNewestInput(edge *ninja.Edge) (newest *ninja.Node, timeNs int64) {
+	lists := s.listInputs(edge)
+	for _, inputs := range lists[:orderOnlyIndex] {
+		for _, input := range inputs {
+			if inputTime := s.nodes[input.Index].time; inputTime > timeNs {
+				newest, timeNs = input, inputTime
 			}
 		}
-		entry.ModifiedNs = info.ModTime().UnixNano()
-		tree.Entries = append(tree.Entries, entry)
 	}
-	if totalSize > limits.WorkspaceSize {
-		return nil, nil, fmt.Errorf("upload %s: they have %d bytes, and the limit is %d", strings.Join(roots, ", "), totalSize, int64(limits.WorkspaceSize))
-	}
-	tree.Entries = append(tree.Entries, newPlaceholderEntries(w.placeholders)...)
-	r.summary.Omissions, r.summary.Placeholders, r.unusedDirectories = omissions, w.placeholders, w.unusedDirectories
-	return tree, smallFiles, nil
+	return newest, timeNs
 }
 
-// hasUnknownAccesses reports whether s may run a command that has no recorded run.
-func (p *planner) hasUnknownAccesses(s *step) bool {
-	return s.hasCommand() && !slices.Equal(p.state.Records[s.GetName()].GetCommandHash(), p.commandHashes[s.Index])
-}
-
-// isUnusedDirectory reports whether directory was in an earlier scan, and no command has created it, looked it up or listed its parent.
-func (s *state) isUnusedDirectory(directory string) bool {
-	file := s.findFile(directory)
-	return file.GetKind() == kindDirectory && !file.IsDependency && !file.IsGenerated &&
-		!s.findFile(directory+"/").GetIsDependency() && !s.findFile(getParent(directory)+"/").GetIsDependency()
-}
-
-// keepsOutputs reports whether the command of s sees its previous outputs. A dyndep file may add restat.
-func keepsOutputs(s *step) bool { return s.Dyndep != nil || s.HasVariable("restat") }
-
-// addScannedFiles returns the files of paths. Unless isPartial is set, it forgets all others that are no dependency.
-func (s *state) addScannedFiles(paths []string, isPartial bool) []*pb.NinjaFile {
-	files, isPresent := make([]*pb.NinjaFile, len(paths)), make([]bool, len(s.Files)+len(paths))
-	for pathIndex, filePath := range paths {
-		index := s.addFile(filePath)
-		files[pathIndex], isPresent[index] = s.Files[index], true
+// findOutputReason returns why edge is out of date although none of its inputs is, or "".
+func (s *scan) findOutputReason(edge *ninja.Edge) string {
+	newest, inputTime := s.findNewestInput(edge)
+	if edge.IsPhony() {
+		for _, output := range edge.Outputs {
+			if state := s.getNode(output); state.status.exists() {
+				continue
+			} else if state.time = inputTime; len(edge.Inputs)+len(edge.ImplicitInputs)+len(edge.OrderOnlyInputs) == 0 {
+				return "output " + output.Path + " of phony edge with no inputs doesn't exist"
+			}
+		}
+		return ""
 	}
-	for index, file := range s.Files {
-		if !isPartial && !isPresent[index] && !file.IsDependency {
-			file.Kind, file.Signature, file.Content = kindMissing, 0, nil
+	isGenerator := edge.HasVariable("generator")
+	for _, output := range edge.Outputs {
+		outputTime := s.getNode(output).time
+		switch entry, isLogged := s.logs.build.Entries[output.Path]; {
+		case outputTime == 0:
+			return "output " + output.Path + " doesn't exist"
+		// An edge with restat may leave an output older than its inputs, so only its logged time counts.
+		case outputTime < inputTime && (!isLogged || !edge.IsRestat()):
+			return fmt.Sprintf("output %s older than most recent input %s (%d vs %d)", output.Path, newest.Path, outputTime, inputTime)
+		case !isLogged && !isGenerator:
+			return "command line not found in log for " + output.Path
+		case !isGenerator && entry.CommandHash != s.getCommandHash(edge):
+			return "command line changed for " + output.Path
+		case isLogged && entry.TimeNs < inputTime:
+			return fmt.Sprintf("recorded mtime of %s older than most recent input %s (%d vs %d)", output.Path, newest.Path, entry.TimeNs, inputTime)
 		}
 	}
-	return files
+	if isGenerator {
+		return ""
+	}
+	return s.findFurtherReason(edge, newest)
 }

@@ -1,75 +1,58 @@
 package ninjabuild
 
 import (
-	"context"
-	"sync"
+	"fmt"
+	"os"
 )
 
-// Slots limits the commands on this machine as Ninja does: by -j or its default, by -l, and by the jobserver of a
-// parent make. It is safe for concurrent use.
-type Slots struct {
-	limit int
+// localSlots limits the commands on this machine as Ninja does: by -j or its default, by -l, and by the jobserver of a parent make.
+type localSlots struct {
+	limit, usedCount int
 	// maxLoad is 0 for no limit.
 	maxLoad float64
+	// burstCount is the number of slots taken since the last release, which the load average does not reflect yet.
+	burstCount int
 	// jobserver, if set, replaces limit. The first slot needs no token.
 	jobserver *jobserver
-
-	mutex     sync.Mutex
-	usedCount int
-	// waiters has a channel for each blocked Acquire, the oldest first.
-	waiters []chan struct{}
 }
 
-func (s *Slots) takeSlot() bool {
+func (b *build) openLocalSlots() *localSlots {
+	slots := &localSlots{limit: b.getLocalJobCount(), maxLoad: b.MaxLoad}
+	if b.JobCount == 0 {
+		var err error
+		if slots.jobserver, err = openJobserver(os.Getenv("MAKEFLAGS")); err != nil {
+			b.printer.printWarning(fmt.Sprintf("Ignoring jobserver: %v", err))
+		}
+	}
+	return slots
+}
+
+// tryAcquire always succeeds while no slot is taken.
+func (s *localSlots) tryAcquire() bool {
 	switch {
 	case s.usedCount == 0:
-	case s.maxLoad > 0 && s.maxLoad-readLoadAverage() < 1:
+	case s.maxLoad > 0 && int(s.maxLoad-readLoadAverage()) <= s.burstCount:
 		return false
 	case s.jobserver == nil && s.usedCount >= s.limit, s.jobserver != nil && !s.jobserver.acquireToken():
 		return false
 	}
 	s.usedCount++
+	s.burstCount++
 	return true
 }
 
-func (s *Slots) tryAcquire() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.waiters) == 0 && s.takeSlot()
-}
-
-// Acquire waits for a slot, ahead of the jobs in LocalQueue. It returns the error of ctx if it has taken none.
-func (s *Slots) Acquire(ctx context.Context) error {
-	granted := make(chan struct{})
-	s.mutex.Lock()
-	s.waiters = append(s.waiters, granted)
-	s.grantSlots()
-	s.mutex.Unlock()
-	select {
-	case <-granted:
-		return nil
-	case <-ctx.Done():
-		go func() {
-			<-granted
-			s.Release()
-		}()
-		return ctx.Err()
-	}
-}
-
-// Release returns a slot.
-func (s *Slots) Release() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.usedCount--; s.jobserver != nil {
+func (s *localSlots) releaseSlot() {
+	if s.usedCount, s.burstCount = s.usedCount-1, 0; s.jobserver != nil {
 		s.jobserver.releaseToken()
 	}
-	s.grantSlots()
 }
 
-func (s *Slots) grantSlots() {
-	for len(s.waiters) > 0 && s.takeSlot() {
-		close(s.waiters[0])
-		s.waiters = s.waiters[1:]
+// Close returns all tokens.
+func (s *localSlots) Close() {
+	for s.usedCount > 0 {
+		s.releaseSlot()
+	}
+	if s.jobserver != nil {
+		_ = s.jobserver.fifo.Close()
 	}
 }

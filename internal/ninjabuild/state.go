@@ -1,175 +1,214 @@
 package ninjabuild
 
 import (
+	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
-	"path"
 	"slices"
+	"strconv"
+	"syscall"
+	"time"
 
 	"github.com/gofrs/flock"
 
+	"allstop/internal/ninja"
 	"allstop/internal/pb"
 )
 
 const (
 	// stateDirectory is relative to the build directory.
-	stateDirectory = ".allstop"
-	stateVersion   = 1
+	stateDirectory    = ".allstop"
+	stateHeaderPrefix = "# allstop state v"
+	stateHeader       = stateHeaderPrefix + "2\n"
+	// frameHeaderSize is that of the length and the CRC-32 before each encoded pb.NinjaRun.
+	frameHeaderSize = 8
 )
 
-// state is the locked state file of a build directory. The file is an encoded pb.NinjaState followed by its CRC-32.
-// Losing any of its updates only makes edges run again, so it is never synced.
-type state struct {
-	*pb.NinjaState
-	// directory is the build directory: absolute, and without symbolic links.
-	directory   string
-	lock        *flock.Flock
-	fileIndexes map[string]int
-	// resolvedDirectories caches resolveOutput.
-	resolvedDirectories map[string]string
-	isModified          bool
+// pathVersion is a pb.NinjaPathVersion.
+type pathVersion struct {
+	path        string
+	fingerprint uint64
 }
 
-func openState(directory string, acquireLock func(*flock.Flock) (bool, error)) (*state, error) {
-	s := &state{NinjaState: &pb.NinjaState{FormatVersion: stateVersion}, directory: directory, resolvedDirectories: map[string]string{"/": "/"}}
-	if err := os.MkdirAll(s.getPath(""), 0o777); err != nil {
-		return nil, err
+// state is the content of .allstop/state. Losing it, or its end, leaves only Ninja's own rule for the edges concerned.
+type state struct {
+	file logFile
+	// runs is keyed by the first output.
+	runs     map[string]*pb.NinjaRun
+	versions []pathVersion
+	// versionIndexes covers a prefix of versions.
+	versionIndexes map[pathVersion]uint32
+	recordCount    int
+	// previous is set if the file has format version 1.
+	previous *pb.NinjaStateV1
+}
+
+// lockState waits until no other process builds in the directory. A build that one of its commands has started, and one
+// in a directory that it may not write, leaves the state alone.
+func (b *build) lockState(ctx context.Context) (unlock func(), err error) {
+	b.files.isReadOnly, b.files.isStateReadOnly = b.IsDryRun, true
+	if b.IsDryRun || !b.files.statFile(b.File).exists() {
+		return func() {}, nil
 	}
-	s.lock = flock.New(s.getPath("lock"))
-	if isLocked, err := acquireLock(s.lock); err != nil {
-		return nil, err
-	} else if !isLocked {
-		return nil, fmt.Errorf("another allstop process is building in %s", directory)
+	directory := b.files.resolvePath(stateDirectory)
+	if os.Mkdir(directory, 0o777) == nil {
+		_ = os.WriteFile(directory+"/.gitignore", []byte("*\n"), 0o666) // The lock file has the same errors.
 	}
-	if err := s.readFile(); err != nil {
-		return nil, errors.Join(err, s.lock.Unlock())
+	lock := flock.New(directory+"/lock", flock.SetPermissions(0o666))
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		content, _ := os.ReadFile(lock.Path())
+		if holder, _ := strconv.Atoi(string(content)); isAncestor(holder) {
+			return func() {}, nil
+		}
+		b.printer.printWarning("waiting for another allstop process that is building in " + b.files.path)
+		if _, err = lock.TryLockContext(ctx, 20*time.Millisecond); ctx.Err() != nil {
+			return nil, ErrInterrupted
+		}
 	}
-	if s.Records == nil {
-		s.Records = map[string]*pb.NinjaRecord{}
+	if err == nil {
+		err = os.WriteFile(lock.Path(), []byte(strconv.Itoa(os.Getpid())), 0o666)
 	}
-	if s.LocalEdges == nil {
-		s.LocalEdges = map[string]string{}
+	if b.files.isStateReadOnly = err != nil; err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+		return nil, &InputError{error: errors.Join(err, lock.Close())}
 	}
-	s.indexFiles()
+	return func() { _ = lock.Close() }, nil
+}
+
+func loadState(files *directory) (*state, error) {
+	s := &state{file: logFile{files: files, name: stateDirectory + "/state", isReadOnly: files.isStateReadOnly}, versionIndexes: map[pathVersion]uint32{}}
+	content, err := s.file.readContent()
+	rest, hasHeader := bytes.CutPrefix(content, []byte(stateHeader))
+	if !hasHeader {
+		if version, isNewer := bytes.CutPrefix(content, []byte(stateHeaderPrefix)); isNewer && bytes.Contains(version, []byte("\n")) {
+			version, _, _ = bytes.Cut(version, []byte("\n"))
+			err = fmt.Errorf("%s has format version %.10q, expected 1 or 2; remove it, or use a newer allstop", files.resolvePath(s.file.name), version)
+		}
+		s.runs, s.previous = map[string]*pb.NinjaRun{}, parseStateV1(content)
+		return s, err
+	}
+	s.runs = make(map[string]*pb.NinjaRun, len(rest)/128)
+	for len(rest) >= frameHeaderSize {
+		end := frameHeaderSize + int(binary.LittleEndian.Uint32(rest))
+		run := &pb.NinjaRun{}
+		if end > len(rest) || crc32.ChecksumIEEE(rest[frameHeaderSize:end]) != binary.LittleEndian.Uint32(rest[4:]) ||
+			run.UnmarshalVT(rest[frameHeaderSize:end]) != nil || !s.addDecodedRun(run) {
+			break
+		}
+		rest = rest[end:]
+	}
+	s.file.validSize = len(content) - len(rest)
 	return s, nil
 }
 
-func (s *state) getPath(name string) string { return path.Join(s.directory, stateDirectory, name) }
-
-// readFile treats a damaged file as a missing one.
-func (s *state) readFile() error {
-	content, err := os.ReadFile(s.getPath("state"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return os.WriteFile(s.getPath(".gitignore"), []byte("*\n"), 0o666)
+// addDecodedRun reports whether run is valid.
+func (s *state) addDecodedRun(run *pb.NinjaRun) bool {
+	lastIndex := 0
+	for _, delta := range run.VersionDeltas {
+		lastIndex += int(delta)
 	}
-	size := len(content) - crc32.Size
-	if err != nil || size < 0 || crc32.ChecksumIEEE(content[:size]) != binary.LittleEndian.Uint32(content[size:]) {
-		return err
+	if len(run.Name) == 0 || len(run.VersionDeltas) > 0 && lastIndex >= len(s.versions)+len(run.NewVersions) {
+		return false
 	}
-	if err := s.UnmarshalVT(content[:size]); err != nil || s.FormatVersion != stateVersion {
-		return fmt.Errorf("%s has format version %d, expected %d; remove it to build everything again", s.getPath("state"), s.FormatVersion, stateVersion)
+	for _, version := range run.NewVersions {
+		s.versions = append(s.versions, pathVersion{convertToString(version.Path), version.Fingerprint})
 	}
-	return nil
+	run.NewVersions, s.runs[convertToString(run.Name)] = nil, run
+	s.recordCount++
+	return true
 }
 
-func (s *state) indexFiles() {
-	s.fileIndexes = make(map[string]int, len(s.Files))
-	for index, file := range s.Files {
-		s.fileIndexes[file.Path] = index
-	}
-}
-
-// addFile returns the index of the absolute path filePath, which it adds as missing if it is new.
-func (s *state) addFile(filePath string) int {
-	index, found := s.fileIndexes[filePath]
-	if !found {
-		index, s.isModified = len(s.Files), true
-		s.fileIndexes[filePath], s.Files = index, append(s.Files, &pb.NinjaFile{Path: filePath})
-	}
-	return index
-}
-
-// findFile returns nil if filePath has never been examined.
-func (s *state) findFile(filePath string) *pb.NinjaFile {
-	if index, found := s.fileIndexes[filePath]; found {
-		return s.Files[index]
-	}
-	return nil
-}
-
-// Close saves the state and releases the lock.
-func (s *state) Close() error {
-	defer s.lock.Close()
-	if !s.isModified {
-		return nil
-	}
-	if len(s.Files) > 2*int(s.CompactedFileCount) {
-		s.compactFiles()
-	}
-	content, err := s.MarshalVT()
-	if err == nil {
-		err = os.WriteFile(s.getPath("state.new"), binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), 0o666)
-	}
-	if err != nil {
-		return err
-	}
-	return os.Rename(s.getPath("state.new"), s.getPath("state"))
-}
-
-// compactFiles removes the missing files that no record lists.
-func (s *state) compactFiles() {
-	var lists []*[]byte
-	isListed := make([]bool, len(s.Files))
-	for _, record := range s.Records {
-		lists = append(lists, &record.Dependencies, &record.SideOutputs, &record.FailedLookups)
-	}
-	for _, list := range lists {
-		for index := range decodeIndexes(*list) {
-			isListed[index] = true
-		}
-	}
-	var kept []*pb.NinjaFile
-	newIndexes := make([]int, len(s.Files))
-	for index, file := range s.Files {
-		if newIndexes[index] = len(kept); isListed[index] || file.Kind != kindMissing {
-			kept = append(kept, file)
-		}
-	}
-	if len(kept) == len(s.Files) {
-		lists = nil
-	}
-	forEachIndex(len(lists), func(listIndex int) {
-		var indexes []int
-		for index := range decodeIndexes(*lists[listIndex]) {
-			indexes = append(indexes, newIndexes[index])
-		}
-		*lists[listIndex] = encodeIndexes(indexes)
-	})
-	s.Files, s.CompactedFileCount = kept, uint32(len(kept))
-}
-
-// encodeIndexes sorts indexes.
-func encodeIndexes(indexes []int) (encoded []byte) {
-	slices.Sort(indexes)
-	previous := 0
-	for _, index := range slices.Compact(indexes) {
-		encoded, previous = binary.AppendUvarint(encoded, uint64(index-previous)), index
-	}
-	return encoded
-}
-
-func decodeIndexes(encoded []byte) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for index, rest := 0, encoded; len(rest) > 0; {
-			difference, length := binary.Uvarint(rest)
-			if index, rest = index+int(difference), rest[length:]; !yield(index) {
+// listVersionIndexes returns the indexes into state.versions of what run has used or missed.
+func listVersionIndexes(run *pb.NinjaRun) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		index := uint32(0)
+		for _, delta := range run.VersionDeltas {
+			if index += delta; !yield(index) {
 				return
 			}
 		}
 	}
+}
+
+// setVersions must be followed by encodeRun.
+func (s *state) setVersions(run *pb.NinjaRun, versions []pathVersion) {
+	for index := len(s.versionIndexes); index < len(s.versions); index++ {
+		s.versionIndexes[s.versions[index]] = uint32(index)
+	}
+	indexes := make([]uint32, len(versions))
+	for position, version := range versions {
+		index, isKnown := s.versionIndexes[version]
+		if !isKnown {
+			index = uint32(len(s.versions))
+			s.versionIndexes[version], s.versions = index, append(s.versions, version)
+			run.NewVersions = append(run.NewVersions, &pb.NinjaPathVersion{Path: []byte(version.path), Fingerprint: version.fingerprint})
+		}
+		indexes[position] = index
+	}
+	slices.Sort(indexes)
+	run.VersionDeltas = slices.Compact(indexes)
+	for position := len(run.VersionDeltas) - 1; position > 0; position-- {
+		run.VersionDeltas[position] -= run.VersionDeltas[position-1]
+	}
+}
+
+// encodeRun records run, and appends its frame to encoded.
+func (s *state) encodeRun(encoded []byte, run *pb.NinjaRun) []byte {
+	body, _ := run.MarshalVT() // Generated code fails only on required fields.
+	run.NewVersions, s.runs[convertToString(run.Name)] = nil, run
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(body)))
+	return append(binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(body)), body...)
+}
+
+func (s *state) appendRuns(runs ...*pb.NinjaRun) error {
+	var encoded []byte
+	for _, run := range runs {
+		encoded = s.encodeRun(encoded, run)
+	}
+	if s.file.isOutdated() {
+		// A command has removed the directory, so the file lacks the versions to which the runs refer.
+		s.file.isReadOnly = true
+	}
+	return s.file.appendRecords([]byte(stateHeader), encoded)
+}
+
+// findRun returns nil unless the last run of output in log is one of Allstop's.
+func (s *state) findRun(output string, log *ninja.BuildLog) *pb.NinjaRun {
+	run := s.runs[output]
+	if run == nil {
+		return nil
+	}
+	entry := log.Entries[output]
+	if entry.StartMs != run.StartMs || entry.EndMs != run.EndMs || entry.CommandHash != run.CommandHash || entry.TimeNs != run.LogTimeNs && entry.TimeNs != run.OutputTimeNs {
+		return nil
+	}
+	return run
+}
+
+// compactState rewrites the file if most of its records are superseded.
+func (s *state) compactState(log *ninja.BuildLog) error {
+	if s.recordCount <= max(100, 2*len(s.runs)) {
+		return nil
+	}
+	runs, versions, encoded := s.runs, s.versions, []byte(stateHeader)
+	s.runs, s.versions, s.versionIndexes = map[string]*pb.NinjaRun{}, nil, map[pathVersion]uint32{}
+	for _, output := range slices.Sorted(maps.Keys(runs)) {
+		if _, isLogged := log.Entries[output]; isLogged {
+			var used []pathVersion
+			for index := range listVersionIndexes(runs[output]) {
+				used = append(used, versions[index])
+			}
+			s.setVersions(runs[output], used)
+			encoded = s.encodeRun(encoded, runs[output])
+		}
+	}
+	s.recordCount = len(s.runs)
+	return s.file.replaceContent(encoded)
 }

@@ -1,14 +1,82 @@
 package ninjabuild
 
 import (
+	"errors"
 	"os"
 	"syscall"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
+
+func statAt(directory int, name string, followsLinks bool) fileStatus {
+	flags := unix.AT_SYMLINK_NOFOLLOW
+	if followsLinks {
+		flags = 0
+	}
+	var status unix.Stat_t
+	err := error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		if err = unix.Fstatat(directory, name, &status, flags); err == nil {
+			return convertStatus(&status)
+		}
+	}
+	errno, _ := errors.AsType[unix.Errno](err)
+	if errno == unix.ENOENT || errno == unix.ENOTDIR {
+		return fileStatus{}
+	}
+	return fileStatus{errno: uint16(errno)}
+}
+
+func convertStatus(status *unix.Stat_t) fileStatus {
+	kind := kindOther
+	switch status.Mode & unix.S_IFMT {
+	case unix.S_IFREG:
+		kind = kindRegular
+	case unix.S_IFDIR:
+		kind = kindDirectory
+	case unix.S_IFLNK:
+		kind = kindLink
+	}
+	// As in Ninja, a file of the time 0 gets the time 1, because 0 stands for a missing one.
+	return fileStatus{time: max(status.Mtim.Nano(), 1), changeTime: status.Ctim.Nano(), size: status.Size, inode: status.Ino, kind: kind}
+}
+
+// touchFile sets the times of file to the file system's present, and returns that.
+func touchFile(file *os.File) (timeNs int64, err error) {
+	var status unix.Stat_t
+	_, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, file.Fd(), 0, 0, 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	err = unix.Fstat(int(file.Fd()), &status)
+	return status.Mtim.Nano(), err
+}
 
 // readAvailable reads from a non-blocking file, and returns 0 if it has no data.
 func readAvailable(file *os.File, buffer []byte) (count int) {
 	if connection, err := file.SyscallConn(); err == nil {
-		_ = connection.Control(func(descriptor uintptr) { count, _ = syscall.Read(int(descriptor), buffer) })
+		_ = connection.Control(func(descriptor uintptr) { count, _ = unix.Read(int(descriptor), buffer) })
 	}
 	return max(count, 0)
+}
+
+func newProcessGroupAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func signalProcessGroup(leader int, signal syscall.Signal) error { return unix.Kill(-leader, signal) }
+
+// isAncestor reports whether this process descends from the process pid.
+func isAncestor(pid int) bool {
+	for ancestor := os.Getppid(); ancestor > 0; {
+		if ancestor == pid {
+			return true
+		}
+		process, err := procfs.NewProc(ancestor)
+		if err != nil {
+			return false
+		}
+		status, _ := process.Stat() // After an error the parent is 0.
+		ancestor = status.PPID
+	}
+	return false
 }

@@ -2,6 +2,17 @@
 
 package ninjabuild
 
-import "os"
+import (
+	"errors"
+	"os"
+	"syscall"
+)
 
-func readAvailable(*os.File, []byte) int { return 0 }
+// openDirectory refuses other systems, so these functions are never called.
+
+func statAt(int, string, bool) fileStatus             { return fileStatus{} }
+func touchFile(*os.File) (int64, error)               { return 0, errors.ErrUnsupported }
+func readAvailable(*os.File, []byte) int              { return 0 }
+func newProcessGroupAttributes() *syscall.SysProcAttr { return nil }
+func signalProcessGroup(int, syscall.Signal) error    { return errors.ErrUnsupported }
+func isAncestor(int) bool                             { return false }

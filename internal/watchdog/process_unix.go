@@ -4,5 +4,5 @@ package watchdog
 
 import "syscall"
 
-// newDetachedAttributes keeps the signals of the client's terminal and process group from the watchdog.
-func newDetachedAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
+// NewDetachedAttributes keeps the signals of the client's terminal and process group from a child process.
+func NewDetachedAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }

@@ -53,7 +53,8 @@ func startWatchdog(config *client.Config) (*watchdog, error) {
 		return nil, fmt.Errorf("find the allstop executable: %w", err)
 	}
 	process := exec.Command(executable, CommandName)
-	process.SysProcAttr = newDetachedAttributes()
+	// The executable may be a copy that is named ninja.
+	process.Args[0], process.SysProcAttr = "allstop", NewDetachedAttributes()
 	pipe, err := process.StdinPipe()
 	if err == nil {
 		err = process.Start()

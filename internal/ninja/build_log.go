@@ -1,0 +1,90 @@
+package ninja
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The versions of .ninja_log: 5 is that of Ninja 1.11, 6 of 1.12 and 7 of 1.13.
+const (
+	OldestLogVersion = 5
+	NewestLogVersion = 7
+	buildLogHeader   = "# ninja log v%d\n"
+)
+
+// LogEntry is the last run that wrote an output.
+type LogEntry struct {
+	// StartMs and EndMs count from the start of the invocation.
+	StartMs, EndMs int32
+	// TimeNs is the modification time that no input may exceed.
+	TimeNs      int64
+	CommandHash uint64
+}
+
+// BuildLog is the content of a .ninja_log.
+type BuildLog struct {
+	// Version is 0 for a log without content.
+	Version int
+	// Entries is keyed by the path of an output.
+	Entries   map[string]LogEntry
+	lineCount int
+}
+
+// ParseBuildLog also returns the length of the complete lines. If the version is unknown, it returns an empty log with the error.
+func ParseBuildLog(text string) (log *BuildLog, validLength int, err error) {
+	text = text[:strings.LastIndexByte(text, '\n')+1]
+	log = &BuildLog{Entries: make(map[string]LogEntry, strings.Count(text, "\n"))}
+	if text == "" {
+		return log, 0, nil
+	}
+	version := 0
+	_, _ = fmt.Sscanf(text, buildLogHeader, &version) // A missing header counts as an old version.
+	if version < OldestLogVersion {
+		return log, 0, errors.New("build log version is too old; starting over")
+	} else if version > NewestLogVersion {
+		return log, 0, errors.New("build log version is too new; starting over")
+	}
+	log.Version = version
+	for line := range strings.Lines(text) {
+		start, line, _ := strings.Cut(line, "\t")
+		end, line, _ := strings.Cut(line, "\t")
+		modificationTime, line, _ := strings.Cut(line, "\t")
+		output, hash, isComplete := strings.Cut(line, "\t")
+		if !isComplete {
+			continue
+		}
+		// As in Ninja, a field that is no number is 0.
+		startMs, _ := strconv.Atoi(start)
+		endMs, _ := strconv.Atoi(end)
+		timeNs, _ := strconv.Atoi(modificationTime)
+		commandHash, _ := strconv.ParseUint(strings.TrimRight(hash, "\r\n"), 16, 64)
+		log.Entries[output] = LogEntry{StartMs: int32(startMs), EndMs: int32(endMs), TimeNs: int64(timeNs), CommandHash: commandHash}
+		log.lineCount++
+	}
+	return log, len(text), nil
+}
+
+// AddEntry records entry, and appends its line to encoded.
+func (l *BuildLog) AddEntry(encoded []byte, output string, entry LogEntry) []byte {
+	l.Entries[output] = entry
+	return fmt.Appendf(encoded, "%d\t%d\t%d\t%s\t%x\n", entry.StartMs, entry.EndMs, entry.TimeNs, output, entry.CommandHash)
+}
+
+// NeedsCompaction reports whether Ninja would rewrite the log, because most of its lines are superseded.
+func (l *BuildLog) NeedsCompaction() bool {
+	return l.lineCount > 100 && l.lineCount > 3*len(l.Entries)
+}
+
+// EncodeLog returns a whole file with one line for each entry.
+func (l *BuildLog) EncodeLog() []byte {
+	encoded := fmt.Appendf(nil, buildLogHeader, l.Version)
+	for _, output := range slices.Sorted(maps.Keys(l.Entries)) {
+		encoded = l.AddEntry(encoded, output, l.Entries[output])
+	}
+	l.lineCount = len(l.Entries)
+	return encoded
+}

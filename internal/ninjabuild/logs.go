@@ -1,0 +1,129 @@
+package ninjabuild
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"path"
+	"sync"
+
+	"allstop/internal/ninja"
+)
+
+// logs are Ninja's .ninja_log and .ninja_deps.
+type logs struct {
+	buildFile, depsFile logFile
+	build               *ninja.BuildLog
+	deps                *ninja.DepsLog
+	// depsNodes has the nodes of a prefix of deps.Paths.
+	depsNodes []*ninja.Node
+}
+
+func (b *build) loadLogs() (*logs, error) {
+	newFile := func(name string) logFile {
+		return logFile{files: b.files, name: path.Join(b.graph.LogDirectory, name), isReadOnly: b.files.isReadOnly}
+	}
+	l := &logs{buildFile: newFile(".ninja_log"), depsFile: newFile(".ninja_deps")}
+	var buildDamage, buildErr error
+	var loader sync.WaitGroup
+	loader.Go(func() { buildDamage, buildErr = l.readBuildLog() })
+	depsDamage, depsErr := l.readDepsLog()
+	if depsErr == nil {
+		l.addDepsNodes(b.graph)
+	}
+	loader.Wait()
+	for _, damage := range []error{buildDamage, depsDamage} {
+		if damage != nil {
+			b.printer.printWarning(damage.Error())
+		}
+	}
+	return l, cmp.Or(buildErr, depsErr)
+}
+
+func (l *logs) readBuildLog() (damage, err error) {
+	content, err := l.buildFile.readContent()
+	l.build, l.buildFile.validSize, damage = ninja.ParseBuildLog(convertToString(content))
+	return damage, err
+}
+
+func (l *logs) readDepsLog() (damage, err error) {
+	content, err := l.depsFile.readContent()
+	l.deps, l.depsFile.validSize, damage = ninja.ParseDepsLog(content)
+	l.depsNodes = nil
+	return damage, err
+}
+
+// addDepsNodes extends depsNodes to all paths.
+func (l *logs) addDepsNodes(graph *ninja.Graph) {
+	l.depsNodes = append(l.depsNodes, graph.AddNodes(l.deps.Paths[len(l.depsNodes):])...)
+}
+
+// compactLogs rewrites a log that consists mostly of superseded records, or both if isForced is set.
+func (l *logs) compactLogs(graph *ninja.Graph, isForced bool) error {
+	if l.buildFile.isReadOnly {
+		return nil
+	}
+	findProducer := func(output string) *ninja.Edge {
+		if node := graph.FindNode(output); node != nil {
+			return node.Producer
+		}
+		return nil
+	}
+	if l.build.Version != 0 && (isForced || l.build.NeedsCompaction()) {
+		// An output that still exists may belong to another manifest, or to a dyndep file.
+		maps.DeleteFunc(l.build.Entries, func(output string, _ ninja.LogEntry) bool {
+			return findProducer(output) == nil && l.buildFile.files.statFile(output) == fileStatus{}
+		})
+		if err := l.buildFile.replaceContent(l.build.EncodeLog()); err != nil {
+			return err
+		}
+	}
+	if l.depsFile.validSize == 0 || !isForced && !l.deps.NeedsCompaction() {
+		return nil
+	}
+	content, err := l.deps.EncodeLog(func(output string) bool {
+		producer := findProducer(output)
+		return producer != nil && producer.HasVariable("deps")
+	})
+	if err == nil {
+		err = l.depsFile.replaceContent(content)
+	}
+	_, readErr := l.readDepsLog()
+	return errors.Join(err, readErr)
+}
+
+// prepareBuildLog takes over what a command has done to the log, as CMake and Meson do with `ninja -t restat`,
+// and gives a new log the version of the installed Ninja.
+func (l *logs) prepareBuildLog() (err error) {
+	if l.buildFile.isOutdated() {
+		_, err = l.readBuildLog()
+	}
+	if l.build.Version == 0 {
+		l.build.Version = findInstalledLogVersion()
+	}
+	return err
+}
+
+// addEntries must follow prepareBuildLog.
+func (l *logs) addEntries(outputs []*ninja.Node, entry ninja.LogEntry) error {
+	var header, lines []byte
+	if l.buildFile.validSize == 0 {
+		header = (&ninja.BuildLog{Version: l.build.Version}).EncodeLog()
+	}
+	for _, output := range outputs {
+		lines = l.build.AddEntry(lines, output.Path, entry)
+	}
+	return l.buildFile.appendRecords(header, lines)
+}
+
+// addDeps records the discovered inputs of outputs, to which statuses is parallel.
+func (l *logs) addDeps(outputs []*ninja.Node, statuses []fileStatus, inputs []string) (err error) {
+	if l.depsFile.isOutdated() {
+		_, err = l.readDepsLog()
+	}
+	var records []byte
+	for index := 0; index < len(outputs) && err == nil; index++ {
+		records, err = l.deps.AddRecord(records, outputs[index].Path, statuses[index].time, inputs)
+	}
+	return errors.Join(err, l.depsFile.appendRecords([]byte(ninja.DepsLogHeader), records))
+}

@@ -1,0 +1,157 @@
+package ninjabuild
+
+import (
+	"io/fs"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"allstop/internal/ninja"
+	"allstop/internal/pb"
+)
+
+// changedDuringRun ends the reason about an input that is newer than the start of the command, but not than its outputs.
+const changedDuringRun = " changed while the command ran"
+
+// versionState is what a scan knows about one of state.versions.
+type versionState struct {
+	status fileStatus
+	// isUsed is set once the scan depends on status, and isChanged is then valid.
+	isUsed, isChanged bool
+	// contents lists the files below a path that was missing and is now a directory: their relative paths, by their names.
+	contents map[string][]string
+}
+
+type reasonState struct {
+	// versions is parallel to a prefix of state.versions.
+	versions []versionState
+	// acceptedRuns have outputs with a new status, and have yet to be saved.
+	acceptedRuns []*pb.NinjaRun
+}
+
+// computeFingerprint returns pb.NinjaPathVersion.fingerprint.
+func computeFingerprint(status fileStatus) uint64 {
+	if status.kind == kindMissing || status.kind == kindDirectory {
+		return uint64(status.kind)
+	}
+	return mixHash(uint64(status.kind), uint64(status.size), uint64(status.time))
+}
+
+func (s *scan) examineVersions() {
+	s.versions = make([]versionState, len(s.state.versions))
+	forEachChunk(len(s.versions), func(start, end int) {
+		for index := start; index < end; index++ {
+			s.versions[index].status = s.files.statLink(s.state.versions[index].path)
+		}
+	})
+}
+
+// findFurtherReason returns why edge, which Ninja would not run, is out of date, or "". newestInput may be nil.
+func (s *scan) findFurtherReason(edge *ninja.Edge, newestInput *ninja.Node) string {
+	run := s.state.findRun(edge.GetName(), s.logs.build)
+	if run == nil {
+		return ""
+	}
+	if run.EnvironmentHash != s.environmentHash {
+		return "--env changed for " + edge.GetName()
+	}
+	if newestInput != nil && newestInput.Producer == nil && run.InputTimeNs != 0 {
+		if status := s.getNode(newestInput).status; status.kind == kindRegular && status.time > run.InputTimeNs {
+			return newestInput.Path + changedDuringRun
+		}
+	}
+	for index := range listVersionIndexes(run) {
+		if reason := s.findVersionReason(index, edge, run); reason != "" {
+			return reason
+		}
+	}
+	return s.findAlteredOutput(edge, run)
+}
+
+func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRun) string {
+	version, state := s.state.versions[index], &s.versions[index]
+	if !state.isUsed {
+		// The manifest alone says who depends on a generated file. Meson, for example, avoids relinking that way.
+		state.isUsed, state.isChanged = true, computeFingerprint(state.status) != version.fingerprint && !s.isGenerated(version.path)
+		if state.isChanged && version.fingerprint == 0 && s.files.statFile(version.path).kind == kindDirectory {
+			state.contents = s.listSources(version.path)
+		}
+	}
+	switch {
+	case !state.isChanged:
+		return ""
+	case version.fingerprint != 0:
+		return version.path + " changed"
+	case state.contents == nil:
+		return version.path + " was added"
+	}
+	// Builds create many directories of search paths. One matters only if it has a file that the command has found elsewhere.
+	usedPaths := ninja.ListPaths(s.edges[edge.Index].discovered)
+	for index := range listVersionIndexes(run) {
+		if used := s.state.versions[index]; used.fingerprint != 0 {
+			usedPaths = append(usedPaths, used.path)
+		}
+	}
+	for _, usedPath := range usedPaths {
+		for _, relativePath := range state.contents[path.Base(usedPath)] {
+			if strings.HasSuffix("/"+usedPath, "/"+relativePath) {
+				return path.Join(version.path, relativePath) + " was added"
+			}
+		}
+	}
+	return ""
+}
+
+// listSources returns versionState.contents.
+func (s *scan) listSources(directory string) map[string][]string {
+	contents := map[string][]string{}
+	s.files.walkFiles(directory, func(name string, entry fs.DirEntry) {
+		if entry.IsDir() {
+			s.sources.addContent(name, s.files.statFile(name))
+		} else if relativePath, err := filepath.Rel(directory, name); err == nil && !s.isGenerated(name) {
+			contents[entry.Name()] = append(contents[entry.Name()], relativePath)
+		}
+	})
+	return contents
+}
+
+// isGenerated reports whether an edge has name as an output, in its absolute or relative spelling.
+func (b *build) isGenerated(name string) bool {
+	absolutePath := ninja.ResolvePath(b.files.path, name)
+	relativePath, _ := filepath.Rel(b.files.path, absolutePath)
+	for _, node := range [...]*ninja.Node{b.graph.FindNode(relativePath), b.graph.FindNode(absolutePath)} {
+		if node != nil && node.Producer != nil && !node.Producer.IsPhony() {
+			return true
+		}
+	}
+	return false
+}
+
+// recordRun adds a successful job, whose line in .ninja_log is entry, to the state.
+func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
+	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, t.run.versions)
+	if !strings.HasSuffix(t.run.job.Reason, changedDuringRun) {
+		run.InputTimeNs = t.run.getInputTime()
+	}
+	return r.state.appendRuns(run)
+}
+
+// newRun must be followed by state.encodeRun. firstOutput is the status of that output.
+func (b *build) newRun(edge *ninja.Edge, entry ninja.LogEntry, firstOutput fileStatus, outputs []*pb.NinjaOutput, versions []pathVersion) *pb.NinjaRun {
+	run := &pb.NinjaRun{
+		Name: []byte(edge.GetName()), StartMs: entry.StartMs, EndMs: entry.EndMs, LogTimeNs: entry.TimeNs, CommandHash: entry.CommandHash,
+		OutputTimeNs: firstOutput.time, EnvironmentHash: b.environmentHash,
+	}
+	for _, output := range outputs {
+		name := convertToString(output.Path)
+		if name == edge.GetName() {
+			output.Path = nil
+		} else if node := b.graph.FindNode(name); (node == nil || node.Producer != edge) && b.isGenerated(name) {
+			// The output of another edge lies in a directory of this one.
+			continue
+		}
+		run.Outputs = append(run.Outputs, output)
+	}
+	b.state.setVersions(run, versions)
+	return run
+}
