@@ -120,6 +120,11 @@ func (c *Command) GetDirectory() string {
 	return c.directory.getWorkPath()
 }
 
+// GetVisibleDirectory returns the path under which the command sees GetDirectory.
+func (c *Command) GetVisibleDirectory() string {
+	return c.directory.getView(c.group.runner.DescribeSandbox().IsIsolated).workPath
+}
+
 // AcquireSlots waits for cpus slots, or for all if cpus exceeds Config.Slots. Commands of one group are
 // served by ascending rank, and not while it is frozen. The command holds the slots until Done closes.
 func (c *Command) AcquireSlots(ctx context.Context, cpus int, rank uint64) error {

@@ -146,7 +146,7 @@ func runBelowFilter(mode string, argv []string) {
 		panic(errno)
 	}
 	_, _ = unix.FcntlInt(listener, unix.F_SETFD, 0) // The listener stays open after execve.
-	panic(syscall.Exec(argv[0], argv, []string{"PATH="+os.Getenv("PATH"), hostFilterVariable+"="+mode}))
+	panic(syscall.Exec(argv[0], argv, []string{"PATH=" + os.Getenv("PATH"), hostFilterVariable + "=" + mode}))
 }
 
 // hostFilterVariable is set in the tests that runBelowFilter runs.

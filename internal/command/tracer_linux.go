@@ -273,5 +273,8 @@ func (t *tracer) close() {
 	if t.thread != nil {
 		t.submitOperationLocked(func() {})
 	}
+	if t.watcher != nil {
+		t.watcher.server.Close()
+	}
 	t.isClosed, t.watcher = true, nil
 }

@@ -69,7 +69,7 @@ func filterCall(number uint32, report unix.SockFilter) []unix.SockFilter {
 	case kindTrace:
 		return selectFirstArguments(report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE)
 	default:
-		return []unix.SockFilter{report}
+		return append(filterMarkedCall(number), report)
 	}
 }
 

@@ -30,3 +30,6 @@ func (*Server) PrepareStoppedCall(int) func() error { return func() error { retu
 
 // UndoInterruption does nothing on this system.
 func (*Server) UndoInterruption(int, func() bool) {}
+
+// Close does nothing on this system.
+func (*Server) Close() {}

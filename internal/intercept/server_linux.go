@@ -45,11 +45,21 @@ type Server struct {
 	// sharedDirectory is the working directory of all processes, or empty once one has left it.
 	sharedDirectory string
 	memory          memoryReader
+	memos           lookupMemos
 }
 
 // NewServer returns a Server that holds no resource before it is used.
 func NewServer(config Config) *Server {
 	return &Server{config: config, sharedDirectory: config.WorkingDirectory}
+}
+
+// Close must follow the end of the process tree. It does not wait for a report in progress.
+func (s *Server) Close() {
+	go func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.memos.close()
+	}()
 }
 
 func (s *Server) reportCall(c call) error {
@@ -107,6 +117,9 @@ func (s *Server) reportPaths(c *call, description callDescription) error {
 		}
 		if err := s.reportPath(c.tid, path, err, effect); err != nil {
 			return err
+		}
+		if err == nil {
+			s.memos.recordCall(c, effect, name, path)
 		}
 		if description.kind == kindOpen {
 			s.blockingCalls.recordAnswer(c, name, path)

@@ -19,6 +19,20 @@ def produce():
     return run_command(["sh", "-ec", script], cwd = "a/b", outputs = ["a/b/lib", "a/b/outer", "a/b/away"]).outputs
 `
 
+func TestLinksIntoWorkingDirectoryResolveOnClient(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, 3, "--controllers", "1"), t.TempDir()
+	path := harness.WriteProgram(t, `
+def main():
+    script = "echo code > libdemo.so.1; mkdir -p d/e; ln -s $PWD/libdemo.so.1 libdemo.so; ln -s $PWD/d/../libdemo.so d/e/inner"
+    return run_command(["sh", "-ec", script], outputs = ["libdemo.so.1", "libdemo.so", "d"]).outputs
+`)
+	getResult[map[string]any](t, runBuild(t, cluster, path, "--output-directory", directory))
+	for _, link := range []string{"libdemo.so", "d/e/inner"} {
+		require.Equal(t, "code\n", e2e.ReadFile(filepath.Join(directory, link)))
+	}
+}
+
 func TestDirectoriesAndLinksAreOutputsAndInputs(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, 3, "--controllers", "1"), t.TempDir()

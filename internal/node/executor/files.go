@@ -12,6 +12,7 @@ import (
 
 	"allstop/internal/archive"
 	"allstop/internal/command"
+	"allstop/internal/filetree"
 	"allstop/internal/pb"
 )
 
@@ -89,10 +90,11 @@ func (e *Executor) storeOutput(process *command.Command, path string) (*pb.Artif
 		return nil, err
 	}
 	defer root.Close()
-	files, err := fs.Sub(root.FS(), name)
+	subtree, err := fs.Sub(root.FS(), name)
 	if err != nil {
 		return nil, err
 	}
+	files := relativeLinkFS{subtree.(fs.ReadLinkFS), process.GetVisibleDirectory()}
 	if target, err := fs.ReadLink(files, path); err == nil {
 		return e.storeContent(strings.NewReader(target), pb.ArtifactKind_ARTIFACT_KIND_LINK)
 	}
@@ -108,6 +110,27 @@ func (e *Executor) storeOutput(process *command.Command, path string) (*pb.Artif
 	}
 	defer file.Close()
 	return e.storeFile(file)
+}
+
+// relativeLinkFS is a command's working directory. It makes the links into that directory relative, because
+// workPath, under which the command has seen it, means nothing where its outputs are used.
+type relativeLinkFS struct {
+	fs.ReadLinkFS
+	workPath string
+}
+
+func (f relativeLinkFS) ReadLink(name string) (string, error) {
+	target, err := f.ReadLinkFS.ReadLink(name)
+	if err != nil || !filetree.IsWithin(target, f.workPath) {
+		return target, err
+	}
+	parent := filepath.Join(f.workPath, filepath.Dir(name))
+	if strings.Contains(target+"/", "/../") {
+		// filepath.Rel would remove the component before "..", which may be a link.
+		prefix, err := filepath.Rel(parent, f.workPath)
+		return prefix + target[len(f.workPath):], err
+	}
+	return filepath.Rel(parent, target)
 }
 
 func (e *Executor) storeContent(content io.Reader, kind pb.ArtifactKind) (*pb.ArtifactRef, error) {
