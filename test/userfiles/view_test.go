@@ -178,7 +178,7 @@ func TestDebuggersOpenACommandOnUserFiles(t *testing.T) {
 	p.beginJob("echo partial > out; exec SRC/crash " + marker).startRun()
 	e2e.WaitForProcess(t, p.getPath("src/crash"), marker)
 	runOnBuild("pause")
-	require.Contains(t, runOnBuild("inspect", "--native"), "crash.c:3")
+	require.Contains(t, runOnBuild("inspect", "native"), "crash.c:3")
 	require.Equal(t, "partial\nunused\n", runOnBuild("shell", "command", "--", "cat", "out", "../src/unused"))
 	require.Contains(t, runOnBuild("gdb", "command", "--", "-batch", "-ex", "frame function main"), "pause();")
 
@@ -186,7 +186,7 @@ func TestDebuggersOpenACommandOnUserFiles(t *testing.T) {
 	p.checksExitCode = true
 	p.beginJob("cat SRC/crash.c > out; SRC/crash").startRun()
 	e2e.RequireFailure(t, p.cluster.WaitForBuild(client.FormatBuildID(p.build)), "the command has failed")
-	require.Contains(t, runOnBuild("inspect", "--native"), "crash.c:4")
+	require.Contains(t, runOnBuild("inspect", "native"), "crash.c:4")
 	require.Equal(t, "crash\ncrash.c\n", runOnBuild("shell", "command", "--", "ls", "../src"))
 	require.Contains(t, runOnBuild("gdb", "command", "--", "-batch"), "return *(volatile int *)0;")
 	directory := filepath.Join(harness.CreateSearchableDirectory(t), "export")
