@@ -146,8 +146,8 @@ func (j *job) completeSessionView() error {
 	return err
 }
 
-// openEndedView returns the root directory that the ended command c had, whose mounts last until release.
-func (p *linuxPlatform) openEndedView(ctx context.Context, c *Command) (root *os.File, release func(), err error) {
+// openViewCopy returns a copy of the root directory of the frozen or ended command c, whose mounts last until release.
+func (p *linuxPlatform) openViewCopy(ctx context.Context, c *Command) (root *os.File, release func(), err error) {
 	if !p.isIsolated() {
 		root, err = openPath("/")
 		return root, func() { root.Close() }, err

@@ -10,12 +10,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"allstop/internal/filetree"
 	"allstop/internal/limits"
 	"allstop/internal/native"
 	"allstop/internal/pb"
@@ -116,27 +118,28 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 	if mappingsName == "" || len(capture.processes) == 0 {
 		return report, nil
 	}
-	openFiles := func(process *capturedProcess) (root, memory *os.File, err error) {
-		root, rootErr := openPath(process.threads[0].getPath() + "root/.")
-		memory, err = os.Open(process.threads[0].getPath() + "mem")
-		return root, memory, cmp.Or(rootErr, err)
+	rootPath, release, err := p.findUnwinderRoot(ctx, c, state, capture)
+	if err != nil {
+		return nil, err
 	}
+	defer release()
+	openMemory := func(process *capturedProcess) (*os.File, error) { return os.Open(process.threads[0].getPath() + "mem") }
 	if state.tree == nil {
-		view, release, err := p.openEndedView(ctx, c)
-		if err != nil {
-			return nil, err
-		}
-		defer release()
 		directory, err := os.OpenRoot(string(c.directory))
 		if err != nil {
 			return nil, err
 		}
 		defer directory.Close()
-		openFiles = func(process *capturedProcess) (root, memory *os.File, err error) {
-			root, rootErr := openPath(getHandlePath(view) + "/.")
-			memory, err = p.openCore(directory, process.corePath)
-			return root, memory, cmp.Or(rootErr, err)
+		openMemory = func(process *capturedProcess) (*os.File, error) { return p.openCore(directory, process.corePath) }
+	}
+	openFiles := func(process *capturedProcess) (root, memory *os.File, err error) {
+		path := rootPath
+		if path == "" {
+			path = process.threads[0].getPath() + "root"
 		}
+		root, rootErr := openPath(path + "/.")
+		memory, err = openMemory(process)
+		return root, memory, cmp.Or(rootErr, err)
 	}
 	request := unwinderRequest{KnownSources: map[string]bool{}, WorkPath: c.directory.getView(p.isIsolated()).workPath}
 	if p.isInPlace {
@@ -162,6 +165,27 @@ func (p *linuxPlatform) describeProcesses(ctx context.Context, c *Command, state
 		}
 	}
 	return report, ctx.Err()
+}
+
+// findUnwinderRoot returns the directory in which the unwinder finds the files of capture until release, or "" for the root
+// of each process. That must not be the overlay of a frozen command: the kernel would remember lookups that no Observer has prepared.
+func (p *linuxPlatform) findUnwinderRoot(ctx context.Context, c *Command, state *stableState, capture *capture) (path string, release func(), err error) {
+	overlay := c.process.Overlay
+	if overlay == nil && state.tree != nil {
+		return "", func() {}, nil
+	}
+	// The lower layer has all programs that the command has not written itself, and needs no mount.
+	if overlay != nil && overlay.IsRoot && !slices.ContainsFunc(capture.processes, func(process *capturedProcess) bool {
+		_, err := os.Lstat(overlay.UpperDirectory + process.image.GetExecutable())
+		return err == nil || filetree.IsWithin(process.image.GetExecutable(), sandboxPath)
+	}) {
+		return overlay.LowerDirectories[0], func() {}, nil
+	}
+	view, release, err := p.openViewCopy(ctx, c)
+	if err != nil {
+		return "", nil, err
+	}
+	return getHandlePath(view), release, nil
 }
 
 // runUnwinder answers requests until the agent closes the socket.

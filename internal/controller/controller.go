@@ -182,7 +182,6 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 	pb.RegisterPoolServiceServer(server.GetRegistrar(), &poolService{controller: c})
 	pb.RegisterBuildServiceServer(server.GetRegistrar(), &buildService{controller: c})
 	pb.RegisterDebugServiceServer(server.GetRegistrar(), &debugService{controller: c})
-	pb.RegisterHostFileServiceServer(server.GetRegistrar(), &hostFileService{controller: c})
 	pb.RegisterClientAgentServiceServer(server.GetRegistrar(), &clientAgentService{controller: c})
 	pb.RegisterDumpServiceServer(server.GetRegistrar(), &dumpService{controller: c})
 	pb.RegisterAdministrationServiceServer(server.GetRegistrar(), &administrationService{controller: c})

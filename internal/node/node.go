@@ -182,7 +182,6 @@ func RunDaemon(ctx context.Context, config Config) error {
 		return err
 	}
 	pb.RegisterActionCacheServiceServer(n.server.GetRegistrar(), n.shared.Cache)
-	pb.RegisterHostFileServiceServer(n.server.GetRegistrar(), n.shared.Views)
 	n.heap = heaplimit.NewEnforcer(func() (builds []heaplimit.Build) {
 		for _, b := range n.listBuilds() {
 			builds = append(builds, b)

@@ -116,16 +116,10 @@ type AccessList struct {
 	Missing []string `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
 	// Files that only made a lookup fail, because they are not directories.
 	NonDirectories []string `protobuf:"bytes,4,rep,name=non_directories,json=nonDirectories,proto3" json:"non_directories,omitempty"`
-	// Parallel to the concatenation of the lists above: HostFile.fingerprint, or 0 for a path that is not the node's.
-	HostFingerprints []uint64 `protobuf:"varint,5,rep,packed,name=host_fingerprints,json=hostFingerprints,proto3" json:"host_fingerprints,omitempty"`
 	// Absent paths in the tree that it tried to create, write or remove.
 	AbsentTargets []string `protobuf:"bytes,6,rep,name=absent_targets,json=absentTargets,proto3" json:"absent_targets,omitempty"`
-	// Paths outside the tree and below the parent of a root: those that it tried to create, write or remove, and the others
-	// that it looked for in a directory of its own, such as /tmp.
-	OutsideTargets []string `protobuf:"bytes,7,rep,name=outside_targets,json=outsideTargets,proto3" json:"outside_targets,omitempty"`
-	OutsideLookups []string `protobuf:"bytes,8,rep,name=outside_lookups,json=outsideLookups,proto3" json:"outside_lookups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessList) Reset() {
@@ -186,30 +180,9 @@ func (x *AccessList) GetNonDirectories() []string {
 	return nil
 }
 
-func (x *AccessList) GetHostFingerprints() []uint64 {
-	if x != nil {
-		return x.HostFingerprints
-	}
-	return nil
-}
-
 func (x *AccessList) GetAbsentTargets() []string {
 	if x != nil {
 		return x.AbsentTargets
-	}
-	return nil
-}
-
-func (x *AccessList) GetOutsideTargets() []string {
-	if x != nil {
-		return x.OutsideTargets
-	}
-	return nil
-}
-
-func (x *AccessList) GetOutsideLookups() []string {
-	if x != nil {
-		return x.OutsideLookups
 	}
 	return nil
 }
@@ -225,17 +198,14 @@ const file_allstop_v1_tree_proto_rawDesc = "" +
 	"\x05roots\x18\x02 \x03(\tR\x05roots\x12/\n" +
 	"\aentries\x18\x03 \x03(\v2\x15.allstop.v1.TreeEntryR\aentries\x12/\n" +
 	"\x06parent\x18\x04 \x01(\v2\x17.allstop.v1.ArtifactRefR\x06parent\x12-\n" +
-	"\x05packs\x18\x05 \x03(\v2\x17.allstop.v1.ArtifactRefR\x05packs\"\xa3\x02\n" +
+	"\x05packs\x18\x05 \x03(\v2\x17.allstop.v1.ArtifactRefR\x05packs\"\xb6\x01\n" +
 	"\n" +
 	"AccessList\x12\x14\n" +
 	"\x05found\x18\x01 \x03(\tR\x05found\x12\x16\n" +
 	"\x06listed\x18\x02 \x03(\tR\x06listed\x12\x18\n" +
 	"\amissing\x18\x03 \x03(\tR\amissing\x12'\n" +
-	"\x0fnon_directories\x18\x04 \x03(\tR\x0enonDirectories\x12+\n" +
-	"\x11host_fingerprints\x18\x05 \x03(\x04R\x10hostFingerprints\x12%\n" +
-	"\x0eabsent_targets\x18\x06 \x03(\tR\rabsentTargets\x12'\n" +
-	"\x0foutside_targets\x18\a \x03(\tR\x0eoutsideTargets\x12'\n" +
-	"\x0foutside_lookups\x18\b \x03(\tR\x0eoutsideLookupsB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\x0fnon_directories\x18\x04 \x03(\tR\x0enonDirectories\x12%\n" +
+	"\x0eabsent_targets\x18\x06 \x03(\tR\rabsentTargetsJ\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\tB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_tree_proto_rawDescOnce sync.Once

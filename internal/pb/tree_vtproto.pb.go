@@ -81,25 +81,10 @@ func (m *AccessList) CloneVT() *AccessList {
 		copy(tmpContainer, rhs)
 		r.NonDirectories = tmpContainer
 	}
-	if rhs := m.HostFingerprints; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.HostFingerprints = tmpContainer
-	}
 	if rhs := m.AbsentTargets; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AbsentTargets = tmpContainer
-	}
-	if rhs := m.OutsideTargets; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.OutsideTargets = tmpContainer
-	}
-	if rhs := m.OutsideLookups; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.OutsideLookups = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -219,38 +204,11 @@ func (this *AccessList) EqualVT(that *AccessList) bool {
 			return false
 		}
 	}
-	if len(this.HostFingerprints) != len(that.HostFingerprints) {
-		return false
-	}
-	for i, vx := range this.HostFingerprints {
-		vy := that.HostFingerprints[i]
-		if vx != vy {
-			return false
-		}
-	}
 	if len(this.AbsentTargets) != len(that.AbsentTargets) {
 		return false
 	}
 	for i, vx := range this.AbsentTargets {
 		vy := that.AbsentTargets[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.OutsideTargets) != len(that.OutsideTargets) {
-		return false
-	}
-	for i, vx := range this.OutsideTargets {
-		vy := that.OutsideTargets[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.OutsideLookups) != len(that.OutsideLookups) {
-		return false
-	}
-	for i, vx := range this.OutsideLookups {
-		vy := that.OutsideLookups[i]
 		if vx != vy {
 			return false
 		}
@@ -376,24 +334,6 @@ func (m *AccessList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OutsideLookups) > 0 {
-		for iNdEx := len(m.OutsideLookups) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.OutsideLookups[iNdEx])
-			copy(dAtA[i:], m.OutsideLookups[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutsideLookups[iNdEx])))
-			i--
-			dAtA[i] = 0x42
-		}
-	}
-	if len(m.OutsideTargets) > 0 {
-		for iNdEx := len(m.OutsideTargets) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.OutsideTargets[iNdEx])
-			copy(dAtA[i:], m.OutsideTargets[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutsideTargets[iNdEx])))
-			i--
-			dAtA[i] = 0x3a
-		}
-	}
 	if len(m.AbsentTargets) > 0 {
 		for iNdEx := len(m.AbsentTargets) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AbsentTargets[iNdEx])
@@ -402,26 +342,6 @@ func (m *AccessList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x32
 		}
-	}
-	if len(m.HostFingerprints) > 0 {
-		var pksize2 int
-		for _, num := range m.HostFingerprints {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.HostFingerprints {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x2a
 	}
 	if len(m.NonDirectories) > 0 {
 		for iNdEx := len(m.NonDirectories) - 1; iNdEx >= 0; iNdEx-- {
@@ -527,27 +447,8 @@ func (m *AccessList) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.HostFingerprints) > 0 {
-		l = 0
-		for _, e := range m.HostFingerprints {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
 	if len(m.AbsentTargets) > 0 {
 		for _, s := range m.AbsentTargets {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.OutsideTargets) > 0 {
-		for _, s := range m.OutsideTargets {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.OutsideLookups) > 0 {
-		for _, s := range m.OutsideLookups {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -919,82 +820,6 @@ func (m *AccessList) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NonDirectories = append(m.NonDirectories, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 5:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.HostFingerprints = append(m.HostFingerprints, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.HostFingerprints) == 0 {
-					m.HostFingerprints = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.HostFingerprints = append(m.HostFingerprints, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field HostFingerprints", wireType)
-			}
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbsentTargets", wireType)
@@ -1026,70 +851,6 @@ func (m *AccessList) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AbsentTargets = append(m.AbsentTargets, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutsideTargets", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OutsideTargets = append(m.OutsideTargets, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutsideLookups", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OutsideLookups = append(m.OutsideLookups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

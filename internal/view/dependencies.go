@@ -99,11 +99,8 @@ func (s *Session) ListDependencies() (dependencies []*pb.Dependency, obstacle st
 func (s *Session) ListAccesses() *pb.AccessList {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	accesses, fingerprints := &pb.AccessList{}, map[string]uint64{}
+	accesses := &pb.AccessList{}
 	for _, e := range s.listEntries() {
-		if e.zone == zoneHost && !e.isWritten && !e.isRelinked {
-			fingerprints[e.path] = s.store.computeFingerprint(e, e.hasContent)
-		}
 		switch name := cmp.Or(e.path, "/"); {
 		case e.isDirectory && e.hasContent:
 			accesses.Listed = append(accesses.Listed, name)
@@ -116,9 +113,6 @@ func (s *Session) ListAccesses() *pb.AccessList {
 		case e.zone == zoneProvided && e.parent.node != nil:
 			accesses.AbsentTargets = append(accesses.AbsentTargets, name)
 		}
-	}
-	for _, name := range slices.Concat(accesses.Found, accesses.Listed, accesses.Missing, accesses.NonDirectories) {
-		accesses.HostFingerprints = append(accesses.HostFingerprints, fingerprints[name])
 	}
 	return accesses
 }

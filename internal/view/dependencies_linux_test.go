@@ -3,14 +3,12 @@ package view
 import (
 	"os"
 	"os/exec"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/command"
 	"allstop/internal/filetree"
-	"allstop/internal/pb"
 )
 
 const setupScript = `mkdir a b; echo 1 >b/h; echo 2 >other; ln -s b link; printf '#!/bin/sh\n' >inner; printf '#!./inner\n' >outer; chmod +x inner outer`
@@ -114,28 +112,4 @@ func TestAccessesRevealNothingThatTheAccountCannotSee(t *testing.T) {
 	dependencies, _ := r.ListDependencies()
 	runOnHost(t, "chown nobody "+directory+"/closed")
 	require.Contains(t, f.findDifference(nil, dependencies), `/closed" changed`)
-}
-
-func TestFingerprintsFollowTheFilesOfTheNode(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, command.Config{})
-	for _, c := range dependencyCases {
-		prefix := "cd " + t.TempDir() + "; "
-		runOnHost(t, prefix+setupScript)
-		r := f.startScript(nil, prefix+c.script)
-		r.waitForSuccess()
-		accesses := r.ListAccesses()
-		var files []*pb.HostFile
-		for index, path := range slices.Concat(accesses.Found, accesses.Listed, accesses.Missing, accesses.NonDirectories) {
-			if fingerprint := accesses.HostFingerprints[index]; fingerprint != 0 {
-				files = append(files, &pb.HostFile{Path: path, Fingerprint: fingerprint})
-			}
-		}
-		for _, change := range []string{c.irrelevantChange, c.relevantChange} {
-			runOnHost(t, prefix+change)
-			replaced, err := f.FindReplacedFiles(files)
-			require.NoError(t, err)
-			require.Equal(t, change == c.relevantChange, len(replaced) > 0, "%s; %s: %v", c.script, change, replaced)
-		}
-	}
 }

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,10 +10,7 @@ import (
 
 	"allstop/internal/command"
 	"allstop/internal/durablefile"
-	"allstop/internal/identity"
-	"allstop/internal/pb"
 	"allstop/internal/removal"
-	"allstop/internal/transport"
 )
 
 // ServiceConfig holds the dependencies of a Service.
@@ -29,7 +25,6 @@ type ServiceConfig struct {
 
 // Service holds what the stores of one node have in common. It is safe for concurrent use.
 type Service struct {
-	pb.UnimplementedHostFileServiceServer
 	Sandbox    command.Sandbox
 	directory  string
 	capacity   int64
@@ -61,13 +56,4 @@ func (s *Service) newPath(kind string) string {
 func (s *Service) ReclaimSpace() {
 	s.files.removeFiles()
 	s.layers.removeLayers()
-}
-
-// FindReplacedFiles implements pb.HostFileServiceServer.
-func (s *Service) FindReplacedFiles(ctx context.Context, request *pb.HostFileList) (*pb.HostFileList, error) {
-	if _, err := transport.RequireRole(ctx, identity.RoleController); err != nil {
-		return nil, err
-	}
-	replaced, err := s.NewStore(Config{}).FindReplacedFiles(request.Files)
-	return &pb.HostFileList{Files: replaced}, err
 }

@@ -13,6 +13,7 @@ import (
 	"allstop/internal/artifact"
 	"allstop/internal/facts"
 	"allstop/internal/pb"
+	"allstop/internal/sparse"
 )
 
 // maxUploadCount bounds how often one use of a file asks the client for its content.
@@ -144,7 +145,7 @@ func writeCopy(input *os.File, target string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(output, input, info.Size())
+	_, err = io.CopyN(sparse.NewWriter(output), input, info.Size())
 	return errors.Join(err, output.Close())
 }
 

@@ -149,10 +149,8 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"DumpService":           clientRule,
 	}
 	methodsByService := listMethods()
-	for _, service := range []string{"NativeService", "HostFileService"} {
-		serviceRules[service], serviceRules[service+" of a node"] = clientRule, serviceRules["ProfileService"]
-		methodsByService[service+" of a node"] = methodsByService[service]
-	}
+	serviceRules["NativeService"], serviceRules["NativeService of a node"] = clientRule, serviceRules["ProfileService"]
+	methodsByService["NativeService of a node"] = methodsByService["NativeService"]
 	laneRules := map[transport.Lane]rule{
 		transport.LaneControl: nodeSessionRule, transport.LaneBulk: nodeSessionRule, transport.LaneRaft: controllerRule, transport.LanePeer: nodeRule,
 	}
