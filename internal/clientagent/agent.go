@@ -39,7 +39,7 @@ type Config struct {
 	HandleCall func(ctx context.Context, call *Call) (answer starlark.Value, err error)
 	// HandleQuery runs concurrently, also during a stop, and may get a query more than once.
 	HandleQuery func(ctx context.Context, query []byte) (answer []byte, err error)
-	// HandleThreadEnd, unless nil, runs as an effect at least once for each thread that has ended, up to 250 ms later.
+	// HandleThreadEnd, unless nil, runs as an effect at least once for each thread that has ended, unless the build ends first.
 	HandleThreadEnd func(thread ids.Thread)
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"allstop/internal/native"
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 )
 
@@ -141,7 +142,15 @@ func (s *Stop) joinStacks(ctx context.Context, command *pb.NativeCommand) (frame
 	if len(frames) == 0 {
 		return nil
 	}
-	return append(frames, NativeFrame{Frame: Frame{Function: "run_command"}, IsLabel: true})
+	return append(frames, NativeFrame{Frame: Frame{Function: getBuiltinName(command)}, IsLabel: true})
+}
+
+// getBuiltinName returns the label between the native frames of command and the Starlark frames of its thread.
+func getBuiltinName(command *pb.NativeCommand) string {
+	if command.Node == ids.ClientNode {
+		return "run_on_client"
+	}
+	return "run_command"
 }
 
 func getStackKey(thread *pb.NativeThread) string {

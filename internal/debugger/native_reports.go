@@ -189,7 +189,7 @@ func (s *Stop) writeMergedNativeStacks(text *strings.Builder, commands []*pb.Nat
 		}
 		addStack := func(program string, lines []string) {
 			if len(thread.Frames) > 0 {
-				lines = append(lines, "run_command", thread.Frames[0].String())
+				lines = append(lines, getBuiltinName(command), thread.Frames[0].String())
 			}
 			stack := nativeStack{thread: thread, program: safetext.EscapeLine(program)}
 			for _, line := range lines {

@@ -107,14 +107,14 @@ until test -e release; do echo tick >> ticks; sleep 0.01; done
 // testBuild is a build with its client.
 type testBuild struct {
 	*harness.Cluster
-	t         *testing.T
+	t         testing.TB
 	id        string
 	directory string
 	process   *exec.Cmd
 }
 
 // startBuild starts a client for source, in a directory that has tick.sh and the scripts given by name.
-func startBuild(t *testing.T, cluster *harness.Cluster, source string, scripts map[string]string) *testBuild {
+func startBuild(t testing.TB, cluster *harness.Cluster, source string, scripts map[string]string) *testBuild {
 	t.Helper()
 	program := harness.WriteProgram(t, source)
 	b := &testBuild{Cluster: cluster, t: t, directory: filepath.Dir(program), process: exec.CommandContext(harness.NewContext(t), os.Args[0])}

@@ -16,7 +16,7 @@ import (
 )
 
 // RequireResult fails the test unless build succeeded with the JSON value expected.
-func RequireResult(t *testing.T, expected string, build dapclient.Build) {
+func RequireResult(t testing.TB, expected string, build dapclient.Build) {
 	t.Helper()
 	require.Equal(t, "succeeded", build.State, build.Error)
 	require.JSONEq(t, expected, string(build.Result))
@@ -136,7 +136,7 @@ def wait_for_file(path):
 `
 
 // CreateFile creates an empty file.
-func CreateFile(t *testing.T, path string) {
+func CreateFile(t testing.TB, path string) {
 	t.Helper()
 	require.NoError(t, os.WriteFile(path, nil, 0o644))
 }
