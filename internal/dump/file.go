@@ -146,8 +146,12 @@ func OpenFile(path string) (*Dump, error) {
 }
 
 func readContent(archive *zip.Reader) (*pb.Dump, error) {
-	content := &pb.Dump{}
+	content, isRead := &pb.Dump{}, map[string]bool{}
 	for _, entry := range archive.File {
+		if isRead[entry.Name] {
+			return nil, fmt.Errorf("it has two entries called %q", entry.Name)
+		}
+		isRead[entry.Name] = true
 		if err := verifyEntry(entry, content); err != nil {
 			return nil, fmt.Errorf("entry %q: %w", entry.Name, err)
 		}
@@ -170,17 +174,16 @@ func verifyEntry(entry *zip.File, content *pb.Dump) error {
 	if entry.UncompressedSize64 > sizeLimit {
 		return fmt.Errorf("it has %d bytes, which exceeds the limit of %d", entry.UncompressedSize64, sizeLimit)
 	}
+	if entry.Name != contentEntryName && entry.Method != zip.Store && content.FormatVersion <= fileVersion {
+		return errors.New("it is compressed, unlike the artifacts of a dump")
+	}
 	reader, err := entry.Open()
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	if entry.Name == contentEntryName {
-		encoded, err := io.ReadAll(reader)
-		if err != nil {
-			return err
-		}
-		return content.UnmarshalVT(encoded)
+		return decodeContent(reader, entry.CompressedSize64, content)
 	}
 	hasher := sha256.New()
 	if _, err := io.Copy(hasher, reader); err != nil {

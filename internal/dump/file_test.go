@@ -3,15 +3,19 @@ package dump
 import (
 	"archive/zip"
 	"bytes"
+	"compress/flate"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"allstop/internal/interpreter"
 	"allstop/internal/pb"
@@ -71,6 +75,65 @@ func TestForeignContentIsRefused(t *testing.T) {
 		_, err = OpenFile(path)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+// writeExpandingFile writes an entry called name that is prefix and then about size bytes of pattern. One compressed block is repeated,
+// which takes milliseconds. The checksum is wrong, and a reader that gets that far reports it.
+func writeExpandingFile(t *testing.T, name string, prefix, pattern []byte, size int) string {
+	var header, block, file bytes.Buffer
+	plainBlock := bytes.Repeat(pattern, 1<<20/len(pattern))
+	for buffer, plain := range map[*bytes.Buffer][]byte{&header: prefix, &block: plainBlock} {
+		compressor, _ := flate.NewWriter(buffer, flate.BestCompression)
+		_, err := compressor.Write(plain)
+		require.NoError(t, errors.Join(err, compressor.Flush()))
+	}
+	const finalBlock = "\x03\x00"
+	blockCount := size / len(plainBlock)
+	compressed := slices.Concat(header.Bytes(), bytes.Repeat(block.Bytes(), blockCount), []byte(finalBlock))
+	archive, path := zip.NewWriter(&file), filepath.Join(t.TempDir(), "dump")
+	entry, err := archive.CreateRaw(&zip.FileHeader{
+		Name: name, Method: zip.Deflate, CRC32: 1, CompressedSize64: uint64(len(compressed)), UncompressedSize64: uint64(len(prefix) + blockCount*len(plainBlock)),
+	})
+	require.NoError(t, err)
+	_, err = entry.Write(compressed)
+	require.NoError(t, errors.Join(err, archive.Close(), os.WriteFile(path, file.Bytes(), 0o600)))
+	return path
+}
+
+func TestExpandingEntryIsRefusedEarly(t *testing.T) {
+	const size = 1536 << 20
+	valid, err := newContent(t).MarshalVT()
+	require.NoError(t, err)
+	const threadsTag, versionTag = 6<<3 | 2, 1 << 3
+	hugeRecording := protowire.AppendVarint(append(slices.Clone(valid), threadsTag), size)
+	for _, test := range []struct{ path, expected string }{
+		{writeExpandingFile(t, contentEntryName, nil, []byte{0}, size), "invalid tag 0"},
+		{writeExpandingFile(t, contentEntryName, valid, []byte{0}, size), "invalid tag 0"},
+		{writeExpandingFile(t, contentEntryName, hugeRecording, []byte{0}, size), "field 6 has 1610612736 bytes, which exceeds the limit"},
+		{writeExpandingFile(t, contentEntryName, valid, []byte{versionTag, 1}, size), "more than as many fields"},
+		{writeExpandingFile(t, "artifacts/00", nil, []byte{0}, size), "exceeds the limit"},
+		{writeExpandingFile(t, "artifacts/00", nil, []byte{0}, 60<<20), "it is compressed"},
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := OpenFile(test.path)
+		runtime.ReadMemStats(&after)
+		require.ErrorContains(t, err, test.expected)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16<<20), test.expected)
+	}
+}
+
+// Consecutive messages with one value are the fields that compress best.
+func TestRepetitiveDumpOpens(t *testing.T) {
+	content, path := newContent(t), filepath.Join(t.TempDir(), "dump")
+	for sequence := range uint64(200_000) {
+		content.Messages = append(content.Messages, &pb.PendingMessage{From: 1, To: 2, Sequence: sequence + 1})
+	}
+	require.NoError(t, New(content, func(context.Context, *pb.ArtifactRef) ([]byte, error) { return manifest, nil }).WriteFile(t.Context(), path))
+	opened, err := OpenFile(path)
+	require.NoError(t, err)
+	defer opened.Close()
+	require.True(t, content.EqualVT(opened.Content))
 }
 
 func TestFailedWriteKeepsTheOldFile(t *testing.T) {
