@@ -51,6 +51,9 @@ func (s *session) inspectBuild(ctx context.Context) bool {
 			inspection.Log[line.Thread] = inspection.Log[line.Thread].AppendText(line.Text)
 		}
 	}
+	if s.params.IsNinja() {
+		inspection.Files = s.getNinjaProject(s.params).computeFileDigests()
+	}
 	end := time.Now()
 	if s.readSnapshot(ctx) != nil {
 		return false

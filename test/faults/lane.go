@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -94,12 +95,17 @@ func (l *lane) runBuild(ctx context.Context) error {
 	if l.network != nil {
 		params.SamplerCount = l.options.nodeCount
 	}
+	programPath, breakpointLine := l.programPath, dapclient.FindLine(workload.Source, "# breakpoint")
+	if l.isDebugged && l.options.runsNinja {
+		params = workload.Params{Nonce: params.Nonce, ChainCount: l.options.peerCount, StepCount: seconds * 2}
+		programPath, breakpointLine = l.getNinjaProject(params).getManifestPath(), workload.StepRuleLine
+	}
 	var start time.Time
 	var submitted dapclient.Build
 	var err error
 	if !waitUntil(ctx, hangTimeout, func() bool {
 		start = time.Now()
-		err = l.client.queryJSON(ctx, &submitted, append([]string{"run", l.programPath, "--detach"}, params.FormatArguments()...)...)
+		submitted, err = l.submitBuild(ctx, params)
 		return err == nil
 	}) {
 		return l.recordTimeout(ctx, "", fmt.Sprintf("a build is accepted (%v)", err))
@@ -113,7 +119,8 @@ func (l *lane) runBuild(ctx context.Context) error {
 	running, cancel := context.WithTimeout(ctx, l.options.buildTimeout)
 	defer cancel()
 	var group sync.WaitGroup
-	group.Go(func() { (&session{lane: l, build: build, params: params}).driveBuild(running) })
+	session := &session{lane: l, build: build, params: params, programPath: programPath, breakpointLine: breakpointLine}
+	group.Go(func() { session.driveBuild(running) })
 	var outcome record.Outcome
 	isEnded := waitUntil(running, l.options.buildTimeout, func() bool {
 		output, _ := l.client.runCommand(running, l.options.buildTimeout, "wait", build, "--json")
@@ -132,7 +139,9 @@ func (l *lane) runBuild(ctx context.Context) error {
 		return l.recordTimeout(ctx, build, fmt.Sprintf("the log is readable (%v)", err))
 	}
 	l.auditor.addLog(outcome.Log)
-	if l.cluster != nil {
+	if params.IsNinja() {
+		outcome.Ninja = l.getNinjaProject(params).readOutcome(ctx)
+	} else if l.cluster != nil {
 		outcome.Ticks = readTicks(params.TickFile, l.cluster)
 	}
 	l.mu.Lock()
@@ -140,6 +149,21 @@ func (l *lane) runBuild(ctx context.Context) error {
 	l.lastOutcome = record.Entry{Start: start, End: time.Now(), Build: build, Outcome: &outcome}
 	l.recorder.AppendEntry(l.lastOutcome)
 	return nil
+}
+
+func (l *lane) submitBuild(ctx context.Context, params workload.Params) (submitted dapclient.Build, err error) {
+	arguments := append([]string{"run", l.programPath, "--detach"}, params.FormatArguments()...)
+	if params.IsNinja() {
+		project := l.getNinjaProject(params)
+		if err := project.writeFiles(params); err != nil {
+			return submitted, err
+		}
+		arguments = project.formatArguments()
+	}
+	if err = l.client.queryJSON(ctx, &submitted, arguments...); err == nil && submitted.Build == "" {
+		err = errors.New("the client did not reach the pool, and built locally")
+	}
+	return submitted, err
 }
 
 // readTicks parses lines of the form "THREAD TIME DIRECTORY". Each execution has its own directory.

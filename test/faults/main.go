@@ -31,7 +31,7 @@ type options struct {
 	faultCount, faultsPerCluster, parallelCount         int
 	nodeCount, buildCount, peerCount                    int
 	duration, buildTimeout, maxClockSkew                time.Duration
-	stopsOnFailure                                      bool
+	stopsOnFailure, runsNinja                           bool
 	// networkKinds is nil for faults of processes and disks.
 	networkKinds []string
 }
@@ -50,6 +50,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&o.peerCount, "peers", 6, "threads of each build that exchange messages, at least 4; as many run commands")
 	flags.DurationVar(&o.buildTimeout, "build-timeout", 5*time.Minute, "time after which a build counts as hung")
 	flags.BoolVar(&o.stopsOnFailure, "stop-on-failure", false, "also stop at the tasks' failures, and restart them there")
+	flags.BoolVar(&o.runsNinja, "ninja", false, "make the debugged builds Ninja builds with local and remote edges")
 	flags.Func("network", "inject network faults of these `kinds` instead: all, or a list of "+strings.Join(networkKinds, ","), func(text string) (err error) {
 		o.networkKinds, err = parseNetworkKinds(text)
 		return err

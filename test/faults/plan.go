@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"allstop/test/dapclient"
+	"allstop/test/faults/workload"
 )
 
 // Kinds of fault.
@@ -130,7 +131,7 @@ func (t *trigger) selectMember(ctx context.Context, build string, snapshot dapcl
 	switch t.plan.target {
 	case targetNode, targetMainNode:
 		for _, thread := range snapshot.Threads {
-			if t.plan.target == targetNode || thread.Name == "main" {
+			if t.plan.target == targetNode && thread.Node != workload.ClientNode || thread.Name == "main" {
 				candidates = append(candidates, thread.Node)
 			}
 		}

@@ -29,6 +29,9 @@ type session struct {
 	*lane
 	build  string
 	params workload.Params
+	// A breakpoint at breakpointLine of programPath causes a storm.
+	programPath    string
+	breakpointLine int
 	// adapter is nil without a debugger.
 	adapter *dapclient.Client
 	// snapshot is the latest one.
@@ -47,6 +50,10 @@ func (s *session) driveBuild(ctx context.Context) {
 	for sleepFor(ctx, 20*time.Millisecond) {
 		if s.isDebugged || !s.isRecovered() {
 			s.runCycle(ctx)
+		}
+		if s.params.IsNinja() && s.random.IntN(6) == 0 {
+			sleepFor(ctx, drawDuration(s.random, 300*time.Millisecond))
+			s.stopWithSuspendedClient(ctx)
 		}
 	}
 }
@@ -187,7 +194,7 @@ func (s *session) stopBuild(ctx context.Context, fault *trigger) bool {
 		}) && s.waitForStopEvent(ctx, failureTimeout)
 		waitUntil(ctx, hangTimeout, func() bool { return setExceptionFilters(ctx, s.adapter) == nil })
 	case s.adapter != nil && method == 0:
-		breakpoint := dap.SourceBreakpoint{Line: dapclient.FindLine(workload.Source, "# breakpoint")}
+		breakpoint := dap.SourceBreakpoint{Line: s.breakpointLine}
 		isStopped = s.recordRequest(ctx, record.Request{Action: record.ActionBreakpoint, IsDAP: true}, func(ctx context.Context) error {
 			return s.adapter.SetBreakpoints(ctx, s.programPath, breakpoint)
 		}) && s.waitForStopEvent(ctx, time.Second)
@@ -221,10 +228,14 @@ func (s *session) listThreads(matches func(dapclient.Thread) bool) []dapclient.T
 	return slices.DeleteFunc(slices.Clone(s.snapshot.Threads), func(thread dapclient.Thread) bool { return !matches(thread) })
 }
 
-// stepThread steps a peer a few times. It prefers one on the faulted member.
+// stepThread steps a peer or an edge a few times. It prefers one on the faulted member.
 func (s *session) stepThread(ctx context.Context, fault *trigger) {
 	peers := s.listThreads(func(thread dapclient.Thread) bool {
-		return thread.State == "stopped" && workload.IsPeer(thread.Name) && len(thread.Frames) > 0
+		isSteppable := workload.IsPeer(thread.Name)
+		if s.params.IsNinja() {
+			isSteppable = thread.Name != "main"
+		}
+		return thread.State == "stopped" && isSteppable && len(thread.Frames) > 0
 	})
 	if len(peers) == 0 {
 		return

@@ -17,8 +17,17 @@ import (
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
-// requireCleanRun keeps the output directory of a failed run.
+// requireCleanRun is requireCheckedRun for the rules that a debugged build of build.star always exercises.
 func requireCleanRun(t *testing.T, arguments ...string) *checker.Report {
+	t.Helper()
+	return requireCheckedRun(t, []checker.Rule{
+		checker.RuleThreadFrozen, checker.RuleCommandFrozen, checker.RuleConsistentCut, checker.RuleExactlyOnce,
+		checker.RuleThreadList, checker.RuleSyncedReadable, checker.RuleNoRepeatedEffect,
+	}, arguments...)
+}
+
+// requireCheckedRun requires a run that checks each of rules and violates none. It keeps the output directory of a failed run.
+func requireCheckedRun(t *testing.T, rules []checker.Rule, arguments ...string) *checker.Report {
 	t.Helper()
 	directory, err := os.MkdirTemp("", "allstop-faults-")
 	require.NoError(t, err)
@@ -26,10 +35,7 @@ func requireCleanRun(t *testing.T, arguments ...string) *checker.Report {
 	require.NoError(t, err)
 	report, err := runSuite(context.Background(), options, t.Output())
 	require.NoError(t, err)
-	for _, rule := range []checker.Rule{
-		checker.RuleThreadFrozen, checker.RuleCommandFrozen, checker.RuleConsistentCut, checker.RuleExactlyOnce,
-		checker.RuleThreadList, checker.RuleSyncedReadable, checker.RuleNoRepeatedEffect,
-	} {
+	for _, rule := range rules {
 		require.Positive(t, report.CheckCounts[rule], "the run made no check of %q", rule)
 	}
 	require.NoError(t, os.RemoveAll(directory))
@@ -43,6 +49,16 @@ func TestShortRunKeepsPromises(t *testing.T) {
 	for _, rule := range []checker.Rule{checker.RuleLateLinesHeld, checker.RuleRevisedInTime, checker.RuleSyncReplicates} {
 		require.Positive(t, report.CheckCounts[rule], "no probe checked %q", rule)
 	}
+}
+
+func TestShortRunOfNinjaBuildsKeepsPromises(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	report := requireCheckedRun(t, []checker.Rule{
+		checker.RuleThreadFrozen, checker.RuleCommandFrozen, checker.RuleLocalCommandFrozen, checker.RuleBuildDirectoryFrozen,
+		checker.RuleSuspendedClient, checker.RuleLocalEdgeRunsOnce, checker.RuleNinjaHasNoWork,
+	}, "--ninja", "--seed", "1", "--faults", "10", "--parallel", "1", "--nodes", "5")
+	require.Equal(t, 10, report.Counts["faults"])
+	require.Positive(t, report.Counts[checker.CountRemoteSteps])
 }
 
 func TestShortRunWithNetworkFaultsKeepsPromises(t *testing.T) {

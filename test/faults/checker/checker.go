@@ -32,6 +32,7 @@ type build struct {
 	params                                             workload.Params
 	submission                                         record.Entry
 	requests, events, snapshots, inspections, consoles []record.Entry
+	suspensions                                        []record.Entry
 	outcome                                            *record.Entry
 	hasTimedOut                                        bool
 	// revisions holds the first snapshot of each revision.
@@ -70,6 +71,8 @@ func CheckRecord(entries []record.Entry) *Report {
 			b.inspections = append(b.inspections, entry)
 		case entry.Console != "":
 			b.consoles = append(b.consoles, entry)
+		case entry.IsClientSuspension:
+			b.suspensions = append(b.suspensions, entry)
 		case entry.Outcome != nil:
 			b.outcome = &entry
 		case entry.Download != nil:
@@ -97,6 +100,8 @@ func CheckRecord(entries []record.Entry) *Report {
 		c.checkCuts(b)
 		c.checkDelivery(b)
 		c.checkReachability(b)
+		c.checkBuildDirectory(b)
+		c.checkSuspendedClient(b)
 		c.checkOutcome(b)
 		c.measureBuild(b)
 	}

@@ -9,6 +9,9 @@ import (
 
 const countFaults = "faults"
 
+// CountRemoteSteps is the key in Report.Counts of the steps of Ninja builds that are known to have run on a node.
+const CountRemoteSteps = "Ninja steps that ran on a node"
+
 func (c *checker) addDuration(name string, duration time.Duration) {
 	c.report.Durations[name] = append(c.report.Durations[name], duration)
 }

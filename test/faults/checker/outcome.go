@@ -30,6 +30,10 @@ func (c *checker) checkOutcome(b *build) {
 	if !c.checkRule(outcome.State == "succeeded", rule, entry, "the build has %s: %q", outcome.State, outcome.Error) {
 		return
 	}
+	if b.params.IsNinja() {
+		c.checkNinjaOutputs(b)
+		return
+	}
 	err := json.Unmarshal(outcome.Result, &result)
 	if !c.checkRule(err == nil && len(result.Peers) == b.params.PeerCount && len(result.Outputs) == b.params.TaskCount,
 		RuleRightResult, entry, "the result is malformed (%v): %s", err, outcome.Result) {

@@ -7,6 +7,7 @@ import (
 
 	"allstop/test/dapclient"
 	"allstop/test/faults/record"
+	"allstop/test/faults/workload"
 )
 
 // listingBound is the promised time within which threads that cannot be reached are listed.
@@ -78,7 +79,8 @@ func (c *checker) checkDeadNode(entry record.Entry, thread dapclient.Thread) {
 
 // checkHealthyNode checks that a refresh 5 s into a stop leaves no thread of an unharmed node unconfirmed.
 func (c *checker) checkHealthyNode(b *build, entry record.Entry, thread dapclient.Thread, reportTime time.Time) {
-	if c.header.IsExternal || thread.State != "unconfirmed" ||
+	// A thread on the client also needs the confirmation of a node, which the snapshot does not name.
+	if c.header.IsExternal || thread.State != "unconfirmed" || thread.Node == workload.ClientNode ||
 		c.hasFault(reportTime, entry.End, func(fault *record.Fault) bool { return !fault.IsNode || fault.Member == thread.Node }) {
 		return
 	}

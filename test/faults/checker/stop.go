@@ -9,6 +9,7 @@ import (
 
 	"allstop/test/dapclient"
 	"allstop/test/faults/record"
+	"allstop/test/faults/workload"
 )
 
 // interval is a time throughout which one thread was reported as stopped on one node.
@@ -127,6 +128,9 @@ func collectTicks(b *build) []record.Ticks {
 	if b.outcome == nil {
 		return nil
 	}
+	if b.params.IsNinja() {
+		return collectNinjaTicks(b)
+	}
 	executions := slices.Clone(b.outcome.Outcome.Ticks)
 	for _, line := range b.outcome.Outcome.Log {
 		if fields := strings.Fields(line.Text); len(fields) > 2 && fields[0] == "ticks" {
@@ -157,7 +161,11 @@ func (c *checker) checkTicks(b *build, interval *interval, executions []record.T
 			}
 		}
 	}
-	c.checkRule(len(ticks) == 0, RuleCommandFrozen, record.Entry{Build: b.outcome.Build, End: end},
+	rule := RuleCommandFrozen
+	if interval.thread.Node == workload.ClientNode {
+		rule = RuleLocalCommandFrozen
+	}
+	c.checkRule(len(ticks) == 0, rule, record.Entry{Build: b.outcome.Build, End: end},
 		"epoch %d: thread %d on %s was stopped from %s to %s, and its command ran at %v",
 		interval.epoch, interval.thread.ID, interval.thread.Node, formatTime(start), formatTime(end), ticks)
 }

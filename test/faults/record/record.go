@@ -42,6 +42,8 @@ type Entry struct {
 	NodeStates map[string]string `json:",omitempty"`
 	// Console is the text of all output events that a debug adapter has sent during a build.
 	Console string `json:",omitempty"`
+	// IsClientSuspension says that the client of a Ninja build was halted from Start to End.
+	IsClientSuspension bool `json:",omitempty"`
 	// Timeout names something that did not happen although the suite waited for minutes.
 	Timeout string `json:",omitempty"`
 }
@@ -90,6 +92,8 @@ type Inspection struct {
 	Log map[int]LogSummary
 	// Published records, by thread id, whether the output of a step that a task has not reached was downloadable.
 	Published map[int]bool
+	// Files has a digest of each file in the build directory of a Ninja build, by name.
+	Files map[string]string `json:",omitempty"`
 }
 
 // LogLine is a line of allstop logs --json.
@@ -119,6 +123,13 @@ type Outcome struct {
 	dapclient.Build
 	Log   []LogLine
 	Ticks []Ticks
+	Ninja *NinjaOutcome `json:",omitempty"`
+}
+
+// NinjaOutcome is the build directory after a Ninja build: the content of its files by name, and the output of ninja -n.
+type NinjaOutcome struct {
+	Files  map[string]string
+	DryRun string
 }
 
 // Ticks are the times, in Unix microseconds, at which one execution of a thread's command ran on Node.

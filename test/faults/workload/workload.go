@@ -42,6 +42,8 @@ type Params struct {
 	PeerCount, RoundCount, TickerCount int
 	MessagesPerRound                   int
 	TaskCount, StepCount               int
+	// ChainCount is positive for a Ninja build, which uses only it, StepCount and Nonce.
+	ChainCount int `json:",omitempty"`
 	// SamplerCount is the number of threads that collect random command results.
 	SamplerCount int
 	// TickFile, unless empty, is where commands also append their timestamps, so that commands whose
