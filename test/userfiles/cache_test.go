@@ -3,13 +3,19 @@
 package userfiles_test
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"maps"
+	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"allstop/internal/facts"
+	"allstop/internal/pb"
 	"allstop/internal/userfiles"
 )
 
@@ -108,4 +114,69 @@ func TestClockAndFileTimesAreNeverStale(t *testing.T) {
 	require.True(t, p.requireLocalResult(script, usesFileTimes).isCached)
 	runOnHost(t, p.directory, "touch -d 2001-01-01 src/input")
 	require.False(t, p.requireLocalResult(script, usesFileTimes).isCached)
+}
+
+// runWithFact runs script with a client that claims fact.
+func (p *project) runWithFact(script string, fact *pb.FileFact) outcome {
+	j := p.beginJob(script)
+	j.editHints = func(hints *pb.FileHints) { hints.Facts = append(hints.Facts, fact) }
+	return j.runOnce()
+}
+
+func newFileFact(t *testing.T, user, path string, content []byte) *pb.FileFact {
+	secret, size, err := facts.ComputeSecret(bytes.NewReader(content))
+	require.NoError(t, err)
+	return &pb.FileFact{Path: path, Kind: pb.FileKind_FILE_KIND_REGULAR, Permissions: 0o644, Size: size, Proof: secret.ComputeProof(user), Content: content}
+}
+
+func TestEntryDependsOnlyOnTheUsedLibrariesOfTheLinkerCache(t *testing.T) {
+	t.Parallel()
+	const cachePath, script = "/etc/ld.so.cache", "cat SRC/input"
+	original, err := os.ReadFile(cachePath)
+	if err != nil || !bytes.Contains(original, []byte("/libm.so.6\x00")) {
+		t.Skip("this machine has no cache of the GNU dynamic linker")
+	}
+	moveLibrary := func(name string) *pb.FileFact {
+		// The last letter of the library's directory changes.
+		content := bytes.Clone(original)
+		for offset := range content {
+			if bytes.HasPrefix(content[offset:], []byte("/"+name+"\x00")) {
+				content[offset-1] = '_'
+			}
+		}
+		return newFileFact(t, "alice", cachePath, content)
+	}
+	p := newProject(t, startCluster(t), "alice", files{"src/input": "text"})
+	p.requireLocalResult(script)
+	require.True(t, p.runWithFact(script, moveLibrary("libm.so.6")).isCached)
+	require.Equal(t, `the entry for "libc.so.6" in "/etc/ld.so.cache" changed`, p.runWithFact(script, moveLibrary("libc.so.6")).reason)
+	p.requireLocalResult("cksum " + cachePath)
+	require.Equal(t, `"/etc/ld.so.cache" changed`, p.runWithFact("cksum "+cachePath, moveLibrary("libm.so.6")).reason)
+}
+
+func TestUserWithoutAnInputNeitherReadsNorPoisons(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "gcc")
+	cluster := startCluster(t)
+	const script = "gcc -c SRC/main.c"
+	secretHeader := "char *key = \"" + strings.Repeat("k", 300_000) + "\";\n"
+	alice := newProject(t, cluster, "alice", files{"src/main.c": "#include \"secret.h\"\n", "src/secret.h": secretHeader})
+	mallory := newProject(t, cluster, "mallory", files{"src/main.c": "#include \"secret.h\"\n"})
+	alice.system, mallory.system = "windows", "windows"
+	path, digest := mallory.getPath("src/secret.h"), sha256.Sum256([]byte(secretHeader))
+
+	// The node records the content that it has shown, not the proof that came with it.
+	forged := newFileFact(t, "mallory", path, []byte(secretHeader))
+	forged.Content = []byte(strings.ReplaceAll(secretHeader, "kk", "xx"))
+	require.Contains(t, mallory.runWithFact(script, forged).Obstacle, "does not match the client's proof")
+	require.False(t, alice.requireLocalResult(script).isCached)
+
+	for _, proof := range [][]byte{digest[:20], facts.Secret(digest).ComputeProof("mallory"), newFileFact(t, "alice", path, []byte(secretHeader)).Proof} {
+		guessed := newFileFact(t, "mallory", path, []byte(secretHeader))
+		guessed.Proof, guessed.Content, guessed.Artifact = proof, nil, &pb.ArtifactRef{Digest: digest[:], Size: guessed.Size, Node: "node-2"}
+		o := mallory.runWithFact(script, guessed)
+		require.False(t, o.isCached)
+		require.Contains(t, o.Obstacle, "neither the pool nor the client has its content")
+	}
+	require.True(t, mallory.runWithFact(script, newFileFact(t, "mallory", path, []byte(secretHeader))).isCached)
 }

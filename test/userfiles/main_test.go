@@ -20,6 +20,7 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/clientagent"
 	"allstop/internal/command"
+	"allstop/internal/facts"
 	"allstop/internal/pb"
 	"allstop/internal/userfiles"
 	"allstop/test/harness"
@@ -154,6 +155,8 @@ type job struct {
 	*userfiles.Job
 	project *project
 	script  string
+	// editHints, unless nil, lets the client claim what is not true of its machine.
+	editHints func(*pb.FileHints)
 }
 
 // beginJob replaces SRC in script with the source directory. A script with " -c " is a compilation to out.o.
@@ -172,7 +175,7 @@ func (p *project) beginJob(script string, adjustments ...func(*userfiles.JobConf
 	for _, adjust := range adjustments {
 		adjust(&config)
 	}
-	return &job{p.server.BeginJob(config), p, script}
+	return &job{Job: p.server.BeginJob(config), project: p, script: script}
 }
 
 // outcome is that of one run.
@@ -187,6 +190,12 @@ func (j *job) startRun() {
 	p := j.project
 	hints, err := j.EncodeHints()
 	require.NoError(p, err)
+	if j.editHints != nil {
+		decoded := &pb.FileHints{}
+		require.NoError(p, facts.DecodeMessage(hints, decoded))
+		j.editHints(decoded)
+		hints = facts.EncodeMessage(decoded)
+	}
 	env, labels := starlark.NewDict(0), starlark.NewDict(0)
 	for _, entry := range p.env {
 		name, value, _ := strings.Cut(entry, "=")
