@@ -1,0 +1,94 @@
+//go:build linux
+
+package upgrade_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+// buildDirectoryArchive has a project with two build directories of the release at commit 0962a31. The build in "out" succeeded.
+// So did that in "failed", and then a second one with other flags wrote two outputs and failed.
+const buildDirectoryArchive = "testdata/0962a31-ninja.tar.gz"
+
+// runInProject runs script with directory mounted at /mnt, because the state of a build directory has absolute paths.
+// The script finds the binary in $allstop and the archive in $archive.
+func runInProject(t *testing.T, directory, script string) string {
+	t.Helper()
+	arguments := []string{"--mount"}
+	if os.Geteuid() != 0 {
+		arguments = append(arguments, "--map-root-user")
+	}
+	if output, err := exec.Command("unshare", append(arguments, "true")...).CombinedOutput(); err != nil {
+		t.Skipf("this host refuses mount namespaces: %v: %s", err, output)
+	}
+	archive, err := filepath.Abs(buildDirectoryArchive)
+	require.NoError(t, err)
+	command := exec.CommandContext(harness.NewContext(t), "unshare", append(arguments, "sh", "-ec", `mount --bind "$0" /mnt; cd /mnt; `+script, directory)...)
+	command.Env = append(harness.NewCommand(t.Context()).Env, "allstop="+harness.GetBinary(), "archive="+archive)
+	return harness.RunCommand(t, command).RequireSuccess(t)
+}
+
+func TestWriteBuildDirectoryFixture(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("give -released-binary to write the fixture")
+	}
+	runInProject(t, harness.CreateSearchableDirectory(t), `mkdir -p project/out project/failed; cd project
+echo 'const char *text = HEADER FLAG;' > main.c; echo '#define HEADER "old"' > text.h
+cat > out/build.ninja <<'END'
+rule preprocess
+  command = cc -E -P -nostdinc -DFLAG=A -include ../text.h -MD -MF $out.d $in -o $out
+  depfile = $out.d
+  deps = gcc
+rule copy
+  command = cmp -s $in $out || cp $in $out
+  restat = 1
+rule check
+  command = grep -q A $in && touch $out
+build main.i: preprocess ../main.c
+build copy: copy main.i
+build checked: check copy
+END
+cp out/build.ninja failed; "$allstop" ninja -C out; "$allstop" ninja -C failed
+sed -i s/FLAG=A/FLAG=B/ failed/build.ninja; "$allstop" ninja -C failed && exit 1
+tar --format=posix -czf "$archive" -C /mnt project`)
+}
+
+func TestReleasedBuildDirectoryKeepsWorking(t *testing.T) {
+	t.Parallel()
+	const oldResult, newResult = "const char *text = \"old\" A;\n", "const char *text = \"new\" A;\n"
+	for name, scenario := range map[string]struct{ directory, edit, expected string }{
+		"unchanged":      {"out", "true", oldResult},
+		"editedHeader":   {"out", "sed -i s/old/new/ text.h", newResult},
+		"removedOutput":  {"out", "rm out/main.i", oldResult},
+		"revertedFlags":  {"failed", "sed -i s/FLAG=B/FLAG=A/ failed/build.ninja", oldResult},
+		"ninjaRanBefore": {"out", "sed -i s/old/new/ text.h; ninja -C out", newResult},
+	} {
+		for _, usesPool := range []bool{false, true} {
+			t.Run(name+map[bool]string{false: "/local", true: "/pool"}[usesPool], func(t *testing.T) {
+				t.Parallel()
+				if _, err := exec.LookPath("ninja"); err != nil {
+					t.Skip("ninja is not installed; .ci/run installs it")
+				}
+				directory, build := harness.CreateSearchableDirectory(t), `"$allstop" ninja -C project/`+scenario.directory
+				if usesPool {
+					build += " --config '" + harness.BorrowCluster(t).ConfigPath + "'"
+				}
+				runInProject(t, directory, `tar --no-same-owner -xf "$archive"; cd project; `+scenario.edit)
+				output := runInProject(t, directory, build)
+				if name == "unchanged" {
+					require.Contains(t, output, "no work to do")
+				}
+				require.Equal(t, scenario.expected, runInProject(t, directory, "cat project/"+scenario.directory+"/copy"))
+				require.Contains(t, runInProject(t, directory, build), "no work to do")
+				require.Contains(t, runInProject(t, directory, "ninja -n -C project/"+scenario.directory), "no work to do")
+			})
+		}
+	}
+}
