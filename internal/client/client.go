@@ -43,7 +43,14 @@ func New(config *Config) (*Client, error) {
 }
 
 // Clone returns a client with its own connections, on which the transfers of c cause no delay.
-func (c *Client) Clone() (*Client, error) { return New(c.config) }
+// If c has reached the pool, the clone takes a failure to connect for an outage, and not for a wrong address.
+func (c *Client) Clone() (*Client, error) {
+	clone, err := New(c.config)
+	if err == nil {
+		clone.router.hasContact.Store(c.router.hasContact.Load())
+	}
+	return clone, err
+}
 
 // Close closes all connections.
 func (c *Client) Close() { c.dialer.Close() }

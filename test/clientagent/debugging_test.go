@@ -72,7 +72,8 @@ func TestFrozenCommandCanBeInspected(t *testing.T) {
 	b.runOnBuild("dump", "--output", b.getPath("dump"))
 	requireSleeper(t, b.runDebugger(getInspectionInput(sleeper), "--core", b.getPath("dump")))
 	b.runOnBuild("inspect", "--html", b.getPath("report.html"))
-	require.Contains(t, b.readFile("report.html"), "nanosleep")
+	// The page details one of the two threads, which have the same Starlark stack.
+	require.True(t, strings.Contains(b.readFile("report.html"), "__libc_start_main"), "the page has no native frame")
 
 	require.Equal(t, b.directory+"\n", b.runOnBuild("shell", sleeper, "--", "pwd"))
 	require.Contains(t, b.RunAllstop("export", b.id, sleeper, "--output-directory", t.TempDir()).Stderr, "nothing to export")
