@@ -151,14 +151,7 @@ func readInterpreter(name string) string {
 		words := strings.TrimLeft(line, " \t") + " "
 		return words[:strings.IndexAny(words, " \t\n\x00")]
 	}
-	// elf.NewFile would also read all sections, and is not meant for untrusted files.
-	var program elf.Header64
-	if _, err := binary.Decode(header, binary.NativeEndian, &program); err != nil || !bytes.HasPrefix(header, []byte(elf.ELFMAG)) {
-		return ""
-	}
-	segments := make([]elf.Prog64, program.Phnum)
-	_ = binary.Read(io.NewSectionReader(file, int64(program.Phoff), int64(binary.Size(segments))), binary.NativeEndian, segments)
-	for _, segment := range segments {
+	for _, segment := range readSegments(file, header) {
 		if segment.Type == uint32(elf.PT_INTERP) {
 			content := make([]byte, min(segment.Filesz, maxPathSize))
 			_, _ = file.ReadAt(content, int64(segment.Off))
@@ -167,4 +160,30 @@ func readInterpreter(name string) string {
 		}
 	}
 	return ""
+}
+
+// readSegments returns nil unless file, which begins with header, is an ELF file. elf.NewFile would also read
+// all sections, and is not meant for untrusted files.
+func readSegments(file io.ReaderAt, header []byte) (segments []elf.Prog64) {
+	// A segment that cannot be read stays zero, and header is long enough for both classes.
+	readTable := func(offset uint64, table any) {
+		_ = binary.Read(io.NewSectionReader(file, int64(offset), int64(binary.Size(table))), binary.NativeEndian, table)
+	}
+	switch {
+	case !bytes.HasPrefix(header, []byte(elf.ELFMAG)):
+	case elf.Class(header[elf.EI_CLASS]) == elf.ELFCLASS32:
+		var program elf.Header32
+		_, _ = binary.Decode(header, binary.NativeEndian, &program)
+		narrowSegments := make([]elf.Prog32, program.Phnum)
+		readTable(uint64(program.Phoff), narrowSegments)
+		for _, segment := range narrowSegments {
+			segments = append(segments, elf.Prog64{Type: segment.Type, Off: uint64(segment.Off), Filesz: uint64(segment.Filesz)})
+		}
+	default:
+		var program elf.Header64
+		_, _ = binary.Decode(header, binary.NativeEndian, &program)
+		segments = make([]elf.Prog64, program.Phnum)
+		readTable(program.Phoff, segments)
+	}
+	return segments
 }

@@ -20,6 +20,7 @@ import (
 
 	"allstop/internal/facts"
 	"allstop/internal/filetree"
+	"allstop/internal/intercept"
 	"allstop/internal/pb"
 )
 
@@ -66,8 +67,8 @@ type treeKey struct {
 	kind   pb.ArtifactKind
 }
 
-var errNotIsolated = errors.New("this node cannot show a command its source and build directories, because it cannot create " +
-	"namespaces; run the agent as root with CAP_SYS_ADMIN, or allow it user namespaces")
+var errNotIsolated = fmt.Errorf("%w, or show it its source and build directories, because it cannot create "+
+	"namespaces; run the agent as root with CAP_SYS_ADMIN, or allow it user namespaces", intercept.ErrUnavailable)
 
 // NewStore returns an empty Store.
 func (s *Service) NewStore(config Config) *Store {
