@@ -23,6 +23,7 @@ import (
 	"allstop/internal/facts"
 	"allstop/internal/limits"
 	"allstop/internal/membership"
+	"allstop/internal/mesh"
 	"allstop/internal/pb"
 	"allstop/internal/transport"
 )
@@ -43,6 +44,8 @@ type Config struct {
 	NodeName  string
 	Artifacts *artifact.Service
 	Peers     *transport.Peers
+	// Mesh may be nil if the pool has no other node.
+	Mesh *mesh.Mesh
 	// ListNodes is as in artifact.Pool.
 	ListNodes func() []*pb.NodeStatus
 }
@@ -50,8 +53,9 @@ type Config struct {
 // Cache is one node's access to the cache, and its part of it. It is safe for concurrent use.
 type Cache struct {
 	pb.UnimplementedActionCacheServiceServer
-	config Config
-	disk   *disk
+	config      Config
+	disk        *disk
+	routedCalls *routedCalls
 	// recordLocks is indexed by the first byte of a key.
 	recordLocks [256]sync.RWMutex
 }
@@ -62,7 +66,11 @@ func Open(config Config) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open action cache %s: %w", config.Directory, err)
 	}
-	return &Cache{config: config, disk: opened}, nil
+	c := &Cache{config: config, disk: opened}
+	if config.Mesh != nil {
+		c.routedCalls = newRoutedCalls(config.Mesh, c)
+	}
+	return c, nil
 }
 
 // ReclaimSpace evicts half of this node's part.
@@ -203,8 +211,13 @@ func callNode[Request, Response any](
 	if !slices.ContainsFunc(c.config.ListNodes(), func(node *pb.NodeStatus) bool { return node.Record.Peer.Name == name && !isDead(node) }) {
 		return nil, errors.New("the node is dead")
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(verifiedSize/verifiedBytesPerSecond)*time.Second)
+	verificationTime := time.Duration(verifiedSize/verifiedBytesPerSecond) * time.Second
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+verificationTime)
 	defer cancel()
+	response := new(Response)
+	if isAnswered, err := c.routedCalls.callNode(ctx, name, newCall(request), routedTimeout+verificationTime, any(response).(message)); isAnswered {
+		return response, err
+	}
 	return transport.CallNode(ctx, c.config.Peers, name, func(ctx context.Context, connection grpc.ClientConnInterface) (*Response, error) {
 		return callRemotely(pb.NewActionCacheServiceClient(connection), ctx, request)
 	})

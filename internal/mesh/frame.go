@@ -19,6 +19,8 @@ const (
 	ProtocolEventLog
 	// ProtocolReferrals carries the questions which node to read an artifact from, and their answers.
 	ProtocolReferrals
+	// ProtocolCache carries the small calls of the action cache, and their responses.
+	ProtocolCache
 	// protocolShortcut asks for a shortcut, and carries the address to dial.
 	protocolShortcut
 	protocolCount

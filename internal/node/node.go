@@ -176,7 +176,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	}
 	n.shared.Cache, err = actioncache.Open(actioncache.Config{
 		Directory: filepath.Join(config.DataDirectory, "cache"),
-		Capacity:  min(int64(config.CacheSizeMiB)<<20, cacheLimit), NodeName: self.Name, Artifacts: n.artifacts, Peers: peers, ListNodes: n.agent.ListNodes,
+		Capacity:  min(int64(config.CacheSizeMiB)<<20, cacheLimit), NodeName: self.Name, Artifacts: n.artifacts, Peers: peers, Mesh: n.mesh, ListNodes: n.agent.ListNodes,
 	})
 	if err != nil {
 		return err

@@ -649,6 +649,149 @@ func (x *OutputClaim) GetArtifacts() []*ArtifactRef {
 	return nil
 }
 
+// CacheCall is a request to ActionCacheService, or its response, as a frame that routers carry.
+type CacheCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Absent in a response.
+	//
+	// Types that are valid to be assigned to Request:
+	//
+	//	*CacheCall_ListEntries
+	//	*CacheCall_AddEntry
+	//	*CacheCall_ClaimOutputs
+	Request  isCacheCall_Request `protobuf_oneof:"request"`
+	Response []byte              `protobuf:"bytes,5,opt,name=response,proto3" json:"response,omitempty"`
+	// The gRPC status of a call that has failed.
+	Code  uint32 `protobuf:"varint,6,opt,name=code,proto3" json:"code,omitempty"`
+	Error string `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	// The caller must repeat the call directly.
+	IsTooLarge    bool `protobuf:"varint,8,opt,name=is_too_large,json=isTooLarge,proto3" json:"is_too_large,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheCall) Reset() {
+	*x = CacheCall{}
+	mi := &file_allstop_v1_cache_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheCall) ProtoMessage() {}
+
+func (x *CacheCall) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_cache_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheCall.ProtoReflect.Descriptor instead.
+func (*CacheCall) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_cache_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CacheCall) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CacheCall) GetRequest() isCacheCall_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *CacheCall) GetListEntries() *ListEntriesRequest {
+	if x != nil {
+		if x, ok := x.Request.(*CacheCall_ListEntries); ok {
+			return x.ListEntries
+		}
+	}
+	return nil
+}
+
+func (x *CacheCall) GetAddEntry() *AddEntryRequest {
+	if x != nil {
+		if x, ok := x.Request.(*CacheCall_AddEntry); ok {
+			return x.AddEntry
+		}
+	}
+	return nil
+}
+
+func (x *CacheCall) GetClaimOutputs() *OutputClaim {
+	if x != nil {
+		if x, ok := x.Request.(*CacheCall_ClaimOutputs); ok {
+			return x.ClaimOutputs
+		}
+	}
+	return nil
+}
+
+func (x *CacheCall) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *CacheCall) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *CacheCall) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *CacheCall) GetIsTooLarge() bool {
+	if x != nil {
+		return x.IsTooLarge
+	}
+	return false
+}
+
+type isCacheCall_Request interface {
+	isCacheCall_Request()
+}
+
+type CacheCall_ListEntries struct {
+	ListEntries *ListEntriesRequest `protobuf:"bytes,2,opt,name=list_entries,json=listEntries,proto3,oneof"`
+}
+
+type CacheCall_AddEntry struct {
+	AddEntry *AddEntryRequest `protobuf:"bytes,3,opt,name=add_entry,json=addEntry,proto3,oneof"`
+}
+
+type CacheCall_ClaimOutputs struct {
+	ClaimOutputs *OutputClaim `protobuf:"bytes,4,opt,name=claim_outputs,json=claimOutputs,proto3,oneof"`
+}
+
+func (*CacheCall_ListEntries) isCacheCall_Request() {}
+
+func (*CacheCall_AddEntry) isCacheCall_Request() {}
+
+func (*CacheCall_ClaimOutputs) isCacheCall_Request() {}
+
 var File_allstop_v1_cache_proto protoreflect.FileDescriptor
 
 const file_allstop_v1_cache_proto_rawDesc = "" +
@@ -695,7 +838,18 @@ const file_allstop_v1_cache_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\v2\x17.allstop.v1.PackedEntryR\x05entry\"Z\n" +
 	"\vOutputClaim\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x125\n" +
-	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts*\xbd\x01\n" +
+	"\tartifacts\x18\x02 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"\xcf\x02\n" +
+	"\tCacheCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12C\n" +
+	"\flist_entries\x18\x02 \x01(\v2\x1e.allstop.v1.ListEntriesRequestH\x00R\vlistEntries\x12:\n" +
+	"\tadd_entry\x18\x03 \x01(\v2\x1b.allstop.v1.AddEntryRequestH\x00R\baddEntry\x12>\n" +
+	"\rclaim_outputs\x18\x04 \x01(\v2\x17.allstop.v1.OutputClaimH\x00R\fclaimOutputs\x12\x1a\n" +
+	"\bresponse\x18\x05 \x01(\fR\bresponse\x12\x12\n" +
+	"\x04code\x18\x06 \x01(\rR\x04code\x12\x14\n" +
+	"\x05error\x18\a \x01(\tR\x05error\x12 \n" +
+	"\fis_too_large\x18\b \x01(\bR\n" +
+	"isTooLargeB\t\n" +
+	"\arequest*\xbd\x01\n" +
 	"\rTraceStepKind\x12\x1f\n" +
 	"\x1bTRACE_STEP_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17TRACE_STEP_KIND_LISTING\x10\x01\x12\x18\n" +
@@ -721,7 +875,7 @@ func file_allstop_v1_cache_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_cache_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_allstop_v1_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_allstop_v1_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_allstop_v1_cache_proto_goTypes = []any{
 	(TraceStepKind)(0),         // 0: allstop.v1.TraceStepKind
 	(*Dependency)(nil),         // 1: allstop.v1.Dependency
@@ -733,32 +887,36 @@ var file_allstop_v1_cache_proto_goTypes = []any{
 	(*ListEntriesRequest)(nil), // 7: allstop.v1.ListEntriesRequest
 	(*AddEntryRequest)(nil),    // 8: allstop.v1.AddEntryRequest
 	(*OutputClaim)(nil),        // 9: allstop.v1.OutputClaim
-	(*CommandResult)(nil),      // 10: allstop.v1.CommandResult
-	(*FileFact)(nil),           // 11: allstop.v1.FileFact
-	(*ArtifactRef)(nil),        // 12: allstop.v1.ArtifactRef
-	(*Empty)(nil),              // 13: allstop.v1.Empty
+	(*CacheCall)(nil),          // 10: allstop.v1.CacheCall
+	(*CommandResult)(nil),      // 11: allstop.v1.CommandResult
+	(*FileFact)(nil),           // 12: allstop.v1.FileFact
+	(*ArtifactRef)(nil),        // 13: allstop.v1.ArtifactRef
+	(*Empty)(nil),              // 14: allstop.v1.Empty
 }
 var file_allstop_v1_cache_proto_depIdxs = []int32{
 	1,  // 0: allstop.v1.CacheEntry.dependencies:type_name -> allstop.v1.Dependency
-	10, // 1: allstop.v1.CacheEntry.result:type_name -> allstop.v1.CommandResult
+	11, // 1: allstop.v1.CacheEntry.result:type_name -> allstop.v1.CommandResult
 	3,  // 2: allstop.v1.CacheEntry.shared_run:type_name -> allstop.v1.SharedRun
 	4,  // 3: allstop.v1.SharedRun.trace:type_name -> allstop.v1.Trace
-	11, // 4: allstop.v1.SharedRun.changes:type_name -> allstop.v1.FileFact
+	12, // 4: allstop.v1.SharedRun.changes:type_name -> allstop.v1.FileFact
 	0,  // 5: allstop.v1.Trace.kinds:type_name -> allstop.v1.TraceStepKind
 	6,  // 6: allstop.v1.CacheRecord.entries:type_name -> allstop.v1.PackedEntry
 	6,  // 7: allstop.v1.AddEntryRequest.entry:type_name -> allstop.v1.PackedEntry
-	12, // 8: allstop.v1.OutputClaim.artifacts:type_name -> allstop.v1.ArtifactRef
-	7,  // 9: allstop.v1.ActionCacheService.ListEntries:input_type -> allstop.v1.ListEntriesRequest
-	8,  // 10: allstop.v1.ActionCacheService.AddEntry:input_type -> allstop.v1.AddEntryRequest
-	9,  // 11: allstop.v1.ActionCacheService.ClaimOutputs:input_type -> allstop.v1.OutputClaim
-	5,  // 12: allstop.v1.ActionCacheService.ListEntries:output_type -> allstop.v1.CacheRecord
-	13, // 13: allstop.v1.ActionCacheService.AddEntry:output_type -> allstop.v1.Empty
-	9,  // 14: allstop.v1.ActionCacheService.ClaimOutputs:output_type -> allstop.v1.OutputClaim
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 8: allstop.v1.OutputClaim.artifacts:type_name -> allstop.v1.ArtifactRef
+	7,  // 9: allstop.v1.CacheCall.list_entries:type_name -> allstop.v1.ListEntriesRequest
+	8,  // 10: allstop.v1.CacheCall.add_entry:type_name -> allstop.v1.AddEntryRequest
+	9,  // 11: allstop.v1.CacheCall.claim_outputs:type_name -> allstop.v1.OutputClaim
+	7,  // 12: allstop.v1.ActionCacheService.ListEntries:input_type -> allstop.v1.ListEntriesRequest
+	8,  // 13: allstop.v1.ActionCacheService.AddEntry:input_type -> allstop.v1.AddEntryRequest
+	9,  // 14: allstop.v1.ActionCacheService.ClaimOutputs:input_type -> allstop.v1.OutputClaim
+	5,  // 15: allstop.v1.ActionCacheService.ListEntries:output_type -> allstop.v1.CacheRecord
+	14, // 16: allstop.v1.ActionCacheService.AddEntry:output_type -> allstop.v1.Empty
+	9,  // 17: allstop.v1.ActionCacheService.ClaimOutputs:output_type -> allstop.v1.OutputClaim
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_cache_proto_init() }
@@ -769,13 +927,18 @@ func file_allstop_v1_cache_proto_init() {
 	file_allstop_v1_build_api_proto_init()
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_user_files_proto_init()
+	file_allstop_v1_cache_proto_msgTypes[9].OneofWrappers = []any{
+		(*CacheCall_ListEntries)(nil),
+		(*CacheCall_AddEntry)(nil),
+		(*CacheCall_ClaimOutputs)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_cache_proto_rawDesc), len(file_allstop_v1_cache_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
