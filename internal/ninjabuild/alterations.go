@@ -13,6 +13,8 @@ import (
 // An edge is out of date if someone has altered one of its watched outputs. Running it again destroys that change,
 // which Ninja would keep, so only files that the edge has created in the build directory are watched.
 
+const wasAltered = " was altered"
+
 // selectWatchedOutputs returns jobRun.isWatched.
 func (s *scan) selectWatchedOutputs(edge *ninja.Edge) []bool {
 	isWatched := make([]bool, len(edge.Outputs))
@@ -35,15 +37,19 @@ func getOutputPath(edge *ninja.Edge, output *pb.NinjaOutput) string {
 	return convertToString(output.Path)
 }
 
+func newWatchedFile(name []byte, status fileStatus, contentHash uint64) *pb.NinjaOutput {
+	return &pb.NinjaOutput{Path: name, Size: status.size, TimeNs: status.time, ChangeTimeNs: status.changeTime, ContentHash: contentHash}
+}
+
 // appendWatchedFiles appends an output that is a regular file, or the regular files below one that is a directory.
 func (d *directory) appendWatchedFiles(outputs []*pb.NinjaOutput, name string, status fileStatus) []*pb.NinjaOutput {
 	if status.kind == kindRegular {
-		return append(outputs, &pb.NinjaOutput{Path: []byte(name), Size: status.size, TimeNs: status.time, ContentHash: d.hashContent(name, status)})
+		return append(outputs, newWatchedFile([]byte(name), status, d.hashContent(name, status)))
 	}
 	if status.kind == kindDirectory {
 		d.walkFiles(name, func(name string, _ fs.DirEntry) {
 			if status := d.statLink(name); status.kind == kindRegular {
-				outputs = append(outputs, &pb.NinjaOutput{Path: []byte(name), Size: status.size, TimeNs: status.time})
+				outputs = append(outputs, newWatchedFile([]byte(name), status, 0))
 			}
 		})
 	}
@@ -54,17 +60,18 @@ func (d *directory) appendWatchedFiles(outputs []*pb.NinjaOutput, name string, s
 // altered output, or "". getStatus returns the present status of an output.
 func (s *scan) acceptAlterations(edge *ninja.Edge, run *pb.NinjaRun, getStatus func(*ninja.Node) fileStatus, isAccepted func(name string, status fileStatus) bool) (altered string) {
 	isChanged := false
-	for _, output := range run.Outputs {
+	for index, output := range run.Outputs {
 		node := edge.Outputs[0]
 		if len(output.Path) > 0 {
 			node = s.graph.AddNode(convertToString(output.Path))
 		}
 		status := getStatus(node)
-		if status.size == output.Size && status.time == output.TimeNs {
+		// The change time alone proves nothing, because a copy of the directory or a new hard link also sets it.
+		if status.size == output.Size && status.time == output.TimeNs && (status.changeTime == output.ChangeTimeNs || output.ContentHash == 0) {
 			continue
 		}
 		if hash := s.files.hashContent(node.Path, status); hash != 0 && hash == output.ContentHash || isAccepted(node.Path, status) {
-			output.Size, output.TimeNs, output.ContentHash, isChanged = status.size, status.time, hash, true
+			run.Outputs[index], isChanged = newWatchedFile(output.Path, status, hash), true
 		} else if altered == "" {
 			altered = node.Path
 		}
@@ -86,7 +93,7 @@ func (s *scan) findAlteredOutput(edge *ninja.Edge, run *pb.NinjaRun) string {
 		return !s.hasBegun && s.state.file.status.time < status.changeTime && status.changeTime <= s.logs.buildFile.status.time
 	}
 	if altered := s.acceptAlterations(edge, run, getStatus, precedesNinja); altered != "" {
-		return "output " + altered + " was altered"
+		return "output " + altered + wasAltered
 	}
 	return ""
 }
@@ -97,57 +104,86 @@ func (s *scan) saveAcceptedOutputs() error {
 	return s.state.appendRuns(runs...)
 }
 
-// acceptAlterationsByJobs accepts what later edges have done to earlier outputs, as strip does, or both would run in every build.
-// Local commands are not observed, so it assumes that a job has changed a file if it ran at that time, and names or needs the file.
-func (r *scheduler) acceptAlterationsByJobs() error {
-	if r.files.isStateReadOnly {
+// attribution decides whether a job of a plan has changed a file. Local commands are not observed, so it goes by time.
+type attribution struct {
+	*scan
+	jobs []*task
+	// neededEdges caches, for a job, the edges that it needs directly or not.
+	neededEdges map[*task]map[*ninja.Edge]bool
+}
+
+// acceptChangesByJobs accepts what later edges have done to the files of earlier ones, as strip does, or both would run in every build.
+func (s *scan) acceptChangesByJobs() error {
+	if s.files.isStateReadOnly {
 		return nil
 	}
-	jobs := slices.DeleteFunc(slices.Clone(r.tasks), func(t *task) bool { return t.run == nil || t.run.endTime.IsZero() })
-	statuses := make([]fileStatus, len(r.graph.Nodes))
-	forEachChunk(len(statuses), func(start, end int) {
-		for index, node := range r.graph.Nodes[start:end] {
-			if node.Producer != nil {
-				statuses[start+index] = r.files.statFile(node.Path)
-			}
+	a := attribution{scan: s, neededEdges: map[*task]map[*ninja.Edge]bool{}}
+	for _, t := range s.tasks {
+		if t.run != nil && !t.run.endTime.IsZero() {
+			a.jobs = append(a.jobs, t)
+			s.acceptRecurringChange(t)
 		}
-	})
+	}
+	statuses := s.files.statNodes(s.graph.Nodes)
+	s.finalStatuses = statuses
 	getStatus := func(node *ninja.Node) fileStatus {
-		if node.Producer != nil {
+		if node.Index < len(statuses) {
 			return statuses[node.Index]
 		}
-		return r.files.statFile(node.Path)
+		return s.files.statFile(node.Path)
 	}
-	neededEdges := map[*task]map[*ninja.Edge]bool{}
-	for _, edge := range r.graph.Edges {
-		run := r.state.findRun(edge.GetName(), r.logs.build)
-		if run == nil {
-			continue
+	for _, edge := range s.graph.Edges {
+		if run := s.state.findRun(edge, s.logs.build); run != nil {
+			s.acceptAlterations(edge, run, getStatus, func(name string, status fileStatus) bool { return a.isChangedByJob(edge, name, status) })
 		}
-		r.acceptAlterations(edge, run, getStatus, func(name string, status fileStatus) bool {
-			// A removal changes the directory.
-			for directory := name; !status.exists(); status = r.files.statFile(directory) {
-				if directory = path.Dir(directory); directory == path.Dir(directory) {
-					return false
-				}
-			}
-			var candidates []*task
-			for _, t := range jobs {
-				if t.Edge != edge && t.run.job.StartTime.UnixNano() <= status.changeTime && status.changeTime <= t.run.endTime.UnixNano() {
-					candidates = append(candidates, t)
-				}
-			}
-			return slices.ContainsFunc(candidates, func(t *task) bool { return strings.Contains(t.run.job.Command, path.Base(name)) }) ||
-				slices.ContainsFunc(candidates, func(t *task) bool {
-					if neededEdges[t] == nil {
-						neededEdges[t] = map[*ninja.Edge]bool{}
-						r.addNeededEdges(t.Edge, neededEdges[t])
-					}
-					return neededEdges[t][edge]
-				})
-		})
 	}
-	return r.saveAcceptedOutputs()
+	return s.saveAcceptedOutputs()
+}
+
+// isChangedByJob reports whether, when the output name of producer got its status, a job was running that names it or needs it.
+// If the job has it as a direct input without naming it, one repair tells: that runs the job again, which then repeats its change.
+func (a *attribution) isChangedByJob(producer *ninja.Edge, name string, status fileStatus) bool {
+	// A removal changes the directory.
+	for directory := name; !status.exists() && directory != path.Dir(directory); {
+		directory = path.Dir(directory)
+		status = a.files.statFile(directory)
+	}
+	var candidates []*task
+	for _, t := range a.jobs {
+		if t.Edge != producer && t.run.job.StartTime.UnixNano() <= status.changeTime && status.changeTime <= t.run.endTime.UnixNano() {
+			if candidates = append(candidates, t); containsWord(t.run.job.Command, path.Base(name)) {
+				return true
+			}
+		}
+	}
+	producerTask := a.edges[producer.Index].task
+	isRepaired := producerTask != nil && producerTask.run != nil && strings.HasSuffix(producerTask.run.job.Reason, wasAltered)
+	return slices.ContainsFunc(candidates, func(t *task) bool {
+		if slices.ContainsFunc(slices.Concat(t.Inputs, t.ImplicitInputs), func(input *ninja.Node) bool { return input.Path == name }) {
+			return isRepaired
+		}
+		if a.neededEdges[t] == nil {
+			a.neededEdges[t] = map[*ninja.Edge]bool{}
+			a.addNeededEdges(t.Edge, a.neededEdges[t])
+		}
+		return a.neededEdges[t][producer]
+	})
+}
+
+// containsWord reports whether word occurs in command between characters that are not part of file names.
+func containsWord(command, word string) bool {
+	isBoundary := func(index int) bool {
+		return index < 0 || index >= len(command) || strings.IndexByte(" \t\n/'\"=<>;&|(),:", command[index]) >= 0
+	}
+	for start := 0; ; start++ {
+		offset := strings.Index(command[start:], word)
+		if offset < 0 {
+			return false
+		}
+		if start += offset; isBoundary(start-1) && isBoundary(start+len(word)) {
+			return true
+		}
+	}
 }
 
 func (s *scan) addNeededEdges(edge *ninja.Edge, isNeeded map[*ninja.Edge]bool) {

@@ -90,6 +90,8 @@ type build struct {
 	dyndepUsers map[*ninja.Node][]*ninja.Edge
 	// graphSources has the manifests and dyndep files that were read.
 	graphSources observations
+	// finalStatuses, if set, has the statuses of a prefix of the nodes at the end of the last plan, for the next scan.
+	finalStatuses []fileStatus
 }
 
 // RunBuild brings the manifest and then the targets up to date. If executor is nil, a LocalExecutor runs the commands.
@@ -236,7 +238,7 @@ func (e *RegenerationError) Error() string {
 func (e *RegenerationError) Unwrap() error { return e.Cause }
 
 func (b *build) parseManifest() (err error) {
-	b.graphSources = observations{}
+	b.graphSources, b.finalStatuses = observations{}, nil
 	b.graph, err = ninja.ParseManifest(b.File, func(file string) (string, error) { return b.files.readText(file, &b.graphSources) })
 	if err != nil {
 		return err

@@ -127,7 +127,8 @@ type Result struct {
 	// Duration, unless zero, is how long the command took without waiting for a slot. It orders the next build.
 	Duration time.Duration
 	// UsedPaths and MissedPaths are the absolute paths that a remote command found and did not find. The edge is out of
-	// date once one of them changes. The engine ignores the job's own outputs, depfile and response file among them.
+	// date once one of them changes. They leave out what the command has changed, except that the engine ignores the job's own
+	// outputs, depfile and response file. A used path with a final slash stands for the names in a directory.
 	UsedPaths, MissedPaths []string
 }
 

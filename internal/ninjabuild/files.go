@@ -18,6 +18,8 @@ import (
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
+
+	"allstop/internal/ninja"
 )
 
 type fileKind uint8
@@ -41,13 +43,14 @@ type fileStatus struct {
 	time, changeTime, size int64
 	inode                  uint64
 	// errno is set if the path cannot be examined, in which case it counts as missing.
-	errno uint16
-	kind  fileKind
+	errno       uint16
+	permissions uint16
+	kind        fileKind
 }
 
 func (s fileStatus) exists() bool { return s.kind != kindMissing }
 
-// computeSignature returns a hash of all fields.
+// computeSignature returns a hash that any change of the file alters.
 func (s fileStatus) computeSignature() uint64 {
 	return mixHash(uint64(s.kind)|uint64(s.errno)<<8, uint64(s.time), uint64(s.changeTime), uint64(s.size), s.inode)
 }
@@ -116,6 +119,17 @@ func (d *directory) containsPath(name string) bool {
 func (d *directory) statFile(name string) fileStatus { return statAt(d.descriptor, name, true) }
 
 func (d *directory) statLink(name string) fileStatus { return statAt(d.descriptor, name, false) }
+
+// statNodes is statFile for each of nodes, in parallel.
+func (d *directory) statNodes(nodes []*ninja.Node) []fileStatus {
+	statuses := make([]fileStatus, len(nodes))
+	forEachChunk(len(nodes), func(start, end int) {
+		for index := start; index < end; index++ {
+			statuses[index] = d.statFile(nodes[index].Path)
+		}
+	})
+	return statuses
+}
 
 func (d *directory) createParent(name string) error {
 	if parent := path.Dir(name); parent != "." && !d.statFile(parent).exists() {

@@ -315,7 +315,7 @@ func (r *scheduler) settlePlan() error {
 		}
 	}
 	r.clock.waitForTick()
-	return errors.Join(append(errs, r.acceptAlterationsByJobs())...)
+	return errors.Join(append(errs, r.acceptChangesByJobs())...)
 }
 
 // fileClock reads the time of the file system from Ninja's lock file, which exists while a plan runs.

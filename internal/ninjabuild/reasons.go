@@ -2,16 +2,24 @@ package ninjabuild
 
 import (
 	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"allstop/internal/ninja"
 	"allstop/internal/pb"
 )
 
-// changedDuringRun ends the reason about an input that is newer than the start of the command, but not than its outputs.
-const changedDuringRun = " changed while the command ran"
+// The ends of reasons that begin with a path.
+const (
+	// changedDuringRun is for an input that is newer than the start of the command, but not than its outputs.
+	changedDuringRun = " changed while the command ran"
+	hasChanged       = " changed"
+)
 
 // versionState is what a scan knows about one of state.versions.
 type versionState struct {
@@ -30,11 +38,19 @@ type reasonState struct {
 }
 
 // computeFingerprint returns pb.NinjaPathVersion.fingerprint.
-func computeFingerprint(status fileStatus) uint64 {
+func (d *directory) computeFingerprint(name string, status fileStatus) uint64 {
+	if status.kind == kindDirectory && strings.HasSuffix(name, "/") {
+		entries, _ := os.ReadDir(d.resolvePath(name)) // An unreadable directory counts as empty.
+		fingerprint := uint64(kindDirectory)
+		for _, entry := range entries {
+			fingerprint = mixHash(fingerprint, xxhash.Sum64String(entry.Name()))
+		}
+		return fingerprint
+	}
 	if status.kind == kindMissing || status.kind == kindDirectory {
 		return uint64(status.kind)
 	}
-	return mixHash(uint64(status.kind), uint64(status.size), uint64(status.time))
+	return mixHash(uint64(status.kind), uint64(status.permissions), uint64(status.size), uint64(status.time))
 }
 
 func (s *scan) examineVersions() {
@@ -48,7 +64,7 @@ func (s *scan) examineVersions() {
 
 // findFurtherReason returns why edge, which Ninja would not run, is out of date, or "". newestInput may be nil.
 func (s *scan) findFurtherReason(edge *ninja.Edge, newestInput *ninja.Node) string {
-	run := s.state.findRun(edge.GetName(), s.logs.build)
+	run := s.state.findRun(edge, s.logs.build)
 	if run == nil {
 		return ""
 	}
@@ -72,7 +88,7 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 	version, state := s.state.versions[index], &s.versions[index]
 	if !state.isUsed {
 		// The manifest alone says who depends on a generated file. Meson, for example, avoids relinking that way.
-		state.isUsed, state.isChanged = true, computeFingerprint(state.status) != version.fingerprint && !s.isGenerated(version.path)
+		state.isUsed, state.isChanged = true, s.files.computeFingerprint(version.path, state.status) != version.fingerprint && !s.isGenerated(version.path)
 		if state.isChanged && version.fingerprint == 0 && s.files.statFile(version.path).kind == kindDirectory {
 			state.contents = s.listSources(version.path)
 		}
@@ -81,14 +97,14 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 	case !state.isChanged:
 		return ""
 	case version.fingerprint != 0:
-		return version.path + " changed"
+		return version.path + hasChanged
 	case state.contents == nil:
 		return version.path + " was added"
 	}
 	// Builds create many directories of search paths. One matters only if it has a file that the command has found elsewhere.
 	usedPaths := ninja.ListPaths(s.edges[edge.Index].discovered)
-	for index := range listVersionIndexes(run) {
-		if used := s.state.versions[index]; used.fingerprint != 0 {
+	for _, used := range listVersions(run, s.state.versions) {
+		if used.fingerprint != 0 {
 			usedPaths = append(usedPaths, used.path)
 		}
 	}
@@ -100,6 +116,29 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 		}
 	}
 	return ""
+}
+
+// acceptRecurringChange ends a cycle: t has run because of a path that it uses, and the plan has changed that path again.
+func (s *scan) acceptRecurringChange(t *task) {
+	name, isCandidate := strings.CutSuffix(t.run.job.Reason, hasChanged)
+	run := s.state.findRun(t.Edge, s.logs.build)
+	if !isCandidate || run == nil || !t.isFinished {
+		return
+	}
+	versions := listVersions(run, s.state.versions)
+	readVersion := func(name string) pathVersion {
+		return pathVersion{name, s.files.computeFingerprint(name, s.files.statLink(name))}
+	}
+	if index := slices.IndexFunc(versions, func(version pathVersion) bool { return version.path == name }); index < 0 || versions[index] == readVersion(name) {
+		return
+	}
+	for index, version := range versions {
+		if version.fingerprint != 0 {
+			versions[index] = readVersion(version.path)
+		}
+	}
+	s.state.setVersions(run, versions)
+	s.acceptedRuns = append(s.acceptedRuns, run)
 }
 
 // listSources returns versionState.contents.

@@ -68,11 +68,10 @@ func (b *build) newScan() *scan {
 	b.logs.addDepsNodes(b.graph)
 	s := &scan{build: b, nodes: make([]nodeState, len(b.graph.Nodes)), edges: make([]edgeState, len(b.graph.Edges))}
 	s.examineVersions()
-	forEachChunk(len(s.nodes), func(start, end int) {
-		for index := start; index < end; index++ {
-			s.nodes[index].status, s.nodes[index].hasStatus = b.files.statFile(b.graph.Nodes[index].Path), true
-		}
-	})
+	for index, status := range append(b.finalStatuses, b.files.statNodes(b.graph.Nodes[len(b.finalStatuses):])...) {
+		s.nodes[index].status, s.nodes[index].hasStatus = status, true
+	}
+	b.finalStatuses = nil
 	forEachChunk(len(s.edges), func(start, end int) {
 		for _, edge := range b.graph.Edges[start:end] {
 			if !edge.IsPhony() && s.nodes[edge.Outputs[0].Index].status.exists() {

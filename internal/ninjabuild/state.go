@@ -137,6 +137,13 @@ func listVersionIndexes(run *pb.NinjaRun) iter.Seq[uint32] {
 	}
 }
 
+func listVersions(run *pb.NinjaRun, all []pathVersion) (versions []pathVersion) {
+	for index := range listVersionIndexes(run) {
+		versions = append(versions, all[index])
+	}
+	return versions
+}
+
 // setVersions must be followed by encodeRun.
 func (s *state) setVersions(run *pb.NinjaRun, versions []pathVersion) {
 	for index := len(s.versionIndexes); index < len(s.versions); index++ {
@@ -179,13 +186,13 @@ func (s *state) appendRuns(runs ...*pb.NinjaRun) error {
 	return s.file.appendRecords([]byte(stateHeader), encoded)
 }
 
-// findRun returns nil unless the last run of output in log is one of Allstop's.
-func (s *state) findRun(output string, log *ninja.BuildLog) *pb.NinjaRun {
-	run := s.runs[output]
+// findRun returns nil unless the last run of edge in log is one of Allstop's.
+func (s *state) findRun(edge *ninja.Edge, log *ninja.BuildLog) *pb.NinjaRun {
+	run := s.runs[edge.GetName()]
 	if run == nil {
 		return nil
 	}
-	entry := log.Entries[output]
+	entry := log.Entries[edge.GetName()]
 	if entry.StartMs != run.StartMs || entry.EndMs != run.EndMs || entry.CommandHash != run.CommandHash || entry.TimeNs != run.LogTimeNs && entry.TimeNs != run.OutputTimeNs {
 		return nil
 	}
@@ -201,11 +208,7 @@ func (s *state) compactState(log *ninja.BuildLog) error {
 	s.runs, s.versions, s.versionIndexes = map[string]*pb.NinjaRun{}, nil, map[pathVersion]uint32{}
 	for _, output := range slices.Sorted(maps.Keys(runs)) {
 		if _, isLogged := log.Entries[output]; isLogged {
-			var used []pathVersion
-			for index := range listVersionIndexes(runs[output]) {
-				used = append(used, versions[index])
-			}
-			s.setVersions(runs[output], used)
+			s.setVersions(runs[output], listVersions(runs[output], versions))
 			encoded = s.encodeRun(encoded, runs[output])
 		}
 	}

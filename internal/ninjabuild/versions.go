@@ -46,12 +46,14 @@ func (c *versionCache) listVersions(files *directory, run *jobRun) (versions []p
 		}
 	}
 	for _, name := range run.result.UsedPaths {
-		if isOwn[name] {
+		// The names in the build directory depend on the order of edges.
+		isListing := strings.HasSuffix(name, "/")
+		if isOwn[name] || isListing && strings.HasPrefix(name, files.path+"/") {
 			continue
 		}
 		status := c.statLink(files, name, run)
-		version := pathVersion{name, computeFingerprint(status)}
-		if inputTime := run.getInputTime(); !status.exists() || status.kind != kindDirectory && status.changeTime > inputTime {
+		version := pathVersion{name, files.computeFingerprint(name, status)}
+		if !status.exists() || (isListing || status.kind != kindDirectory) && min(status.time, status.changeTime) > run.getInputTime() {
 			version.fingerprint = changedFingerprint
 		}
 		versions = append(versions, version)

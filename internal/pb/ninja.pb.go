@@ -227,6 +227,7 @@ type NinjaOutput struct {
 	TimeNs int64  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// XXH64, or 0 if the content was not read.
 	ContentHash   uint64 `protobuf:"fixed64,4,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	ChangeTimeNs  int64  `protobuf:"fixed64,5,opt,name=change_time_ns,json=changeTimeNs,proto3" json:"change_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,12 +290,19 @@ func (x *NinjaOutput) GetContentHash() uint64 {
 	return 0
 }
 
+func (x *NinjaOutput) GetChangeTimeNs() int64 {
+	if x != nil {
+		return x.ChangeTimeNs
+	}
+	return 0
+}
+
 // NinjaPathVersion is what a command found at a path.
 type NinjaPathVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absolute, or relative to the build directory.
+	// Absolute, or relative to the build directory. With a final slash it stands for the names in a directory.
 	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	// A hash of the type and, unless it is a directory, the size and modification time; 0 for a missing path.
+	// 0 for a missing path, 2 for a directory, and otherwise a hash of the names, or of the type, permissions, size and modification time.
 	Fingerprint   uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -605,12 +613,13 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\aoutputs\x18\t \x03(\v2\x17.allstop.v1.NinjaOutputR\aoutputs\x12?\n" +
 	"\fnew_versions\x18\n" +
 	" \x03(\v2\x1c.allstop.v1.NinjaPathVersionR\vnewVersions\x12%\n" +
-	"\x0eversion_deltas\x18\v \x03(\rR\rversionDeltas\"q\n" +
+	"\x0eversion_deltas\x18\v \x03(\rR\rversionDeltas\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x12!\n" +
-	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\"H\n" +
+	"\fcontent_hash\x18\x04 \x01(\x06R\vcontentHash\x12$\n" +
+	"\x0echange_time_ns\x18\x05 \x01(\x10R\fchangeTimeNs\"H\n" +
 	"\x10NinjaPathVersion\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"\xfc\x01\n" +

@@ -75,6 +75,7 @@ func (m *NinjaOutput) CloneVT() *NinjaOutput {
 	r.Size = m.Size
 	r.TimeNs = m.TimeNs
 	r.ContentHash = m.ContentHash
+	r.ChangeTimeNs = m.ChangeTimeNs
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -303,6 +304,9 @@ func (this *NinjaOutput) EqualVT(that *NinjaOutput) bool {
 		return false
 	}
 	if this.ContentHash != that.ContentHash {
+		return false
+	}
+	if this.ChangeTimeNs != that.ChangeTimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -614,6 +618,12 @@ func (m *NinjaOutput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangeTimeNs))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.ContentHash != 0 {
 		i -= 8
@@ -973,6 +983,9 @@ func (m *NinjaOutput) SizeVT() (n int) {
 		n += 9
 	}
 	if m.ContentHash != 0 {
+		n += 9
+	}
+	if m.ChangeTimeNs != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1507,6 +1520,16 @@ func (m *NinjaOutput) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ContentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTimeNs", wireType)
+			}
+			m.ChangeTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
