@@ -39,7 +39,7 @@ func TestReadersOfBusyHolderWaitInTheirTreeAndAskNobodyElse(t *testing.T) {
 	result := requireBlocked(t, followTimeout+initialStallTimeout, group.Wait)
 	c.nodes[1].requireContent(small, []byte("small"))
 	for _, n := range c.nodes[1:] {
-		require.True(t, n.remote.peers.IsResponsive(holder.name))
+		require.True(t, n.remote.peers.GetStatus(holder.name).IsResponsive)
 	}
 	for _, follower := range c.nodes[1+fanOut:] {
 		require.EqualValues(t, 2, follower.fetches.findTemporary(largeID).queueDepth.Load())

@@ -2,15 +2,11 @@ package artifact
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
-	"allstop/internal/identity"
 	"allstop/internal/pb"
 )
 
@@ -47,21 +43,4 @@ func TestWaitingSyncsShareOneBatchAndOutliveItsFirstCaller(t *testing.T) {
 			require.ErrorIs(t, <-results, errDisksRefused)
 		}
 	})
-}
-
-func TestDownloadBatchReturnsOnlyIntactAndReadableContent(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	target := c.startGateway()
-	alice, bob := c.connectAs(identity.RoleUser, "alice", target), c.connectAs(identity.RoleUser, "bob", target)
-	refs := []*pb.ArtifactRef{c.nodes[0].syncContent([]byte("intact")), c.nodes[1].putContent([]byte("corrupt")), computeID([]byte("absent")).newRef("")}
-	c.nodes[1].corruptFile(refs[1])
-	contents, err := DownloadBatch(c.ctx, alice, refs)
-	require.NoError(t, err)
-	require.Equal(t, [][]byte{[]byte("intact"), nil, nil}, contents)
-	contents, err = DownloadBatch(c.ctx, bob, refs)
-	require.NoError(t, err)
-	require.Equal(t, [][]byte{nil, nil, nil}, contents)
-	_, err = DownloadBatch(c.ctx, alice, slices.Repeat(refs, maxBatchCount))
-	require.Equal(t, codes.InvalidArgument, status.Code(err))
 }

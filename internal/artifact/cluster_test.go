@@ -151,7 +151,7 @@ func (c *testCluster) startNode(index int, directory string) *testNode {
 	member := c.pool.NewMember(identity.RoleNode, fmt.Sprintf("node-%03d", index))
 	view := testView{c, member.Peer.GetName()}
 	peers := transport.NewPeers(member.Dialer, view)
-	peers.RegisterService(member.Server)
+	pb.RegisterPeerServiceServer(member.Server.GetRegistrar(), peers)
 	service, err := NewService(ServiceConfig{
 		Directory: directory, Self: member.Peer, Server: member.Server, Peers: peers, Pool: view,
 	})

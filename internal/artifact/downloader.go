@@ -81,7 +81,7 @@ func (d *Downloader) StartDownload(ctx context.Context, ref *pb.ArtifactRef, pat
 	d.updateQueue(func() {
 		d.startedCount++
 		download.sequence = d.startedCount
-		if heap.Push(&d.queue, download); IsSmall(ref) {
+		if heap.Push(&d.queue, download); id.size <= maxBatchedSize {
 			d.smallDownloads[download.holder] = append(d.smallDownloads[download.holder], download)
 		}
 	})

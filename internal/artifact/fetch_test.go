@@ -35,7 +35,7 @@ func TestDamagedCopyIsDiscardedAndNeverServed(t *testing.T) {
 			c.nodes[1].requireContent(ref, content)
 			// After a slow first contact, the reader would turn to the intact copy without reading the damaged one.
 			c.nodes[2].requireContent(c.nodes[0].putContent([]byte("contact")), []byte("contact"))
-			c.waitUntil("the reader prefers the producer", func() bool { return c.nodes[2].remote.peers.IsResponsive(c.nodes[0].name) })
+			c.waitUntil("the reader prefers the producer", func() bool { return c.nodes[2].remote.peers.GetStatus(c.nodes[0].name).IsResponsive })
 
 			damageFile(c.nodes[0], ref)
 			c.nodes[2].requireContent(ref, content)

@@ -87,7 +87,7 @@ func (s *search) queryAllNodes(ctx context.Context) error {
 		view := s.remote.getView()
 		s.silent = slices.DeleteFunc(slices.Clone(view.members), func(m *member) bool { return answered[computeFingerprint(m)] })
 		isUncertain := hasStaleVerdict && len(s.silent) > 0 || s.isAbsenceUncertain(view)
-		mayAnswer := func(m *member) bool { return !m.isDead() || !s.remote.peers.IsDead(m.GetName()) }
+		mayAnswer := func(m *member) bool { return !m.isDead() || !s.remote.peers.GetStatus(m.GetName()).IsDead }
 		if delay > 0 && len(answered) >= 2 && !slices.ContainsFunc(s.silent, mayAnswer) && (!isUncertain || time.Since(answerTime) > lossGracePeriod) {
 			return nil
 		}

@@ -113,7 +113,7 @@ func (c *contentRead) tryHolder(ctx context.Context, holder *member, round int) 
 		return hasEnded
 	}
 	if parent := c.remote.getView().membersByName[redirect]; parent != nil && c.remote.isResponsive(parent) {
-		if !c.remote.peers.HasStream(redirect) {
+		if !c.remote.peers.GetStatus(redirect).HasStream {
 			c.stallTimeout = max(c.stallTimeout, parentStallTimeout)
 		}
 		if _, hasEnded = c.streamContent(ctx, parent, &pb.ReadArtifactRequest{IsRedirected: true}); hasEnded {

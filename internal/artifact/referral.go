@@ -70,7 +70,7 @@ func (c *contentRead) requestReferral(ctx context.Context, holder *member) strin
 	// A node reads so many small workspace files that it needs a connection to their holders anyway.
 	isSmallSource := c.id.size < redirectSize && c.hint.node == ""
 	if c.reader == "" || r.local.referrals == nil || isSmallSource ||
-		len(r.getView().members) < minReferralPoolSize || r.peers.HasStream(holder.GetName()) {
+		len(r.getView().members) < minReferralPoolSize || r.peers.GetStatus(holder.GetName()).HasStream {
 		return ""
 	}
 	return r.local.referrals.findParent(ctx, c.id, holder.GetName())

@@ -128,7 +128,7 @@ func (r *Remote) isSelf(m *member) bool {
 
 // isResponsive reports whether a call to m is expected to succeed at once.
 func (r *Remote) isResponsive(m *member) bool {
-	return m.isAlive() && r.peers.IsResponsive(m.GetName())
+	return m.isAlive() && r.peers.GetStatus(m.GetName()).IsResponsive
 }
 
 // callStore runs a unary method of the store of the node name, given as a method expression.

@@ -72,7 +72,7 @@ func (b *syncBatcher) runBatch(ctx context.Context, batch *syncBatch, syncReplic
 
 // syncReplica has replica passed to syncReplicas, in a batch if it is small.
 func (b *syncBatcher) syncReplica(ctx context.Context, replica *pb.ArtifactReplica, syncReplicas syncFunc) error {
-	if IsSmall(replica.Artifact) {
+	if replica.GetArtifact().GetSize() <= maxBatchedSize {
 		// The lost artifact may be another one of the batch.
 		if err := b.syncInBatch(ctx, replica, syncReplicas); !errors.Is(err, ErrLost) {
 			return err

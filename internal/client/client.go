@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"maps"
 
 	"google.golang.org/grpc"
@@ -186,24 +187,10 @@ func (c *Client) ReadArtifact(ctx context.Context, ref *pb.ArtifactRef, descript
 	return content.Bytes(), err
 }
 
-// ReadArtifacts is ReadArtifact for each of refs. It needs one request if artifact.CountBatch accepts them all.
-func (c *Client) ReadArtifacts(ctx context.Context, refs []*pb.ArtifactRef, describeArtifact func(index int) string) (contents [][]byte, err error) {
-	err = c.callTransfer(ctx, "the download of "+describeArtifact(0), func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
-		contents, err = artifact.DownloadBatch(ctx, connection, refs[:artifact.CountBatch(refs)])
-		return err
-	})
-	contents = append(contents, make([][]byte, len(refs)-len(contents))...)
-	for index := 0; index < len(refs) && err == nil; index++ {
-		if contents[index] == nil {
-			contents[index], err = c.ReadArtifact(ctx, refs[index], describeArtifact(index))
-		}
-	}
-	return contents, err
-}
-
 // DownloadArtifact verifies the synced artifact with the digest of ref and atomically writes it to path.
 func (c *Client) DownloadArtifact(ctx context.Context, ref *pb.ArtifactRef, path string) error {
-	return c.callTransfer(ctx, "the download of "+path, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+	call := func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		return artifact.DownloadFile(ctx, connection, ref, path)
-	})
+	}
+	return c.router.routeRequest(ctx, request{build: noBuild, affinity: uint64(crc32.ChecksumIEEE(ref.GetDigest())), transfer: "the download of " + path, call: call})
 }

@@ -81,8 +81,8 @@ type route struct {
 // request is a call together with what the router must know about it.
 type request struct {
 	build uint64
-	// controllerIndex selects the controller that is asked first, so that requests for noBuild can use all of them.
-	controllerIndex int
+	// affinity selects the controller that is asked first, so that requests for noBuild can use all of them.
+	affinity uint64
 	// transfer describes a call that moves artifacts to or from the nodes. It is empty for any other.
 	transfer string
 	call     Call
@@ -103,7 +103,7 @@ func newRouter(controllers []string, connect func(string) (grpc.ClientConnInterf
 // routeRequest runs the call against the controller that serves its build until the result is not
 // UNAVAILABLE. After a controller has failed the call, it tries all others before that one again.
 func (r *router) routeRequest(ctx context.Context, request request) error {
-	key := routeKey{request.build, request.controllerIndex}
+	key := routeKey{request.build, int(request.affinity % uint64(max(len(r.controllers), 1)))}
 	controllers := slices.Concat(r.controllers[key.controllerIndex:], r.controllers[:key.controllerIndex])
 	candidates := controllers
 	var outage time.Duration

@@ -15,7 +15,7 @@ type (
 
 // callGateway implements artifact.GatewayCaller.
 func (c *Client) callGateway(ctx context.Context, affinity uint64, call Call) error {
-	return c.router.routeRequest(ctx, request{build: noBuild, controllerIndex: int(affinity % uint64(max(len(c.router.controllers), 1))), call: call})
+	return c.router.routeRequest(ctx, request{build: noBuild, affinity: affinity, call: call})
 }
 
 // UploadInputs is artifact.UploadInputs through all controllers.

@@ -150,7 +150,7 @@ func RunDaemon(ctx context.Context, config Config) error {
 	}
 	defer n.logs.Close()
 	peers := transport.NewPeers(n.dialer, n.agent)
-	peers.RegisterService(n.server)
+	pb.RegisterPeerServiceServer(n.server.GetRegistrar(), peers)
 	n.artifacts, err = artifact.NewService(artifact.ServiceConfig{
 		Directory: filepath.Join(config.DataDirectory, "artifacts"), Self: peer, Server: n.server, Peers: peers, Pool: n.agent, Mesh: n.mesh,
 	})

@@ -1477,95 +1477,6 @@ func (x *DownloadRequest) GetReplicaGroup() uint64 {
 	return 0
 }
 
-type DownloadBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Artifacts     []*ArtifactRef         `protobuf:"bytes,1,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DownloadBatchRequest) Reset() {
-	*x = DownloadBatchRequest{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DownloadBatchRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DownloadBatchRequest) ProtoMessage() {}
-
-func (x *DownloadBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DownloadBatchRequest.ProtoReflect.Descriptor instead.
-func (*DownloadBatchRequest) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *DownloadBatchRequest) GetArtifacts() []*ArtifactRef {
-	if x != nil {
-		return x.Artifacts
-	}
-	return nil
-}
-
-type DownloadBatchResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Parallel to the request's artifacts. Empty for one that was not found in a build that the user may read.
-	Contents      [][]byte `protobuf:"bytes,1,rep,name=contents,proto3" json:"contents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DownloadBatchResponse) Reset() {
-	*x = DownloadBatchResponse{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DownloadBatchResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DownloadBatchResponse) ProtoMessage() {}
-
-func (x *DownloadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DownloadBatchResponse.ProtoReflect.Descriptor instead.
-func (*DownloadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *DownloadBatchResponse) GetContents() [][]byte {
-	if x != nil {
-		return x.Contents
-	}
-	return nil
-}
-
 // ArtifactReferral asks the holder of an artifact which node to read it from, or answers that.
 type ArtifactReferral struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1579,7 +1490,7 @@ type ArtifactReferral struct {
 
 func (x *ArtifactReferral) Reset() {
 	*x = ArtifactReferral{}
-	mi := &file_allstop_v1_artifact_proto_msgTypes[24]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1502,7 @@ func (x *ArtifactReferral) String() string {
 func (*ArtifactReferral) ProtoMessage() {}
 
 func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_artifact_proto_msgTypes[24]
+	mi := &file_allstop_v1_artifact_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1515,7 @@ func (x *ArtifactReferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactReferral.ProtoReflect.Descriptor instead.
 func (*ArtifactReferral) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{24}
+	return file_allstop_v1_artifact_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArtifactReferral) GetArtifact() *ArtifactRef {
@@ -1727,11 +1638,7 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x0fmissing_indexes\x18\x01 \x03(\rR\x0emissingIndexes\"N\n" +
 	"\x0fDownloadRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12#\n" +
-	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup\"M\n" +
-	"\x14DownloadBatchRequest\x125\n" +
-	"\tartifacts\x18\x01 \x03(\v2\x17.allstop.v1.ArtifactRefR\tartifacts\"3\n" +
-	"\x15DownloadBatchResponse\x12\x1a\n" +
-	"\bcontents\x18\x01 \x03(\fR\bcontents\"|\n" +
+	"\rreplica_group\x18\x02 \x01(\x06R\freplicaGroup\"|\n" +
 	"\x10ArtifactReferral\x123\n" +
 	"\bartifact\x18\x01 \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12\x1b\n" +
 	"\tis_answer\x18\x02 \x01(\bR\bisAnswer\x12\x16\n" +
@@ -1750,13 +1657,12 @@ const file_allstop_v1_artifact_proto_rawDesc = "" +
 	"\x03Pin\x12\x16.allstop.v1.PinRequest\x1a\x19.allstop.v1.ReuseResponse\x12K\n" +
 	"\n" +
 	"ReadRanges\x12\x1d.allstop.v1.ReadRangesRequest\x1a\x1e.allstop.v1.ReadRangesResponse\x12B\n" +
-	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\xdf\x04\n" +
+	"\aPersist\x12\x1a.allstop.v1.PersistRequest\x1a\x1b.allstop.v1.PersistResponse2\x89\x04\n" +
 	"\x16ArtifactGatewayService\x12=\n" +
 	"\x05Reuse\x12\x19.allstop.v1.UploadRequest\x1a\x19.allstop.v1.ReuseResponse\x12;\n" +
 	"\vUploadBatch\x12\x19.allstop.v1.UploadRequest\x1a\x11.allstop.v1.Empty\x12E\n" +
 	"\fUploadStream\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12D\n" +
-	"\bDownload\x12\x1b.allstop.v1.DownloadRequest\x1a\x19.allstop.v1.ArtifactChunk0\x01\x12T\n" +
-	"\rDownloadBatch\x12 .allstop.v1.DownloadBatchRequest\x1a!.allstop.v1.DownloadBatchResponse\x12N\n" +
+	"\bDownload\x12\x1b.allstop.v1.DownloadRequest\x1a\x19.allstop.v1.ArtifactChunk0\x01\x12N\n" +
 	"\vPlaceInputs\x12\x1e.allstop.v1.PlaceInputsRequest\x1a\x1f.allstop.v1.PlaceInputsResponse\x12E\n" +
 	"\fUploadInputs\x12 .allstop.v1.WriteArtifactRequest\x1a\x11.allstop.v1.Empty(\x01\x12O\n" +
 	"\x0eDownloadRanges\x12\x1d.allstop.v1.ReadRangesRequest\x1a\x1e.allstop.v1.ReadRangesResponseB\x15Z\x13allstop/internal/pbb\x06proto3"
@@ -1774,90 +1680,85 @@ func file_allstop_v1_artifact_proto_rawDescGZIP() []byte {
 }
 
 var file_allstop_v1_artifact_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_allstop_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_allstop_v1_artifact_proto_goTypes = []any{
-	(ChunkCodec)(0),               // 0: allstop.v1.ChunkCodec
-	(PersistPurpose)(0),           // 1: allstop.v1.PersistPurpose
-	(*LocateRequest)(nil),         // 2: allstop.v1.LocateRequest
-	(*LocateResponse)(nil),        // 3: allstop.v1.LocateResponse
-	(*ArtifactLocation)(nil),      // 4: allstop.v1.ArtifactLocation
-	(*ReadArtifactRequest)(nil),   // 5: allstop.v1.ReadArtifactRequest
-	(*ReadArtifactResponse)(nil),  // 6: allstop.v1.ReadArtifactResponse
-	(*ArtifactChunk)(nil),         // 7: allstop.v1.ArtifactChunk
-	(*WriteArtifactRequest)(nil),  // 8: allstop.v1.WriteArtifactRequest
-	(*PinRequest)(nil),            // 9: allstop.v1.PinRequest
-	(*ReadRangesRequest)(nil),     // 10: allstop.v1.ReadRangesRequest
-	(*ArtifactRange)(nil),         // 11: allstop.v1.ArtifactRange
-	(*ReadRangesResponse)(nil),    // 12: allstop.v1.ReadRangesResponse
-	(*RangeContent)(nil),          // 13: allstop.v1.RangeContent
-	(*PlaceInputsRequest)(nil),    // 14: allstop.v1.PlaceInputsRequest
-	(*PlaceInputsResponse)(nil),   // 15: allstop.v1.PlaceInputsResponse
-	(*PersistRequest)(nil),        // 16: allstop.v1.PersistRequest
-	(*ArtifactReplica)(nil),       // 17: allstop.v1.ArtifactReplica
-	(*PersistResponse)(nil),       // 18: allstop.v1.PersistResponse
-	(*PersistFailure)(nil),        // 19: allstop.v1.PersistFailure
-	(*UploadRequest)(nil),         // 20: allstop.v1.UploadRequest
-	(*UploadedArtifact)(nil),      // 21: allstop.v1.UploadedArtifact
-	(*ReuseResponse)(nil),         // 22: allstop.v1.ReuseResponse
-	(*DownloadRequest)(nil),       // 23: allstop.v1.DownloadRequest
-	(*DownloadBatchRequest)(nil),  // 24: allstop.v1.DownloadBatchRequest
-	(*DownloadBatchResponse)(nil), // 25: allstop.v1.DownloadBatchResponse
-	(*ArtifactReferral)(nil),      // 26: allstop.v1.ArtifactReferral
-	(*ArtifactRef)(nil),           // 27: allstop.v1.ArtifactRef
-	(*Empty)(nil),                 // 28: allstop.v1.Empty
+	(ChunkCodec)(0),              // 0: allstop.v1.ChunkCodec
+	(PersistPurpose)(0),          // 1: allstop.v1.PersistPurpose
+	(*LocateRequest)(nil),        // 2: allstop.v1.LocateRequest
+	(*LocateResponse)(nil),       // 3: allstop.v1.LocateResponse
+	(*ArtifactLocation)(nil),     // 4: allstop.v1.ArtifactLocation
+	(*ReadArtifactRequest)(nil),  // 5: allstop.v1.ReadArtifactRequest
+	(*ReadArtifactResponse)(nil), // 6: allstop.v1.ReadArtifactResponse
+	(*ArtifactChunk)(nil),        // 7: allstop.v1.ArtifactChunk
+	(*WriteArtifactRequest)(nil), // 8: allstop.v1.WriteArtifactRequest
+	(*PinRequest)(nil),           // 9: allstop.v1.PinRequest
+	(*ReadRangesRequest)(nil),    // 10: allstop.v1.ReadRangesRequest
+	(*ArtifactRange)(nil),        // 11: allstop.v1.ArtifactRange
+	(*ReadRangesResponse)(nil),   // 12: allstop.v1.ReadRangesResponse
+	(*RangeContent)(nil),         // 13: allstop.v1.RangeContent
+	(*PlaceInputsRequest)(nil),   // 14: allstop.v1.PlaceInputsRequest
+	(*PlaceInputsResponse)(nil),  // 15: allstop.v1.PlaceInputsResponse
+	(*PersistRequest)(nil),       // 16: allstop.v1.PersistRequest
+	(*ArtifactReplica)(nil),      // 17: allstop.v1.ArtifactReplica
+	(*PersistResponse)(nil),      // 18: allstop.v1.PersistResponse
+	(*PersistFailure)(nil),       // 19: allstop.v1.PersistFailure
+	(*UploadRequest)(nil),        // 20: allstop.v1.UploadRequest
+	(*UploadedArtifact)(nil),     // 21: allstop.v1.UploadedArtifact
+	(*ReuseResponse)(nil),        // 22: allstop.v1.ReuseResponse
+	(*DownloadRequest)(nil),      // 23: allstop.v1.DownloadRequest
+	(*ArtifactReferral)(nil),     // 24: allstop.v1.ArtifactReferral
+	(*ArtifactRef)(nil),          // 25: allstop.v1.ArtifactRef
+	(*Empty)(nil),                // 26: allstop.v1.Empty
 }
 var file_allstop_v1_artifact_proto_depIdxs = []int32{
 	4,  // 0: allstop.v1.LocateResponse.locations:type_name -> allstop.v1.ArtifactLocation
 	0,  // 1: allstop.v1.ArtifactChunk.codec:type_name -> allstop.v1.ChunkCodec
-	27, // 2: allstop.v1.WriteArtifactRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	25, // 2: allstop.v1.WriteArtifactRequest.artifacts:type_name -> allstop.v1.ArtifactRef
 	7,  // 3: allstop.v1.WriteArtifactRequest.chunk:type_name -> allstop.v1.ArtifactChunk
-	27, // 4: allstop.v1.PinRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	25, // 4: allstop.v1.PinRequest.artifacts:type_name -> allstop.v1.ArtifactRef
 	11, // 5: allstop.v1.ReadRangesRequest.ranges:type_name -> allstop.v1.ArtifactRange
 	0,  // 6: allstop.v1.ReadRangesRequest.codec:type_name -> allstop.v1.ChunkCodec
 	13, // 7: allstop.v1.ReadRangesResponse.ranges:type_name -> allstop.v1.RangeContent
 	7,  // 8: allstop.v1.RangeContent.chunks:type_name -> allstop.v1.ArtifactChunk
-	27, // 9: allstop.v1.PlaceInputsRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	27, // 10: allstop.v1.PlaceInputsResponse.handles:type_name -> allstop.v1.ArtifactRef
+	25, // 9: allstop.v1.PlaceInputsRequest.artifacts:type_name -> allstop.v1.ArtifactRef
+	25, // 10: allstop.v1.PlaceInputsResponse.handles:type_name -> allstop.v1.ArtifactRef
 	17, // 11: allstop.v1.PersistRequest.replicas:type_name -> allstop.v1.ArtifactReplica
 	1,  // 12: allstop.v1.PersistRequest.purpose:type_name -> allstop.v1.PersistPurpose
-	27, // 13: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
+	25, // 13: allstop.v1.ArtifactReplica.artifact:type_name -> allstop.v1.ArtifactRef
 	19, // 14: allstop.v1.PersistResponse.failures:type_name -> allstop.v1.PersistFailure
 	21, // 15: allstop.v1.UploadRequest.artifacts:type_name -> allstop.v1.UploadedArtifact
-	27, // 16: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
+	25, // 16: allstop.v1.UploadedArtifact.artifact:type_name -> allstop.v1.ArtifactRef
 	7,  // 17: allstop.v1.UploadedArtifact.chunks:type_name -> allstop.v1.ArtifactChunk
-	27, // 18: allstop.v1.DownloadBatchRequest.artifacts:type_name -> allstop.v1.ArtifactRef
-	27, // 19: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
-	2,  // 20: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
-	8,  // 21: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
-	9,  // 22: allstop.v1.ArtifactStoreService.Pin:input_type -> allstop.v1.PinRequest
-	10, // 23: allstop.v1.ArtifactStoreService.ReadRanges:input_type -> allstop.v1.ReadRangesRequest
-	16, // 24: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
-	20, // 25: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
-	20, // 26: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
-	8,  // 27: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
-	23, // 28: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
-	24, // 29: allstop.v1.ArtifactGatewayService.DownloadBatch:input_type -> allstop.v1.DownloadBatchRequest
-	14, // 30: allstop.v1.ArtifactGatewayService.PlaceInputs:input_type -> allstop.v1.PlaceInputsRequest
-	8,  // 31: allstop.v1.ArtifactGatewayService.UploadInputs:input_type -> allstop.v1.WriteArtifactRequest
-	10, // 32: allstop.v1.ArtifactGatewayService.DownloadRanges:input_type -> allstop.v1.ReadRangesRequest
-	3,  // 33: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
-	28, // 34: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
-	22, // 35: allstop.v1.ArtifactStoreService.Pin:output_type -> allstop.v1.ReuseResponse
-	12, // 36: allstop.v1.ArtifactStoreService.ReadRanges:output_type -> allstop.v1.ReadRangesResponse
-	18, // 37: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
-	22, // 38: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
-	28, // 39: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
-	28, // 40: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
-	7,  // 41: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
-	25, // 42: allstop.v1.ArtifactGatewayService.DownloadBatch:output_type -> allstop.v1.DownloadBatchResponse
-	15, // 43: allstop.v1.ArtifactGatewayService.PlaceInputs:output_type -> allstop.v1.PlaceInputsResponse
-	28, // 44: allstop.v1.ArtifactGatewayService.UploadInputs:output_type -> allstop.v1.Empty
-	12, // 45: allstop.v1.ArtifactGatewayService.DownloadRanges:output_type -> allstop.v1.ReadRangesResponse
-	33, // [33:46] is the sub-list for method output_type
-	20, // [20:33] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	25, // 18: allstop.v1.ArtifactReferral.artifact:type_name -> allstop.v1.ArtifactRef
+	2,  // 19: allstop.v1.ArtifactStoreService.Locate:input_type -> allstop.v1.LocateRequest
+	8,  // 20: allstop.v1.ArtifactStoreService.Write:input_type -> allstop.v1.WriteArtifactRequest
+	9,  // 21: allstop.v1.ArtifactStoreService.Pin:input_type -> allstop.v1.PinRequest
+	10, // 22: allstop.v1.ArtifactStoreService.ReadRanges:input_type -> allstop.v1.ReadRangesRequest
+	16, // 23: allstop.v1.ArtifactStoreService.Persist:input_type -> allstop.v1.PersistRequest
+	20, // 24: allstop.v1.ArtifactGatewayService.Reuse:input_type -> allstop.v1.UploadRequest
+	20, // 25: allstop.v1.ArtifactGatewayService.UploadBatch:input_type -> allstop.v1.UploadRequest
+	8,  // 26: allstop.v1.ArtifactGatewayService.UploadStream:input_type -> allstop.v1.WriteArtifactRequest
+	23, // 27: allstop.v1.ArtifactGatewayService.Download:input_type -> allstop.v1.DownloadRequest
+	14, // 28: allstop.v1.ArtifactGatewayService.PlaceInputs:input_type -> allstop.v1.PlaceInputsRequest
+	8,  // 29: allstop.v1.ArtifactGatewayService.UploadInputs:input_type -> allstop.v1.WriteArtifactRequest
+	10, // 30: allstop.v1.ArtifactGatewayService.DownloadRanges:input_type -> allstop.v1.ReadRangesRequest
+	3,  // 31: allstop.v1.ArtifactStoreService.Locate:output_type -> allstop.v1.LocateResponse
+	26, // 32: allstop.v1.ArtifactStoreService.Write:output_type -> allstop.v1.Empty
+	22, // 33: allstop.v1.ArtifactStoreService.Pin:output_type -> allstop.v1.ReuseResponse
+	12, // 34: allstop.v1.ArtifactStoreService.ReadRanges:output_type -> allstop.v1.ReadRangesResponse
+	18, // 35: allstop.v1.ArtifactStoreService.Persist:output_type -> allstop.v1.PersistResponse
+	22, // 36: allstop.v1.ArtifactGatewayService.Reuse:output_type -> allstop.v1.ReuseResponse
+	26, // 37: allstop.v1.ArtifactGatewayService.UploadBatch:output_type -> allstop.v1.Empty
+	26, // 38: allstop.v1.ArtifactGatewayService.UploadStream:output_type -> allstop.v1.Empty
+	7,  // 39: allstop.v1.ArtifactGatewayService.Download:output_type -> allstop.v1.ArtifactChunk
+	15, // 40: allstop.v1.ArtifactGatewayService.PlaceInputs:output_type -> allstop.v1.PlaceInputsResponse
+	26, // 41: allstop.v1.ArtifactGatewayService.UploadInputs:output_type -> allstop.v1.Empty
+	12, // 42: allstop.v1.ArtifactGatewayService.DownloadRanges:output_type -> allstop.v1.ReadRangesResponse
+	31, // [31:43] is the sub-list for method output_type
+	19, // [19:31] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_artifact_proto_init() }
@@ -1874,7 +1775,7 @@ func file_allstop_v1_artifact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_artifact_proto_rawDesc), len(file_allstop_v1_artifact_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

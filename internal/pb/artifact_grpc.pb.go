@@ -285,7 +285,6 @@ const (
 	ArtifactGatewayService_UploadBatch_FullMethodName    = "/allstop.v1.ArtifactGatewayService/UploadBatch"
 	ArtifactGatewayService_UploadStream_FullMethodName   = "/allstop.v1.ArtifactGatewayService/UploadStream"
 	ArtifactGatewayService_Download_FullMethodName       = "/allstop.v1.ArtifactGatewayService/Download"
-	ArtifactGatewayService_DownloadBatch_FullMethodName  = "/allstop.v1.ArtifactGatewayService/DownloadBatch"
 	ArtifactGatewayService_PlaceInputs_FullMethodName    = "/allstop.v1.ArtifactGatewayService/PlaceInputs"
 	ArtifactGatewayService_UploadInputs_FullMethodName   = "/allstop.v1.ArtifactGatewayService/UploadInputs"
 	ArtifactGatewayService_DownloadRanges_FullMethodName = "/allstop.v1.ArtifactGatewayService/DownloadRanges"
@@ -306,8 +305,6 @@ type ArtifactGatewayServiceClient interface {
 	UploadStream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteArtifactRequest, Empty], error)
 	// NOT_FOUND unless a build that the user may read pins the artifact.
 	Download(ctx context.Context, in *DownloadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArtifactChunk], error)
-	// Returns small artifacts from their replica groups, without a search or a verification.
-	DownloadBatch(ctx context.Context, in *DownloadBatchRequest, opts ...grpc.CallOption) (*DownloadBatchResponse, error)
 	// Chooses a holder for each input of a running build, and pins the copies there that the user may read.
 	PlaceInputs(ctx context.Context, in *PlaceInputsRequest, opts ...grpc.CallOption) (*PlaceInputsResponse, error)
 	// Forwards inputs to the node that the first one names. ABORTED if that node fails.
@@ -376,16 +373,6 @@ func (c *artifactGatewayServiceClient) Download(ctx context.Context, in *Downloa
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ArtifactGatewayService_DownloadClient = grpc.ServerStreamingClient[ArtifactChunk]
 
-func (c *artifactGatewayServiceClient) DownloadBatch(ctx context.Context, in *DownloadBatchRequest, opts ...grpc.CallOption) (*DownloadBatchResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(DownloadBatchResponse)
-	err := c.cc.Invoke(ctx, ArtifactGatewayService_DownloadBatch_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *artifactGatewayServiceClient) PlaceInputs(ctx context.Context, in *PlaceInputsRequest, opts ...grpc.CallOption) (*PlaceInputsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PlaceInputsResponse)
@@ -434,8 +421,6 @@ type ArtifactGatewayServiceServer interface {
 	UploadStream(grpc.ClientStreamingServer[WriteArtifactRequest, Empty]) error
 	// NOT_FOUND unless a build that the user may read pins the artifact.
 	Download(*DownloadRequest, grpc.ServerStreamingServer[ArtifactChunk]) error
-	// Returns small artifacts from their replica groups, without a search or a verification.
-	DownloadBatch(context.Context, *DownloadBatchRequest) (*DownloadBatchResponse, error)
 	// Chooses a holder for each input of a running build, and pins the copies there that the user may read.
 	PlaceInputs(context.Context, *PlaceInputsRequest) (*PlaceInputsResponse, error)
 	// Forwards inputs to the node that the first one names. ABORTED if that node fails.
@@ -463,9 +448,6 @@ func (UnimplementedArtifactGatewayServiceServer) UploadStream(grpc.ClientStreami
 }
 func (UnimplementedArtifactGatewayServiceServer) Download(*DownloadRequest, grpc.ServerStreamingServer[ArtifactChunk]) error {
 	return status.Error(codes.Unimplemented, "method Download not implemented")
-}
-func (UnimplementedArtifactGatewayServiceServer) DownloadBatch(context.Context, *DownloadBatchRequest) (*DownloadBatchResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method DownloadBatch not implemented")
 }
 func (UnimplementedArtifactGatewayServiceServer) PlaceInputs(context.Context, *PlaceInputsRequest) (*PlaceInputsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PlaceInputs not implemented")
@@ -552,24 +534,6 @@ func _ArtifactGatewayService_Download_Handler(srv interface{}, stream grpc.Serve
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ArtifactGatewayService_DownloadServer = grpc.ServerStreamingServer[ArtifactChunk]
 
-func _ArtifactGatewayService_DownloadBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(DownloadBatchRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ArtifactGatewayServiceServer).DownloadBatch(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ArtifactGatewayService_DownloadBatch_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ArtifactGatewayServiceServer).DownloadBatch(ctx, req.(*DownloadBatchRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _ArtifactGatewayService_PlaceInputs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PlaceInputsRequest)
 	if err := dec(in); err != nil {
@@ -627,10 +591,6 @@ var ArtifactGatewayService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UploadBatch",
 			Handler:    _ArtifactGatewayService_UploadBatch_Handler,
-		},
-		{
-			MethodName: "DownloadBatch",
-			Handler:    _ArtifactGatewayService_DownloadBatch_Handler,
 		},
 		{
 			MethodName: "PlaceInputs",

@@ -38,62 +38,56 @@ type Directory interface {
 // a few streams for each node. It judges only paths: whether a node is alive is for the Directory to say.
 // It is safe for concurrent use.
 type Peers struct {
+	pb.UnimplementedPeerServiceServer
 	dialer    *Dialer
 	streams   *StreamPool
 	directory Directory
-	selectors sync.Map // node name -> *pathSelector
+
+	mutex     sync.Mutex
+	selectors map[string]*pathSelector
 }
 
 // NewPeers returns Peers whose connections end when dialer is closed.
 func NewPeers(dialer *Dialer, directory Directory) *Peers {
-	return &Peers{dialer: dialer, streams: NewStreamPool(dialer), directory: directory}
+	return &Peers{dialer: dialer, streams: NewStreamPool(dialer), directory: directory, selectors: map[string]*pathSelector{}}
 }
 
-// findNode returns nil if name is not registered.
-func (p *Peers) findNode(name string) *pb.NodeStatus {
+// getSelector returns the selector for the present state of the node name.
+func (p *Peers) getSelector(name string) (*pathSelector, error) {
 	nodes := p.directory.ListNodes()
 	index, found := slices.BinarySearchFunc(nodes, name, func(node *pb.NodeStatus, name string) int {
 		return cmp.Compare(node.GetRecord().GetPeer().GetName(), name)
 	})
 	if !found {
-		return nil
-	}
-	return nodes[index]
-}
-
-// getSelector returns the state of the present incarnation of the node name.
-func (p *Peers) getSelector(name string) (*pathSelector, error) {
-	record := p.findNode(name).GetRecord().GetPeer()
-	if record == nil {
 		return nil, status.Errorf(codes.Unavailable, "the pool view has no node %q", name)
 	}
-	direct := Target{Address: record.Address, Role: identity.RoleNode, Name: name}
-	for {
-		found, isKnown := p.selectors.Load(name)
-		if known, _ := found.(*pathSelector); isKnown && known.incarnation == record.Incarnation && known.direct == direct {
-			return known, nil
-		}
-		p.selectors.CompareAndDelete(name, found)
-		p.selectors.LoadOrStore(name, &pathSelector{peers: p, incarnation: record.Incarnation, direct: direct, path: direct})
+	record := nodes[index].Record.Peer
+	state := nodeState{Target{Address: record.Address, Role: identity.RoleNode, Name: name}, record.Incarnation, nodes[index].Health == pb.NodeHealth_NODE_HEALTH_DEAD}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if known := p.selectors[name]; known == nil || known.nodeState != state {
+		p.selectors[name] = &pathSelector{nodeState: state, peers: p, path: state.direct}
 	}
+	return p.selectors[name], nil
 }
 
-// IsResponsive reports whether a path to the node name is expected to work: none has failed lately, or one has answered since.
-func (p *Peers) IsResponsive(name string) bool {
-	found, isKnown := p.selectors.Load(name)
-	return !isKnown || found.(*pathSelector).isResponsive()
+// PathStatus describes the path to one node. A node that the Directory does not list is dead.
+type PathStatus struct {
+	// IsResponsive is false for a while after the path has failed, unless the node answers.
+	IsResponsive bool
+	// IsDead is the verdict of the Directory, unless the node has lately answered in spite of it.
+	IsDead    bool
+	HasStream bool
 }
 
-// IsDead reports whether membership has declared the node name dead, and it has not answered within refutationLifetime since.
-func (p *Peers) IsDead(name string) bool {
+// GetStatus sends nothing.
+func (p *Peers) GetStatus(name string) PathStatus {
 	selector, err := p.getSelector(name)
-	return err != nil || selector.isDeclaredDead() && !selector.hasRefutedVerdict()
-}
-
-// HasStream reports whether a stream to the node name is open.
-func (p *Peers) HasStream(name string) bool {
-	selector, err := p.getSelector(name)
-	return err == nil && p.streams.IsConnected(selector.getPath())
+	if err != nil {
+		return PathStatus{IsDead: true}
+	}
+	path, isResponsive := selector.getPath()
+	return PathStatus{isResponsive, selector.isDead(), p.streams.IsConnected(path)}
 }
 
 // NodeCall is an idempotent gRPC call.
@@ -107,18 +101,24 @@ func CallNode[Response any](ctx context.Context, p *Peers, name string, call Nod
 		if err != nil {
 			return response, err
 		}
-		path := selector.getPath()
+		path, _ := selector.getPath()
 		callContext, cancel := context.WithCancelCause(ctx)
-		watcher := time.AfterFunc(pingDelay, func() { cancel(selector.watchPath(callContext, path)) })
+		watcher := time.AfterFunc(pingDelay, func() {
+			for callContext.Err() == nil {
+				if err := selector.checkPath(callContext, path); err != nil || !wakeup.SleepFor(callContext, pingTimeout) {
+					cancel(err)
+				}
+			}
+		})
 		response, err = callTarget(callContext, p.dialer, path, call)
 		watcher.Stop()
 		cause := context.Cause(callContext)
 		cancel(nil)
-		switch {
+		switch code := status.Code(err); {
 		case ctx.Err() != nil && err != nil:
 			return response, ctx.Err()
-		case err == nil || cause == nil && !isPathFailure(err):
-			selector.recordCall(path)
+		case err == nil || cause == nil && code != codes.Unavailable && code != codes.Canceled && code != codes.DeadlineExceeded:
+			selector.recordAnswer(path, path, true)
 			return response, err
 		case cause == nil:
 			cause = selector.checkPath(ctx, path)
@@ -137,20 +137,6 @@ func callTarget[Response any](ctx context.Context, dialer *Dialer, target Target
 	return call(ctx, connection)
 }
 
-func isPathFailure(err error) bool {
-	code := status.Code(err)
-	return code == codes.Unavailable || code == codes.Canceled || code == codes.DeadlineExceeded
-}
-
-// watchPath checks path until ctx ends, or until a call on it must end.
-func (s *pathSelector) watchPath(ctx context.Context, path Target) error {
-	for {
-		if err := s.checkPath(ctx, path); err != nil || !wakeup.SleepFor(ctx, pingTimeout) {
-			return err
-		}
-	}
-}
-
 // CallStream is StreamPool.CallPeer for the node name. It makes one attempt, and a failure lets the next call find
 // another path. The caller detects silence, and then cancels ctx with a cause of its own.
 func (p *Peers) CallStream(ctx context.Context, name string, request Message, receive func(*Stream) error) error {
@@ -158,20 +144,17 @@ func (p *Peers) CallStream(ctx context.Context, name string, request Message, re
 	if err != nil {
 		return err
 	}
-	path := selector.waitForPath(ctx)
+	path, isResponsive := selector.getPath()
+	if !isResponsive && errors.Is(selector.checkPath(ctx, path), errPathChanged) {
+		path, _ = selector.getPath()
+	}
 	switch err = p.streams.CallPeer(ctx, path, request, receive); {
 	case err == nil:
-		selector.recordCall(path)
+		selector.recordAnswer(path, path, true)
 	case !errors.Is(context.Cause(ctx), context.Canceled):
 		selector.recordFailure(path)
-		selector.startProbe(path)
 	}
 	return err
-}
-
-// RegisterService makes a node's server answer pings. It must be called before ServeConnections.
-func (p *Peers) RegisterService(server *Server) {
-	pb.RegisterPeerServiceServer(server.GetRegistrar(), &peerService{peers: p})
 }
 
 // PingDirectly pings the node name without a tunnel. With callsBack, the error has the code ABORTED if that node cannot dial this one.
@@ -190,19 +173,15 @@ func (d *Dialer) sendPing(ctx context.Context, target Target, callsBack bool) er
 	return err
 }
 
-type peerService struct {
-	pb.UnimplementedPeerServiceServer
-	peers *Peers
-}
-
-func (s *peerService) Ping(ctx context.Context, request *pb.PingRequest) (*pb.Empty, error) {
+// Ping implements pb.PeerServiceServer, which every node registers.
+func (p *Peers) Ping(ctx context.Context, request *pb.PingRequest) (*pb.Empty, error) {
 	caller, err := RequireRole(ctx, identity.RoleNode, identity.RoleController)
 	if err != nil || !request.GetCallsBack() {
 		return &pb.Empty{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	if err := s.peers.PingDirectly(ctx, caller.Name, false); err != nil {
+	if err := p.PingDirectly(ctx, caller.Name, false); err != nil {
 		return nil, status.Errorf(codes.Aborted, "dial %s: %v", caller.Name, err)
 	}
 	return &pb.Empty{}, nil

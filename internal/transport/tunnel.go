@@ -84,26 +84,24 @@ func (d *Dialer) closeAfterUse(target Target, client *grpc.ClientConn) {
 			break
 		}
 	}
-	d.closeClient(target, client)
-}
-
-// closePendingTunnel closes the gRPC connection to target if it is a tunnel that has not been established.
-func (d *Dialer) closePendingTunnel(target Target) {
+	defer client.Close()
 	d.mutex.Lock()
-	client := d.clients[target]
-	d.mutex.Unlock()
-	if target.TunnelAddress != "" && client != nil && client.GetState() != connectivity.Ready {
-		d.closeClient(target, client)
-	}
-}
-
-func (d *Dialer) closeClient(target Target, client *grpc.ClientConn) {
-	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if d.clients[target] == client {
 		delete(d.clients, target)
 	}
-	d.mutex.Unlock()
-	client.Close()
+}
+
+// closePendingTunnels closes the gRPC connections to those of targets that are tunnels and have not been established.
+func (d *Dialer) closePendingTunnels(targets []Target) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, target := range targets {
+		if client := d.clients[target]; client != nil && target.TunnelAddress != "" && client.GetState() != connectivity.Ready {
+			delete(d.clients, target)
+			go client.Close()
+		}
+	}
 }
 
 // dialTunnelEnd sends argument to a controller, and returns the connection once the other end has arrived.

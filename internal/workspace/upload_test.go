@@ -42,7 +42,7 @@ func startPool(t testing.TB) (*grpc.ClientConn, *artifact.Remote) {
 		directory := t.TempDir()
 		member := authority.NewMember(identity.RoleNode, fmt.Sprint("node-", index))
 		peers := transport.NewPeers(member.Dialer, pool)
-		peers.RegisterService(member.Server)
+		pb.RegisterPeerServiceServer(member.Server.GetRegistrar(), peers)
 		_, err := artifact.NewService(artifact.ServiceConfig{
 			Directory: directory, Self: member.Peer, Server: member.Server, Peers: peers, Pool: pool,
 		})
