@@ -95,8 +95,9 @@ func (app *application) launchDebugger(ctx context.Context, file string, targets
 	}
 	defer closePool()
 	submission.Targets, submission.Options.CancelOnSessionExpiry = targets, true
+	submission.IsPoolTemporary = app.getConfigPath() == ""
 	return app.runDebugger(ctx, func(ctx context.Context, handle func(debugger.Event)) (*debugger.Session, error) {
-		if app.getConfigPath() == "" {
+		if submission.IsPoolTemporary {
 			handle = debugger.KeepOutputsAtEnd(ctx, pool, handle)
 		}
 		return debugger.LaunchBuild(ctx, pool, submission, handle, app.printNotice)

@@ -13,7 +13,6 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/debugger"
-	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/safetext"
 	"allstop/internal/trace"
@@ -38,6 +37,8 @@ const (
 type progressPrinter struct {
 	writer       io.Writer
 	isNinjaBuild bool
+	// showsOnlyConditions leaves out the counters.
+	showsOnlyConditions bool
 	// getSize is nil if writer is not a terminal.
 	getSize func() (columnCount, rowCount int)
 
@@ -105,9 +106,7 @@ func (p *progressPrinter) handleProgress(progress *pb.BuildProgress, now time.Ti
 		}
 	}
 	for _, diagnostic := range p.monitor.AddBatches(progress.Spans) {
-		if !p.isNinjaBuild || !ninjabuild.IsLoggedFailure(diagnostic.Detail) {
-			text.WriteString(p.diagnostics.addDiagnostic(diagnostic, now))
-		}
+		text.WriteString(p.diagnostics.addDiagnostic(diagnostic, now))
 	}
 	if text.Len() > 0 {
 		p.printText(text.String() + p.drawStatus(now))
@@ -135,7 +134,7 @@ func (p *progressPrinter) refreshStatus(now time.Time) {
 		p.printedCondition = condition
 		text += fmt.Sprintf("%s: %s\n", client.FormatBuildID(p.status.Build), safetext.EscapeLine(cmp.Or(condition, "running")))
 	}
-	if p.getSize == nil && p.status.State == pb.BuildState_BUILD_STATE_RUNNING && now.Sub(p.printedTime) >= plainInterval {
+	if p.getSize == nil && !p.showsOnlyConditions && p.status.State == pb.BuildState_BUILD_STATE_RUNNING && now.Sub(p.printedTime) >= plainInterval {
 		p.printedTime = now
 		text += strings.Join(p.listStatusRows(now), "\n") + "\n"
 	}

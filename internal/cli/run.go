@@ -190,8 +190,12 @@ func (app *application) printEnd(status *pb.BuildStatus, criticalPath []trace.Co
 	if count := status.End.GetDroppedMessageCount(); count > 0 {
 		fmt.Fprintf(app.Stderr, "%s: dropped %s to threads that had ended\n", summary.Build, debugger.FormatCount(int(count), "message"))
 	}
+	app.printCutHint(status)
+}
+
+func (app *application) printCutHint(status *pb.BuildStatus) {
 	if status.End.GetFailureCut() != nil && app.getConfigPath() != "" {
-		fmt.Fprintf(app.Stderr, "%s: `allstop debug --attach %[1]s` opens the build as it was at its end\n", summary.Build)
+		fmt.Fprintf(app.Stderr, "%s: `allstop debug --attach %[1]s` opens the build as it was at its end\n", client.FormatBuildID(status.Build))
 	}
 }
 

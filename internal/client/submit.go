@@ -23,7 +23,9 @@ type Submission struct {
 	Params    map[string]string
 	// Targets applies if File is a Ninja manifest.
 	Targets []string
-	Options *pb.BuildOptions
+	// IsPoolTemporary makes all edges of a Ninja manifest run on the client, since the pool has no other machine and no cache.
+	IsPoolTemporary bool
+	Options         *pb.BuildOptions
 }
 
 // PreparedBuild is a build program that compiles, with the file set of its workspace.

@@ -87,7 +87,7 @@ func (a *adapter) handleLaunch(request *request, arguments launchArguments) (any
 		if err != nil {
 			return nil, nil, err
 		}
-		if pool.IsTemporary() {
+		if submission.IsPoolTemporary = pool.IsTemporary(); submission.IsPoolTemporary {
 			handle = debugger.KeepOutputsAtEnd(ctx, pool.Client, handle)
 		}
 		pool.AnnounceWaits(a.announceWait)

@@ -18,6 +18,7 @@ type Pool interface {
 	Caller
 	SubmitBuild(ctx context.Context, build *client.PreparedBuild) (*pb.BuildStatus, error)
 	WatchBuild(ctx context.Context, request *pb.WatchBuildRequest, handle func(*pb.BuildProgress)) (*pb.BuildStatus, error)
+	Clone() (*client.Client, error)
 	SetCleanup(cleanup client.Cleanup)
 	GetBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
 	KillBuild(ctx context.Context, build uint64) (*pb.BuildStatus, error)
@@ -36,6 +37,8 @@ type Session struct {
 	events    *eventDelivery
 	// watchStatus starts reportWaitingReasons, once.
 	watchStatus func()
+	// clientFinished is nil unless this process runs the engine of a Ninja build, and closes once that has returned.
+	clientFinished <-chan struct{}
 
 	isStarted        atomic.Bool
 	acceptsSummaries atomic.Bool
@@ -243,7 +246,11 @@ func (s *Session) ListLiveThreads(ctx context.Context) ([]*pb.ThreadInfo, error)
 
 // KillBuild cancels the build and returns its final status, which also arrives as an event.
 func (s *Session) KillBuild(ctx context.Context) (*pb.BuildStatus, error) {
-	return s.pool.KillBuild(ctx, s.GetBuild())
+	status, err := s.pool.KillBuild(ctx, s.GetBuild())
+	if err == nil && s.clientFinished != nil {
+		<-s.clientFinished
+	}
+	return status, err
 }
 
 // DetachFromBuild removes the session and its breakpoints, and closes it. If it was the last one, a stopped

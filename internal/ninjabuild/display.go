@@ -13,6 +13,3 @@ const buildNamePrefix = "ninja -C "
 func IsNinjaBuild(status *pb.BuildStatus) bool {
 	return strings.HasPrefix(status.Name, buildNamePrefix)
 }
-
-// IsLoggedFailure reports whether reason is that of a failed command, which run_edge in ninja.star also logs in Ninja's format.
-func IsLoggedFailure(reason string) bool { return strings.HasPrefix(reason, "the command ") }

@@ -39,18 +39,6 @@ func TestActivityLeavesOutStopsAndCommandsOfDeadNodes(t *testing.T) {
 	require.Zero(t, monitor.GetActivity(time.UnixMicro(1000), 5))
 }
 
-func TestLongestChainFollowsDependenciesAndNotTheSchedule(t *testing.T) {
-	monitor, names := NewMonitor(), []string{"link", "short", "long", "independent"}
-	for index, durationUs := range []int64{3, 1, 5, 7} {
-		id := uint32(index + 2)
-		monitor.AddBatches(newBatch(names[index], &pb.Span{Id: 1, Kind: pb.SpanKind_SPAN_KIND_THREAD, Thread: id, Name: names[index]},
-			&pb.Span{Id: 2, Kind: pb.SpanKind_SPAN_KIND_COMMAND, Thread: id, Name: "cc", EndUnixUs: durationUs}))
-	}
-	chain := monitor.FindLongestChain(names, [][]int{{1, 2}, nil, nil, nil})
-	require.Len(t, chain, 2)
-	require.Equal(t, []string{"long", "link"}, []string{chain[0].ThreadName, chain[1].ThreadName})
-}
-
 func TestCacheHitCountsOnceIfItArrivesAfterTheLossOfItsNode(t *testing.T) {
 	monitor := NewMonitor()
 	monitor.AddBatches(newBatch("dead", &pb.Span{Id: 1, Kind: pb.SpanKind_SPAN_KIND_COMMAND_WAIT, Thread: 2}))

@@ -1,6 +1,6 @@
 //go:build linux
 
-package ninja_test
+package ninjapool_test
 
 import (
 	"fmt"
@@ -16,11 +16,13 @@ import (
 )
 
 func TestDebugger(t *testing.T) {
-	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){"terminal": testTerminal, "failure": testFailureStop, "editor": testEditor})
+	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
+		"terminal": testTerminal, "failure": testFailureStop, "editor": testEditor, "restart": testRestart, "console edge": testConsoleEdge,
+	})
 }
 
 func (p *project) runDebugger(script string, targets ...string) harness.Result {
-	command := p.cluster.NewCommand(append([]string{"debug", p.getPath("out/build.ninja")}, targets...)...)
+	command := p.newCommand(append([]string{"debug", p.getPath("out/build.ninja")}, targets...)...)
 	command.Stdin = strings.NewReader(script)
 	return harness.RunCommand(p.t, command)
 }
@@ -43,8 +45,8 @@ continue
 `, "all").RequireSuccess(t)
 	require.Regexp(t, `(?s)obj/other.o at build.ninja:15.*app at build.ninja:16.*all at build.ninja:19.*rule cc at build.ninja:3.*-c ../other.c -o obj/other.o`+
 		`.*outputs = \["app"\].*\["obj/main.o", "obj/other.o"\].*17\tbuild result: run app`, output)
-	p.requireFile("out/result", "11")
-	p.requireEdges(nil)
+	require.Equal(t, "11", p.readFile("out/result"))
+	p.requireNoWork()
 }
 
 func testFailureStop(t *testing.T, cluster *harness.Cluster) {
@@ -58,6 +60,47 @@ func testFailureStop(t *testing.T, cluster *harness.Cluster) {
 	build := harness.DecodeJSON[dapclient.Build](t, p.runNinja("--json").Stdout).Build
 	require.Contains(t, p.cluster.RunAllstop("inspect", build).RequireSuccess(t), "rule run at build.ninja:1")
 	require.Equal(t, "partial\n", p.cluster.RunAllstop("shell", build, "2", "--", "cat", "a").RequireSuccess(t))
+}
+
+func testRestart(t *testing.T, cluster *harness.Cluster) {
+	p := newCompilationProject(t, cluster)
+	source := p.readFile("main.c")
+	p.writeFile("main.c", source+"syntax error")
+	ctx, adapter := harness.NewContext(t), p.cluster.StartAdapter()
+	require.NoError(t, adapter.BeginSession(ctx, "launch", dapclient.Object{"program": p.getPath("out/build.ninja"), "config": cluster.ConfigPath}, nil))
+	stop, err := adapter.WaitForStop(ctx)
+	require.NoError(t, err)
+	require.Equal(t, "exception", stop.Reason)
+	snapshot, err := adapter.GetSnapshot(ctx)
+	require.NoError(t, err)
+	p.writeFile("main.c", strings.Replace(source, "A + other()", "A - other()", 1))
+	p.cluster.RunAllstop("restart", snapshot.Build, fmt.Sprint(stop.ThreadId)).RequireSuccess(t)
+	require.NoError(t, adapter.ContinueBuild(ctx, stop.ThreadId))
+	build, err := adapter.WaitForEnd(ctx)
+	require.NoError(t, err)
+	require.Equal(t, "succeeded", build.State)
+	require.Equal(t, "-9", p.readFile("out/result"))
+	p.requireNoWork()
+}
+
+func testConsoleEdge(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build program: run\n  script = cc -g ../test.c -o program\nbuild test: run program\n  script = ./program\n  pool = console\n",
+		map[string]string{"test.c": "#include <stdio.h>\n#include <unistd.h>\nvoid hang_forever(void) { fopen(\"started\", \"w\"); pause(); }\nint main(void) { hang_forever(); }\n"})
+	ctx, adapter := harness.NewContext(t), harness.StartAdapter(t)
+	// Without a configuration, a temporary cluster only gives the edges their threads.
+	require.NoError(t, adapter.BeginSession(ctx, "launch", dapclient.Object{"program": p.getPath("out/build.ninja"), "targets": []string{"test"}, "nodes": 3}, nil))
+	harness.WaitUntil(t, "the test hangs", func() bool { _, err := os.Stat(p.getPath("out/started")); return err == nil })
+	require.NoError(t, adapter.CallAdapter(ctx, "pause", nil, nil))
+	_, err := adapter.WaitForStop(ctx)
+	require.NoError(t, err)
+	snapshot, err := adapter.GetSnapshot(ctx)
+	require.NoError(t, err)
+	require.True(t, snapshot.Complete)
+	thread := snapshot.Threads[len(snapshot.Threads)-1]
+	require.Equal(t, []string{"test", "command"}, []string{thread.Name, thread.Activity})
+	frames, err := adapter.GetStack(ctx, thread.ID)
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(frames), "hang_forever")
 }
 
 func testEditor(t *testing.T, cluster *harness.Cluster) {
@@ -84,7 +127,7 @@ func testEditor(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, adapter.ContinueBuild(ctx, stop.ThreadId))
 	_, err = adapter.WaitForEnd(ctx)
 	require.NoError(t, err)
-	p.requireFile("out/result", "11")
+	require.Equal(t, "11", p.readFile("out/result"))
 }
 
 // The outputs are random, so an edge that ran twice must not leave one version in its file and another in its dependents.
@@ -92,12 +135,12 @@ func TestAttachedBuildSurvivesLossOfMainNode(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const edgeCount = 40
-	manifest := "rule link\n  command = (cat $in; date +%N) > $out\nbuild 0: link ../seed\n"
+	manifest := "rule link\n  command = ../link.tool $in >$out\nbuild 0: link ../seed\n"
 	for index := 1; index < edgeCount; index++ {
 		manifest += fmt.Sprintf("build %d: link %d\n", index, index-1)
 	}
 	cluster := harness.StartCluster(t, 4)
-	p := newProject(t, cluster, manifest, map[string]string{"seed": ""})
+	p := newProject(t, cluster, manifest, map[string]string{"seed": "", "link.tool": "cat $1; date +%N"})
 	ctx, launcher, observer := harness.NewContext(t), cluster.StartAdapter(), cluster.StartAdapter()
 	manifestPath := p.getPath("out/build.ninja")
 	require.NoError(t, launcher.BeginSession(ctx, "launch", dapclient.Object{"program": manifestPath, "config": cluster.ConfigPath}, func() error {
@@ -130,7 +173,7 @@ func TestAttachedBuildSurvivesLossOfMainNode(t *testing.T) {
 	require.NoError(t, err)
 	lines := strings.SplitAfter(string(last), "\n")
 	for index := range edgeCount {
-		p.requireFile(fmt.Sprint("out/", index), strings.Join(lines[:index+1], ""))
+		require.Equal(t, strings.Join(lines[:index+1], ""), p.readFile(fmt.Sprint("out/", index)))
 	}
-	p.requireEdges(nil)
+	p.requireNoWork()
 }

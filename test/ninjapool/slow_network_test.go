@@ -1,6 +1,6 @@
 //go:build linux
 
-package ninja_test
+package ninjapool_test
 
 import (
 	"fmt"
@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"allstop/test/harness"
 	"allstop/test/harness/testnet"
@@ -42,7 +44,7 @@ func TestColdBuildOverSlowLinks(t *testing.T) {
 	}
 	p := newProject(t, pool.Client, manifest.String(), map[string]string{"tool": "#!/bin/sh\nexec echo archive\n" + strings.Repeat("#", toolSize)})
 	startTime := time.Now()
-	p.runNinja("--workspace", p.directory).RequireSuccess(t)
+	p.runNinja("--remote", "*").RequireSuccess(t)
 	t.Log("elapsed time:", time.Since(startTime))
-	p.requireFile("out/"+inputs, "archive\n")
+	require.Equal(t, "archive\n", p.readFile("out/"+inputs))
 }

@@ -1,0 +1,101 @@
+package ninjapool
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"allstop/internal/client"
+	"allstop/internal/ninjabuild"
+	"allstop/internal/pb"
+	"allstop/internal/shard"
+	"allstop/internal/wakeup"
+)
+
+const (
+	// minQueuedCount is the least number of jobs that wait on nodes, so that a free slot need not wait for the client.
+	minQueuedCount = 8
+	// maxHitAllowance bounds the further jobs that a series of cache hits admits, since a hit takes no CPU slot.
+	maxHitAllowance = 128
+	// poolRefreshInterval is how soon a build uses nodes that have joined.
+	poolRefreshInterval = 10 * time.Second
+)
+
+// capacity decides how many remote jobs are in flight. The others wait in the engine, where the critical path can overtake them.
+// It is safe for concurrent use.
+type capacity struct {
+	labels       map[string]string
+	maxNodeCount int
+
+	mutex        sync.Mutex
+	size         poolSize
+	hitAllowance int
+}
+
+// poolSize describes the nodes that a build can use.
+type poolSize struct{ nodeCount, slotCount, maxSlotCount int }
+
+// measurePool fails if no node can take a thread.
+func (c *capacity) measurePool(ctx context.Context, pool *client.Client) error {
+	nodes, err := pool.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	if len(c.labels) > 0 && !slices.ContainsFunc(nodes, func(node *pb.NodeStatus) bool { return shard.MatchNode(node.Record, c.labels) }) {
+		return &client.ProgramError{Err: fmt.Errorf("no node has the labels %s; `allstop nodes` lists those that exist", shard.FormatLabels(c.labels))}
+	}
+	var size poolSize
+	for _, node := range nodes {
+		isUsable := node.Health != pb.NodeHealth_NODE_HEALTH_DEAD && !node.Record.Draining && shard.MatchNode(node.Record, c.labels)
+		if slotCount := int(node.Record.Slots); isUsable && (c.maxNodeCount == 0 || size.nodeCount < c.maxNodeCount) {
+			size = poolSize{size.nodeCount + 1, size.slotCount + slotCount, max(size.maxSlotCount, slotCount)}
+		}
+	}
+	if size.nodeCount == 0 {
+		return status.Error(codes.Unavailable, "no node is alive")
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.size = size
+	return nil
+}
+
+// followPool returns when ctx ends.
+func (c *capacity) followPool(ctx context.Context, pool *client.Client) {
+	for wakeup.SleepFor(ctx, poolRefreshInterval) {
+		_ = c.measurePool(ctx, pool) // The last size remains.
+	}
+}
+
+func (c *capacity) getSize() poolSize {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.size
+}
+
+func (c *capacity) getJobCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.size.slotCount + max(c.size.slotCount/4, minQueuedCount) + c.hitAllowance
+}
+
+func (c *capacity) recordRun(isCached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hitAllowance = min(c.hitAllowance+2, maxHitAllowance); !isCached {
+		c.hitAllowance = 0
+	}
+}
+
+// classifyPoolError makes the engine build locally if err says that the pool cannot be reached, unless a debugger needs it.
+func (b *build) classifyPoolError(err error) error {
+	if status.Code(err) == codes.Unavailable && b.config.Options.GetDebugSession() == "" {
+		return fmt.Errorf("%w: %w", ninjabuild.ErrUnavailable, err)
+	}
+	return err
+}

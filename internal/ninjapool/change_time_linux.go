@@ -1,0 +1,12 @@
+package ninjapool
+
+import (
+	"io/fs"
+	"syscall"
+	"time"
+)
+
+// getChangeTime returns a time that also advances if a file gets an old modification time, or is moved into place.
+func getChangeTime(info fs.FileInfo) time.Time {
+	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
+}

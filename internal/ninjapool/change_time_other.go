@@ -1,0 +1,10 @@
+//go:build !linux
+
+package ninjapool
+
+import (
+	"io/fs"
+	"time"
+)
+
+func getChangeTime(info fs.FileInfo) time.Time { return info.ModTime() }

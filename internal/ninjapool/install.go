@@ -1,0 +1,208 @@
+package ninjapool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"allstop/internal/client"
+	"allstop/internal/durablefile"
+	"allstop/internal/pb"
+	"allstop/internal/sparse"
+)
+
+const (
+	// stagingDirectory is in stateDirectory, and holds downloads.
+	stagingDirectory = "staging"
+	// stagingSubdirectoryCount limits the contention of downloads for the kernel's lock of a directory.
+	stagingSubdirectoryCount = 8
+
+	ordinaryPriority = 0
+	urgentPriority   = 1
+)
+
+// stagedChange is a change whose content, if it has any, is at stagingPath.
+type stagedChange struct {
+	*pb.FileFact
+	stagingPath string
+}
+
+type stagedChanges []stagedChange
+
+func (b *build) createStagingDirectory() error {
+	directory := b.getStatePath(stagingDirectory)
+	if err := cmp.Or(os.RemoveAll(directory), os.MkdirAll(directory, 0o777)); err != nil {
+		return err
+	}
+	durablefile.SpreadSubdirectories(directory)
+	for index := range stagingSubdirectoryCount {
+		if err := os.Mkdir(path.Join(directory, strconv.Itoa(index)), 0o700); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *build) newStagingPath() string {
+	number := b.stagingCount.Add(1)
+	return b.getStatePath(fmt.Sprintf("%s/%d/%d", stagingDirectory, number%stagingSubdirectoryCount, number))
+}
+
+// stageChanges downloads the content of changes. The caller must call removeFiles, also after an error.
+func (r *jobRun) stageChanges(ctx context.Context, changes []*pb.FileFact) (staged stagedChanges, err error) {
+	var downloads []*client.Download
+	r.mutex.Lock()
+	priority := int64(ordinaryPriority)
+	if r.isUrgent || r.job.IsRestat {
+		// The dependents of an edge with restat wait for its installation.
+		priority = urgentPriority
+	}
+	for _, change := range changes {
+		next := stagedChange{FileFact: change}
+		if change.Kind == pb.FileKind_FILE_KIND_REGULAR || change.Kind == pb.FileKind_FILE_KIND_LINK {
+			next.stagingPath = r.newStagingPath()
+		}
+		if staged = append(staged, next); change.Kind == pb.FileKind_FILE_KIND_REGULAR && change.Artifact != nil {
+			downloads = append(downloads, r.downloader.StartDownload(ctx, change.Artifact, next.stagingPath, priority))
+		}
+	}
+	r.downloads = downloads
+	r.mutex.Unlock()
+	if r.job.IsRestat {
+		r.expeditePrerequisites()
+	}
+	for _, change := range staged {
+		if change.Kind == pb.FileKind_FILE_KIND_LINK {
+			err = cmp.Or(err, os.Symlink(change.Text, change.stagingPath))
+		} else if change.Kind == pb.FileKind_FILE_KIND_REGULAR && change.Artifact == nil {
+			err = cmp.Or(err, os.WriteFile(change.stagingPath, change.Content, 0o600))
+		}
+	}
+	for _, download := range downloads {
+		err = cmp.Or(err, download.Wait())
+	}
+	return staged, err
+}
+
+// removeFiles removes what has not been installed. The end of the build removes whatever it cannot.
+func (s stagedChanges) removeFiles() {
+	for _, change := range s {
+		if change.stagingPath != "" {
+			_ = os.Remove(change.stagingPath)
+		}
+	}
+}
+
+func isPresent(filePath string) bool {
+	_, err := os.Lstat(filePath)
+	return err == nil
+}
+
+// hasChange accepts a path with links among its ancestors.
+func hasChange(changes []*pb.FileFact, filePath string) bool {
+	return slices.ContainsFunc(changes, func(change *pb.FileFact) bool {
+		return change.Path == filePath || path.Base(change.Path) == path.Base(filePath) && isSameFile(change.Path, filePath)
+	})
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Lstat(firstPath)
+	second, secondErr := os.Lstat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+// installChanges gives files the modification time modified. It changes nothing if any of them has changed since the job began.
+// The declared outputs come last, so that an edge whose installation is cut short stays out of date.
+func (r *jobRun) installChanges(staged stagedChanges, modified time.Time) error {
+	for _, change := range staged {
+		if info, err := os.Lstat(change.Path); err == nil && !info.IsDir() && !getChangeTime(info).Before(r.job.StartTime) {
+			return fmt.Errorf("%s has changed on this machine meanwhile", change.Path)
+		}
+	}
+	isOutput := make(map[string]bool, len(r.job.Outputs))
+	for _, output := range r.job.Outputs {
+		isOutput[r.resolvePath(output)] = true
+	}
+	// Removals go from children to parents, and directories the other way.
+	for _, change := range slices.Backward(staged) {
+		if change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED {
+			if err := os.Remove(change.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	for _, installsOutputs := range []bool{false, true} {
+		for index := range staged {
+			change := &staged[index]
+			if change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED || (change.stagingPath != "" && isOutput[change.Path]) != installsOutputs {
+				continue
+			}
+			if err := change.installEntry(modified); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *stagedChange) installEntry(modified time.Time) error {
+	mode := fs.FileMode(c.Permissions).Perm()
+	switch c.Kind {
+	case pb.FileKind_FILE_KIND_DIRECTORY:
+		if err := os.Mkdir(c.Path, mode); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		return nil
+	case pb.FileKind_FILE_KIND_REGULAR:
+		if err := cmp.Or(os.Chmod(c.stagingPath, mode), os.Chtimes(c.stagingPath, modified, modified)); err != nil {
+			return err
+		}
+	}
+	err := os.Rename(c.stagingPath, c.Path)
+	if errors.Is(err, syscall.EXDEV) {
+		return c.copyEntry(mode, modified)
+	}
+	if err == nil {
+		c.stagingPath = ""
+	}
+	return err
+}
+
+// copyEntry installs a file or link on another file system than that of the build directory.
+func (c *stagedChange) copyEntry(mode fs.FileMode, modified time.Time) error {
+	temporaryPath := path.Join(path.Dir(c.Path), fmt.Sprintf(".allstop-%d-%s", os.Getpid(), path.Base(c.stagingPath)))
+	defer os.Remove(temporaryPath)
+	var err error
+	if c.Kind == pb.FileKind_FILE_KIND_LINK {
+		err = os.Symlink(c.Text, temporaryPath)
+	} else if err = copyFile(c.stagingPath, temporaryPath); err == nil {
+		err = cmp.Or(os.Chmod(temporaryPath, mode), os.Chtimes(temporaryPath, modified, modified))
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, c.Path)
+}
+
+func copyFile(sourcePath, destinationPath string) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	destination, err := os.OpenFile(destinationPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(sparse.NewWriter(destination), source)
+	return cmp.Or(err, destination.Close())
+}

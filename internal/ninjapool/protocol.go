@@ -1,0 +1,141 @@
+package ninjapool
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/starlarkstruct"
+
+	"allstop/internal/interpreter/value"
+)
+
+// A thread calls the client with the tuple (serial, kind, details). The serial number of main is 0, and it asks for a batch.
+// The thread of an edge names the kind of the step that it has taken, and the answer is its next step.
+
+// mainSerial is the serial number of main.
+const mainSerial = 0
+
+// stepKind is the field kind of a step.
+type stepKind string
+
+const (
+	// stepAsk only calls the client. It stands in for a first step that is too large to pass through main.
+	stepAsk stepKind = "ask"
+	// stepRemote runs the command on the thread's node, and passes the result to the client.
+	stepRemote stepKind = "remote"
+	// stepLocal calls run_on_client.
+	stepLocal stepKind = "local"
+	stepEnd   stepKind = "end"
+)
+
+// step tells the thread of an edge what to do next.
+type step struct {
+	kind   stepKind
+	fields starlark.StringDict
+	// size approximates that of the encoding.
+	size int
+}
+
+func (s step) convertToValue() starlark.Value {
+	fields := starlark.StringDict{"kind": starlark.String(s.kind)}
+	for name, field := range s.fields {
+		fields[name] = field
+	}
+	return newStruct(fields)
+}
+
+// newEndStep makes the thread print log unless that is empty, and succeed.
+func newEndStep(log string) step {
+	return step{kind: stepEnd, fields: starlark.StringDict{"failure": starlark.None, "log": starlark.String(log)}}
+}
+
+func newFailureStep(text string, exitCode int, output string) step {
+	result := newStruct(starlark.StringDict{"exit_code": starlark.MakeInt(exitCode), "stdout": starlark.String(output)})
+	return step{kind: stepEnd, fields: starlark.StringDict{"failure": starlark.String(text), "result": result}}
+}
+
+func newStruct(fields starlark.StringDict) starlark.Value {
+	return starlarkstruct.FromStringDict(starlarkstruct.Default, fields)
+}
+
+func newIntegerList(numbers []int) *starlark.List {
+	elements := make([]starlark.Value, len(numbers))
+	for index, number := range numbers {
+		elements[index] = starlark.MakeInt(number)
+	}
+	return starlark.NewList(elements)
+}
+
+// maxPathListSize bounds a variable such as inputs, which only debuggers read.
+const maxPathListSize = 1 << 20
+
+// newPathList returns paths, with one element in place of those beyond maxPathListSize, and the size of their text.
+func newPathList(paths []string) (list *starlark.List, size int) {
+	elements := make([]starlark.Value, 0, len(paths))
+	for index, path := range paths {
+		if size += len(path); size > maxPathListSize {
+			elements = append(elements, starlark.String(fmt.Sprintf("... and %d more", len(paths)-index)))
+			break
+		}
+		elements = append(elements, starlark.String(path))
+	}
+	return starlark.NewList(elements), size
+}
+
+// message is the payload of a call.
+type message struct {
+	serial int
+	kind   stepKind
+	// details is nil if the call has none.
+	details *starlarkstruct.Struct
+}
+
+func decodeMessage(payload starlark.Value) (m message, err error) {
+	var kind string
+	var details starlark.Value
+	tuple, isTuple := payload.(starlark.Tuple)
+	if !isTuple {
+		return m, errors.New("the payload of the call is no tuple")
+	}
+	err = starlark.UnpackPositionalArgs("call_client", tuple, nil, 3, &m.serial, &kind, &details)
+	m.kind = stepKind(kind)
+	m.details, _ = details.(*starlarkstruct.Struct)
+	return m, err
+}
+
+// getField returns nil if the details lack name.
+func (m message) getField(name string) starlark.Value {
+	if m.details == nil {
+		return nil
+	}
+	field, _ := m.details.Attr(name)
+	return field
+}
+
+// getText returns "" unless the field is a string or bytes.
+func (m message) getText(name string) string {
+	text, _ := value.GetText(m.getField(name))
+	return text
+}
+
+// getInteger returns -1 unless the field is a small integer.
+func (m message) getInteger(name string) int { return convertInteger(m.getField(name)) }
+
+func convertInteger(v starlark.Value) int {
+	if integer, isInteger := v.(starlark.Int); isInteger {
+		if number, err := starlark.AsInt32(integer); err == nil {
+			return number
+		}
+	}
+	return -1
+}
+
+// maxNameSize leaves room for labels within the limit of a thread's description.
+const maxNameSize = 4096
+
+// formatName returns a path as the name of a thread or target.
+func formatName(path string) string {
+	return strings.ToValidUTF8(path[:min(len(path), maxNameSize)], "\uFFFD")
+}

@@ -1,0 +1,261 @@
+package ninjapool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.starlark.net/starlark"
+
+	"allstop/internal/artifact"
+	"allstop/internal/limits"
+	"allstop/internal/ninjabuild"
+	"allstop/internal/pb"
+	"allstop/internal/userfiles"
+)
+
+const (
+	// maxRemoteRunCount bounds the runs of one job on nodes, apart from those with more memory.
+	maxRemoteRunCount = 4
+	maxHintSize       = limits.ValueSize / 2
+)
+
+// obstacleError is why a job runs on the client after all.
+type obstacleError struct{ reason string }
+
+func (e *obstacleError) Error() string { return e.reason }
+
+func newObstacle(format string, arguments ...any) error {
+	return &obstacleError{fmt.Sprintf(format, arguments...)}
+}
+
+// repetitionError is why a job runs on the pool once more.
+type repetitionError struct{ reason string }
+
+func (e *repetitionError) Error() string { return e.reason }
+
+// remoteRun is the state of a job between its runs on nodes.
+type remoteRun struct {
+	*jobRun
+	config   userfiles.JobConfig
+	fileJob  *userfiles.Job
+	cpuCount int
+	// forceReason, if set, bypasses the cache.
+	forceReason string
+	// beginTime is the outputClock when fileJob began.
+	beginTime uint64
+	// pending is the verification whose changes count as present, or nil.
+	pending *userfiles.Verification
+}
+
+// runRemotely returns no result, and sets localReason, if the job must run on the client.
+func (r *jobRun) runRemotely(ctx context.Context) (*ninjabuild.Result, error) {
+	run := &remoteRun{jobRun: r, config: r.describeJob(), cpuCount: 1}
+	if r.config.IgnoresCache {
+		run.forceReason = "--no-cache is set"
+	}
+	defer run.dropOutputs()
+	for runCount := 1; ; runCount++ {
+		result, err := run.runAndInstall(ctx)
+		repetition, isRepetition := errors.AsType[*repetitionError](err)
+		switch _, isObstacle := errors.AsType[*obstacleError](err); {
+		case isRepetition && runCount < maxRemoteRunCount:
+			r.explainRun(ctx, "it runs again, because %s", repetition.reason)
+		case isRepetition || isObstacle || errors.Is(err, errThreadEnded):
+			r.localReason = err.Error()
+			return nil, nil
+		default:
+			return result, err
+		}
+	}
+}
+
+func (r *jobRun) describeJob() userfiles.JobConfig {
+	job, command := r.job, r.command
+	config := userfiles.JobConfig{
+		Directory: r.plan.Directory, Env: r.environment, Programs: command.Programs, Arguments: command.Arguments, Inputs: job.Inputs,
+		UsesFileTimes: command.UsesFileTimes, IsRelocatable: !command.HasAddedProgram,
+	}
+	if job.ResponseFile != "" {
+		config.Inputs = append(slices.Clip(job.Inputs), job.ResponseFile)
+	}
+	outputs := job.Outputs
+	if job.Depfile != "" && job.Edge.HasVariable("deps") {
+		config.Depfile = job.Depfile
+	} else if job.Depfile != "" && !slices.Contains(outputs, job.Depfile) {
+		outputs = append(slices.Clip(outputs), job.Depfile)
+	}
+	for _, output := range outputs {
+		if slices.Contains(command.ReplacedPaths, r.resolvePath(output)) {
+			config.ReplacedOutputs = append(config.ReplacedOutputs, output)
+		} else {
+			config.Outputs = append(config.Outputs, output)
+		}
+	}
+	if config.IsRelocatable && command.IsCompilation {
+		config.PreprocessorArgv = []string{"/bin/sh", "-c", command.Text + " -E -P -w"}
+	}
+	return config
+}
+
+// runAndInstall is one attempt. Its error may be an *obstacleError or a *repetitionError.
+func (r *remoteRun) runAndInstall(ctx context.Context) (*ninjabuild.Result, error) {
+	result, verification, err := r.runAndVerify(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.acceptOutputs(verification)
+	staged, err := r.stageChanges(ctx, verification.Changes)
+	defer staged.removeFiles()
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case errors.Is(err, artifact.ErrLost), errors.Is(err, artifact.ErrUnreachable):
+		r.forceReason = "its output was lost"
+		return nil, &repetitionError{r.forceReason}
+	case err != nil:
+		return nil, newObstacle("its outputs cannot be downloaded: %v", err)
+	}
+	if err := r.job.WaitForPrerequisites(ctx); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(r.listPrerequisites(), func(other *jobRun) bool { return other.outputTime.Load() > r.beginTime }) {
+		r.dropOutputs()
+		r.fileJob = nil
+		return nil, &repetitionError{"an edge that it needs has run again"}
+	}
+	if gateErr := r.RunEffect(ctx, func() { err = r.installChanges(staged, verification.Time) }); gateErr != nil {
+		return nil, gateErr
+	} else if err != nil {
+		return nil, newObstacle("%v", err)
+	}
+	for _, change := range verification.Changes {
+		r.files.MarkInstalled(change.Path)
+	}
+	r.pending = nil
+	result.InputTime, result.UsedPaths, result.MissedPaths = verification.Time, verification.UsedPaths, verification.MissedPaths
+	return result, nil
+}
+
+// runAndVerify returns a successful run whose result is that of the user's machine.
+func (r *remoteRun) runAndVerify(ctx context.Context) (*ninjabuild.Result, *userfiles.Verification, error) {
+	if r.fileJob == nil {
+		r.beginTime = r.outputClock.Load()
+		r.fileJob = r.files.BeginJob(r.config)
+	}
+	call, err := r.runCommand(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	verification, err := r.fileJob.VerifyReport([]byte(call.getText("report")))
+	switch exitCode := call.getInteger("exit_code"); {
+	case err != nil:
+		return nil, nil, newObstacle("%s has sent a malformed report: %v", call.Node, err)
+	case verification.Obstacle != "":
+		return nil, nil, newObstacle("%s", verification.Obstacle)
+	case verification.ChangedPath != "":
+		return nil, nil, &repetitionError{verification.ChangedPath + " differs on this machine"}
+	case verification.LostPath != "":
+		if err := r.waitForPrerequisites(ctx); err != nil {
+			return nil, nil, err
+		}
+		r.dropOutputs()
+		r.fileJob = nil
+		return nil, nil, &repetitionError{verification.LostPath + " was lost"}
+	case exitCode != 0:
+		// Only the user's machine can tell whether the node was the cause, and leave the files that Ninja would.
+		return nil, nil, newObstacle("it exited with code %d on %s", exitCode, call.Node)
+	}
+	for _, output := range r.config.ReplacedOutputs {
+		if outputPath := r.resolvePath(output); isPresent(outputPath) && !hasChange(verification.Changes, outputPath) {
+			return nil, nil, newObstacle("it has not written %s", output)
+		}
+	}
+	result := &ninjabuild.Result{
+		Output: []byte(call.getText("stdout")), IsRemote: true, IsCached: call.getField("cached") == starlark.True,
+		Duration: time.Duration(max(call.getInteger("duration_ms"), 1)) * time.Millisecond,
+	}
+	r.node, r.endTime = call.Node, r.stragglers.getClock()
+	r.capacity.recordRun(result.IsCached)
+	r.stragglers.addSample(r.job.Edge.Rule, result.Duration)
+	if result.IsCached {
+		r.explainRun(ctx, "cache hit")
+	} else {
+		r.explainRun(ctx, "it ran on %s, because %s", call.Node, cmp.Or(r.command.UncachedReason, call.getText("reason")))
+	}
+	return result, verification, nil
+}
+
+// runCommand gives a command that runs out of memory twice the CPU slots, up to a whole node.
+func (r *remoteRun) runCommand(ctx context.Context) (*threadCall, error) {
+	defer r.stragglers.watchRun(r.jobRun)()
+	for {
+		hints, err := r.fileJob.EncodeHints()
+		if err != nil {
+			return nil, newObstacle("%v", err)
+		} else if len(hints) > maxHintSize {
+			return nil, newObstacle("the description of its inputs has %d bytes, and the limit is %d", len(hints), maxHintSize)
+		}
+		var command starlark.String
+		if r.command.Text != r.job.Command {
+			command = starlark.String(r.command.Text)
+		}
+		call, err := r.takeStep(ctx, step{kind: stepRemote, size: len(hints) + len(command), fields: starlark.StringDict{
+			"command": command, "hints": starlark.Bytes(hints), "cpus": starlark.MakeInt(r.cpuCount), "priority": starlark.MakeInt(r.getPriority()),
+			"cache": starlark.Bool(r.command.UncachedReason == ""), "force": starlark.String(r.forceReason),
+		}})
+		if err != nil || call.getField("out_of_memory") != starlark.True {
+			return call, err
+		}
+		maxCPUCount := r.capacity.getSize().maxSlotCount
+		if r.cpuCount >= maxCPUCount {
+			return nil, newObstacle("it ran out of memory on %s", call.Node)
+		}
+		r.cpuCount = min(2*r.cpuCount, maxCPUCount)
+		r.explainRun(ctx, "it runs again with %d CPU slots, because it ran out of memory", r.cpuCount)
+	}
+}
+
+// acceptOutputs makes the changes of verification count as present. If they only replace lost copies, whatever has been built
+// on those remains valid.
+func (r *remoteRun) acceptOutputs(verification *userfiles.Verification) {
+	if r.pending != nil && slices.EqualFunc(r.pending.Changes, verification.Changes, isSameChange) {
+		verification.Time = r.pending.Time
+	} else {
+		r.dropOutputs()
+		if r.isReleased {
+			defer func() { r.outputTime.Store(r.outputClock.Add(1)) }()
+		}
+	}
+	r.pending = verification
+	r.files.AddPendingOutputs(verification)
+	var size int64
+	for _, change := range verification.Changes {
+		size += change.Artifact.GetSize()
+	}
+	r.setOutputSize(size)
+	if !r.isReleased {
+		r.isReleased = true
+		r.job.ReleaseDependents()
+	}
+}
+
+func (r *remoteRun) dropOutputs() {
+	if r.pending != nil {
+		for _, change := range r.pending.Changes {
+			r.files.DropPendingOutput(change.Path)
+		}
+	}
+	r.pending = nil
+	r.setOutputSize(0)
+}
+
+func (r *remoteRun) setOutputSize(size int64) { r.pendingSize.Add(size - r.outputSize.Swap(size)) }
+
+func isSameChange(a, b *pb.FileFact) bool {
+	return a.Path == b.Path && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Text == b.Text &&
+		slices.Equal(a.Artifact.GetDigest(), b.Artifact.GetDigest()) && slices.Equal(a.Content, b.Content)
+}

@@ -1,0 +1,107 @@
+package ninjapool
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"allstop/internal/filetree"
+	"allstop/internal/ninja"
+	"allstop/internal/ninjabuild"
+	"allstop/internal/remotecommand"
+)
+
+// projectFiles mark a directory of sources.
+var projectFiles = []string{"CMakeLists.txt", "meson.build", ".gn", remotecommand.PatternFileName}
+
+// isSharedDirectory reports whether directory holds much more than one project.
+func isSharedDirectory(directory string) bool {
+	home, _ := os.UserHomeDir() // Without one, only the others count.
+	return slices.ContainsFunc([]string{"/", home, os.TempDir(), "/tmp", "/var/tmp", "/dev/shm", "/home", "/opt", "/usr/local"},
+		func(shared string) bool { return filetree.IsWithin(shared, directory) })
+}
+
+// findRoots returns the build directory, and then the top directories of the manifest's sources and addedDirectories.
+// It must be called during BeginPlan.
+func findRoots(plan *ninjabuild.Plan, addedDirectories []string) ([]string, error) {
+	var roots []string
+	for _, directory := range addedDirectories {
+		absolute, err := filepath.Abs(directory)
+		if err == nil {
+			absolute, err = filepath.EvalSymlinks(absolute)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read workspace: %w", err)
+		}
+		roots = append(roots, absolute)
+	}
+	tops, parent := map[string]string{}, path.Dir(plan.Directory)
+	for directory := range listSourceDirectories(plan.Graph) {
+		directory = ninja.ResolvePath(plan.Directory, directory)
+		top := findTopDirectory(directory, tops)
+		switch {
+		case top != "":
+		case filetree.IsWithin(directory, plan.Directory), isSharedDirectory(directory), isSystemDirectory(directory):
+			continue
+		case filetree.IsWithin(directory, parent) && !isSharedDirectory(parent):
+			top = parent
+		default:
+			top = directory
+		}
+		roots = append(roots, top)
+	}
+	slices.Sort(roots)
+	outermost := []string{plan.Directory}
+	for _, root := range slices.Compact(roots) {
+		root, err := filepath.EvalSymlinks(root)
+		if err == nil && !slices.ContainsFunc(outermost, func(outer string) bool { return filetree.IsWithin(root, outer) }) {
+			outermost = append(outermost, root)
+		}
+	}
+	return outermost, nil
+}
+
+func isSystemDirectory(directory string) bool {
+	return slices.ContainsFunc([]string{"/bin", "/dev", "/etc", "/lib", "/lib64", "/nix", "/proc", "/sys", "/usr/bin", "/usr/include", "/usr/lib", "/usr/share"},
+		func(system string) bool { return filetree.IsWithin(directory, system) })
+}
+
+// listSourceDirectories returns the directories of the explicit inputs that no edge generates, as the manifest spells them.
+func listSourceDirectories(graph *ninja.Graph) map[string]bool {
+	directories := map[string]bool{}
+	for _, edge := range graph.Edges {
+		for _, input := range edge.Inputs {
+			if input.Producer == nil && !edge.IsPhony() && !edge.HasVariable("generator") {
+				directory, _ := path.Split(input.Path)
+				directories[directory] = true
+			}
+		}
+	}
+	return directories
+}
+
+// findTopDirectory returns the outermost of directory and its ancestors that has one of projectFiles, or "". tops caches its results.
+func findTopDirectory(directory string, tops map[string]string) string {
+	top, found := tops[directory]
+	if found || isSharedDirectory(directory) {
+		return top
+	}
+	if top = findTopDirectory(path.Dir(directory), tops); top == "" && slices.ContainsFunc(projectFiles, func(name string) bool {
+		_, err := os.Lstat(path.Join(directory, name))
+		return err == nil
+	}) {
+		top = directory
+	}
+	tops[directory] = top
+	return top
+}
+
+// readPatterns returns the remote programs that the files in roots name. The parent of the build directory counts as a directory of sources.
+func readPatterns(roots []string) ([]string, error) {
+	if parent := path.Dir(roots[0]); !isSharedDirectory(parent) && !slices.Contains(roots, parent) {
+		roots = append(slices.Clip(roots), parent)
+	}
+	return remotecommand.ReadPatterns(roots...)
+}

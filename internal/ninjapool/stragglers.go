@@ -1,0 +1,123 @@
+package ninjapool
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"allstop/internal/ninja"
+	"allstop/internal/wakeup"
+)
+
+const (
+	stragglerCheckInterval = 250 * time.Millisecond
+	// A run is a straggler after stragglerFactor times its expected duration, plus stragglerDelay for its inputs and its slot.
+	stragglerFactor = 2
+	stragglerDelay  = 2 * time.Second
+	// minSampleCount is the number of runs from which the duration of a rule's edges without a history is estimated.
+	minSampleCount = 10
+	maxSampleCount = 200
+)
+
+// stragglers finds the remote runs that take far longer than expected. It is safe for concurrent use.
+type stragglers struct {
+	mutex sync.Mutex
+	// startTimes has the clock at the start of each run that is in progress and has not been repeated.
+	startTimes map[*jobRun]time.Duration
+	runCount   int
+	// samples has the last durations of each rule's commands.
+	samples map[*ninja.Rule][]time.Duration
+
+	// The clock is the time since origin, less the stops. waitTime is zero unless waitForGate is waiting.
+	origin, waitTime time.Time
+}
+
+func newStragglers() *stragglers {
+	return &stragglers{startTimes: map[*jobRun]time.Duration{}, samples: map[*ninja.Rule][]time.Duration{}, origin: time.Now()}
+}
+
+// getClock returns a time that stands still during a stop, from at most stragglerCheckInterval after its start.
+func (s *stragglers) getClock() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.waitTime.IsZero() {
+		return s.waitTime.Sub(s.origin)
+	}
+	return time.Since(s.origin)
+}
+
+func (s *stragglers) waitForGate(ctx context.Context, b *build) error {
+	s.mutex.Lock()
+	s.waitTime = time.Now()
+	s.mutex.Unlock()
+	return b.RunEffect(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.origin, s.waitTime = s.origin.Add(time.Since(s.waitTime)), time.Time{}
+	})
+}
+
+// watchRun returns the function that ends the run.
+func (s *stragglers) watchRun(r *jobRun) (endRun func()) {
+	now := s.getClock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startTimes[r] = now
+	s.runCount++
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.startTimes, r)
+		s.runCount--
+	}
+}
+
+func (s *stragglers) countRuns() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.runCount
+}
+
+func (s *stragglers) addSample(rule *ninja.Rule, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	samples := append(s.samples[rule], duration)
+	s.samples[rule] = samples[max(len(samples)-maxSampleCount, 0):]
+}
+
+// takeStragglers returns the runs to repeat at the clock now. Only a build that leaves half of slotCount unused has any,
+// because its remaining runs then decide when it ends.
+func (s *stragglers) takeStragglers(now time.Duration, slotCount int) (taken []*jobRun) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if 2*s.runCount > slotCount {
+		return nil
+	}
+	estimates := map[*ninja.Rule]time.Duration{}
+	for r, startTime := range s.startTimes {
+		rule, expected := r.job.Edge.Rule, r.planned.Duration
+		if samples := s.samples[rule]; !r.planned.HasHistory && len(samples) < minSampleCount {
+			continue
+		} else if !r.planned.HasHistory {
+			if estimates[rule] == 0 {
+				estimates[rule] = slices.Sorted(slices.Values(samples))[len(samples)*9/10]
+			}
+			expected = estimates[rule]
+		}
+		if now-startTime > stragglerFactor*expected+stragglerDelay {
+			delete(s.startTimes, r)
+			taken = append(taken, r)
+		}
+	}
+	return taken
+}
+
+// repeatStragglers returns when ctx ends.
+func (b *build) repeatStragglers(ctx context.Context) {
+	for wakeup.SleepFor(ctx, stragglerCheckInterval) && b.stragglers.waitForGate(ctx, b) == nil {
+		for _, r := range b.stragglers.takeStragglers(b.stragglers.getClock(), b.capacity.getSize().slotCount) {
+			r.straggling.NotifyReceiver()
+		}
+	}
+}

@@ -1,0 +1,132 @@
+//go:build linux
+
+package ninjapool_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"allstop/test/harness"
+)
+
+// The client's link is so slow that the node of the first output dies before its download. That output is random, so an
+// edge that has used the lost version must run again.
+func TestLostOutputIsBuiltAgainWithItsDependents(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	cluster := harness.StartCluster(t, 4)
+	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\nbuild b: run a\n  script = ../b.tool\nbuild c: run b\n  script = cp b c\n",
+		map[string]string{"a.tool": "head -c 30M /dev/urandom >a", "b.tool": "sha256sum <a >b"})
+	running := p.startNinja("--config", cluster.WriteSlowConfig(3<<20))
+	node := running.waitForLine(`a: it ran on (node-\d)`)[0]
+	otherNode := running.waitForLine(`b: it ran on (node-\d)`)[0]
+	cluster.KillMember(node)
+	if otherNode != node {
+		cluster.KillMember(otherNode)
+	}
+	require.Contains(t, running.requireExit(0), "a: it runs again, because its output was lost")
+	require.Equal(t, fmt.Sprintf("%x  -\n", sha256.Sum256([]byte(p.readFile("out/a")))), p.readFile("out/c"))
+	p.requireNoWork()
+}
+
+func TestBuildOutlivesItsPool(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	p := newProject(t, cluster, "build a: run\n  script = ../a.tool a\nbuild b: run a\n  script = ../b.tool\nbuild c: run b\n  script = cp b c\n",
+		map[string]string{"a.tool": "echo a >a", "b.tool": `[ "$IS_CLIENT" ] || sleep 600; cat a a >b`})
+	running := p.startNinja()
+	running.waitForLine(`\[1/3\]`)
+	cluster.StopMembers()
+	require.Contains(t, running.requireExit(0), "The remaining edges run on this machine")
+	require.Equal(t, "a\na\n", p.readFile("out/c"))
+	p.requireNoWork()
+
+	p.writeFile("out/a", "changed\n")
+	result := p.runNinja()
+	result.RequireSuccess(t)
+	require.Contains(t, result.Stderr, "the pool is unavailable")
+}
+
+func TestStragglerIsRepeated(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "2")
+	manifest, inputs := "", ""
+	for index := range 10 {
+		manifest, inputs = manifest+fmt.Sprintf("build %d: run\n  script = ../quick.tool %[1]d\n", index), fmt.Sprint(inputs, " ", index)
+	}
+	// The command hangs if it starts within a second of the edge before it.
+	manifest += "build time: run" + inputs + "\n  script = date +%s%N >time\nbuild slow: run time\n  script = ../slow.tool\n"
+	p := newProject(t, cluster, manifest, map[string]string{
+		"quick.tool": "echo >$1", "slow.tool": `[ $(($(date +%s%N) - $(cat time))) -lt 1900000000 ] && sleep 600; echo done >slow`,
+	})
+	startTime := time.Now()
+	require.Contains(t, p.runNinja().Stderr, "slow: it is slow, so it also runs on another node")
+	require.Equal(t, "done\n", p.readFile("out/slow"))
+	require.Less(t, time.Since(startTime), harness.Timeout)
+}
+
+func TestCommandWithoutMemoryGetsMoreSlots(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	flags := []string{"--slots", "4", "--memory-mib", "400"}
+	pool := harness.StartPool(t, nil, [][]string{flags, flags, flags})
+	p := newProject(t, pool.Client, "build a: run\n  script = ../a.tool 150 a\nbuild b: run\n  script = ../a.tool 600 b\n",
+		map[string]string{"a.tool": `exec perl -e '$x = "x"; $x x= $ARGV[0] << 20; sleep 2; open F, ">", $ARGV[1]' "$@"`})
+	log := p.requireRuns(map[string]string{"a": "node", "b": "client"})
+	require.Contains(t, log, "a: it runs again with 2 CPU slots")
+	require.Contains(t, log, "b: it runs on this machine, because it ran out of memory")
+}
+
+func TestFullDiskOfANodeDoesNotFailAnEdge(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 3
+	cluster := harness.StartCluster(t, nodeCount, "--controllers", "1")
+	cluster.StopMembers()
+	for index := range nodeCount {
+		directory := cluster.GetMember(fmt.Sprint("node-", index)).DataDirectory
+		if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=128M,mode=755"); err != nil {
+			t.Skipf("mounting a tmpfs needs privilege: %v", err)
+		}
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	}
+	cluster.StartMembers()
+	// The file is deleted, but counts towards the limit.
+	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\n", map[string]string{
+		"a.tool": `[ "$IS_CLIENT" ] || { exec 3>zeros; rm zeros; head -c 200M /dev/zero >&3; sleep 600; }; touch a`,
+	})
+	require.Contains(t, p.requireRuns(map[string]string{"a": "client"}), "the node's disk is nearly full")
+}
+
+func TestLargeGraphHitsNoLimit(t *testing.T) {
+	harness.SkipUnlessLong(t)
+	t.Parallel()
+	const edgeCount, inputCount = 110_000, 100_000
+	cluster := harness.StartCluster(t, 3, "--controllers", "1")
+	var manifest, inputs strings.Builder
+	// All edges are in the plan, and restat then removes them.
+	manifest.WriteString("rule collect\n  command = ../a.tool\nbuild stamp: run ../source\n  script = test -e stamp || touch stamp\n  restat = 1\n")
+	for index := range edgeCount {
+		name := fmt.Sprintf("%d/%0132d", index%100, index)
+		fmt.Fprintf(&manifest, "build %s: run stamp\n  script = exit 1\n  generator = 1\n", name)
+		if index < inputCount {
+			inputs.WriteString(" " + name)
+		}
+	}
+	p := newProject(t, cluster, manifest.String()+"build a: collect"+inputs.String()+"\n", map[string]string{"a.tool": "echo done >a", "out/stamp": ""})
+	for index := range edgeCount {
+		p.writeFile(fmt.Sprintf("out/%d/%0132d", index%100, index), "")
+	}
+	p.writeFile("source", "")
+	result := harness.RunCommand(t, p.newCommand("ninja", "-C", p.getPath("out")))
+	result.RequireSuccess(t)
+	require.Contains(t, result.Stderr, "b-1: succeeded")
+	require.Equal(t, "done\n", p.readFile("out/a"))
+}

@@ -1,0 +1,210 @@
+//go:build linux
+
+package ninjapool_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"allstop/test/harness"
+)
+
+func TestRemoteEdges(t *testing.T) {
+	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
+		"compilation": testCompilation, "failure on the pool only": testFailureOnThePoolOnly, "failure": testRemoteFailure,
+		"many failures": testManyFailures, "file created meanwhile": testFileCreatedMeanwhile, "source edited meanwhile": testSourceEditedMeanwhile,
+		"side effects": testSideEffects, "labels": testLabels, "summary": testSummary, "interrupt": testInterrupt, "kill": testKill,
+	})
+}
+
+const compilationManifest = `rule cc
+  command = cc -I../include -I. -MD -MF $out.d -c $in -o $out
+  depfile = $out.d
+  deps = gcc
+  description = CC $out
+rule link
+  command = cc @$out.rsp -o $out
+  rspfile = $out.rsp
+  rspfile_content = $in
+build generated.h: run ../generated.txt
+  script = cp ../generated.txt generated.h
+build obj/main.o: cc ../main.c || generated.h
+build obj/other.o: cc ../other.c || generated.h
+build app: link obj/main.o obj/other.o
+build result: run app
+  script = ./app > result
+build all: phony app result
+`
+
+// newCompilationProject has sources that no other test has, so that the cache lacks their results.
+func newCompilationProject(t *testing.T, cluster *harness.Cluster) *project {
+	marker := fmt.Sprintf("static const char marker[] __attribute__((used)) = %q;\n", t.Name())
+	return newProject(t, cluster, compilationManifest, map[string]string{
+		"main.c":        marker + "#include <stdio.h>\n#include <a.h>\nint other(void);\nint main(void) { printf(\"%d\", A + other()); }\n",
+		"other.c":       marker + "#include <generated.h>\n#warning careful\nint other(void) { return B; }\n",
+		"include/a.h":   "#define A 1\n",
+		"generated.txt": "#define B 10\n",
+	})
+}
+
+func testCompilation(t *testing.T, cluster *harness.Cluster) {
+	p := newCompilationProject(t, cluster)
+	p.requireRuns(map[string]string{"generated.h": "client", "obj/main.o": "node", "obj/other.o": "node", "app": "node", "result": "client"})
+	require.Equal(t, "11", p.readFile("out/result"))
+	var previous time.Time
+	for _, name := range []string{"generated.h", "obj/other.o", "app", "result"} {
+		info, err := os.Stat(p.getPath("out/" + name))
+		require.NoError(t, err)
+		require.False(t, info.ModTime().Before(previous), name)
+		previous = info.ModTime()
+	}
+	for _, name := range []string{"obj/main.o.d", "app.rsp", ".allstop/staging"} {
+		require.NoFileExists(t, p.getPath("out/"+name))
+	}
+	p.requireNoWork()
+
+	require.NoError(t, os.RemoveAll(p.getPath("out/obj")))
+	require.NoError(t, os.Remove(p.getPath("out/app")))
+	p.requireRuns(map[string]string{"obj/main.o": "cache", "obj/other.o": "cache", "app": "cache", "result": "client"})
+	require.NoError(t, os.Remove(p.getPath("out/obj/other.o")))
+	require.Contains(t, p.runNinja("obj/other.o").RequireSuccess(t), "../other.c:3:2: warning")
+	require.NoError(t, os.Remove(p.getPath("out/obj/other.o")))
+	require.Contains(t, p.requireRuns(map[string]string{"obj/other.o": "node"}, "--no-cache", "obj/other.o"), "--no-cache is set")
+
+	p.writeFile("include/a.h", "#define A 2\n")
+	require.Contains(t, p.requireRuns(map[string]string{"obj/main.o": "client", "app": "client", "result": "client"}), "a small rebuild")
+	require.Equal(t, "12", p.readFile("out/result"))
+	p.requireNoWork()
+}
+
+func testFailureOnThePoolOnly(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\nbuild b: run a\n  script = ../b.tool\n", map[string]string{
+		"a.tool": `[ "$IS_CLIENT" ] || { echo broken node; echo partial >side; exit 1; }; echo a >a`, "b.tool": "cat a a >b",
+	})
+	require.NotContains(t, p.requireRuns(map[string]string{"a": "client", "b": "node"}), "broken node")
+	require.Equal(t, "a\na\n", p.readFile("out/b"))
+	require.NoFileExists(t, p.getPath("out/side"))
+	p.requireNoWork()
+}
+
+func testRemoteFailure(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\nbuild b: run a\n  script = touch b\n", map[string]string{
+		"a.tool": "echo see the log; echo details >>log; exit 1",
+	})
+	result := p.runNinja()
+	require.Equal(t, 1, result.ExitCode, result.Stderr)
+	require.Equal(t, 1, strings.Count(result.Stdout+result.Stderr, "see the log"), result.Stdout+result.Stderr)
+	require.Equal(t, "details\n", p.readFile("out/log"))
+	require.NoFileExists(t, p.getPath("out/b"))
+}
+
+func testManyFailures(t *testing.T, cluster *harness.Cluster) {
+	const edgeCount = 12
+	manifest := ""
+	for index := range edgeCount {
+		manifest += fmt.Sprintf("build %d: run\n  script = ../a.tool %[1]d\n", index)
+	}
+	p := newProject(t, cluster, manifest, map[string]string{"a.tool": `[ "$IS_CLIENT" ] && echo $1 >>runs; exit 1`})
+	command := p.newNinjaCommand()
+	// With an empty jobserver, one command runs on the client at a time.
+	require.NoError(t, syscall.Mkfifo(p.getPath("jobserver"), 0o600))
+	require.NoError(t, os.Symlink(p.getPath("jobserver"), p.getPath("../jobserver")))
+	command.Env = append(command.Env, "MAKEFLAGS=--jobserver-auth=fifo:"+p.getPath("../jobserver"))
+	result := harness.RunCommand(t, command)
+	require.Equal(t, 1, strings.Count(result.Stdout, "FAILED"), result.Stdout+result.Stderr)
+	require.Len(t, strings.Fields(p.readFile("out/runs")), 1)
+
+	require.Equal(t, edgeCount, strings.Count(p.runNinja("-k", "0").Stdout, "FAILED"))
+}
+
+// slowTool writes its output once the client has created the file "go", which it cannot see from a node.
+const slowManifest = "build a: run ../source\n  script = ../a.tool\nbuild trigger: run\n  script = sleep 1; $edit; touch trigger\n"
+
+func testFileCreatedMeanwhile(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, slowManifest, map[string]string{"source": "", "a.tool": `echo default >side; [ "$IS_CLIENT" ] && echo merged >>side || sleep 3; touch a`})
+	p.writeFile("out/build.ninja", "edit = echo user >side\n"+p.readFile("out/build.ninja"))
+	p.requireRuns(map[string]string{"a": "client", "trigger": "client"})
+	require.Equal(t, "default\nmerged\n", p.readFile("out/side"))
+}
+
+func testSourceEditedMeanwhile(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, slowManifest, map[string]string{"source": "old\n", "a.tool": "cat ../source >a; grep -q new a || sleep 3"})
+	p.writeFile("out/build.ninja", "edit = echo new >../source\n"+p.readFile("out/build.ninja"))
+	p.requireRuns(map[string]string{"a": "node", "trigger": "client"})
+	require.Equal(t, "new\n", p.readFile("out/a"))
+	p.requireNoWork()
+}
+
+func testSideEffects(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\nbuild b: run a\n  script = ../b.tool\n", map[string]string{
+		"a.tool":       "rm -r old; mkdir -p new/inner; echo x >new/inner/x; chmod 600 new/inner/x; ln -s new/inner/x a; echo y >../generated",
+		"b.tool":       "test ! -e old && cat a ../generated >b",
+		"out/old/file": "",
+	})
+	p.requireRuns(map[string]string{"a": "node", "b": "node"})
+	require.Equal(t, "x\ny\n", p.readFile("out/b"))
+	require.NoDirExists(t, p.getPath("out/old"))
+	info, err := os.Stat(p.getPath("out/a"))
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode())
+	p.requireNoWork()
+}
+
+func testLabels(t *testing.T, cluster *harness.Cluster) {
+	manifest := ""
+	for index := range 6 {
+		manifest += fmt.Sprintf("build %d: run\n  script = ../label.tool %[1]d\n", index)
+	}
+	p := newProject(t, cluster, manifest, map[string]string{"label.tool": "echo >$1"})
+	result := p.runNinja("--label", "os=plan9")
+	require.Equal(t, 2, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stderr, `no node has the labels {"os": "plan9"}`)
+	result = p.runNinja("--label", "os=windows")
+	require.Equal(t, 6, strings.Count(result.Stderr, "it ran on node-2,"), result.Stderr)
+}
+
+func testSummary(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build a: run\n  script = ../generate a\n", map[string]string{"generate": "#!/bin/sh\nsleep 1; echo >$1"})
+	log := p.requireRuns(map[string]string{"a": "client"})
+	require.Regexp(t, `(?s)generate.*\.allstopremote.*\n\s*generate\n`, log)
+	require.NoError(t, os.Remove(p.getPath("out/a")))
+	require.NotContains(t, p.requireRuns(map[string]string{"a": "node"}, "--remote", "generate"), ".allstopremote")
+}
+
+const hangingManifest = "build a: run\n  script = ../hang.tool\nbuild b: run\n  script = trap 'touch trapped; exit 1' INT; touch b; sleep 600\n"
+
+func startHangingBuild(t *testing.T, cluster *harness.Cluster) (p *project, running *runningBuild, build string) {
+	p = newProject(t, cluster, hangingManifest, map[string]string{"hang.tool": "sleep 600"})
+	running = p.startNinja()
+	build = running.waitForLine(`(b-\d+): started`)[0]
+	harness.WaitUntil(t, "the local command runs", func() bool { _, err := os.Stat(p.getPath("out/b")); return err == nil })
+	return p, running, build
+}
+
+func testInterrupt(t *testing.T, cluster *harness.Cluster) {
+	p, running, build := startHangingBuild(t, cluster)
+	require.NoError(t, running.command.Process.Signal(os.Interrupt))
+	require.Contains(t, running.requireExit(130), "interrupted by user")
+	require.FileExists(t, p.getPath("out/trapped"))
+	require.NoFileExists(t, p.getPath("out/b"))
+	require.Equal(t, "cancelled", p.cluster.WaitForBuild(build).State)
+
+	p, running, build = startHangingBuild(t, cluster)
+	p.cluster.RunAllstop("pause", build).RequireSuccess(t)
+	require.NoError(t, running.command.Process.Signal(os.Interrupt))
+	running.requireExit(130)
+	require.Equal(t, "cancelled", p.cluster.WaitForBuild(build).State)
+}
+
+func testKill(t *testing.T, cluster *harness.Cluster) {
+	p, running, build := startHangingBuild(t, cluster)
+	p.cluster.RunAllstop("kill", build).RequireSuccess(t)
+	require.Contains(t, running.requireExit(1), build+": cancelled")
+	require.NoFileExists(t, p.getPath("out/b"))
+}
