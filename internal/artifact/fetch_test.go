@@ -238,3 +238,12 @@ func TestInvalidReferencesAreRefused(t *testing.T) {
 	require.ErrorIs(t, n.FetchArtifact(c.ctx, testBuild, &pb.ArtifactRef{Digest: ref.GetDigest(), Size: 2}), ErrLost)
 	require.True(t, n.hasIntactFile(ref))
 }
+
+// The link passes a handshake and pings, but no chunk.
+func TestFetchLeavesPathThatAnswersOnlyPings(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	c.limitLink(c.nodes[1].name, c.nodes[0], chunkSize/2)
+	content := generateContent(1, chunkSize)
+	c.nodes[1].requireContent(c.nodes[0].putContent(content), content)
+}

@@ -7,11 +7,11 @@ import (
 	"allstop/internal/pb"
 )
 
-// Downloader downloads the outputs of one build, and Download is the transfer of one of them.
-type (
-	Downloader = artifact.Downloader
-	Download   = artifact.Download
-)
+// Downloader downloads the outputs of one build.
+type Downloader = artifact.Downloader
+
+// Download is the transfer of one output.
+type Download = artifact.Download
 
 // callGateway implements artifact.GatewayCaller.
 func (c *Client) callGateway(ctx context.Context, affinity uint64, call Call) error {

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -41,7 +43,9 @@ type nodeState struct {
 type pathSelector struct {
 	nodeState
 	peers  *Peers
-	probes singleflight.Group // By the tunnel address of their first path.
+	probes singleflight.Group // By the arguments of checkPath.
+	// hasStreamFailed is the outcome of the last stream.
+	hasStreamFailed atomic.Bool
 
 	mutex       sync.Mutex
 	path        Target
@@ -87,20 +91,26 @@ func (s *pathSelector) recordAnswer(path, replacedPath Target, isCall bool) {
 	}
 	if isCall && s.path != s.direct && s.answerTime.After(s.directRetryTime) {
 		s.directRetryTime = s.answerTime.Add(directRetryInterval)
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
-			defer cancel()
-			if s.peers.dialer.sendPing(ctx, s.direct, false) == nil {
-				s.recordAnswer(s.direct, path, false)
-			}
-		}()
+		go s.retryDirectPath(path)
+	}
+}
+
+// retryDirectPath leaves tunnel if the direct path serves both a new connection and the existing one.
+func (s *pathSelector) retryDirectPath(tunnel Target) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*pingTimeout)
+	defer cancel()
+	if c, err := s.peers.dialer.dialLane(ctx, s.direct, laneStream); err == nil {
+		if c.Close(); s.peers.dialer.sendPing(ctx, s.direct, false) == nil {
+			s.recordAnswer(s.direct, tunnel, false)
+		}
 	}
 }
 
 // checkPath returns errPathChanged if a call on path should be repeated, ErrNodeDead, the error of ctx, or nil.
-func (s *pathSelector) checkPath(ctx context.Context, path Target) error {
+// With avoidsPath, any other path that answers replaces it.
+func (s *pathSelector) checkPath(ctx context.Context, path Target, avoidsPath bool) error {
 	select {
-	case result := <-s.probes.DoChan(path.TunnelAddress, func() (any, error) { return nil, s.probePaths(path) }):
+	case result := <-s.probes.DoChan(fmt.Sprint(path.TunnelAddress, avoidsPath), func() (any, error) { return nil, s.probePaths(path, avoidsPath) }):
 		return result.Err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -128,7 +138,7 @@ func (s *pathSelector) listPaths(first Target) (paths []Target, timeout time.Dur
 
 // probePaths chooses the path that answers a ping first. It adds a ping when the previous one has failed or is overdue, or
 // at once for a dead node. A pending tunnel to that node may still refute the verdict, but the direct path has only its timeout.
-func (s *pathSelector) probePaths(first Target) error {
+func (s *pathSelector) probePaths(first Target, avoidsFirst bool) error {
 	type result struct {
 		path Target
 		err  error
@@ -136,6 +146,9 @@ func (s *pathSelector) probePaths(first Target) error {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	paths, timeout := s.listPaths(first)
+	if avoidsFirst {
+		paths = append(paths[1:], first)
+	}
 	results := make(chan result, len(paths))
 	var pending []Target
 	// A tunnel that waits for a node whose session has since ended would not tell the next probe so.

@@ -105,7 +105,7 @@ func CallNode[Response any](ctx context.Context, p *Peers, name string, call Nod
 		callContext, cancel := context.WithCancelCause(ctx)
 		watcher := time.AfterFunc(pingDelay, func() {
 			for callContext.Err() == nil {
-				if err := selector.checkPath(callContext, path); err != nil || !wakeup.SleepFor(callContext, pingTimeout) {
+				if err := selector.checkPath(callContext, path, false); err != nil || !wakeup.SleepFor(callContext, pingTimeout) {
 					cancel(err)
 				}
 			}
@@ -121,7 +121,7 @@ func CallNode[Response any](ctx context.Context, p *Peers, name string, call Nod
 			selector.recordAnswer(path, path, true)
 			return response, err
 		case cause == nil:
-			cause = selector.checkPath(ctx, path)
+			cause = selector.checkPath(ctx, path, false)
 		}
 		if !errors.Is(cause, errPathChanged) {
 			return response, cmp.Or(cause, err)
@@ -145,14 +145,20 @@ func (p *Peers) CallStream(ctx context.Context, name string, request Message, re
 		return err
 	}
 	path, isResponsive := selector.getPath()
-	if !isResponsive && errors.Is(selector.checkPath(ctx, path), errPathChanged) {
+	if !isResponsive && errors.Is(selector.checkPath(ctx, path, false), errPathChanged) {
 		path, _ = selector.getPath()
 	}
+	hadFailed := selector.hasStreamFailed.Load()
 	switch err = p.streams.CallPeer(ctx, path, request, receive); {
 	case err == nil:
+		selector.hasStreamFailed.Store(false)
 		selector.recordAnswer(path, path, true)
 	case !errors.Is(context.Cause(ctx), context.Canceled):
-		selector.recordFailure(path)
+		selector.hasStreamFailed.Store(true)
+		// A path can answer pings on its open connection, and yet accept no new one, or drop large packets.
+		if selector.recordFailure(path); hadFailed {
+			go func() { _ = selector.checkPath(context.Background(), path, true) }() // The next call finds its choice.
+		}
 	}
 	return err
 }
