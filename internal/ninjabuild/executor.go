@@ -126,10 +126,9 @@ type Result struct {
 	InputTime time.Time
 	// Duration, unless zero, is how long the command took without waiting for a slot. It orders the next build.
 	Duration time.Duration
-	// UsedPaths and MissedPaths are the absolute paths that a remote command found and did not find. The edge is out of
-	// date once one of them changes. They leave out what the command has changed, except that the engine ignores the job's own
-	// outputs, depfile and response file. A used path with a final slash stands for the names in a directory.
-	UsedPaths, MissedPaths []string
+	// These are the absolute paths that a remote command has found, listed and not found. The edge is out of date once one of
+	// them changes. The engine ignores the job's depfile and response file among them, and the outputs of all edges.
+	UsedPaths, ListedPaths, MissedPaths []string
 }
 
 // FailureError is the outcome of a plan in which commands have failed.

@@ -19,6 +19,7 @@ const (
 	// changedDuringRun is for an input that is newer than the start of the command, but not than its outputs.
 	changedDuringRun = " changed while the command ran"
 	hasChanged       = " changed"
+	wasAdded         = " was added"
 )
 
 // versionState is what a scan knows about one of state.versions.
@@ -28,11 +29,16 @@ type versionState struct {
 	isUsed, isChanged bool
 	// contents lists the files below a path that was missing and is now a directory: their relative paths, by their names.
 	contents map[string][]string
+	// isListed is set once the sources in a searched directory are in searchedFiles. newestChangeTime is the latest of theirs.
+	isListed         bool
+	newestChangeTime int64
 }
 
 type reasonState struct {
 	// versions is parallel to a prefix of state.versions.
 	versions []versionState
+	// searchedFiles is keyed by the last element of the path.
+	searchedFiles map[string][]searchedFile
 	// acceptedRuns have outputs with a new status, and have yet to be saved.
 	acceptedRuns []*pb.NinjaRun
 }
@@ -54,7 +60,7 @@ func (d *directory) computeFingerprint(name string, status fileStatus) uint64 {
 }
 
 func (s *scan) examineVersions() {
-	s.versions = make([]versionState, len(s.state.versions))
+	s.versions, s.searchedFiles = make([]versionState, len(s.state.versions)), map[string][]searchedFile{}
 	forEachChunk(len(s.versions), func(start, end int) {
 		for index := start; index < end; index++ {
 			s.versions[index].status = s.files.statLink(s.state.versions[index].path)
@@ -76,8 +82,17 @@ func (s *scan) findFurtherReason(edge *ninja.Edge, newestInput *ninja.Node) stri
 			return newestInput.Path + changedDuringRun
 		}
 	}
+	mayBeShadowed := false
 	for index := range listVersionIndexes(run) {
-		if reason := s.findVersionReason(index, edge, run); reason != "" {
+		if name := s.state.versions[index].path; strings.HasSuffix(name, searchedSuffix) {
+			s.versions[index].isUsed = true
+			mayBeShadowed = s.hasSourcesSince(name, &s.versions[index], getSearchTime(run)) || mayBeShadowed
+		} else if reason := s.findVersionReason(index, edge, run); reason != "" {
+			return reason
+		}
+	}
+	if mayBeShadowed {
+		if reason := s.findShadowingHeader(edge, run); reason != "" {
 			return reason
 		}
 	}
@@ -99,7 +114,7 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 	case version.fingerprint != 0:
 		return version.path + hasChanged
 	case state.contents == nil:
-		return version.path + " was added"
+		return version.path + wasAdded
 	}
 	// Builds create many directories of search paths. One matters only if it has a file that the command has found elsewhere.
 	usedPaths := ninja.ListPaths(s.edges[edge.Index].discovered)
@@ -111,7 +126,7 @@ func (s *scan) findVersionReason(index uint32, edge *ninja.Edge, run *pb.NinjaRu
 	for _, usedPath := range usedPaths {
 		for _, relativePath := range state.contents[path.Base(usedPath)] {
 			if strings.HasSuffix("/"+usedPath, "/"+relativePath) {
-				return path.Join(version.path, relativePath) + " was added"
+				return path.Join(version.path, relativePath) + wasAdded
 			}
 		}
 	}

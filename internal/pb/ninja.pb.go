@@ -300,7 +300,8 @@ func (x *NinjaOutput) GetChangeTimeNs() int64 {
 // NinjaPathVersion is what a command found at a path.
 type NinjaPathVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absolute, or relative to the build directory. With a final slash it stands for the names in a directory.
+	// Absolute, or relative to the build directory. With a final "/" it stands for the names in a directory,
+	// and with "/." for a directory in which a local compilation has searched for headers.
 	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// 0 for a missing path, 2 for a directory, and otherwise a hash of the names, or of the type, permissions, size and modification time.
 	Fingerprint   uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
