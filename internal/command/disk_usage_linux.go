@@ -80,7 +80,7 @@ func (t *supervisedTree) measureUnlinkedFiles() (usage DiskUsage) {
 			continue
 		}
 		if isListed[thread.pid] = true; t.overlay != nil {
-			files.addDevice(thread.getPath() + "root" + t.overlay.Roots[0])
+			files.addDevice(thread.getPath() + "root" + t.overlay.getMountPoint())
 		}
 		paths, _ := filepath.Glob(thread.getPath() + "fd/*")
 		for _, path := range paths {
@@ -125,4 +125,12 @@ func (u unlinkedFiles) addMappedFiles(tid int) {
 			u.sizesByInode[mapping.Inode] = max(u.sizesByInode[mapping.Inode], mapping.Offset+int64(mapping.EndAddr-mapping.StartAddr))
 		}
 	}
+}
+
+// getMountPoint returns a directory that is on the overlay, as the command sees it.
+func (o *Overlay) getMountPoint() string {
+	if o.IsRoot {
+		return "/"
+	}
+	return o.Roots[0]
 }

@@ -56,14 +56,14 @@ func newDispatcher() *dispatcher {
 	}
 }
 
-// spawnThread starts a thread of run_edge with variables, which have about size bytes, and with its first step.
-func (d *dispatcher) spawnThread(name string, variables starlark.Tuple, size int, first step) *edgeThread {
+// spawnThread starts a thread of run_edge with variables, which have about size bytes, and with a first step of that kind.
+func (d *dispatcher) spawnThread(name string, variables starlark.Tuple, size int, first stepKind) *edgeThread {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.lastSerial++
 	serial := starlark.MakeInt(d.lastSerial)
-	arguments := append(variables[:len(variables):len(variables)], starlark.Tuple{serial, first.convertToValue()})
-	t := newEdgeThread(d.lastSerial, starlark.Tuple{serial, starlark.String(name), arguments}, size+first.size)
+	arguments := append(variables[:len(variables):len(variables)], starlark.Tuple{serial, step{kind: first}.convertToValue()})
+	t := newEdgeThread(d.lastSerial, starlark.Tuple{serial, starlark.String(name), arguments}, size)
 	d.threads[t.serial], d.queue = t, append(d.queue, t)
 	d.nextChanged.NotifyReceiver()
 	return t

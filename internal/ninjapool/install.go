@@ -123,22 +123,27 @@ func isSameFile(firstPath, secondPath string) bool {
 // installChanges gives files the modification time modified. It changes nothing if any of them has changed since the job began.
 // The declared outputs come last, so that an edge whose installation is cut short stays out of date.
 func (r *jobRun) installChanges(staged stagedChanges, modified time.Time) error {
+	var removedPaths []string
 	for _, change := range staged {
-		if info, err := os.Lstat(change.Path); err == nil && !info.IsDir() && !getChangeTime(info).Before(r.job.StartTime) {
-			return fmt.Errorf("%s has changed on this machine meanwhile", change.Path)
+		info, err := os.Lstat(change.Path)
+		if err != nil || info.IsDir() && change.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+			continue
+		}
+		if err := checkUnchanged(change.Path, info, r.job.StartTime); err != nil {
+			return err
+		}
+		if info.IsDir() || change.stagingPath == "" {
+			removedPaths = append(removedPaths, change.Path)
+		}
+	}
+	for _, removedPath := range removedPaths {
+		if err := os.RemoveAll(removedPath); err != nil {
+			return err
 		}
 	}
 	isOutput := make(map[string]bool, len(r.job.Outputs))
 	for _, output := range r.job.Outputs {
 		isOutput[r.resolvePath(output)] = true
-	}
-	// Removals go from children to parents, and directories the other way.
-	for _, change := range slices.Backward(staged) {
-		if change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED {
-			if err := os.Remove(change.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
 	}
 	for _, installsOutputs := range []bool{false, true} {
 		for index := range staged {
@@ -152,6 +157,23 @@ func (r *jobRun) installChanges(staged stagedChanges, modified time.Time) error 
 		}
 	}
 	return nil
+}
+
+// checkUnchanged fails if the file with info, or anything below it, may have changed since startTime.
+func checkUnchanged(filePath string, info fs.FileInfo, startTime time.Time) error {
+	if !getChangeTime(info).Before(startTime) {
+		return fmt.Errorf("%s has changed on this machine meanwhile", filePath)
+	}
+	if !info.IsDir() {
+		return nil
+	}
+	entries, err := os.ReadDir(filePath)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		if info, err = entries[index].Info(); err == nil {
+			err = checkUnchanged(path.Join(filePath, info.Name()), info, startTime)
+		}
+	}
+	return err
 }
 
 func (c *stagedChange) installEntry(modified time.Time) error {

@@ -26,8 +26,6 @@ import (
 const (
 	// maxCommandSize is Linux's limit for one argument, so a longer command fails wherever it runs.
 	maxCommandSize = 128 << 10
-	// maxFirstStepSize keeps large hints from passing through the event log of main.
-	maxFirstStepSize = 16 << 10
 	// maxLogSize bounds the output of commands in the build's log. The client prints all of it.
 	maxLogSize = limits.BuildLogSize / 16
 )
@@ -184,10 +182,7 @@ func (r *jobRun) formatLog(output []byte) string {
 	return text
 }
 
-func (r *jobRun) spawnThread(first step) *edgeThread {
-	if first.size > maxFirstStepSize {
-		first = step{kind: stepAsk}
-	}
+func (r *jobRun) spawnThread(first stepKind) *edgeThread {
 	job, command := r.job, r.job.Command[:min(len(r.job.Command), maxCommandSize)]
 	variables, size := starlark.Tuple{starlark.MakeInt(r.index), starlark.String(job.Edge.Rule.Name), starlark.String(command)}, len(command)
 	explicitCount := min(len(job.Edge.Inputs), len(job.Inputs))
@@ -199,10 +194,10 @@ func (r *jobRun) spawnThread(first step) *edgeThread {
 }
 
 // takeStep makes the job's thread take next, and returns its call after that. For a remote step, it repeats the step on a second
-// thread if the job is straggling. The first of the two to call remains.
+// thread if the job is straggling. The first of the two to call remains. Only a step without fields can be a thread's first.
 func (r *jobRun) takeStep(ctx context.Context, next step) (*threadCall, error) {
 	if r.thread == nil {
-		r.thread = r.spawnThread(next)
+		r.thread = r.spawnThread(next.kind)
 	}
 	// The channels of the zero value never become ready.
 	backup := &edgeThread{}
@@ -216,6 +211,10 @@ func (r *jobRun) takeStep(ctx context.Context, next step) (*threadCall, error) {
 		backup.answerCall(next)
 		select {
 		case r.thread.openCall = <-r.thread.calls:
+			if next.kind == stepRemote && r.thread.openCall.kind == stepAsk {
+				// Nodes may have cached what the user has edited, and a command that hangs would never get that corrected.
+				return nil, newObstacle("its thread was restarted")
+			}
 		case backup.openCall = <-backup.calls:
 			if backup.openCall.kind == next.kind {
 				r.thread, backup = backup, r.thread
@@ -223,7 +222,7 @@ func (r *jobRun) takeStep(ctx context.Context, next step) (*threadCall, error) {
 		case <-r.straggling:
 			if next.kind == stepRemote && backup.serial == 0 {
 				r.explainRun(ctx, "it is slow, so it also runs on another node")
-				backup = r.spawnThread(next)
+				backup = r.spawnThread(stepAsk)
 			}
 		case <-backup.ended:
 			r.dispatcher.releaseThread(backup, collectFailure)

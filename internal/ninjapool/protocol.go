@@ -21,7 +21,8 @@ const mainSerial = 0
 type stepKind string
 
 const (
-	// stepAsk only calls the client. It stands in for a first step that is too large to pass through main.
+	// stepAsk only calls the client. It precedes a remote step, whose hints thereby bypass the event log of main, and
+	// cover what the user has edited at a breakpoint or before a restart.
 	stepAsk stepKind = "ask"
 	// stepRemote runs the command on the thread's node, and passes the result to the client.
 	stepRemote stepKind = "remote"
@@ -34,8 +35,6 @@ const (
 type step struct {
 	kind   stepKind
 	fields starlark.StringDict
-	// size approximates that of the encoding.
-	size int
 }
 
 func (s step) convertToValue() starlark.Value {

@@ -11,17 +11,14 @@ import (
 	"go.starlark.net/starlark"
 
 	"allstop/internal/artifact"
-	"allstop/internal/limits"
+	"allstop/internal/filetree"
 	"allstop/internal/ninjabuild"
 	"allstop/internal/pb"
 	"allstop/internal/userfiles"
 )
 
-const (
-	// maxRemoteRunCount bounds the runs of one job on nodes, apart from those with more memory.
-	maxRemoteRunCount = 4
-	maxHintSize       = limits.ValueSize / 2
-)
+// maxRemoteRunCount bounds the runs of one job on nodes, apart from those with more memory.
+const maxRemoteRunCount = 4
 
 // obstacleError is why a job runs on the client after all.
 type obstacleError struct{ reason string }
@@ -136,7 +133,7 @@ func (r *remoteRun) runAndInstall(ctx context.Context) (*ninjabuild.Result, erro
 		r.files.MarkInstalled(change.Path)
 	}
 	r.pending = nil
-	result.InputTime, result.UsedPaths, result.MissedPaths = verification.Time, verification.UsedPaths, verification.MissedPaths
+	result.InputTime, result.UsedPaths, result.MissedPaths = verification.Time, listInputs(verification), verification.MissedPaths
 	return result, nil
 }
 
@@ -192,18 +189,21 @@ func (r *remoteRun) runAndVerify(ctx context.Context) (*ninjabuild.Result, *user
 // runCommand gives a command that runs out of memory twice the CPU slots, up to a whole node.
 func (r *remoteRun) runCommand(ctx context.Context) (*threadCall, error) {
 	defer r.stragglers.watchRun(r.jobRun)()
+	if r.thread == nil {
+		if _, err := r.takeStep(ctx, step{kind: stepAsk}); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		hints, err := r.fileJob.EncodeHints()
 		if err != nil {
 			return nil, newObstacle("%v", err)
-		} else if len(hints) > maxHintSize {
-			return nil, newObstacle("the description of its inputs has %d bytes, and the limit is %d", len(hints), maxHintSize)
 		}
 		var command starlark.String
 		if r.command.Text != r.job.Command {
 			command = starlark.String(r.command.Text)
 		}
-		call, err := r.takeStep(ctx, step{kind: stepRemote, size: len(hints) + len(command), fields: starlark.StringDict{
+		call, err := r.takeStep(ctx, step{kind: stepRemote, fields: starlark.StringDict{
 			"command": command, "hints": starlark.Bytes(hints), "cpus": starlark.MakeInt(r.cpuCount), "priority": starlark.MakeInt(r.getPriority()),
 			"cache": starlark.Bool(r.command.UncachedReason == ""), "force": starlark.String(r.forceReason),
 		}})
@@ -258,4 +258,17 @@ func (r *remoteRun) setOutputSize(size int64) { r.pendingSize.Add(size - r.outpu
 func isSameChange(a, b *pb.FileFact) bool {
 	return a.Path == b.Path && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Text == b.Text &&
 		slices.Equal(a.Artifact.GetDigest(), b.Artifact.GetDigest()) && slices.Equal(a.Content, b.Content)
+}
+
+// listInputs returns the paths that a run has used, and has neither written nor removed.
+func listInputs(verification *userfiles.Verification) []string {
+	isChanged, removedPaths := make(map[string]bool, len(verification.Changes)), []string{}
+	for _, change := range verification.Changes {
+		if isChanged[change.Path] = true; change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED {
+			removedPaths = append(removedPaths, change.Path)
+		}
+	}
+	return slices.DeleteFunc(verification.UsedPaths, func(used string) bool {
+		return isChanged[used] || slices.ContainsFunc(removedPaths, func(removed string) bool { return filetree.IsWithin(used, removed) })
+	})
 }

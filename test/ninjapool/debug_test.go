@@ -17,7 +17,8 @@ import (
 
 func TestDebugger(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
-		"terminal": testTerminal, "failure": testFailureStop, "editor": testEditor, "restart": testRestart, "console edge": testConsoleEdge,
+		"terminal": testTerminal, "failure": testFailureStop, "editor": testEditor, "restart": testRestart,
+		"restart on a node": testRestartOnANode, "edit at a breakpoint": testEditAtBreakpoint, "console edge": testConsoleEdge,
 	})
 }
 
@@ -50,12 +51,12 @@ continue
 }
 
 func testFailureStop(t *testing.T, cluster *harness.Cluster) {
-	p := newProject(t, cluster, "build a: run\n  script = echo partial > a; exit 7\n", nil)
+	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\n", map[string]string{"a.tool": "echo partial > a; exit 7"})
 	result := p.runDebugger("run\nprint outputs\nbacktrace full\ninfo globals\ncontinue\ncontinue\n")
 	require.Equal(t, 1, result.ExitCode, result.Stdout+result.Stderr)
 	require.Regexp(t, `(?s)exited with code 7.*3\tbuild a: run.*\["a"\]`, result.Stdout)
 	require.Regexp(t, `(?s)rule = "run".*reason = .*result = `, result.Stdout)
-	require.NotRegexp(t, `Spawned|SETTINGS|\s(index|details|report|problem) = `, result.Stdout)
+	require.NotRegexp(t, `Spawned|SETTINGS|\s(index|start|serial|step) = `, result.Stdout)
 
 	build := harness.DecodeJSON[dapclient.Build](t, p.runNinja("--json").Stdout).Build
 	require.Contains(t, p.cluster.RunAllstop("inspect", build).RequireSuccess(t), "rule run at build.ninja:1")
@@ -81,6 +82,37 @@ func testRestart(t *testing.T, cluster *harness.Cluster) {
 	require.Equal(t, "succeeded", build.State)
 	require.Equal(t, "-9", p.readFile("out/result"))
 	p.requireNoWork()
+}
+
+func testRestartOnANode(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\n", map[string]string{"a.tool": "exec sleep 600"})
+	running := p.startNinja()
+	build := running.waitForLine(`(b-\d+): started`)[0]
+	harness.WaitUntil(t, "the command hangs", func() bool {
+		p.cluster.RunAllstop("resume", build)
+		p.cluster.RunAllstop("pause", build).RequireSuccess(t)
+		return strings.Contains(p.cluster.RunAllstop("inspect", build, "processes").Stdout, "sleep 600")
+	})
+	p.writeFile("a.tool", "#!/bin/sh\necho repaired >a")
+	p.cluster.RunAllstop("restart", build, "2").RequireSuccess(t)
+	p.cluster.RunAllstop("resume", build).RequireSuccess(t)
+	require.Contains(t, running.requireExit(0), "its thread was restarted")
+	require.Equal(t, "repaired\n", p.readFile("out/a"))
+}
+
+func testEditAtBreakpoint(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build a: run ../source\n  script = ../copy.tool\n", map[string]string{"copy.tool": "cat ../source >a", "source": "old"})
+	ctx, adapter, manifest := harness.NewContext(t), p.cluster.StartAdapter(), p.getPath("out/build.ninja")
+	require.NoError(t, adapter.BeginSession(ctx, "launch", dapclient.Object{"program": manifest, "config": cluster.ConfigPath}, func() error {
+		return adapter.SetBreakpoints(ctx, manifest, dap.SourceBreakpoint{Line: 3})
+	}))
+	stop, err := adapter.WaitForStop(ctx)
+	require.NoError(t, err)
+	p.writeFile("source", "new")
+	require.NoError(t, adapter.ContinueBuild(ctx, stop.ThreadId))
+	_, err = adapter.WaitForEnd(ctx)
+	require.NoError(t, err)
+	require.Equal(t, "new", p.readFile("out/a"))
 }
 
 func testConsoleEdge(t *testing.T, cluster *harness.Cluster) {

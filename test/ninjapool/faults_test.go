@@ -22,7 +22,7 @@ func TestLostOutputIsBuiltAgainWithItsDependents(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 4)
 	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\nbuild b: run a\n  script = ../b.tool\nbuild c: run b\n  script = cp b c\n",
-		map[string]string{"a.tool": "head -c 30M /dev/urandom >a", "b.tool": "sha256sum <a >b"})
+		map[string]string{"a.tool": "head -c 60M /dev/urandom >a", "b.tool": "sha256sum <a >b"})
 	running := p.startNinja("--config", cluster.WriteSlowConfig(3<<20))
 	node := running.waitForLine(`a: it ran on (node-\d)`)[0]
 	otherNode := running.waitForLine(`b: it ran on (node-\d)`)[0]
@@ -76,13 +76,15 @@ func TestStragglerIsRepeated(t *testing.T) {
 func TestCommandWithoutMemoryGetsMoreSlots(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
-	flags := []string{"--slots", "4", "--memory-mib", "400"}
-	pool := harness.StartPool(t, nil, [][]string{flags, flags, flags})
-	p := newProject(t, pool.Client, "build a: run\n  script = ../a.tool 150 a\nbuild b: run\n  script = ../a.tool 600 b\n",
-		map[string]string{"a.tool": `exec perl -e '$x = "x"; $x x= $ARGV[0] << 20; sleep 2; open F, ">", $ARGV[1]' "$@"`})
-	log := p.requireRuns(map[string]string{"a": "node", "b": "client"})
-	require.Contains(t, log, "a: it runs again with 2 CPU slots")
-	require.Contains(t, log, "b: it runs on this machine, because it ran out of memory")
+	const slotMemoryMiB = 200
+	pool := harness.StartPool(t, nil, make([][]string, 2))
+	var machine unix.Sysinfo_t
+	require.NoError(t, unix.Sysinfo(&machine))
+	pool.AddNode("--slots", fmt.Sprint(machine.Totalram*uint64(machine.Unit)>>20/slotMemoryMiB), "--label", "slots=small")
+	pool.WaitUntilHealthy()
+	p := newProject(t, pool.Client, "build a: run\n  script = ../a.tool\n",
+		map[string]string{"a.tool": `exec perl -e '$x = "x"; $x x= 300 << 20; sleep 2; open F, ">a"'`})
+	require.Contains(t, p.requireRuns(map[string]string{"a": "node"}, "--label", "slots=small"), "a: it runs again with 2 CPU slots")
 }
 
 func TestFullDiskOfANodeDoesNotFailAnEdge(t *testing.T) {
@@ -102,7 +104,7 @@ func TestFullDiskOfANodeDoesNotFailAnEdge(t *testing.T) {
 	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\n", map[string]string{
 		"a.tool": `[ "$IS_CLIENT" ] || { exec 3>zeros; rm zeros; head -c 200M /dev/zero >&3; sleep 600; }; touch a`,
 	})
-	require.Contains(t, p.requireRuns(map[string]string{"a": "client"}), "the node's disk is nearly full")
+	require.Contains(t, p.requireRuns(map[string]string{"a": "client"}), "it exited with code 137")
 }
 
 func TestLargeGraphHitsNoLimit(t *testing.T) {

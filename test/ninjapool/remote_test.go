@@ -123,7 +123,7 @@ func testManyFailures(t *testing.T, cluster *harness.Cluster) {
 	require.Equal(t, edgeCount, strings.Count(p.runNinja("-k", "0").Stdout, "FAILED"))
 }
 
-// slowTool writes its output once the client has created the file "go", which it cannot see from a node.
+// In slowManifest, the client makes the change $edit while a runs.
 const slowManifest = "build a: run ../source\n  script = ../a.tool\nbuild trigger: run\n  script = sleep 1; $edit; touch trigger\n"
 
 func testFileCreatedMeanwhile(t *testing.T, cluster *harness.Cluster) {
@@ -137,6 +137,8 @@ func testSourceEditedMeanwhile(t *testing.T, cluster *harness.Cluster) {
 	p := newProject(t, cluster, slowManifest, map[string]string{"source": "old\n", "a.tool": "cat ../source >a; grep -q new a || sleep 3"})
 	p.writeFile("out/build.ninja", "edit = echo new >../source\n"+p.readFile("out/build.ninja"))
 	p.requireRuns(map[string]string{"a": "node", "trigger": "client"})
+	// As under Ninja, the edit is not hidden by an output that was written after it.
+	p.runNinja().RequireSuccess(t)
 	require.Equal(t, "new\n", p.readFile("out/a"))
 	p.requireNoWork()
 }
