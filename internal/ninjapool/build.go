@@ -65,10 +65,10 @@ type build struct {
 	// prefersClient is set for a small rebuild.
 	prefersClient bool
 
-	pool       *client.Client
-	agent      *clientagent.Agent
-	files      *userfiles.Server
-	downloader *client.Downloader
+	pool, downloadPool *client.Client
+	agent              *clientagent.Agent
+	files              *userfiles.Server
+	downloader         *client.Downloader
 	// While jobs run, only abortBuild uses status.
 	status *pb.BuildStatus
 	id     uint64
@@ -209,6 +209,10 @@ func (b *build) submitBuild(ctx context.Context, submission *client.PreparedBuil
 	if err := b.createStagingDirectory(); err != nil {
 		return &client.ProgramError{Err: err}
 	}
+	// Uploads are urgent, and must not wait behind downloads in the buffers of a connection.
+	if b.downloadPool, err = b.pool.Clone(); err != nil {
+		return err
+	}
 	b.agent, err = clientagent.New(clientagent.Config{
 		Pool: b.pool, Commands: runner.NewGroup("ninja"),
 		HandleCall: b.dispatcher.handleCall, HandleThreadEnd: b.dispatcher.handleThreadEnd, HandleQuery: b.files.AnswerQuery,
@@ -231,7 +235,7 @@ func (b *build) submitBuild(ctx context.Context, submission *client.PreparedBuil
 		}
 	}
 	ctx, b.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	b.downloader = b.pool.NewDownloader(ctx, b.id)
+	b.downloader = b.downloadPool.NewDownloader(ctx, b.id)
 	b.tasks.Go(func() { b.capacity.followPool(ctx, b.pool) })
 	b.tasks.Go(func() { b.repeatStragglers(ctx) })
 	return nil
@@ -246,6 +250,7 @@ func (b *build) GetRemoteCapacity() int { return b.capacity.getJobCount() }
 func (b *build) EndPlan(ctx context.Context, outcome error) (err error) {
 	b.cancel()
 	b.tasks.Wait()
+	b.downloadPool.Close()
 	var cleanup errgroup.Group
 	cleanup.Go(b.files.Close)
 	cleanup.Go(func() error { return os.RemoveAll(b.getStatePath(stagingDirectory)) })

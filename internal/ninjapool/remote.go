@@ -133,7 +133,8 @@ func (r *remoteRun) runAndInstall(ctx context.Context) (*ninjabuild.Result, erro
 		r.files.MarkInstalled(change.Path)
 	}
 	r.pending = nil
-	result.InputTime, result.UsedPaths, result.MissedPaths = verification.Time, listInputs(verification), verification.MissedPaths
+	result.InputTime = verification.Time
+	result.UsedPaths, result.ListedPaths, result.MissedPaths = listInputs(verification), verification.ListedPaths, verification.MissedPaths
 	return result, nil
 }
 

@@ -22,8 +22,8 @@ func TestLostOutputIsBuiltAgainWithItsDependents(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 4)
 	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\nbuild b: run a\n  script = ../b.tool\nbuild c: run b\n  script = cp b c\n",
-		map[string]string{"a.tool": "head -c 60M /dev/urandom >a", "b.tool": "sha256sum <a >b"})
-	running := p.startNinja("--config", cluster.WriteSlowConfig(3<<20))
+		map[string]string{"a.tool": "head -c 120M /dev/urandom >a", "b.tool": "sha256sum <a >b"})
+	running := p.startNinja("--config", cluster.WriteSlowConfig(8<<20))
 	node := running.waitForLine(`a: it ran on (node-\d)`)[0]
 	otherNode := running.waitForLine(`b: it ran on (node-\d)`)[0]
 	cluster.KillMember(node)
@@ -77,14 +77,12 @@ func TestCommandWithoutMemoryGetsMoreSlots(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
 	const slotMemoryMiB = 200
-	pool := harness.StartPool(t, nil, make([][]string, 2))
 	var machine unix.Sysinfo_t
 	require.NoError(t, unix.Sysinfo(&machine))
-	pool.AddNode("--slots", fmt.Sprint(machine.Totalram*uint64(machine.Unit)>>20/slotMemoryMiB), "--label", "slots=small")
-	pool.WaitUntilHealthy()
-	p := newProject(t, pool.Client, "build a: run\n  script = ../a.tool\n",
-		map[string]string{"a.tool": `exec perl -e '$x = "x"; $x x= 300 << 20; sleep 2; open F, ">a"'`})
-	require.Contains(t, p.requireRuns(map[string]string{"a": "node"}, "--label", "slots=small"), "a: it runs again with 2 CPU slots")
+	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", fmt.Sprint(machine.Totalram*uint64(machine.Unit)>>20/slotMemoryMiB))
+	p := newProject(t, cluster, "build a: run\n  script = ../a.tool\n",
+		map[string]string{"a.tool": `exec perl -e 'open R, "/dev/zero"; read R, $x, 300 << 20; sleep 2; open F, ">a"'`})
+	require.Contains(t, p.requireRuns(map[string]string{"a": "node"}), "a: it runs again with 2 CPU slots")
 }
 
 func TestFullDiskOfANodeDoesNotFailAnEdge(t *testing.T) {
