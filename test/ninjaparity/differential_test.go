@@ -144,7 +144,8 @@ func (c *comparison) compareBuilds(runsSameEdges bool, arguments ...string) (exp
 			// After an interruption, the tools may have run the edge of an order-only input in different builds.
 			if runsSameEdges && slices.Contains(actualWrites, output) {
 				expectedOrder, actualOrder := reference.compareTimes(input, output), subject.compareTimes(input, output)
-				require.False(c.t, expectedOrder*actualOrder < 0, "%s and %s have the opposite order of modification times\n%s", input, output, outputs)
+				require.False(c.t, expectedOrder*actualOrder < 0, "the order of %s at %v and %s at %v is the opposite of the reference's\n%s",
+					input, subject[input].modificationTime, output, subject[output].modificationTime, outputs)
 			}
 		}
 	}

@@ -160,7 +160,8 @@ func (p *project) newBuildCommand(toolMode mode, arguments ...string) *exec.Cmd 
 			commandLine = []string{p.getPath("tools/bin/ninja")}
 		}
 	case withRemoteScripts:
-		commandLine = append(commandLine, "--remote", filepath.Base(evaluateProgram))
+		// Without a label, a small rebuild stays on the client.
+		commandLine = append(commandLine, "--remote", filepath.Base(evaluateProgram), "--label", "os=linux")
 	}
 	commandLine = slices.Concat(p.wrapper, commandLine, []string{"-C", p.getPath("out")}, arguments)
 	command := exec.CommandContext(harness.NewContext(p.t), commandLine[0], commandLine[1:]...)

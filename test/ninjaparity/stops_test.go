@@ -41,8 +41,9 @@ func (p *project) waitForTick() {
 func (p *project) findRunningBuild() string {
 	p.t.Helper()
 	listing := harness.DecodeJSON[struct{ Builds []dapclient.Build }](p.t, p.cluster.RunAllstop("ps", "--json").RequireSuccess(p.t))
-	require.Len(p.t, listing.Builds, 1)
-	return listing.Builds[0].Build
+	running := slices.DeleteFunc(listing.Builds, func(build dapclient.Build) bool { return build.State != "running" })
+	require.Len(p.t, running, 1)
+	return running[0].Build
 }
 
 func findThread(t *testing.T, snapshot dapclient.Snapshot, name string) dapclient.Thread {
