@@ -160,8 +160,8 @@ func (p *project) newBuildCommand(toolMode mode, arguments ...string) *exec.Cmd 
 			commandLine = []string{p.getPath("tools/bin/ninja")}
 		}
 	case withRemoteScripts:
-		// Without a label, a small rebuild stays on the client.
-		commandLine = append(commandLine, "--remote", filepath.Base(evaluateProgram), "--label", "os=linux")
+		// Without a label, a small rebuild stays on the client. Without a workspace, so does a script that reads an undeclared source.
+		commandLine = append(commandLine, "--remote", filepath.Base(evaluateProgram), "--label", "os=linux", "--workspace", p.directory)
 	}
 	commandLine = slices.Concat(p.wrapper, commandLine, []string{"-C", p.getPath("out")}, arguments)
 	command := exec.CommandContext(harness.NewContext(p.t), commandLine[0], commandLine[1:]...)
