@@ -16,14 +16,15 @@ import (
 
 func TestTimerSignalDoesNotFailALookup(t *testing.T) {
 	runInModes(t, allModes, func(t *testing.T, p *project) {
-		skipWithoutPrograms(t, "python3")
+		const python = "/usr/bin/python3" // One in the home directory would not run on a node.
+		skipWithoutPrograms(t, python)
 		p.writeFile("count.py", `import os, signal
 signal.signal(signal.SIGALRM, lambda *_: None)
 signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
 print(sum(not os.path.exists("../count.py") for _ in range(50000)))
 signal.setitimer(signal.ITIMER_REAL, 0)
 `)
-		p.addEdge("failures:", "python3 ../count.py > failures")
+		p.addEdge("failures:", python+" ../count.py > failures")
 		p.requireBuild()
 		p.requireFile("out/failures", "0\n")
 	})
