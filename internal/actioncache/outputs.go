@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"allstop/internal/facts"
 	"allstop/internal/limits"
@@ -19,6 +20,9 @@ import (
 // encodedPathMarkers occur in object code that holds paths in a form which a search does not find: the compressed or
 // bit-packed sections of link-time optimization, and names with the hash of a path.
 var encodedPathMarkers = []string{".gnu.lto_", ".llvm.lto", ".llvmbc", ".zdebug", ".__uniq.", "__clangast", ".llvm.offloading", "_cuid_", "__llvm_prf", "__llvm_cov"}
+
+// maxPreprocessedSize bounds the memory of one confirmation.
+const maxPreprocessedSize = 16 << 20
 
 var errSearchPathInOutput = errors.New("it contains the value of PATH, which differs on a node")
 
@@ -95,8 +99,9 @@ func (a *SharedAction) findExpansion(session *view.Session) (isFound bool) {
 	_, err := session.ScanChanges(func(change *pb.FileFact, file *os.File) (err error) {
 		if change.Path != a.files.Hints.Depfile && !isFound {
 			fileCount++
-			isFound, err = view.ContainsText(file, texts)
-			isFound = isFound || view.IsObjectCode(file)
+			var source []byte
+			source, err = io.ReadAll(io.LimitReader(file, maxPreprocessedSize))
+			isFound = len(source) == maxPreprocessedSize || view.IsObjectCode(file) || compilesText(strings.Join(a.request.Argv, " "), source, texts)
 		}
 		return err
 	})

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"allstop/internal/filetree"
 )
 
 // A sandbox has two levels. A supervisor is the init process of a PID namespace, and has a mount namespace
@@ -159,6 +161,9 @@ func enterNamespaces() error {
 
 // mountView follows enterNamespaces, and gives the calling thread the view of the command of request.
 func (s *sandbox) mountView(request *prepareRequest) error {
+	if request.Overlay != nil && request.Overlay.IsRoot {
+		return s.mountKernelView(request)
+	}
 	var namedEntries []*os.File
 	argv := request.Argv
 	if request.Session != nil {
@@ -170,7 +175,7 @@ func (s *sandbox) mountView(request *prepareRequest) error {
 			namedEntries = append(namedEntries, handle)
 		}
 	}
-	if err := mountPrivatePaths(request); err != nil {
+	if err := mountPrivatePaths(request, privatePaths); err != nil {
 		return err
 	}
 	for _, handle := range namedEntries {
@@ -180,7 +185,17 @@ func (s *sandbox) mountView(request *prepareRequest) error {
 			return err
 		}
 	}
-	return s.hidePaths()
+	return s.hidePaths(func(string) bool { return true })
+}
+
+// mountKernelView is mountView for a command that will see nothing of the host but the KernelDirectories.
+func (s *sandbox) mountKernelView(request *prepareRequest) error {
+	if err := mountPrivatePaths(request, []string{sharedMemoryPath}); err != nil {
+		return err
+	}
+	return s.hidePaths(func(path string) bool {
+		return slices.ContainsFunc(KernelDirectories, func(directory string) bool { return filetree.IsWithin(path, directory) })
+	})
 }
 
 // findNamedEntries returns the possible children of privatePaths that occur in texts. Those that exist on the host
@@ -205,11 +220,11 @@ func findNamedEntries(texts []string) []string {
 	return slices.Compact(paths)
 }
 
-func mountPrivatePaths(request *prepareRequest) error {
+func mountPrivatePaths(request *prepareRequest, paths []string) error {
 	if err := mountDirectory(request); err != nil {
 		return err
 	}
-	for _, path := range privatePaths {
+	for _, path := range paths {
 		var err error
 		if path == sharedMemoryPath {
 			err = mountFileSystem("tmpfs", path, unix.MS_NODEV, "mode=1777")
@@ -224,9 +239,13 @@ func mountPrivatePaths(request *prepareRequest) error {
 }
 
 // hidePaths covers each hidden directory with an empty one, and each hidden file with a device that cannot be opened.
-func (s *sandbox) hidePaths() error {
+// It skips the paths that the command cannot reach anyway.
+func (s *sandbox) hidePaths(isReachable func(path string) bool) error {
 	var emptyPath string
 	for _, path := range slices.Concat(s.HiddenPaths, systemHiddenPaths) {
+		if !isReachable(path) {
+			continue
+		}
 		info, err := os.Stat(path)
 		switch {
 		case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission):
@@ -246,7 +265,7 @@ func (s *sandbox) hidePaths() error {
 		}
 	}
 	// The kernel removes a mount from a file that the host replaces, so this one is left out of its directory instead.
-	if _, err := os.Lstat(s.ReplaceableFile); err != nil {
+	if _, err := os.Lstat(s.ReplaceableFile); err != nil || !isReachable(s.ReplaceableFile) {
 		return nil //nolint:nilerr // The command cannot reach the file either.
 	}
 	parent, err := openPath(filepath.Dir(s.ReplaceableFile))

@@ -6,13 +6,11 @@ package facts
 
 import (
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
-
-	"allstop/internal/pb"
 )
 
 // maxMessageSize bounds a decompressed message.
@@ -43,15 +41,7 @@ func DecodeMessage(compressed []byte, message interface{ UnmarshalVT([]byte) err
 }
 
 // HashName returns the element of pb.NameFilter.Hashes for name.
-func HashName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
-
-func excludesName(filter *pb.NameFilter, name string) bool {
-	if filter == nil {
-		return false
-	}
-	_, found := slices.BinarySearch(filter.Hashes, HashName(name))
-	return !found
-}
+func HashName(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
 
 // SplitPath splits a clean absolute path. The directory is empty for "/", as the path of "/" is in all facts.
 func SplitPath(path string) (directory, name string) {

@@ -82,7 +82,7 @@ func TestFirstWaveSendsFewQueries(t *testing.T) {
 				commands.Go(func() {
 					for directory := range directoryCount {
 						for _, name := range []string{"0", "1", "absent"} {
-							if fact, err := view.FindFact(t.Context(), fmt.Sprintf("/%d/%s", directory, name), ""); err != nil || (fact == nil) != (name == "absent") {
+							if fact, err := view.FindFact(t.Context(), fmt.Sprint("/", directory), name, ""); err != nil || (fact == nil) != (name == "absent") {
 								t.Errorf("the fact of %d/%s is %v, with the error %v", directory, name, fact, err)
 							}
 						}
@@ -105,8 +105,8 @@ func TestInvalidationsReachNodesAndTheRelay(t *testing.T) {
 		getVersions := func(invalidations *pb.Invalidations) (versions []int64) {
 			pool.version.Store(invalidations.Count)
 			view := openView(t, table, &pb.FileHints{Invalidations: invalidations})
-			for _, path := range []string{"/a/0", "/b/0"} {
-				fact, err := view.FindFact(t.Context(), path, "")
+			for _, directory := range []string{"/a", "/b"} {
+				fact, err := view.FindFact(t.Context(), directory, "0", "")
 				require.NoError(t, err)
 				versions = append(versions, fact.Size)
 			}
@@ -124,9 +124,9 @@ func TestFailedQueryIsNotCached(t *testing.T) {
 		pool := newFakePool()
 		view := openView(t, pool.newTable(), &pb.FileHints{})
 		pool.isFailing.Store(true)
-		_, err := view.FindFact(t.Context(), "/a/0", "")
+		_, err := view.FindFact(t.Context(), "/a", "0", "")
 		require.ErrorContains(t, err, "the client is unreachable")
-		fact, err := view.FindFact(t.Context(), "/a/0", "")
+		fact, err := view.FindFact(t.Context(), "/a", "0", "")
 		require.NoError(t, err)
 		require.Equal(t, "/a/0", fact.Path)
 	})

@@ -18,34 +18,12 @@ var ErrNoContent = errors.New("neither the pool nor the client has its content")
 
 var errClosed = errors.New("the build has ended")
 
-// key identifies the queries that have the same answer.
-type key struct {
-	kind   pb.FileQueryKind
-	path   string
-	factID uint32
-}
-
-func getQueryKey(query *pb.FileQuery) key { return key{query.Kind, query.Path, query.FactId} }
-
-// listFactKeys returns the keys of the queries that fact answers.
-func listFactKeys(fact *pb.FileFact) []key {
-	if fact.Kind == pb.FileKind_FILE_KIND_LISTING {
-		return []key{{pb.FileQueryKind_FILE_QUERY_KIND_LISTING, fact.Path, 0}}
-	}
-	keys := []key{{pb.FileQueryKind_FILE_QUERY_KIND_LOOKUP, fact.Path, 0}}
-	if fact.Artifact != nil || fact.Content != nil {
-		keys = append(keys, key{pb.FileQueryKind_FILE_QUERY_KIND_CONTENT, fact.Path, fact.Id})
-	}
-	return keys
-}
-
 // Table is one node's cache of the facts of one build. It is safe for concurrent use.
 type Table struct {
 	mutex sync.RWMutex
 	// sendQuery is nil after Close.
 	sendQuery QueryFunc
-	facts     map[key]*pb.FileFact
-	filters   map[string]*pb.NameFilter
+	factSet
 	// flights has a channel for each query under way, which closes at its end.
 	flights            map[key]chan struct{}
 	hasRememberedFacts bool
@@ -56,14 +34,14 @@ type Table struct {
 
 // NewTable returns an empty table that asks a Relay through sendQuery.
 func NewTable(sendQuery QueryFunc) *Table {
-	return &Table{sendQuery: sendQuery, facts: map[key]*pb.FileFact{}, filters: map[string]*pb.NameFilter{}, flights: map[key]chan struct{}{}}
+	return &Table{sendQuery: sendQuery, factSet: newFactSet(), flights: map[key]chan struct{}{}}
 }
 
 // Close makes later lookups fail, and frees the memory of the table and its build.
 func (t *Table) Close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.sendQuery, t.facts, t.filters = nil, map[key]*pb.FileFact{}, map[string]*pb.NameFilter{}
+	t.sendQuery, t.factSet = nil, newFactSet()
 }
 
 func (t *Table) applyInvalidations(invalidations *pb.Invalidations) {
@@ -74,42 +52,19 @@ func (t *Table) applyInvalidations(invalidations *pb.Invalidations) {
 	}
 	paths, missedCount := invalidations.RecentPaths, int(invalidations.Count-t.invalidationCount)
 	if t.invalidationCount = invalidations.Count; missedCount > len(paths) {
-		t.facts, t.filters, t.hasRememberedFacts = map[key]*pb.FileFact{}, map[string]*pb.NameFilter{}, false
+		t.factSet, t.hasRememberedFacts = newFactSet(), false
 		return
 	}
 	for _, path := range paths[len(paths)-missedCount:] {
-		directory, _ := SplitPath(path)
-		delete(t.facts, key{pb.FileQueryKind_FILE_QUERY_KIND_LOOKUP, path, 0})
-		delete(t.facts, key{pb.FileQueryKind_FILE_QUERY_KIND_LISTING, path, 0})
-		delete(t.filters, directory)
+		t.removePath(path)
 	}
-}
-
-// absentFact stands for every path that a filter excludes.
-var absentFact = &pb.FileFact{}
-
-// findFactLocked returns nil if k needs a query.
-func (t *Table) findFactLocked(k key) *pb.FileFact {
-	if fact := t.facts[k]; fact != nil {
-		return fact
-	}
-	if directory, name := SplitPath(k.path); k.kind == pb.FileQueryKind_FILE_QUERY_KIND_LOOKUP && excludesName(t.filters[directory], name) {
-		return absentFact
-	}
-	return nil
-}
-
-func (t *Table) findFact(k key) *pb.FileFact {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.findFactLocked(k)
 }
 
 // resolveQuery returns nil if the client's answer has no fact for query.
 func (t *Table) resolveQuery(ctx context.Context, query *pb.FileQuery) (*pb.FileFact, error) {
 	for {
 		t.mutex.Lock()
-		if fact := t.findFactLocked(getQueryKey(query)); fact != nil && !hasLostArtifact(fact, query) {
+		if fact := t.findFact(getQueryKey(query)); fact != nil && !hasLostArtifact(fact, query) {
 			t.mutex.Unlock()
 			return fact, nil
 		}
@@ -154,7 +109,7 @@ func (t *Table) sendQueryAndUnlock(ctx context.Context, query *pb.FileQuery) (*p
 	t.hasRememberedFacts = t.hasRememberedFacts || k == key{}
 	for _, answer := range answers {
 		if answer.InvalidationCount >= t.invalidationCount && !query.IsPrivate {
-			t.addAnswerLocked(answer)
+			t.addAnswer(answer)
 		}
 	}
 	facts := answers[len(answers)-1].Facts
@@ -182,15 +137,4 @@ func exchangeMessages(ctx context.Context, sendQuery QueryFunc, query *pb.FileQu
 		err = DecodeMessage(batch.Answers[index], answers[index])
 	}
 	return batch, answers, err
-}
-
-func (t *Table) addAnswerLocked(answer *pb.FileAnswer) {
-	for _, fact := range answer.Facts {
-		for _, k := range listFactKeys(fact) {
-			t.facts[k] = fact
-		}
-	}
-	for _, filter := range answer.Filters {
-		t.filters[filter.Directory] = filter
-	}
 }

@@ -13,27 +13,32 @@ import (
 type View struct {
 	Hints  *pb.FileHints
 	table  *Table
-	hinted map[key]*pb.FileFact
+	hinted factSet
 	// kept is nil before KeepFacts.
 	kept *sync.Map
 }
 
 // OpenView returns the view for the argument hints of run_on_user_files.
 func (t *Table) OpenView(encodedHints []byte) (*View, error) {
-	v := &View{Hints: &pb.FileHints{}, table: t, hinted: map[key]*pb.FileFact{}}
+	v := &View{Hints: &pb.FileHints{}, table: t, hinted: newFactSet()}
 	if err := DecodeMessage(encodedHints, v.Hints); err != nil {
 		return nil, err
 	}
-	for _, fact := range v.Hints.Facts {
-		v.hinted[listFactKeys(fact)[0]] = fact
-	}
+	v.hinted.addAnswer(&pb.FileAnswer{Facts: v.Hints.Facts})
 	t.applyInvalidations(v.Hints.Invalidations)
 	return v, nil
 }
 
-// FindFact returns the fact at path, or nil if that is absent. remainingPath is what the command will look up below it.
-func (v *View) FindFact(ctx context.Context, path, remainingPath string) (*pb.FileFact, error) {
-	fact, err := v.resolveKey(ctx, key{pb.FileQueryKind_FILE_QUERY_KIND_LOOKUP, path, 0}, remainingPath)
+// FindFact returns the fact of the entry name in directory, or nil if that is absent. remainingPath is what the command will look up below it.
+func (v *View) FindFact(ctx context.Context, directory, name, remainingPath string) (fact *pb.FileFact, err error) {
+	if fact = v.hinted.findChild(directory, name); fact == nil && v.kept == nil {
+		v.table.mutex.RLock()
+		fact = v.table.findChild(directory, name)
+		v.table.mutex.RUnlock()
+	}
+	if fact == nil {
+		fact, err = v.resolveKey(ctx, key{pb.FileQueryKind_FILE_QUERY_KIND_LOOKUP, directory + "/" + name, 0}, remainingPath)
+	}
 	if fact.GetKind() == pb.FileKind_FILE_KIND_UNSPECIFIED {
 		return nil, err
 	}
@@ -49,13 +54,11 @@ func (v *View) ListDirectory(ctx context.Context, path string) (*pb.FileFact, er
 func (v *View) KeepFacts() { v.kept = cmp.Or(v.kept, &sync.Map{}) }
 
 func (v *View) resolveKey(ctx context.Context, k key, remainingPath string) (fact *pb.FileFact, err error) {
-	if fact = v.hinted[k]; fact != nil {
+	if fact = v.hinted.findFact(k); fact != nil {
 		return fact, nil
 	}
-	if fact = v.table.findFact(k); fact == nil {
-		if fact, err = v.table.resolveQuery(ctx, &pb.FileQuery{Kind: k.kind, Path: k.path, RemainingPath: remainingPath}); fact == nil {
-			return nil, cmp.Or(err, fmt.Errorf("the client's answer has no fact for %q", k.path))
-		}
+	if fact, err = v.table.resolveQuery(ctx, &pb.FileQuery{Kind: k.kind, Path: k.path, RemainingPath: remainingPath}); fact == nil {
+		return nil, cmp.Or(err, fmt.Errorf("the client's answer has no fact for %q", k.path))
 	}
 	if v.kept != nil {
 		first, _ := v.kept.LoadOrStore(k, fact)
@@ -71,7 +74,7 @@ func (v *View) LocateContent(ctx context.Context, fact *pb.FileFact, lostArtifac
 	}
 	located, err := v.table.resolveQuery(ctx, &pb.FileQuery{
 		Kind: pb.FileQueryKind_FILE_QUERY_KIND_CONTENT, Path: fact.Path, FactId: fact.Id, LostArtifact: lostArtifact,
-		IsPrivate: v.hinted[key{pb.FileQueryKind_FILE_QUERY_KIND_LOOKUP, fact.Path, 0}] == fact,
+		IsPrivate: v.hinted.findChild(SplitPath(fact.Path)) == fact,
 	})
 	if located == nil && err == nil {
 		err = ErrNoContent

@@ -53,6 +53,7 @@ func (s *Session) startCopy(ctx context.Context, process *command.Process, killP
 	}
 	// Only the kernel knows the links that the command of s has made.
 	copied.top.isRelinked = true
+	clear(copied.directories)
 	process.Overlay.LowerDirectories = slices.Insert(process.Overlay.LowerDirectories, 0, s.getUpperLayer())
 	return nil
 }

@@ -154,7 +154,7 @@ func (s *Session) materializeEntry(e *entry) error {
 	if e.zone != zoneProvided || s.layer == nil || e.layerNode != nil {
 		return nil
 	}
-	parent, name := e.parent.layerNode, e.path[len(e.parent.path)+1:]
+	parent, name := e.parent.layerNode, e.getName()
 	if e.parent.zone == zoneAncestor {
 		parent, name = s.layer.top, strconv.Itoa(slices.Index(s.tree.Roots, e.path))
 	} else if !e.parent.isDirectory || parent == nil {

@@ -17,6 +17,8 @@ import (
 const (
 	// maxLinkCount is the number of links after which the kernel fails a lookup.
 	maxLinkCount = 40
+	// maxDirectoryCount bounds Session.directories.
+	maxDirectoryCount = 4096
 	// maxTransferCount bounds the concurrent transfers of one command's inputs.
 	maxTransferCount = 16
 )
@@ -71,8 +73,9 @@ type entry struct {
 	contentUse contentUse
 }
 
-func (e *entry) exists() bool { return e.isDirectory || e.fact != nil || e.stamp.exists() }
-func (e *entry) isFile() bool { return isRegular(e.fact) || e.stamp.isRegular() }
+func (e *entry) getName() string { return e.path[len(e.parent.path)+1:] }
+func (e *entry) exists() bool    { return e.isDirectory || e.fact != nil || e.stamp.exists() }
+func (e *entry) isFile() bool    { return isRegular(e.fact) || e.stamp.isRegular() }
 
 func isRegular(fact *pb.FileFact) bool { return fact.GetKind() == pb.FileKind_FILE_KIND_REGULAR }
 
@@ -88,7 +91,10 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 	}
 	e.contentUse = e.contentUse.addEffect(effect)
 	e.isWritten = e.isWritten || effect&intercept.Writes != 0
-	e.isRelinked = e.isRelinked || effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()
+	if !e.isRelinked && (effect&intercept.Relinks != 0 || effect&intercept.Creates != 0 && !e.exists()) {
+		e.isRelinked = true
+		clear(s.directories)
+	}
 	if e.zone == zoneHost && e.exists() {
 		if effect&intercept.Writes != 0 {
 			s.noteSideEffect("it wrote to " + strconv.Quote(e.path))
@@ -152,8 +158,29 @@ func (s *Session) useInterpreter(tid int, e *entry) error {
 // resolvePath looks up the absolute path name as the kernel is about to, and uses each entry on the way. It returns
 // nil if the lookup fails before the last component. tid is 0 before the command has a process.
 func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, error) {
-	current := s.top
 	defer s.tracer.endExcursion()
+	// A compiler names the same few directories in thousands of calls.
+	slash := strings.LastIndexByte(name, '/') + 1
+	directory := s.directories[name[:slash]]
+	if directory == nil {
+		s.isWalkRepeatable = true
+		var err error
+		if directory, err = s.walkPath(tid, s.top, name[:slash], name[slash:], true); directory == nil {
+			return nil, err
+		}
+		if s.isWalkRepeatable && s.tracer.isAtRest() && len(s.directories) < maxDirectoryCount {
+			s.directories[name[:slash]] = directory
+		}
+	}
+	e, err := s.walkPath(tid, directory, name[slash:], "", followsLink)
+	if e != nil {
+		e.isResolved = true
+	}
+	return e, err
+}
+
+// walkPath is resolvePath from the entry current. nextName will be looked up below the result.
+func (s *Session) walkPath(tid int, current *entry, name, nextName string, followsLink bool) (*entry, error) {
 	for linkCount := 0; name != ""; {
 		component, rest, hasSlash := strings.Cut(name, "/")
 		if name = rest; component == "" || component == "." {
@@ -167,10 +194,11 @@ func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, e
 			current = current.parent
 			continue
 		}
-		child, err := s.useChild(current, component, rest)
+		child, err := s.useChild(current, component, rest, nextName)
 		if err != nil {
 			return nil, err
 		}
+		s.isWalkRepeatable = s.isWalkRepeatable && !child.isRelinked && child.zone != zonePrivate
 		var target string
 		if hasSlash || followsLink {
 			target = readLink(tid, child)
@@ -189,7 +217,6 @@ func (s *Session) resolvePath(tid int, name string, followsLink bool) (*entry, e
 			current = s.top
 		}
 	}
-	current.isResolved = true
 	return current, nil
 }
 
@@ -226,15 +253,15 @@ func getSandboxPath(tid int, name string) string {
 	return "/proc/" + strconv.Itoa(tid) + "/root" + name
 }
 
-// useChild returns the entry name of parent, below which the command is about to look up remainingPath.
-func (s *Session) useChild(parent *entry, name, remainingPath string) (*entry, error) {
+// useChild returns the entry name of parent, below which the command is about to look up remainingPath and then nextName.
+func (s *Session) useChild(parent *entry, name, remainingPath, nextName string) (*entry, error) {
 	e := parent.children[name]
 	if e == nil {
 		if s.pathCount++; s.pathCount > limits.ObservedPathCount {
 			return nil, fmt.Errorf("the command used more than %d paths, which is the limit", limits.ObservedPathCount)
 		}
 		var err error
-		if e, err = s.addChild(parent, name, remainingPath); err != nil {
+		if e, err = s.addChild(parent, name, remainingPath+nextName); err != nil {
 			return nil, err
 		}
 	}
@@ -280,7 +307,7 @@ func (s *Session) addChild(parent *entry, name, remainingPath string) (e *entry,
 	if parent.children == nil {
 		parent.children = map[string]*entry{}
 	}
-	parent.children[e.path[len(parent.path)+1:]] = e
+	parent.children[e.getName()] = e
 	s.tracer.classifyEntry(e)
 	return e, nil
 }

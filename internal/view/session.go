@@ -52,6 +52,10 @@ type Session struct {
 	// entries lists all that the command has used.
 	entries   []*entry
 	pathCount int
+	// directories holds the results of walks, by the path with its final slash. isWalkRepeatable is set while the current walk
+	// has met nothing that only the kernel knows.
+	directories      map[string]*entry
+	isWalkRepeatable bool
 	// tracer is nil unless the command runs on userFiles.
 	tracer *tracer
 	// failure is why the command was killed.
@@ -61,7 +65,7 @@ type Session struct {
 }
 
 func (s *Store) newSession(ctx context.Context) *Session {
-	session := &Session{store: s, top: &entry{zone: zoneAncestor, isDirectory: true}}
+	session := &Session{store: s, directories: map[string]*entry{}, top: &entry{zone: zoneAncestor, isDirectory: true}}
 	session.ctx, session.cancel = context.WithCancel(ctx)
 	session.top.parent = session.top
 	return session

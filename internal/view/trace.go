@@ -1,17 +1,10 @@
 package view
 
 import (
-	"bytes"
-	"cmp"
-	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"path"
 	"strconv"
-	"strings"
 
-	"allstop/internal/facts"
 	"allstop/internal/pb"
 )
 
@@ -114,111 +107,8 @@ func (c *traceEncoder) encodeEntry(e *entry) uint32 {
 		} else if e.isFile() {
 			state = append(state, e.layerNode.file.secret[:]...)
 		}
-		number = c.addStep(pb.TraceStepKind_TRACE_STEP_KIND_UNSPECIFIED, c.encodeEntry(e.parent), e.path[len(e.parent.path)+1:], string(state))
+		number = c.addStep(pb.TraceStepKind_TRACE_STEP_KIND_UNSPECIFIED, c.encodeEntry(e.parent), e.getName(), string(state))
 	}
 	c.numbers[e] = number
 	return number
-}
-
-var errDamagedTrace = errors.New("its entry in the cache is damaged")
-
-// ReplayTrace compares trace with u, for a command with searchPath. If all is equal, it returns the report of what a run would
-// have used. Otherwise it describes the first difference.
-func (u *UserFiles) ReplayTrace(ctx context.Context, trace *pb.Trace, searchPath []string, options TraceOptions) (uses *pb.FileReport, difference string) {
-	count := len(trace.GetKinds())
-	if count == 0 || len(trace.Parents) != count || len(trace.Names) != count || len(trace.States) != count {
-		return nil, errDamagedTrace.Error()
-	}
-	s := u.newSession(ctx)
-	defer s.Close()
-	// The tracer only serves searches.
-	s.tracer, s.entries = newTracer(nil, searchPath), make([]*entry, 0, count)
-	entries := append(make([]*entry, 0, count+1), s.top)
-	for index, kind := range trace.Kinds {
-		if int(trace.Parents[index]) > index || entries[trace.Parents[index]] == nil {
-			return nil, errDamagedTrace.Error()
-		}
-		s.tracer.isPaused = true
-		e, err := s.replayStep(traceStep{kind, entries[trace.Parents[index]], trace.Names[index], trace.States[index]}, options)
-		if err != nil {
-			return nil, err.Error()
-		}
-		entries = append(entries, e)
-	}
-	return s.ListUses(), ""
-}
-
-// replayStep returns the entry that step leads to, if any. The entry of step is its parent.
-func (s *Session) replayStep(step traceStep, options TraceOptions) (e *entry, err error) {
-	name, state := step.name, step.state
-	switch step.kind {
-	case pb.TraceStepKind_TRACE_STEP_KIND_UNSPECIFIED:
-		if e, err = s.useChild(step.entry, name, ""); err == nil && !s.hasState(e, state, options) {
-			err = errors.New(describeDifference(&pb.Dependency{Path: []byte(e.path), State: []byte(state)}, string(options.appendState(nil, e.fact))))
-		}
-	case pb.TraceStepKind_TRACE_STEP_KIND_LISTING:
-		if err = s.useContent(step.entry); err == nil && hashListing(step.entry.listing) != state {
-			err = fmt.Errorf("the entries of %q changed", cmp.Or(step.entry.path, "/"))
-		}
-	case pb.TraceStepKind_TRACE_STEP_KIND_ROOT:
-		name = options.Relocation.ExpandRoots(name)
-		if e, err = s.resolvePath(0, name, false); err == nil && (e == nil || !e.isDirectory || e.path != name) {
-			err = fmt.Errorf("%q is not a directory", name)
-		}
-	case pb.TraceStepKind_TRACE_STEP_KIND_LAYOUT:
-		name, state = options.Relocation.ExpandRoots(name), options.Relocation.ExpandRoots(state)
-		if e, err = s.resolvePath(0, name, false); err == nil && (e == nil || e.path != state || path.Clean(name) != state) {
-			err = fmt.Errorf("the path from %q to %q changed", name[:strings.Index(name+"/..", "/..")], state)
-		}
-	case pb.TraceStepKind_TRACE_STEP_KIND_PROGRAM:
-		var index int
-		if index, err = s.findProgram(name); err == nil && s.tracer.getCandidate(index, name) != options.Relocation.ExpandRoots(state) {
-			err = fmt.Errorf("the variable PATH leads to another %q", name)
-		}
-	case pb.TraceStepKind_TRACE_STEP_KIND_LIBRARY:
-		var libraries libraryIndex
-		if libraries, err = s.loadLibraries(step.entry); err == nil && libraries[name] != state {
-			err = fmt.Errorf("the entry for %q in %q changed", name, step.entry.path)
-		}
-	default:
-		err = errDamagedTrace
-	}
-	return e, err
-}
-
-func (s *Session) hasState(e *entry, state string, options TraceOptions) bool {
-	if state == libraryCacheState {
-		_, err := s.loadLibraries(e)
-		return err == nil
-	}
-	var buffer [64]byte
-	actual := options.appendState(buffer[:0], e.fact)
-	if !e.isFile() {
-		return string(actual) == state
-	}
-	var secret facts.Secret
-	if len(state) != len(actual)+len(secret) || state[:len(actual)] != string(actual) {
-		return false
-	}
-	copy(secret[:], state[len(actual):])
-	return bytes.Equal(s.userFiles.ComputeProof(secret), e.fact.Proof)
-}
-
-// loadLibraries returns the index of the dynamic linker's cache e, during a replay.
-func (s *Session) loadLibraries(e *entry) (libraryIndex, error) {
-	t := s.tracer
-	if t.libraryCache != e {
-		if !e.isFile() {
-			return nil, errLibraryCache
-		}
-		file, err := s.source.provideFile(s.ctx, e.fact, "")
-		if err == nil {
-			t.libraries, err = readLibraryIndex(file, file.path)
-		}
-		if err != nil {
-			return nil, err
-		}
-		t.libraryCache = e
-	}
-	return t.libraries, nil
 }

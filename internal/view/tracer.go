@@ -119,6 +119,9 @@ func (t *tracer) continueExcursion(e *entry) {
 	t.excursion = ""
 }
 
+// isAtRest reports whether the trace has all that the walk so far has met.
+func (t *tracer) isAtRest() bool { return t == nil || !t.isPaused && t.excursion == "" }
+
 func (t *tracer) endExcursion() {
 	if t != nil && t.excursion != "" {
 		t.excursion, t.hasLeftRoots = "", true

@@ -54,7 +54,7 @@ func (u *UserFiles) FetchInputs(ctx context.Context) {
 }
 
 func (u *UserFiles) findFile(ctx context.Context, e *entry, remainingPath string) (*pb.FileFact, error) {
-	return u.FindFact(ctx, e.path, remainingPath)
+	return u.FindFact(ctx, e.parent.path, e.getName(), remainingPath)
 }
 
 func (u *UserFiles) listDirectory(ctx context.Context, e *entry) ([]*pb.DirectoryEntry, error) {
@@ -154,17 +154,31 @@ func (s *Session) ListUses() *pb.FileReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := &pb.FileReport{FactIds: make([]uint32, 0, len(s.entries))}
-	for _, e := range append(s.entries, s.top) {
+	s.addUses(report)
+	return report
+}
+
+// addUses leaves the ids of report sorted, in which order they compress best.
+func (s *Session) addUses(report *pb.FileReport) {
+	for _, e := range s.entries {
+		if e.parent.isDirectory {
+			addUse(report, e.parent.fact, e.getName(), e.fact)
+		}
 		if e.listingID != 0 {
 			report.FactIds = append(report.FactIds, e.listingID)
 		}
-		if e.fact.GetId() != 0 {
-			report.FactIds = append(report.FactIds, e.fact.Id)
-		} else if e.fact == nil && e.parent.isDirectory {
-			report.MissedDirectoryIds = append(report.MissedDirectoryIds, e.parent.fact.Id)
-			report.MissedNames = append(report.MissedNames, e.path[len(e.parent.path)+1:])
-		}
+	}
+	if s.top.listingID != 0 {
+		report.FactIds = append(report.FactIds, s.top.listingID)
 	}
 	slices.Sort(report.FactIds)
-	return report
+}
+
+// addUse adds the lookup of name in directory, which has found fact or, if that is nil, nothing.
+func addUse(report *pb.FileReport, directory *pb.FileFact, name string, fact *pb.FileFact) {
+	if fact != nil {
+		report.FactIds = append(report.FactIds, fact.Id)
+	} else {
+		report.MissedDirectoryIds, report.MissedNames = append(report.MissedDirectoryIds, directory.Id), append(report.MissedNames, name)
+	}
 }

@@ -24,6 +24,7 @@ var sharedFiles = files{
 	"src/plain.c":     "#include <assert.h>\n#include <stdio.h>\n#include <n.h>\nint f(void) { return printf(\"%d\", N); }\n",
 	"src/warning.c":   "#include <n.h>\n#warning deprecated\nint n = N;\n",
 	"src/unused.c":    "#define FAIL() fail(__FILE__, __LINE__)\nint n;\n",
+	"src/inline.c":    "static inline int getLength(void) { return sizeof(__FILE__); }\n#ifdef USED\nint f(void) { return getLength(); }\n#endif\n",
 	"src/literal.c":   "const char *name = __FILE__;\n",
 	"src/length.c":    "int length = sizeof(__FILE__);\n",
 	"src/wide.c":      "#define JOIN(a, b) a##b\n#define WIDEN(text) JOIN(L, text)\nconst void *name = WIDEN(__FILE__);\n",
@@ -47,6 +48,7 @@ func TestAnotherDirectoryHitsOnlyForEqualOutputs(t *testing.T) {
 		for arguments, expectsHit := range map[string]bool{
 			"-ISRC/include -c SRC/plain.c": true, "-I../src/include -c ../src/plain.c": true, "-ISRC/include -c SRC/warning.c": true, "-c SRC/unused.c": true,
 			"-c ../src/length.c": true, "-ffile-prefix-map=SRC=. -c SRC/literal.c": true, "-c SRC/message.c": false, "-DROOT='\"SRC\"' -c SRC/unused.c": true,
+			"-O2 -c SRC/inline.c": true, "-O2 -DUSED -c SRC/inline.c": false,
 			"-g -c SRC/unused.c": false, "-g -gz -c ../src/unused.c": false, "-c SRC/literal.c": false, "-c SRC/length.c": false, "-c SRC/wide.c": false,
 			"-DROOT='\"SRC\"' -c SRC/defined.c": false, "-flto -frandom-seed=1 -c SRC/unused.c": false, "-I.. -c SRC/outside.c": false,
 		} {
