@@ -167,11 +167,13 @@ func (app *application) reportNinjaResult(flags *ninjaFlags, counts ninjabuild.S
 		}
 	case errors.Is(err, ninjabuild.ErrInterrupted):
 		state, exitCode = pb.BuildState_BUILD_STATE_CANCELLED, exitInterrupted
+	case isInputError:
+		if !app.isStandIn || !inputError.IsDuringPlan {
+			return withExitCode(exitUsage, err)
+		}
 	case status.GetState() == pb.BuildState_BUILD_STATE_CANCELLED:
 		state = status.State
-	case isInputError && !(app.isStandIn && inputError.IsDuringPlan):
-		return withExitCode(exitUsage, err)
-	case !isInputError:
+	default:
 		return err
 	}
 	if isRegeneration {

@@ -92,8 +92,11 @@ func (e *LocalExecutor) runInBackground(ctx context.Context, argv []string, resu
 		_ = signalProcessGroup(process.Pid, GetInterruptSignal(ctx)) // The processes may have ended.
 		_ = reader.SetReadDeadline(time.Now())
 	})()
-	result.Output, _ = io.ReadAll(reader) // Only the deadline makes it fail.
-	_ = reader.Close()
+	if result.Output, err = io.ReadAll(reader); err != nil {
+		// After an interrupt only the shell is awaited. It may still write while it cleans up.
+		_ = reader.SetReadDeadline(time.Time{})
+		go func() { _, _ = io.Copy(io.Discard, reader) }()
+	}
 	return process.Wait()
 }
 

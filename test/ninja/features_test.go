@@ -5,23 +5,21 @@ package ninja_test
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"allstop/test/dapclient"
 	"allstop/test/harness"
 )
 
 func TestFeatures(t *testing.T) {
 	t.Parallel()
-	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
+	runWithAndWithoutPool(t, map[string]func(*testing.T, *harness.Cluster){
 		"compilation": testCompilation, "restat": testRestat, "dyndep": testDyndep, "pools": testPools, "regeneration": testRegeneration,
-		"failures": testFailures, "undeclared files": testUndeclaredFiles, "omitted files": testOmittedFiles, "detach": testDetach,
-		"volatile edges": testVolatileEdges, "critical path": testCriticalPath, "linked directory": testLinkedDirectory,
+		"failures": testFailures, "volatile edges": testVolatileEdges, "linked directory": testLinkedDirectory, "depfile": testDepfileOnDisk,
+		"msvc": testShowIncludes, "rewritten source": testRewrittenSource, "hidden patch": testHiddenPatch, "user's output": testOutputOfTheUser,
 	})
 }
 
@@ -29,9 +27,10 @@ const compilationManifest = `rule cc
   command = cc -I../first -I../include -I. -MD -MF $out.d -c $in -o $out
   depfile = $out.d
   deps = gcc
-  description = CC $out
+  description = $out
 rule link
   command = cc -o $out @$out.rsp
+  description = $out
   rspfile = $out.rsp
   rspfile_content = $in
 build generated.h: run ../generated.txt
@@ -58,37 +57,33 @@ func newCompilationProject(t *testing.T, cluster *harness.Cluster) *project {
 
 func testCompilation(t *testing.T, cluster *harness.Cluster) {
 	p := newCompilationProject(t, cluster)
-	require.Contains(t, p.requireEdges([]string{"generated.h", "obj/main.o", "obj/other.o", "app", "result"}), "../other.c:2:2: warning")
+	require.Contains(t, p.requireEdges([]string{"generated.h", "obj/main.o", "obj/other.o", "app", "result"}).Stdout, "../other.c:2:2: warning")
 	p.requireFile("out/result", "11")
 	require.NoFileExists(t, p.getPath("out/obj/main.o.d"))
 	require.NoFileExists(t, p.getPath("out/app.rsp"))
 
-	unchanged := harness.RunAllstop(t, "ninja", "-C", p.getPath("out"), "--json")
+	unchanged := p.runNinja("--json")
 	require.JSONEq(t, `{"build": null, "state": "succeeded", "result": {"edges": 0, "cached": 0}, "error": null}`, unchanged.RequireSuccess(t))
-	require.Equal(t, "ninja: no work to do.\n", unchanged.Stderr)
-
-	requireNinjaPlan := func(expected string) {
-		if _, err := exec.LookPath("ninja"); err == nil && strings.HasPrefix(harness.RunCommand(t, exec.Command("ninja", "--version")).Stdout, "1.11") {
-			require.Contains(t, harness.RunCommand(t, exec.Command("ninja", "-n", "-C", p.getPath("out"))).RequireSuccess(t), expected)
-		}
-	}
-	requireNinjaPlan("no work to do")
+	require.Contains(t, unchanged.Stderr, "ninja: no work to do.\n")
 
 	p.writeFile("generated.txt", "#define B 20\n")
-	requireNinjaPlan("[2/4] CC obj/other.o")
+	p.requireEdges([]string{"generated.h", "obj/other.o", "app", "result"}, "-n")
 	p.requireEdges([]string{"generated.h", "obj/other.o", "app", "result"})
+	p.writeFile("first/unused.h", "")
+	p.requireEdges(nil)
 	p.writeFile("first/a.h", "#define A 2\n")
-	require.Contains(t, p.requireEdges([]string{"obj/main.o", "app", "result"}, "-v"), "-c ../main.c")
+	require.Contains(t, p.requireEdges([]string{"obj/main.o", "app", "result"}, "--explain").Stderr, "first/a.h was added")
 	p.requireFile("out/result", "22")
 
 	require.NoError(t, os.Remove(p.getPath("out/obj/main.o")))
-	require.Contains(t, p.requireEdges([]string{"obj/main.o"}, "../main.c^"), "obj/main.o does not exist; cache hit")
-	p.writeFile("out/obj/main.o", "damaged")
-	require.Contains(t, p.requireEdges([]string{"obj/main.o"}, "--no-cache", "obj/main.o"), "ran: --no-cache is set")
-	require.NotContains(t, p.requireEdges([]string{"app", "result"}), "ran:")
+	p.requireEdges([]string{"obj/main.o"}, "../first/a.h^", "-d", "keepdepfile")
+	require.FileExists(t, p.getPath("out/obj/main.o.d"))
+	p.requireEdges([]string{"app", "result"}, "-d", "keeprsp")
+	p.requireFile("out/app.rsp", "obj/main.o obj/other.o")
 
 	p.writeFile("out/.allstop/state", "damaged")
-	p.requireEdges([]string{"generated.h", "obj/main.o", "obj/other.o", "app", "result"})
+	p.writeFile("out/.allstop/snapshot", "damaged")
+	p.requireEdges(nil)
 }
 
 func testRestat(t *testing.T, cluster *harness.Cluster) {
@@ -112,6 +107,7 @@ func testDyndep(t *testing.T, cluster *harness.Cluster) {
 	const header = "ninja_dyndep_version = 1\n"
 	p := newProject(t, cluster, `rule module
   command = sh $in > $out
+  description = $out
   dyndep = modules.dd
 build modules.dd: run ../modules
   script = cp ../modules modules.dd
@@ -134,7 +130,7 @@ default a b
 	p.requireFile("out/b", "extra\n")
 
 	p.writeFile("modules", header+"build a dyndep\n")
-	p.requireFailure(1, "modules.dd:2: expected ':'")
+	p.requireFailure(2, "modules.dd:2: expected ':'")
 }
 
 func testPools(t *testing.T, cluster *harness.Cluster) {
@@ -153,8 +149,7 @@ build copy: run answer
   script = cp answer copy
 `
 	p := newProject(t, cluster, manifest, map[string]string{"out/edges.ninja": "build 0: timed\nbuild 1: timed\nbuild 2: timed\nbuild 3: timed\n"})
-	p.requireFailure(2, "--detach is not supported here, because answer must run on this machine", "--detach")
-	command := p.cluster.NewCommand("ninja", "-C", p.getPath("out"))
+	command := p.newCommand()
 	command.Stdin = strings.NewReader("typed")
 	harness.RunCommand(t, command).RequireSuccess(t)
 	p.requireFile("out/copy", "4\ntyped")
@@ -163,7 +158,7 @@ build copy: run answer
 
 func testRegeneration(t *testing.T, cluster *harness.Cluster) {
 	const manifest = "build build.ninja: run ../template\n  script = cp ../template build.ninja\n  generator = 1\nbuild a: run\n  script = echo %d > a\n"
-	p := newProject(t, cluster, fmt.Sprintf(manifest, 1), map[string]string{"template": "rule run\n  command = $script\n" + fmt.Sprintf(manifest, 2)})
+	p := newProject(t, cluster, fmt.Sprintf(manifest, 1), map[string]string{"template": runRule + fmt.Sprintf(manifest, 2)})
 	require.NoError(t, os.Chtimes(p.getPath("template"), time.Time{}, time.Unix(2000, 0)))
 	p.requireEdges([]string{"a"})
 	require.NoError(t, os.Chtimes(p.getPath("out/build.ninja"), time.Time{}, time.Unix(1000, 0)))
@@ -182,40 +177,67 @@ build c: run
 build d: run a b c
   script = touch d
 `, nil)
-	require.NotContains(t, p.requireFailure(1, "first problem\n      at a (build.ninja:3)\n      at d (build.ninja:9)", "-j1").Stderr, "second problem")
-	result := p.requireFailure(1, "second problem", "-j1", "-k0", "--json")
-	require.Equal(t, "failed", harness.DecodeJSON[dapclient.Build](t, result.Stdout).State)
+	output := p.requireFailure(1, "ninja: build stopped: subcommand failed.\n", "-j1", "a", "b")
+	require.Equal(t, 1, strings.Count(output, "FAILED: "), output)
+	output = p.requireFailure(1, "cannot make progress due to previous errors", "-k0", "--json")
+	require.Equal(t, 2, strings.Count(output, "FAILED: "), output)
+	require.Contains(t, output, `"failed"`)
 	require.NoFileExists(t, p.getPath("out/d"))
 	p.requireEdges(nil, "c")
-	p.requireFailure(1, "exited with code 4", "b")
+	p.requireFailure(1, "\nsecond problem\n", "b")
 }
 
-func testUndeclaredFiles(t *testing.T, cluster *harness.Cluster) {
-	p := newProject(t, cluster, `build stamp: run ../generate.sh
-  script = sh ../generate.sh
-build copy: run || stamp
-  script = cat link > copy
-`, map[string]string{"generate.sh": "rm -rf tree; mkdir -p tree/empty; cat ../data/* > tree/all; ln -sf tree/all link; touch stamp", "data/1": "1", "out/tree/old": ""})
-	p.requireEdges([]string{"stamp", "copy"})
-	require.NoFileExists(t, p.getPath("out/tree/old"))
-	require.DirExists(t, p.getPath("out/tree/empty"))
+func testDepfileOnDisk(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build o: run\n  script = echo 'o: ../a\\ b' > deps/o.d; touch o\n  depfile = deps/o.d\n", map[string]string{"a b": "1"})
+	p.requireEdges([]string{"o"})
 	p.requireEdges(nil)
-	p.writeFile("data/2", "2")
-	p.requireEdges([]string{"stamp", "copy"})
-	p.requireFile("out/copy", "12")
+	p.writeFile("a b", "2")
+	p.requireEdges([]string{"o"})
+	require.NoError(t, os.Remove(p.getPath("out/deps/o.d")))
+	p.requireEdges([]string{"o"})
+	p.writeFile("out/deps/o.d", "o other: ../a")
+	p.requireFailure(2, "depfile mentions 'other' as an output")
+}
+
+func testShowIncludes(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build o: run\n  script = cat ../output; touch o\n  deps = msvc\n  msvc_deps_prefix = Uses:\n",
+		map[string]string{"output": "main.c\r\nUses:  ../a.h\r\nwarning\r\n", "a.h": "1"})
+	require.Contains(t, p.requireEdges([]string{"o"}).Stdout, "] o\nwarning\n")
+	p.requireEdges(nil)
+	p.writeFile("a.h", "2")
+	p.requireEdges([]string{"o"})
+}
+
+// requireConvergence allows one build beyond the first, which tells a change by an edge from one by the user.
+func (p *project) requireConvergence() {
+	p.t.Helper()
+	p.runNinja().RequireSuccess(p.t)
+	p.runNinja().RequireSuccess(p.t)
 	p.requireEdges(nil)
 }
 
-func testOmittedFiles(t *testing.T, cluster *harness.Cluster) {
-	p := newProject(t, cluster, `build version: run ../version.sh
-  script = sh ../version.sh > version
-build copy: run version
-  script = cp version copy
-`, map[string]string{"version.sh": "cat ../.git/HEAD || echo unknown", ".git/HEAD": "abc"})
-	result := p.runNinja()
-	result.RequireSuccess(t)
-	require.Contains(t, result.Stderr, ".git, which is not uploaded")
-	p.requireFile("out/copy", "abc")
+func testRewrittenSource(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build copy: run\n  script = cat ../text > copy\nbuild format: run copy\n  script = sed -i s/a/b/ ../text; touch format\n  pool = console\n",
+		map[string]string{"text": "a"})
+	p.requireConvergence()
+	p.requireFile("text", "b")
+}
+
+func testHiddenPatch(t *testing.T, cluster *harness.Cluster) {
+	for _, inputs := range []string{"data\n  restat = 1", "|| data"} {
+		p := newProject(t, cluster, "build data: run\n  script = echo 1 > data\nbuild patch: run "+inputs+"\n  script = sh ../script\n",
+			map[string]string{"script": "echo 2 >> data; touch patch"})
+		p.requireConvergence()
+		p.requireFile("out/data", "1\n2\n")
+	}
+}
+
+func testOutputOfTheUser(t *testing.T, cluster *harness.Cluster) {
+	p := newProject(t, cluster, "build ../config: run\n  script = echo default > ../config\nbuild notes: run\n  script = echo default > notes\n",
+		map[string]string{"out/notes": "old"})
+	p.requireEdges([]string{"../config", "notes"})
+	p.writeFile("config", "edited")
+	p.writeFile("out/notes", "edited")
 	p.requireEdges(nil)
 }
 
@@ -223,7 +245,7 @@ func testLinkedDirectory(t *testing.T, cluster *harness.Cluster) {
 	p := newProject(t, cluster, "", map[string]string{"data": "1"})
 	link := harness.CreateSearchableDirectory(t) + "/link"
 	require.NoError(t, os.Symlink(p.directory, link))
-	p.writeFile("out/build.ninja", fmt.Sprintf("rule cp\n  command = cp $in $out\nbuild %s/out/a: cp %[1]s/data\n  restat = 1\nbuild b: cp %[1]s/out/a\n", link))
+	p.writeFile("out/build.ninja", fmt.Sprintf("rule cp\n  command = cp $in $out\n  description = $out\nbuild %s/out/a: cp %[1]s/data\n  restat = 1\nbuild b: cp %[1]s/out/a\n", link))
 	for _, content := range []string{"1", "2"} {
 		p.writeFile("data", content)
 		p.requireEdges([]string{link + "/out/a", "b"})
@@ -232,52 +254,18 @@ func testLinkedDirectory(t *testing.T, cluster *harness.Cluster) {
 	}
 }
 
-func testDetach(t *testing.T, cluster *harness.Cluster) {
-	p := newCompilationProject(t, cluster)
-	build := harness.DecodeJSON[dapclient.Build](t, p.runNinja("--detach").RequireSuccess(t))
-	require.Equal(t, "succeeded", p.cluster.WaitForBuild(build.Build).State)
-	output, err := exec.Command(p.getPath("out/app")).Output()
-	require.NoError(t, err)
-	require.Equal(t, "11", string(output))
-	p.requireEdges(nil)
-
-	p = newProject(t, cluster, "build format: run\n  script = sed -i s/a/b/ ../text\n", map[string]string{"text": "a"})
-	build = harness.DecodeJSON[dapclient.Build](t, p.runNinja("--detach").RequireSuccess(t))
-	p.writeFile("text", "edited")
-	require.Contains(t, p.cluster.RunAllstop("wait", build.Build).Stderr, "text, which keeps your version")
-	p.requireFile("text", "edited")
-}
-
 func testVolatileEdges(t *testing.T, cluster *harness.Cluster) {
 	p := newProject(t, cluster, "build always: phony\nbuild time: run | always\n  script = date +%N > time\nbuild utility: run\n  script = echo $$NAME\n", nil)
 	for range 2 {
-		log := p.requireEdges([]string{"time", "utility"}, "--env", "NAME=from the flag")
-		require.Contains(t, log, "from the flag")
-		require.NotContains(t, log, "cache hit")
+		require.Contains(t, p.requireEdges([]string{"time", "utility"}, "--env", "NAME=from the flag").Stdout, "from the flag")
 	}
-}
-
-func testCriticalPath(t *testing.T, cluster *harness.Cluster) {
-	p := newProject(t, cluster, "rule touch\n  command = touch $out\nbuild short: touch\nbuild first: touch\nbuild second: touch first\nbuild third: touch second\n", nil)
-	require.Regexp(t, `(?s)touch first.*touch second.*touch short`, p.runNinja("-j1", "-v").Stderr)
-}
-
-// Every third edge is slow. Round robin queues those on one node, from which they move.
-func TestMovedEdgeStillConsultsCache(t *testing.T) {
-	var manifest string
-	for index := range 9 {
-		manifest += fmt.Sprintf("build %d: run\n  script = sleep 0.%d; touch %[1]d\n", index, index%3/2*3)
-	}
-	result := newProject(t, harness.StartCluster(t, 3, "--slots", "1"), manifest, nil).runNinja("--explain")
-	require.Equal(t, 9, strings.Count(result.Stderr, "the cache has no run"), result.Stderr)
 }
 
 func TestInvalidBuildNeedsNoCluster(t *testing.T) {
 	for manifest, expected := range map[string]string{
-		"\nbuild a: nothing\n":                     `build.ninja:2: unknown build rule "nothing"`,
-		"build a: phony b\nbuild b: phony a\n":     "build.ninja:1: dependency cycle: a -> b -> a",
-		"build a: phony missing.c\n":               "build.ninja:1: missing.c, needed by a, is missing",
-		"rule r\n  command = x\nbuild /tmp/a: r\n": "build.ninja:3: /tmp/a is in a system or shared directory",
+		"\nbuild a: nothing\n":                 `build.ninja:2: unknown build rule "nothing"`,
+		"build a: phony b\nbuild b: phony a\n": "build.ninja:1: dependency cycle: a -> b -> a",
+		"build a: phony missing.c\n":           "build.ninja:1: 'missing.c', needed by 'a', missing and no known rule to make it",
 	} {
 		directory := t.TempDir()
 		require.NoError(t, os.WriteFile(directory+"/build.ninja", []byte(manifest), 0o644))

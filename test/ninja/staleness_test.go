@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,7 +23,7 @@ var (
 )
 
 // After each edit, the outputs must equal those of running all commands in a copy of the sources. Every file
-// keeps its size and modification time, and the compiler is installed outside the uploaded directories.
+// keeps its size, and only the pool can notice a change of the compiler or of the undeclared data.
 func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
@@ -32,10 +31,6 @@ func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
 	random := rand.New(rand.NewPCG(*editSeed, 0))
 	p := newProject(t, harness.StartCluster(t, 3), "", nil)
 	compiler := filepath.Join(harness.CreateSearchableDirectory(t), "compiler")
-	writeFile := func(name, content string) {
-		p.writeFile(name, content)
-		require.NoError(t, os.Chtimes(p.getPath(name), time.Time{}, time.Unix(1e9, 0)))
-	}
 	// Few values make earlier states recur, so that the cache has hits.
 	drawText := func() string { return fmt.Sprintf("value%d\n", random.IntN(3)) }
 	writeCompiler := func() {
@@ -44,7 +39,7 @@ func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
 	flags := map[int]int{}
 	writeUnit := func(unit int) {
 		flags[unit] += 0
-		writeFile(fmt.Sprintf("src/%d.c", unit), fmt.Sprintf("#include <%d.h>\n#include \"%d.h\"\nVERSION FLAG\n", random.IntN(headerCount+1), random.IntN(headerCount+1)))
+		p.writeFile(fmt.Sprintf("src/%d.c", unit), fmt.Sprintf("#include <%d.h>\n#include \"%d.h\"\nVERSION FLAG\n", random.IntN(headerCount+1), random.IntN(headerCount+1)))
 	}
 	drawShadow := func() string {
 		return fmt.Sprintf("%s/%d.h", []string{"src", "first"}[random.IntN(2)], random.IntN(headerCount+1))
@@ -54,27 +49,27 @@ func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
 		func() { writeUnit(random.IntN(unitCount)) },
 		func() { delete(flags, 1+random.IntN(unitCount)) },
 		func() { flags[0] = random.IntN(3) },
-		func() { writeFile(fmt.Sprintf("include/%d.h", random.IntN(headerCount)), drawText()) },
-		func() { writeFile(drawShadow(), "shadow "+drawText()) },
+		func() { p.writeFile(fmt.Sprintf("include/%d.h", random.IntN(headerCount)), drawText()) },
+		func() { p.writeFile(drawShadow(), "shadow "+drawText()) },
 		func() { require.NoError(t, os.RemoveAll(p.getPath(drawShadow()))) },
 		func() { require.NoError(t, os.RemoveAll(p.getPath("first"))) },
-		func() { writeFile(fmt.Sprint("data/", random.IntN(3)), drawText()) },
+		func() { p.writeFile(fmt.Sprint("data/", random.IntN(3)), drawText()) },
 		func() { require.NoError(t, os.RemoveAll(p.getPath(fmt.Sprint("data/", 1+random.IntN(2))))) },
 		func() { require.NoError(t, os.RemoveAll(p.getPath(fmt.Sprintf("out/%d.i", random.IntN(unitCount))))) },
-		func() { writeFile("out/0.i", "damaged") },
+		func() { p.writeFile("out/0.i", "damaged") },
 	}
 	writeCompiler()
-	writeFile("data/0", drawText())
-	writeFile("generate.sh", "cat ../data/* | cmp -s - $1 || cat ../data/* > $1")
+	p.writeFile("data/0", drawText())
+	p.writeFile("generate.sh", "cat ../data/* | cmp -s - $1 || cat ../data/* > $1")
 	for index := range headerCount {
-		writeFile(fmt.Sprintf("include/%d.h", index), drawText())
+		p.writeFile(fmt.Sprintf("include/%d.h", index), drawText())
 		writeUnit(index)
 	}
 	for step := range *editCount {
 		for range 1 + random.IntN(2) {
 			edits[random.IntN(len(edits))]()
 		}
-		manifest, script := "rule run\n  command = $script\n", ""
+		manifest, script := runRule, ""
 		var outputs []string
 		addEdge := func(output, inputs, command string) {
 			manifest += fmt.Sprintf("build %s: run %s\n  script = %s\n", output, inputs, command)
@@ -84,13 +79,13 @@ func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
 		addEdge(generated, "../generate.sh\n  restat = 1", "sh ../generate.sh "+generated)
 		for unit := range unitCount {
 			if value, isPresent := flags[unit]; isPresent {
-				addEdge(fmt.Sprint(unit, ".i"), fmt.Sprintf("../src/%d.c || %s", unit, generated),
-					fmt.Sprintf("%s -DFLAG=%d -I../first -I../include -I. -E -P ../src/%d.c -o %[3]d.i", compiler, value, unit))
+				addEdge(fmt.Sprint(unit, ".i"), fmt.Sprintf("../src/%d.c || %s\n  depfile = %[1]d.d", unit, generated),
+					fmt.Sprintf("%s -DFLAG=%d -I../first -I../include -I. -E -P ../src/%d.c -MD -MT %[3]d.i -MF %[3]d.d -o %[3]d.i", compiler, value, unit))
 			}
 		}
 		units := strings.Join(outputs[1:], " ")
 		addEdge("all", units, "cat "+units+" > all")
-		writeFile("out/build.ninja", manifest)
+		p.writeFile("out/build.ninja", manifest)
 		if random.IntN(4) == 0 {
 			outputs = outputs[:2]
 		}
@@ -100,7 +95,7 @@ func TestRandomEditsLeaveNoStaleOutput(t *testing.T) {
 		reference := exec.Command("sh", "-ec", `cp -r "$0"/* .; rm -r out; mkdir out; cd out`+"\n"+script, p.directory)
 		reference.Dir = t.TempDir()
 		harness.RunCommand(t, reference).RequireSuccess(t)
-		t.Logf("step %d:\n%s", step, result.Stderr)
+		t.Logf("step %d:\n%s", step, result.Stdout+result.Stderr)
 		for _, output := range outputs {
 			expected, err := os.ReadFile(filepath.Join(reference.Dir, "out", output))
 			require.NoError(t, err)
