@@ -7,6 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"allstop/internal/metrics"
 	"allstop/internal/pb"
 )
 
@@ -15,6 +18,15 @@ type QueryFunc = func(ctx context.Context, query []byte) ([]byte, error)
 
 // ErrNoContent reports that the client does not have the content of a fact.
 var ErrNoContent = errors.New("neither the pool nor the client has its content")
+
+var (
+	queryCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "allstop_file_queries_total", Help: "Questions that this node has asked about the files of clients.",
+	})
+	answerBytes = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "allstop_file_answer_bytes_total", Help: "Size of the answers to those questions.",
+	})
+)
 
 var errClosed = errors.New("the build has ended")
 
@@ -128,6 +140,8 @@ func exchangeMessages(ctx context.Context, sendQuery QueryFunc, query *pb.FileQu
 	if encoded, err = sendQuery(ctx, encoded); err != nil {
 		return nil, nil, err
 	}
+	queryCount.Inc()
+	answerBytes.Add(float64(len(encoded)))
 	batch = &pb.FileAnswerBatch{}
 	if err = batch.UnmarshalVT(encoded); err == nil && len(batch.Answers) == 0 {
 		err = errors.New("the response has no answer")

@@ -138,6 +138,9 @@ func (c *copySource) listDirectory(ctx context.Context, e *entry) ([]*pb.Directo
 
 func (c *copySource) provideFile(ctx context.Context, fact *pb.FileFact, linkPath string) (*cachedFile, error) {
 	if original := c.originals[fact.Path]; original != nil && original.fact == fact && original.layerNode != nil {
+		if linkPath == "" {
+			return original.layerNode.file, nil
+		}
 		return original.layerNode.file, os.Link(original.diskPath, linkPath)
 	}
 	if host := c.findHostFile(fact.Path); isRegular(host) && showsSameFile(host, fact) {

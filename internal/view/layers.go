@@ -2,6 +2,7 @@ package view
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -246,7 +247,7 @@ func (s *Session) removeNode(parent *layerNode, name string) error {
 // materializeListing makes the lower layer list the entries of directory. It fetches none, and the command depends on none.
 func (s *Session) materializeListing(directory *entry) (err error) {
 	if directory.listing, err = s.source.listDirectory(s.ctx, directory); err == nil && s.layer != nil {
-		err = s.correctListing(directory)
+		err = s.correctListing(directory, directory.listing)
 	}
 	if err != nil {
 		return &InputError{Path: directory.path + "/", cause: err}
@@ -255,9 +256,37 @@ func (s *Session) materializeListing(directory *entry) (err error) {
 	return nil
 }
 
-func (s *Session) correctListing(directory *entry) (err error) {
-	parent, kinds := directory.layerNode, make(map[string]pb.FileKind, len(directory.listing))
-	for _, child := range directory.listing {
+// materializeChildren completes a directory of a tree that the command opens, so that its times stay the same afterwards, as
+// tar expects. The command does not depend on the children for that.
+func (s *Session) materializeChildren(directory *entry) error {
+	if directory.isComplete {
+		return nil
+	}
+	directory.isComplete = true
+	listing, err := s.source.listDirectory(s.ctx, directory)
+	var children []*entry
+	var files []*pb.FileFact
+	for index := 0; index < len(listing) && err == nil; index++ {
+		child := directory.children[listing[index].Name]
+		if child == nil {
+			child, err = s.addChild(directory, listing[index].Name, "")
+		}
+		if children = append(children, child); err == nil && child.isFile() && child.layerNode == nil {
+			files = append(files, child.fact)
+		}
+	}
+	if err == nil {
+		err = fetchFiles(s.ctx, s.source, files)
+	}
+	for index := 0; index < len(children) && err == nil; index++ {
+		err = s.materializeEntry(children[index])
+	}
+	return cmp.Or(err, s.correctListing(directory, listing))
+}
+
+func (s *Session) correctListing(directory *entry, listing []*pb.DirectoryEntry) (err error) {
+	parent, kinds := directory.layerNode, make(map[string]pb.FileKind, len(listing))
+	for _, child := range listing {
 		if child.Name == "" || child.Name == "." || child.Name == ".." || strings.Contains(child.Name, "/") {
 			return fmt.Errorf("it lists %q, expected a file name", child.Name)
 		}
@@ -266,7 +295,7 @@ func (s *Session) correctListing(directory *entry) (err error) {
 	// The kernel may have looked up the entries that the session knows.
 	isFixed := func(name string) bool {
 		known := directory.children[name]
-		return known != nil && known.isUsed || directory == s.top && slices.Contains(reservedPaths, "/"+name)
+		return known != nil && (known.isUsed || known.layerNode != nil) || directory == s.top && slices.Contains(reservedPaths, "/"+name)
 	}
 	for name, node := range parent.children {
 		if kinds[name] != node.kind && !isFixed(name) {

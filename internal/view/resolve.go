@@ -64,6 +64,8 @@ type entry struct {
 	isUsed bool
 	// hasContent is set once the command has read the file, or listed the directory.
 	hasContent bool
+	// isComplete is set once the lower layer has all children of a directory of a tree.
+	isComplete bool
 	isExecuted bool
 	isWritten  bool
 	// isRelinked is set if the command may have put something else at path, so that only the kernel knows what is there.
@@ -100,6 +102,11 @@ func (s *Session) usePath(tid int, name string, effect intercept.Effect) (*entry
 			s.noteSideEffect("it wrote to " + strconv.Quote(e.path))
 		} else if effect&intercept.Reads != 0 && e.hostState == specialState {
 			s.noteSideEffect("it read the special file " + strconv.Quote(e.path))
+		}
+	}
+	if e.isDirectory && e.node != nil && e.layerNode != nil && effect&intercept.Reads != 0 {
+		if err := s.materializeChildren(e); err != nil {
+			return nil, err
 		}
 	}
 	if !e.hasContent && (e.isDirectory && effect&intercept.Lists != 0 || e.isFile() && effect&intercept.Reads != 0) {

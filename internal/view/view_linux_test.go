@@ -203,3 +203,10 @@ func TestChangeOfRootFailsOnlyACommandWithATree(t *testing.T) {
 	_, obstacle := r.ListDependencies()
 	require.Contains(t, obstacle, "change its root directory")
 }
+
+func TestOpenedDirectoryOfATreeKeepsItsTimes(t *testing.T) {
+	f := newFixture(t, command.Config{})
+	tree := f.newTree(files{"data/a": "1", "data/nested/b": "2", "data/link": "-> a"})
+	f.startScript(tree, `exec 3<data; before=$(stat -c %z data); sleep 0.02; cat data/* data/nested/* || true; test "$(stat -c %z data)" = "$before"`).waitForSuccess()
+	f.startScript(tree, "tar cf /tmp/data.tar data").waitForSuccess()
+}
