@@ -14,6 +14,9 @@ const (
 	majorVersion, minorVersion = 1, 13
 )
 
+// typicalBytesPerNode sizes the table of nodes, which then need not grow.
+const typicalBytesPerNode = 200
+
 var ruleVariables = []string{
 	"command", "depfile", "deps", "description", "dyndep", "generator", "msvc_deps_prefix", "pool", "restat", "rspfile", "rspfile_content",
 }
@@ -35,7 +38,7 @@ func ParseManifest(file string, readFile func(path string) (string, error)) (*Gr
 	if err != nil {
 		return nil, err
 	}
-	p := parser{graph: &Graph{nodes: map[string]*Node{}}, scope: newScope(nil), pools: map[string]*Pool{consolePool.Name: consolePool}, readFile: readFile}
+	p := parser{graph: &Graph{nodes: make(map[string]*Node, len(text)/typicalBytesPerNode)}, scope: newScope(nil), pools: map[string]*Pool{consolePool.Name: consolePool}, readFile: readFile}
 	p.scope.rules[phonyRule.Name] = phonyRule
 	err = p.parseFile(path.Clean(file), text)
 	p.graph.LogDirectory, p.graph.declaredCount = p.scope.getVariable("builddir"), len(p.graph.Nodes)

@@ -133,7 +133,11 @@ func (s *scan) acceptChangesByJobs() error {
 		return s.files.statFile(node.Path)
 	}
 	for _, edge := range s.graph.Edges {
-		if run := s.state.findRun(edge, s.logs.build); run != nil {
+		run := s.edges[edge.Index].history.run
+		if s.edges[edge.Index].task != nil {
+			run = s.state.findRun(edge, s.logs.build)
+		}
+		if run != nil {
 			s.acceptAlterations(edge, run, getStatus, func(name string, status fileStatus) bool { return a.isChangedByJob(edge, name, status) })
 		}
 	}

@@ -255,16 +255,19 @@ func (b *build) parseManifest() (err error) {
 // loadGraph reads the manifest, the logs and the state.
 func (b *build) loadGraph() error {
 	b.closeLogs()
-	var stateErr error
-	var loader sync.WaitGroup
-	loader.Go(func() { b.state, stateErr = loadState(b.files) })
+	var stateErr, logsErr error
+	var loaders sync.WaitGroup
+	loaders.Go(func() { b.state, stateErr = loadState(b.files) })
+	// Few manifests set builddir.
+	loaders.Go(func() { b.logs, logsErr = loadLogs(b.files, "") })
 	err := b.parseManifest()
-	if err == nil {
-		b.logs, err = b.loadLogs()
+	if loaders.Wait(); err == nil && b.graph.LogDirectory != "" {
+		b.logs, logsErr = loadLogs(b.files, b.graph.LogDirectory)
 	}
-	if loader.Wait(); err != nil || stateErr != nil {
-		return cmp.Or(err, stateErr)
+	if err := cmp.Or(err, stateErr, logsErr); err != nil {
+		return err
 	}
+	b.logs.reportDamage(b.printer)
 	for _, edge := range b.graph.PhonyCycles {
 		if b.RejectsPhonyCycles {
 			return b.newEdgeError(edge, "dependency cycle: %s -> %[1]s [-w phonycycle=err]", edge.GetName())

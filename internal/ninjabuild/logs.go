@@ -17,27 +17,30 @@ type logs struct {
 	deps                *ninja.DepsLog
 	// depsNodes has the nodes of a prefix of deps.Paths.
 	depsNodes []*ninja.Node
+	// damage has, for each log, nil or why a part of it was discarded.
+	damage [2]error
 }
 
-func (b *build) loadLogs() (*logs, error) {
+// loadLogs reads the logs in logDirectory, which is the value of builddir.
+func loadLogs(files *directory, logDirectory string) (*logs, error) {
 	newFile := func(name string) logFile {
-		return logFile{files: b.files, name: path.Join(b.graph.LogDirectory, name), isReadOnly: b.files.isReadOnly}
+		return logFile{files: files, name: path.Join(logDirectory, name), isReadOnly: files.isReadOnly}
 	}
 	l := &logs{buildFile: newFile(".ninja_log"), depsFile: newFile(".ninja_deps")}
-	var buildDamage, buildErr error
+	var buildErr, depsErr error
 	var loader sync.WaitGroup
-	loader.Go(func() { buildDamage, buildErr = l.readBuildLog() })
-	depsDamage, depsErr := l.readDepsLog()
-	if depsErr == nil {
-		l.addDepsNodes(b.graph)
-	}
+	loader.Go(func() { l.damage[0], buildErr = l.readBuildLog() })
+	l.damage[1], depsErr = l.readDepsLog()
 	loader.Wait()
-	for _, damage := range []error{buildDamage, depsDamage} {
+	return l, cmp.Or(buildErr, depsErr)
+}
+
+func (l *logs) reportDamage(printer *statusPrinter) {
+	for _, damage := range l.damage {
 		if damage != nil {
-			b.printer.printWarning(damage.Error())
+			printer.printWarning(damage.Error())
 		}
 	}
-	return l, cmp.Or(buildErr, depsErr)
 }
 
 func (l *logs) readBuildLog() (damage, err error) {
@@ -55,7 +58,22 @@ func (l *logs) readDepsLog() (damage, err error) {
 
 // addDepsNodes extends depsNodes to all paths.
 func (l *logs) addDepsNodes(graph *ninja.Graph) {
-	l.depsNodes = append(l.depsNodes, graph.AddNodes(l.deps.Paths[len(l.depsNodes):])...)
+	paths := l.deps.Paths[len(l.depsNodes):]
+	if len(paths) == 0 {
+		return
+	}
+	nodes := make([]*ninja.Node, len(paths))
+	forEachChunk(len(paths), func(start, end int) {
+		for index := start; index < end; index++ {
+			nodes[index] = graph.FindNode(paths[index])
+		}
+	})
+	for index, node := range nodes {
+		if node == nil {
+			nodes[index] = graph.AddNode(paths[index])
+		}
+	}
+	l.depsNodes = append(l.depsNodes, nodes...)
 }
 
 // compactLogs rewrites a log that consists mostly of superseded records, or both if isForced is set.

@@ -118,8 +118,8 @@ func (s *scan) setDirty(t *task, isDirty bool) {
 // estimateDuration returns the duration of the last run, or else one that grows with the size of the first input.
 func (s *scan) estimateDuration(edge *ninja.Edge) time.Duration {
 	const startDuration, durationPerByte, maxDuration = 100 * time.Millisecond, 10 * time.Microsecond, time.Minute
-	if entry, isLogged := s.logs.build.Entries[edge.GetName()]; isLogged {
-		return time.Duration(max(entry.EndMs-entry.StartMs, 1)) * time.Millisecond
+	if history := &s.edges[edge.Index].history; history.isLogged {
+		return time.Duration(max(history.firstEntry.EndMs-history.firstEntry.StartMs, 1)) * time.Millisecond
 	}
 	if len(edge.Inputs) == 0 {
 		return startDuration
@@ -146,7 +146,7 @@ func (s *scan) describeTasks() []*PlannedEdge {
 	for index, t := range s.tasks {
 		edge := t.PlannedEdge
 		edge.HasOutputs = !slices.ContainsFunc(t.Outputs, func(output *ninja.Node) bool { return !s.getNode(output).status.exists() })
-		_, edge.HasHistory = s.logs.build.Entries[t.GetName()]
+		edge.HasHistory = s.edges[t.Index].history.isLogged
 		for _, producer := range t.producers {
 			edge.Producers = append(edge.Producers, copies[&producer.PlannedEdge])
 		}

@@ -70,7 +70,7 @@ func (s *scan) examineVersions() {
 
 // findFurtherReason returns why edge, which Ninja would not run, is out of date, or "". newestInput may be nil.
 func (s *scan) findFurtherReason(edge *ninja.Edge, newestInput *ninja.Node) string {
-	run := s.state.findRun(edge, s.logs.build)
+	run := s.edges[edge.Index].history.run
 	if run == nil {
 		return ""
 	}

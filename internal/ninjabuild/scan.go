@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"allstop/internal/ninja"
+	"allstop/internal/pb"
 )
 
 type nodeState struct {
@@ -29,16 +30,28 @@ const (
 	markVisited
 )
 
+// edgeHistory is what the logs and the state say about an edge that is not phony.
+type edgeHistory struct {
+	// firstEntry is that of the first output, if isLogged is set.
+	firstEntry            ninja.LogEntry
+	isLogged, usesDepsLog bool
+	// commandHash is that of the present command.
+	commandHash uint64
+	// depsTime and loggedInputs are the record in .ninja_deps. loggedInputs is nil without one.
+	depsTime     int64
+	loggedInputs []*ninja.Node
+	run          *pb.NinjaRun
+}
+
 type edgeState struct {
 	mark visitMark
 	// isPending is set while the edge, or one that it needs, has yet to run.
 	isPending bool
 	// lacksDeps is set if the discovered inputs are unknown, so that only a run makes the edge up to date.
 	hasLoadedDeps, lacksDeps bool
-	// commandHash is 0 until it is computed.
-	commandHash uint64
-	reason      string
-	discovered  []*ninja.Node
+	history                  edgeHistory
+	reason                   string
+	discovered               []*ninja.Node
 	// task is set for an edge of the plan.
 	task *task
 }
@@ -63,7 +76,7 @@ type scan struct {
 	planState
 }
 
-// newScan examines all files and hashes all commands in parallel, which is faster than doing so for the needed ones in sequence.
+// newScan examines all files and looks up all edges in parallel, which is faster than doing so for the needed ones in sequence.
 func (b *build) newScan() *scan {
 	b.logs.addDepsNodes(b.graph)
 	s := &scan{build: b, nodes: make([]nodeState, len(b.graph.Nodes)), edges: make([]edgeState, len(b.graph.Edges))}
@@ -74,8 +87,8 @@ func (b *build) newScan() *scan {
 	b.finalStatuses = nil
 	forEachChunk(len(s.edges), func(start, end int) {
 		for _, edge := range b.graph.Edges[start:end] {
-			if !edge.IsPhony() && s.nodes[edge.Outputs[0].Index].status.exists() {
-				s.getCommandHash(edge)
+			if !edge.IsPhony() {
+				s.loadHistory(edge, &s.edges[edge.Index].history)
 			}
 		}
 	})
@@ -90,12 +103,19 @@ func (s *scan) getNode(node *ninja.Node) *nodeState {
 	return &s.nodes[node.Index]
 }
 
-func (s *scan) getCommandHash(edge *ninja.Edge) uint64 {
-	state := &s.edges[edge.Index]
-	if state.commandHash == 0 {
-		state.commandHash = ninja.HashCommand(edge, s.logs.build.Version)
+func (s *scan) loadHistory(edge *ninja.Edge, history *edgeHistory) {
+	if history.firstEntry, history.isLogged = s.logs.build.Entries[edge.GetName()]; history.isLogged {
+		history.commandHash, history.run = ninja.HashCommand(edge, s.logs.build.Version), s.state.findRun(edge, s.logs.build)
 	}
-	return state.commandHash
+	if history.usesDepsLog = edge.HasVariable("deps"); !history.usesDepsLog {
+		return
+	}
+	if record := s.logs.deps.FindRecord(edge.GetName()); record != nil {
+		history.depsTime, history.loggedInputs = record.GetTime(), make([]*ninja.Node, 0, record.CountInputs())
+		for id := range record.ListInputs() {
+			history.loggedInputs = append(history.loggedInputs, s.logs.depsNodes[id])
+		}
+	}
 }
 
 func (s *scan) examineNode(node *ninja.Node) (*nodeState, error) {
@@ -164,8 +184,11 @@ func (s *scan) visitEdge(edge *ninja.Edge, state *edgeState) error {
 	for listIndex, inputs := range s.listInputs(edge) {
 		inputCount += len(inputs)
 		for _, input := range inputs {
-			if err := s.visitNode(input); err != nil {
-				return err
+			// Most inputs are headers that another edge has examined.
+			if input.Producer != nil || !s.getNode(input).isExamined {
+				if err := s.visitNode(input); err != nil {
+					return err
+				}
 			}
 			state.isPending = state.isPending || input.Producer != nil && s.edges[input.Producer.Index].isPending
 			if dirtyInput == nil && listIndex != orderOnlyIndex && s.nodes[input.Index].isDirty {
@@ -222,24 +245,20 @@ func (s *scan) loadDiscoveredInputs(edge *ninja.Edge, state *edgeState) (reason 
 	if edge.IsPhony() {
 		return "", nil
 	}
-	if !edge.HasVariable("deps") {
+	history := &state.history
+	if !history.usesDepsLog {
 		if file := edge.GetPathVariable("depfile"); file != "" {
 			return s.loadDepfile(edge, state, file)
 		}
 		return "", nil
 	}
-	record := s.logs.deps.FindRecord(edge.GetName())
-	if record == nil {
+	if history.loggedInputs == nil {
 		return "deps for '" + edge.GetName() + "' are missing", nil
 	}
-	if outputTime := s.getNode(edge.Outputs[0]).time; outputTime > record.GetTime() {
-		return fmt.Sprintf("stored deps info out of date for '%s' (%d vs %d)", edge.GetName(), record.GetTime(), outputTime), nil
+	if outputTime := s.getNode(edge.Outputs[0]).time; outputTime > history.depsTime {
+		return fmt.Sprintf("stored deps info out of date for '%s' (%d vs %d)", edge.GetName(), history.depsTime, outputTime), nil
 	}
-	s.logs.addDepsNodes(s.graph)
-	state.discovered = make([]*ninja.Node, 0, record.CountInputs())
-	for id := range record.ListInputs() {
-		state.discovered = append(state.discovered, s.logs.depsNodes[id])
-	}
+	state.discovered = history.loggedInputs
 	return "", nil
 }
 
@@ -294,10 +313,13 @@ func (s *scan) findOutputReason(edge *ninja.Edge) string {
 		}
 		return ""
 	}
-	isGenerator := edge.HasVariable("generator")
-	for _, output := range edge.Outputs {
-		outputTime := s.getNode(output).time
-		switch entry, isLogged := s.logs.build.Entries[output.Path]; {
+	isGenerator, history := edge.HasVariable("generator"), &s.edges[edge.Index].history
+	for index, output := range edge.Outputs {
+		outputTime, entry, isLogged := s.getNode(output).time, history.firstEntry, history.isLogged
+		if index > 0 {
+			entry, isLogged = s.logs.build.Entries[output.Path]
+		}
+		switch {
 		case outputTime == 0:
 			return "output " + output.Path + " doesn't exist"
 		// An edge with restat may leave an output older than its inputs, so only its logged time counts.
@@ -305,7 +327,7 @@ func (s *scan) findOutputReason(edge *ninja.Edge) string {
 			return fmt.Sprintf("output %s older than most recent input %s (%d vs %d)", output.Path, newest.Path, outputTime, inputTime)
 		case !isLogged && !isGenerator:
 			return "command line not found in log for " + output.Path
-		case !isGenerator && entry.CommandHash != s.getCommandHash(edge):
+		case !isGenerator && entry.CommandHash != history.commandHash:
 			return "command line changed for " + output.Path
 		case isLogged && entry.TimeNs < inputTime:
 			return fmt.Sprintf("recorded mtime of %s older than most recent input %s (%d vs %d)", output.Path, newest.Path, entry.TimeNs, inputTime)

@@ -19,7 +19,8 @@ const (
 	// snapshotVersion is part of the request. It must change with the format, and with the rules for what is out of date.
 	snapshotVersion = 1
 	// An entry is a signature, a byte that is 1 if links are followed, and a path that a NUL ends.
-	entryPrefixSize = 9
+	entryPrefixSize  = 9
+	typicalEntrySize = 96
 )
 
 // observations are encoded entries of a snapshot.
@@ -54,7 +55,7 @@ func (b *build) writeSnapshot(s *scan) error {
 	if s.isIncomplete || s.sources.isRacy || b.graphSources.isRacy || b.state.file.isReadOnly {
 		return nil
 	}
-	all := observations{entries: binary.LittleEndian.AppendUint64(nil, b.hashRequest())}
+	all := observations{entries: binary.LittleEndian.AppendUint64(make([]byte, 0, typicalEntrySize*len(s.nodes)), b.hashRequest())}
 	for _, file := range []*logFile{&b.logs.buildFile, &b.logs.depsFile, &b.state.file} {
 		all.addStatus(file.name, file.status, true)
 	}

@@ -70,10 +70,10 @@ func RewriteLogs(options Options, updatesTimes bool) error {
 		b.graph, _ = ninja.ParseManifest(b.File, func(string) (string, error) { return "", nil })
 	}
 	b.files.isReadOnly = b.IsDryRun
-	if b.logs, err = b.loadLogs(); err != nil {
+	if b.logs, err = loadLogs(b.files, b.graph.LogDirectory); err != nil {
 		return err
 	}
-	if !updatesTimes {
+	if b.logs.reportDamage(b.printer); !updatesTimes {
 		return b.logs.compactLogs(b.graph, true)
 	}
 	if b.logs.build.Version == 0 {
