@@ -70,6 +70,7 @@ type controller struct {
 	router      *mesh.Router
 	auditWrites auditWrites
 	peers       *transport.Peers
+	debugCopies debugCopies
 	artifacts   *artifact.Remote
 	// coordinators is updated only under reconcileMu.
 	coordinators      *coordinatorSet
@@ -145,6 +146,7 @@ func newController(ctx context.Context, config Config, credentials *identity.Cre
 		server:            server,
 		dialer:            dialer,
 		state:             poolstate.New(),
+		debugCopies:       debugCopies{byBuild: map[uint64]*pb.DebugStateCopy{}},
 		maintenanceNeeded: wakeup.NewSignal(),
 		view:              &pb.PoolView{},
 		reconciled:        make(chan struct{}),

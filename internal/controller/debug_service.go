@@ -95,7 +95,7 @@ func (s *debugService) SetBreakpoints(ctx context.Context, request *pb.SetBreakp
 		return nil, err
 	}
 	var response *pb.SetBreakpointsResponse
-	err = s.controller.auditCall(ctx, access.buildAccess, "set breakpoints", fmt.Sprintf("count %d", len(request.Breakpoints)), func() (err error) {
+	err = s.controller.auditExecutionControl(ctx, access.buildAccess, request.Session, "set breakpoints", fmt.Sprintf("count %d", len(request.Breakpoints)), func() (err error) {
 		response, err = access.server.SetBreakpoints(ctx, access.user.Name, request)
 		return err
 	})

@@ -28,11 +28,11 @@ func callPeers[Response any](
 	raftStatus, _ := c.raft.GetStatus()
 	for _, member := range c.listReadyPeers(raftStatus) {
 		group.Go(func() {
-			connection, err := c.dialer.GetConnection(transport.Target{Address: member.Address, Role: identity.RoleController, Name: member.Name})
+			client, err := c.getPeerClient(member)
 			if err != nil {
 				return
 			}
-			if response, err := call(ctx, member.Name, pb.NewControllerServiceClient(connection)); err == nil {
+			if response, err := call(ctx, member.Name, client); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				responses[member.Name] = response
@@ -41,6 +41,11 @@ func callPeers[Response any](
 	}
 	group.Wait()
 	return responses
+}
+
+func (c *controller) getPeerClient(member consensus.Member) (pb.ControllerServiceClient, error) {
+	connection, err := c.dialer.GetConnection(transport.Target{Address: member.Address, Role: identity.RoleController, Name: member.Name})
+	return pb.NewControllerServiceClient(connection), err
 }
 
 // listReadyPeers returns the other voters that are ready.

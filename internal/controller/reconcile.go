@@ -70,6 +70,7 @@ func (c *controller) updateViewLocked(status *consensus.Status) {
 	c.view = c.state.GetView()
 	c.view.ControllerAddresses = addresses
 	c.registry.SetPool(c.view)
+	c.dropEndedCopies()
 	if len(c.view.Revocations) != len(previous.Revocations) {
 		c.server.CloseRevoked()
 		c.dialer.CloseRevoked()

@@ -50,6 +50,7 @@ type Config struct {
 	Pool            Pool
 	Artifacts       *artifact.Remote
 	MaxStopDuration time.Duration
+	DebugCopies     debugserver.CopyStore
 	// RecordStopExpiry runs when a stop reaches MaxStopDuration. The build resumes once it has succeeded.
 	RecordStopExpiry func() error
 }
@@ -60,6 +61,7 @@ type Coordinator struct {
 	record           *pb.BuildRecord
 	pool             Pool
 	store            messageStore
+	debugCopies      debugserver.CopyStore
 	recordStopExpiry func() error
 	loop             *eventloop.Loop
 	// client is nil unless the build has a client agent.
@@ -108,6 +110,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	c := &Coordinator{
 		record: config.Record, pool: config.Pool, store: messageStore{config.Artifacts, config.Record.Id}, recordStopExpiry: config.RecordStopExpiry, loop: eventloop.New(),
+		debugCopies:     config.DebugCopies,
 		placementSignal: wakeup.NewSignal(), logSignal: wakeup.NewSignal(), traceSignal: wakeup.NewSignal(), logFlushSignal: wakeup.NewSignal(),
 		members:          map[string]*member{},
 		awaitedShards:    map[ids.Shard]bool{},
@@ -134,10 +137,16 @@ func (c *Coordinator) RunBuild(ctx context.Context) {
 	defer group.Wait()
 	defer c.stop()
 
+	// Recovery fails only once c.done has ended. The loop then still runs, to refuse the events that wait for it.
+	if c.debug.RecoverState(c.done, c.debugCopies) != nil {
+		c.loop.ServeEvents(c.done, c)
+		return
+	}
 	c.publishShards(c.record.Shards)
 	if c.record.Term > 1 {
 		c.revokeShardsOfOtherNodes()
 	}
+	group.Go(func() { c.debug.RunStateCopier(c.done, c.debugCopies) })
 	group.Go(func() { c.loop.ServeEvents(c.done, c) })
 	group.Go(func() {
 		if err := c.debug.RunStateSaver(c.done, c.updateBuild); err != nil && !c.isEnding() {

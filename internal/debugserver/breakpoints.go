@@ -37,7 +37,7 @@ type answerHistory struct {
 }
 
 // SetBreakpoints replaces the session's breakpoints. An unchanged one keeps its id and pass count.
-// It returns once Raft holds them, and each node has either confirmed them or been named in a notice.
+// It returns once they are saved, and each node has either confirmed them or been named in a notice.
 func (s *Server) SetBreakpoints(ctx context.Context, user string, request *pb.SetBreakpointsRequest) (*pb.SetBreakpointsResponse, error) {
 	if err := validateBreakpoints(request); err != nil {
 		return nil, err

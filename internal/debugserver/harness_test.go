@@ -56,6 +56,9 @@ type harness struct {
 	lines       []*pb.LogLine
 	writeCount  int
 	raftStalled chan struct{}
+	// hasCopyMajority lets StoreCopy replace copiedState.
+	hasCopyMajority bool
+	copiedState     *pb.DebugState
 }
 
 func runTest(t *testing.T, options *pb.BuildOptions, test func(t *testing.T, h *harness)) {
@@ -101,7 +104,9 @@ func (h *harness) startNextTerm() {
 		h.config.Threads.PlaceThread(newThreadInfo(index), ids.Shard(index))
 	}
 	h.server = debugserver.New(h.config)
+	require.NoError(h.t, h.server.RecoverState(ctx, h))
 	go h.loop.ServeEvents(ctx, h)
+	go h.server.RunStateCopier(ctx, h)
 	h.applyTopology()
 	for _, shard := range h.record.Shards {
 		h.loop.RunEvent(func() { h.server.HandleShardState(ids.Shard(shard.Id), time.Now()) })
@@ -256,6 +261,20 @@ func (h *harness) updateBuild(ctx context.Context, update *pb.BuildUpdate) error
 	h.record.DebugState, h.record.EpochLimit = update.DebugState, max(h.record.EpochLimit, update.EpochLimit)
 	return nil
 }
+
+func (h *harness) StoreCopy(ctx context.Context, state *pb.DebugState) error {
+	h.mutex.Lock()
+	if h.hasCopyMajority {
+		defer h.mutex.Unlock()
+		h.copiedState = state
+		return nil
+	}
+	h.mutex.Unlock()
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (h *harness) ClaimCopy(context.Context) (*pb.DebugState, error) { return h.copiedState, nil }
 
 func newThreadInfo(index int) *pb.ThreadInfo {
 	return &pb.ThreadInfo{Id: uint32(index + 1), Shard: uint32(index)}

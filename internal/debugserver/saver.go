@@ -17,17 +17,19 @@ const (
 	saveDelay = 20 * time.Millisecond
 )
 
-// saver tracks which changes of the debug state Raft holds. One write at a time covers all earlier changes.
+// saver tracks which changes of the debug state a successor would find. One write at a time covers all earlier changes.
 type saver struct {
-	version      uint64
-	savedVersion uint64
-	// stopVersion is the version that Raft must hold before a client may see the stop: the one that records its holder,
+	// Raft holds committedVersion, and either Raft or a CopyStore holds savedVersion.
+	version, savedVersion, committedVersion uint64
+	// stopVersion is the version that must be saved before a client may see the stop: the one that records its holder,
 	// or its latest revision after the first. A successor could otherwise resume the stop, or return to an earlier revision.
 	stopVersion uint64
 	epochLimit  uint64
 	// wake starts a write. HandleTimeout signals it at dueTime, unless that is zero.
 	wake    wakeup.Signal
 	dueTime time.Time
+	// copySignal wakes RunStateCopier.
+	copySignal wakeup.Signal
 }
 
 // loadState returns the saved state, or that of a new build.
@@ -61,6 +63,7 @@ func (s *Server) scheduleSave() {
 func (s *Server) requestSave() uint64 {
 	s.saver.version++
 	s.saver.wake.NotifyReceiver()
+	s.saver.copySignal.NotifyReceiver()
 	return s.saver.version
 }
 
@@ -76,7 +79,7 @@ func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Con
 		var computeState func() *pb.DebugState
 		s.loop.RunEvent(func() {
 			version, epochLimit, s.saver.dueTime = s.saver.version, s.GetRequiredEpochLimit(), time.Time{}
-			if !s.hasEnded() && (version > s.saver.savedVersion || epochLimit > s.saver.epochLimit) {
+			if !s.hasEnded() && (version > s.saver.committedVersion || epochLimit > s.saver.epochLimit) {
 				s.saver.epochLimit, computeState = max(s.saver.epochLimit, epochLimit), s.exportState()
 			}
 		})
@@ -88,7 +91,7 @@ func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Con
 			return err
 		}
 		s.loop.PostEvent(eventloop.Control, func() {
-			s.saver.savedVersion = version
+			s.saver.committedVersion, s.saver.savedVersion = version, max(s.saver.savedVersion, version)
 			s.HandleReservation(epochLimit, time.Now())
 		})
 	}
@@ -98,6 +101,7 @@ func (s *Server) RunStateSaver(ctx context.Context, updateBuild func(context.Con
 // exportState returns a function that computes the present state outside the event loop.
 func (s *Server) exportState() func() *pb.DebugState {
 	state, computeEpochState := s.exportSessions(), s.ExportState()
+	state.Term, state.Version = s.config.Record.Term, s.saver.version
 	if s.output.isHolding {
 		state.PublishedLineCounts = maps.Clone(s.output.publishedLineCounts)
 	}

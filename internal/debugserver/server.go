@@ -56,11 +56,14 @@ type Server struct {
 	// The coordinator passes the events of the all-stop protocol straight to the state machine.
 	*epoch.Coordinator
 
-	loop    *eventloop.Loop
-	threads *snapshot.ThreadTable
-	options *pb.BuildOptions
-	log     *slog.Logger
-	effects Effects
+	config Config
+	// initialState is the one in config.Record.
+	initialState *pb.DebugState
+	loop         *eventloop.Loop
+	threads      *snapshot.ThreadTable
+	options      *pb.BuildOptions
+	log          *slog.Logger
+	effects      Effects
 	// loadError fails every request if the saved state is unreadable.
 	loadError   error
 	finalStatus *pb.BuildStatus
@@ -75,7 +78,7 @@ type Server struct {
 	// inspectionCounts holds the number of inspections in progress for each user.
 	inspectionCounts map[string]int
 	saver            saver
-	// areStreamsHeld keeps all queued events from the sessions until Raft holds the latest revision. Their goroutines read it.
+	// areStreamsHeld keeps all queued events from the sessions until the latest revision is saved. Their goroutines read it.
 	areStreamsHeld atomic.Bool
 }
 
@@ -83,9 +86,9 @@ type Server struct {
 func New(config Config) *Server {
 	record := config.Record
 	s := &Server{
-		loop: config.Loop, threads: config.Threads, options: record.Options, log: slog.With("build", record.Id, "term", record.Term),
-		sessions: map[string]*session{}, hitCountAnswers: map[string]*answerHistory{}, inspectionCounts: map[string]int{},
-		requests: newRequestTable(), saver: saver{wake: wakeup.NewSignal(), epochLimit: record.EpochLimit},
+		config: config, loop: config.Loop, threads: config.Threads, options: record.Options, log: slog.With("build", record.Id, "term", record.Term),
+		hitCountAnswers: map[string]*answerHistory{}, inspectionCounts: map[string]int{},
+		requests: newRequestTable(), saver: saver{wake: wakeup.NewSignal(), copySignal: wakeup.NewSignal(), epochLimit: record.EpochLimit},
 		output: heldOutput{isHolding: record.Term > 1, publishedLineCounts: map[uint32]uint64{}},
 	}
 	state, err := loadState(record)
@@ -93,17 +96,25 @@ func New(config Config) *Server {
 		s.log.Error("cannot load the debug state", "error", err)
 		s.loadError, state = status.Error(codes.FailedPrecondition, err.Error()), &pb.DebugState{Epoch: &pb.EpochState{}}
 	}
-	s.restoreSessions(state)
-	maps.Copy(s.output.publishedLineCounts, state.PublishedLineCounts)
-	s.Coordinator = epoch.NewCoordinator(epoch.Config{
-		Build: record.Id, Term: record.Term, EpochLimit: record.EpochLimit, State: state.Epoch,
-		Breakpoints: s.mergeBreakpoints(), MaxStopDuration: config.MaxStopDuration, Threads: config.Threads,
-	}, time.Now())
+	s.initialState = state
+	s.restoreState(state)
 	if err != nil {
 		// Without the state it is unknown whether the build may run, so its nodes get no directive.
 		s.EndBuild()
 	}
 	return s
+}
+
+// restoreState must precede all events.
+func (s *Server) restoreState(state *pb.DebugState) {
+	record := s.config.Record
+	s.restoreSessions(state)
+	clear(s.output.publishedLineCounts)
+	maps.Copy(s.output.publishedLineCounts, state.PublishedLineCounts)
+	s.Coordinator = epoch.NewCoordinator(epoch.Config{
+		Build: record.Id, Term: record.Term, EpochLimit: record.EpochLimit, State: state.Epoch,
+		Breakpoints: s.mergeBreakpoints(), MaxStopDuration: s.config.MaxStopDuration, Threads: s.threads,
+	}, time.Now())
 }
 
 // TakeEffects publishes the state machine's events, and returns the effects of all events since the last call.

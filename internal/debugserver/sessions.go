@@ -81,7 +81,7 @@ func (s *Server) Detach(ctx context.Context, user string, request *pb.DetachRequ
 
 // Start lets main start, if the build waits for this session.
 func (s *Server) Start(ctx context.Context, user string, request *pb.SessionRequest) error {
-	// Only the launching session changes the state, so no other waits for Raft.
+	// Only the launching session changes the state, so no other waits for a save.
 	isLauncher, run := request.Session == s.options.GetDebugSession(), s.runAfterTakeover
 	if isLauncher {
 		run = s.saveChange
@@ -164,7 +164,7 @@ func (s *Server) findSession(user, id string) (*session, error) {
 
 // restoreSessions adds the saved sessions as disconnected ones.
 func (s *Server) restoreSessions(state *pb.DebugState) {
-	s.lastBreakpointID = state.LastBreakpointId
+	s.sessions, s.breakpoints, s.lastBreakpointID = map[string]*session{}, nil, state.LastBreakpointId
 	for _, saved := range state.Sessions {
 		s.addSession(saved)
 	}

@@ -38,12 +38,12 @@ func (s *Server) WaitForTakeover(ctx context.Context) error {
 	return s.runAfterTakeover(ctx, doNothing)
 }
 
-// runAfterSave waits until Raft holds version of the debug state.
+// runAfterSave waits until version of the debug state is saved.
 func (s *Server) runAfterSave(ctx context.Context, version uint64, handle func() error) error {
 	return s.runWhen(ctx, "a majority of the controllers to save the debug state", func() bool { return s.isSaved(version) }, handle)
 }
 
-// saveChange runs change after the takeover, and returns once Raft holds its result.
+// saveChange runs change after the takeover, and returns once its result is saved.
 func (s *Server) saveChange(ctx context.Context, change func() error) error {
 	var version uint64
 	if err := s.runAfterTakeover(ctx, func() (err error) {
@@ -57,7 +57,7 @@ func (s *Server) saveChange(ctx context.Context, change func() error) error {
 	return s.runAfterSave(ctx, version, doNothing)
 }
 
-// runAfterStopping waits until an open epoch, if there is one, is published, and Raft holds its stopVersion.
+// runAfterStopping waits until an open epoch, if there is one, is published, and its stopVersion is saved.
 func (s *Server) runAfterStopping(ctx context.Context, handle func() error) error {
 	// The state machine bounds the wait for nodes, so only the controllers can cause a timeout.
 	return s.runWhen(ctx, "a majority of the controllers to record the stop", func() bool {

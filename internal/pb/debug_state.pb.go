@@ -35,8 +35,11 @@ type DebugState struct {
 	Epoch      *EpochState       `protobuf:"bytes,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// While stopped: for each shard, the sequence of the last log line that was published.
 	PublishedLineCounts map[uint32]uint64 `protobuf:"bytes,6,rep,name=published_line_counts,json=publishedLineCounts,proto3" json:"published_line_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Orders the states of a build. version rises within a term.
+	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Version       uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DebugState) Reset() {
@@ -111,6 +114,82 @@ func (x *DebugState) GetPublishedLineCounts() map[uint32]uint64 {
 	return nil
 }
 
+func (x *DebugState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *DebugState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// DebugStateCopy is what a majority of the controllers keep in memory while Raft cannot commit.
+type DebugStateCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	// Of the coordinator that makes the request.
+	Term          uint64      `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	State         *DebugState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DebugStateCopy) Reset() {
+	*x = DebugStateCopy{}
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DebugStateCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DebugStateCopy) ProtoMessage() {}
+
+func (x *DebugStateCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DebugStateCopy.ProtoReflect.Descriptor instead.
+func (*DebugStateCopy) Descriptor() ([]byte, []int) {
+	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DebugStateCopy) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *DebugStateCopy) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *DebugStateCopy) GetState() *DebugState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 type DebugSession struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -125,7 +204,7 @@ type DebugSession struct {
 
 func (x *DebugSession) Reset() {
 	*x = DebugSession{}
-	mi := &file_allstop_v1_debug_state_proto_msgTypes[1]
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +216,7 @@ func (x *DebugSession) String() string {
 func (*DebugSession) ProtoMessage() {}
 
 func (x *DebugSession) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_debug_state_proto_msgTypes[1]
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +229,7 @@ func (x *DebugSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DebugSession.ProtoReflect.Descriptor instead.
 func (*DebugSession) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{1}
+	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DebugSession) GetId() string {
@@ -209,7 +288,7 @@ type EpochState struct {
 
 func (x *EpochState) Reset() {
 	*x = EpochState{}
-	mi := &file_allstop_v1_debug_state_proto_msgTypes[2]
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +300,7 @@ func (x *EpochState) String() string {
 func (*EpochState) ProtoMessage() {}
 
 func (x *EpochState) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_debug_state_proto_msgTypes[2]
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +313,7 @@ func (x *EpochState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochState.ProtoReflect.Descriptor instead.
 func (*EpochState) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{2}
+	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EpochState) GetStarted() bool {
@@ -298,7 +377,7 @@ type HitCursor struct {
 
 func (x *HitCursor) Reset() {
 	*x = HitCursor{}
-	mi := &file_allstop_v1_debug_state_proto_msgTypes[3]
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +389,7 @@ func (x *HitCursor) String() string {
 func (*HitCursor) ProtoMessage() {}
 
 func (x *HitCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_debug_state_proto_msgTypes[3]
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +402,7 @@ func (x *HitCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitCursor.ProtoReflect.Descriptor instead.
 func (*HitCursor) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{3}
+	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HitCursor) GetNode() string {
@@ -368,7 +447,7 @@ type StopRecord struct {
 
 func (x *StopRecord) Reset() {
 	*x = StopRecord{}
-	mi := &file_allstop_v1_debug_state_proto_msgTypes[4]
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +459,7 @@ func (x *StopRecord) String() string {
 func (*StopRecord) ProtoMessage() {}
 
 func (x *StopRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_allstop_v1_debug_state_proto_msgTypes[4]
+	mi := &file_allstop_v1_debug_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +472,7 @@ func (x *StopRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecord.ProtoReflect.Descriptor instead.
 func (*StopRecord) Descriptor() ([]byte, []int) {
-	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{4}
+	return file_allstop_v1_debug_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StopRecord) GetEpoch() uint64 {
@@ -464,7 +543,7 @@ var File_allstop_v1_debug_state_proto protoreflect.FileDescriptor
 const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1callstop/v1/debug_state.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x19allstop/v1/snapshot.proto\"\xfa\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\x1a\x19allstop/v1/snapshot.proto\"\xa8\x04\n" +
 	"\n" +
 	"DebugState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
@@ -473,13 +552,19 @@ const file_allstop_v1_debug_state_proto_rawDesc = "" +
 	"\vpass_counts\x18\x04 \x03(\v2&.allstop.v1.DebugState.PassCountsEntryR\n" +
 	"passCounts\x12,\n" +
 	"\x05epoch\x18\x05 \x01(\v2\x16.allstop.v1.EpochStateR\x05epoch\x12c\n" +
-	"\x15published_line_counts\x18\x06 \x03(\v2/.allstop.v1.DebugState.PublishedLineCountsEntryR\x13publishedLineCounts\x1a=\n" +
+	"\x15published_line_counts\x18\x06 \x03(\v2/.allstop.v1.DebugState.PublishedLineCountsEntryR\x13publishedLineCounts\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x1a=\n" +
 	"\x0fPassCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aF\n" +
 	"\x18PublishedLineCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"h\n" +
+	"\x0eDebugStateCopy\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
+	"\x05state\x18\x03 \x01(\v2\x16.allstop.v1.DebugStateR\x05state\"\xb8\x01\n" +
 	"\fDebugSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x128\n" +
@@ -523,33 +608,35 @@ func file_allstop_v1_debug_state_proto_rawDescGZIP() []byte {
 	return file_allstop_v1_debug_state_proto_rawDescData
 }
 
-var file_allstop_v1_debug_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_allstop_v1_debug_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_allstop_v1_debug_state_proto_goTypes = []any{
-	(*DebugState)(nil),   // 0: allstop.v1.DebugState
-	(*DebugSession)(nil), // 1: allstop.v1.DebugSession
-	(*EpochState)(nil),   // 2: allstop.v1.EpochState
-	(*HitCursor)(nil),    // 3: allstop.v1.HitCursor
-	(*StopRecord)(nil),   // 4: allstop.v1.StopRecord
-	nil,                  // 5: allstop.v1.DebugState.PassCountsEntry
-	nil,                  // 6: allstop.v1.DebugState.PublishedLineCountsEntry
-	(*Breakpoint)(nil),   // 7: allstop.v1.Breakpoint
-	(*StopTiming)(nil),   // 8: allstop.v1.StopTiming
+	(*DebugState)(nil),     // 0: allstop.v1.DebugState
+	(*DebugStateCopy)(nil), // 1: allstop.v1.DebugStateCopy
+	(*DebugSession)(nil),   // 2: allstop.v1.DebugSession
+	(*EpochState)(nil),     // 3: allstop.v1.EpochState
+	(*HitCursor)(nil),      // 4: allstop.v1.HitCursor
+	(*StopRecord)(nil),     // 5: allstop.v1.StopRecord
+	nil,                    // 6: allstop.v1.DebugState.PassCountsEntry
+	nil,                    // 7: allstop.v1.DebugState.PublishedLineCountsEntry
+	(*Breakpoint)(nil),     // 8: allstop.v1.Breakpoint
+	(*StopTiming)(nil),     // 9: allstop.v1.StopTiming
 }
 var file_allstop_v1_debug_state_proto_depIdxs = []int32{
-	1, // 0: allstop.v1.DebugState.sessions:type_name -> allstop.v1.DebugSession
-	5, // 1: allstop.v1.DebugState.pass_counts:type_name -> allstop.v1.DebugState.PassCountsEntry
-	2, // 2: allstop.v1.DebugState.epoch:type_name -> allstop.v1.EpochState
-	6, // 3: allstop.v1.DebugState.published_line_counts:type_name -> allstop.v1.DebugState.PublishedLineCountsEntry
-	7, // 4: allstop.v1.DebugSession.breakpoints:type_name -> allstop.v1.Breakpoint
-	3, // 5: allstop.v1.EpochState.consumed_hits:type_name -> allstop.v1.HitCursor
-	4, // 6: allstop.v1.EpochState.stop:type_name -> allstop.v1.StopRecord
-	3, // 7: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
-	8, // 8: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: allstop.v1.DebugState.sessions:type_name -> allstop.v1.DebugSession
+	6,  // 1: allstop.v1.DebugState.pass_counts:type_name -> allstop.v1.DebugState.PassCountsEntry
+	3,  // 2: allstop.v1.DebugState.epoch:type_name -> allstop.v1.EpochState
+	7,  // 3: allstop.v1.DebugState.published_line_counts:type_name -> allstop.v1.DebugState.PublishedLineCountsEntry
+	0,  // 4: allstop.v1.DebugStateCopy.state:type_name -> allstop.v1.DebugState
+	8,  // 5: allstop.v1.DebugSession.breakpoints:type_name -> allstop.v1.Breakpoint
+	4,  // 6: allstop.v1.EpochState.consumed_hits:type_name -> allstop.v1.HitCursor
+	5,  // 7: allstop.v1.EpochState.stop:type_name -> allstop.v1.StopRecord
+	4,  // 8: allstop.v1.StopRecord.published_hits:type_name -> allstop.v1.HitCursor
+	9,  // 9: allstop.v1.StopRecord.timing:type_name -> allstop.v1.StopTiming
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_debug_state_proto_init() }
@@ -565,7 +652,7 @@ func file_allstop_v1_debug_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_allstop_v1_debug_state_proto_rawDesc), len(file_allstop_v1_debug_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -935,7 +935,7 @@ var File_allstop_v1_pool_api_proto protoreflect.FileDescriptor
 const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"\n" +
 	"\x19allstop/v1/pool_api.proto\x12\n" +
-	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"\xc3\x01\n" +
+	"allstop.v1\x1a\x1aallstop/v1/build_api.proto\x1a\x1callstop/v1/debug_state.proto\x1a\x1callstop/v1/interpreter.proto\x1a\x1ballstop/v1/membership.proto\x1a\x15allstop/v1/pool.proto\"\xc3\x01\n" +
 	"\x0fNodeSessionList\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12E\n" +
 	"\bverdicts\x18\x02 \x03(\v2).allstop.v1.NodeSessionList.VerdictsEntryR\bverdicts\x1aS\n" +
@@ -1012,11 +1012,12 @@ const file_allstop_v1_pool_api_proto_rawDesc = "" +
 	"RemoveNode\x12\x1d.allstop.v1.RemoveNodeRequest\x1a\x11.allstop.v1.Empty\x12=\n" +
 	"\x10RevokeCredential\x12\x16.allstop.v1.Revocation\x1a\x11.allstop.v1.Empty\x12M\n" +
 	"\rAddController\x12 .allstop.v1.AddControllerRequest\x1a\x1a.allstop.v1.ControllerList\x12S\n" +
-	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xf0\x01\n" +
+	"\x10RemoveController\x12#.allstop.v1.RemoveControllerRequest\x1a\x1a.allstop.v1.ControllerList2\xbe\x02\n" +
 	"\x11ControllerService\x12T\n" +
 	"\x15ListCoordinatedBuilds\x12$.allstop.v1.CoordinatedBuildsRequest\x1a\x15.allstop.v1.BuildList\x12A\n" +
 	"\x12WaitForCoordinator\x12\x18.allstop.v1.BuildRequest\x1a\x11.allstop.v1.Empty\x12B\n" +
-	"\x10ListNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1b.allstop.v1.NodeSessionListB\x15Z\x13allstop/internal/pbb\x06proto3"
+	"\x10ListNodeSessions\x12\x11.allstop.v1.Empty\x1a\x1b.allstop.v1.NodeSessionList\x12L\n" +
+	"\x12ExchangeDebugState\x12\x1a.allstop.v1.DebugStateCopy\x1a\x1a.allstop.v1.DebugStateCopyB\x15Z\x13allstop/internal/pbb\x06proto3"
 
 var (
 	file_allstop_v1_pool_api_proto_rawDescOnce sync.Once
@@ -1058,6 +1059,7 @@ var file_allstop_v1_pool_api_proto_goTypes = []any{
 	(*BuildRequest)(nil),             // 23: allstop.v1.BuildRequest
 	(*Empty)(nil),                    // 24: allstop.v1.Empty
 	(*Revocation)(nil),               // 25: allstop.v1.Revocation
+	(*DebugStateCopy)(nil),           // 26: allstop.v1.DebugStateCopy
 }
 var file_allstop_v1_pool_api_proto_depIdxs = []int32{
 	17, // 0: allstop.v1.NodeSessionList.verdicts:type_name -> allstop.v1.NodeSessionList.VerdictsEntry
@@ -1084,24 +1086,26 @@ var file_allstop_v1_pool_api_proto_depIdxs = []int32{
 	1,  // 21: allstop.v1.ControllerService.ListCoordinatedBuilds:input_type -> allstop.v1.CoordinatedBuildsRequest
 	23, // 22: allstop.v1.ControllerService.WaitForCoordinator:input_type -> allstop.v1.BuildRequest
 	24, // 23: allstop.v1.ControllerService.ListNodeSessions:input_type -> allstop.v1.Empty
-	20, // 24: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
-	20, // 25: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
-	3,  // 26: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
-	4,  // 27: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
-	5,  // 28: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
-	7,  // 29: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
-	9,  // 30: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
-	11, // 31: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
-	13, // 32: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
-	24, // 33: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
-	24, // 34: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
-	5,  // 35: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
-	5,  // 36: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
-	3,  // 37: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
-	24, // 38: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
-	0,  // 39: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
-	24, // [24:40] is the sub-list for method output_type
-	8,  // [8:24] is the sub-list for method input_type
+	26, // 24: allstop.v1.ControllerService.ExchangeDebugState:input_type -> allstop.v1.DebugStateCopy
+	20, // 25: allstop.v1.PoolService.SubmitBuild:output_type -> allstop.v1.BuildStatus
+	20, // 26: allstop.v1.PoolService.GetBuild:output_type -> allstop.v1.BuildStatus
+	3,  // 27: allstop.v1.PoolService.ListBuilds:output_type -> allstop.v1.BuildList
+	4,  // 28: allstop.v1.PoolService.ListNodes:output_type -> allstop.v1.NodeList
+	5,  // 29: allstop.v1.PoolService.ListControllers:output_type -> allstop.v1.ControllerList
+	7,  // 30: allstop.v1.PoolService.WatchController:output_type -> allstop.v1.ControllerReport
+	9,  // 31: allstop.v1.PoolService.ShareBuild:output_type -> allstop.v1.ShareBuildResponse
+	11, // 32: allstop.v1.PoolService.ListAuditRecords:output_type -> allstop.v1.AuditRecordList
+	13, // 33: allstop.v1.AdministrationService.DrainNode:output_type -> allstop.v1.DrainNodeResponse
+	24, // 34: allstop.v1.AdministrationService.RemoveNode:output_type -> allstop.v1.Empty
+	24, // 35: allstop.v1.AdministrationService.RevokeCredential:output_type -> allstop.v1.Empty
+	5,  // 36: allstop.v1.AdministrationService.AddController:output_type -> allstop.v1.ControllerList
+	5,  // 37: allstop.v1.AdministrationService.RemoveController:output_type -> allstop.v1.ControllerList
+	3,  // 38: allstop.v1.ControllerService.ListCoordinatedBuilds:output_type -> allstop.v1.BuildList
+	24, // 39: allstop.v1.ControllerService.WaitForCoordinator:output_type -> allstop.v1.Empty
+	0,  // 40: allstop.v1.ControllerService.ListNodeSessions:output_type -> allstop.v1.NodeSessionList
+	26, // 41: allstop.v1.ControllerService.ExchangeDebugState:output_type -> allstop.v1.DebugStateCopy
+	25, // [25:42] is the sub-list for method output_type
+	8,  // [8:25] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1113,6 +1117,7 @@ func file_allstop_v1_pool_api_proto_init() {
 		return
 	}
 	file_allstop_v1_build_api_proto_init()
+	file_allstop_v1_debug_state_proto_init()
 	file_allstop_v1_interpreter_proto_init()
 	file_allstop_v1_membership_proto_init()
 	file_allstop_v1_pool_proto_init()

@@ -676,6 +676,7 @@ const (
 	ControllerService_ListCoordinatedBuilds_FullMethodName = "/allstop.v1.ControllerService/ListCoordinatedBuilds"
 	ControllerService_WaitForCoordinator_FullMethodName    = "/allstop.v1.ControllerService/WaitForCoordinator"
 	ControllerService_ListNodeSessions_FullMethodName      = "/allstop.v1.ControllerService/ListNodeSessions"
+	ControllerService_ExchangeDebugState_FullMethodName    = "/allstop.v1.ControllerService/ExchangeDebugState"
 )
 
 // ControllerServiceClient is the client API for ControllerService service.
@@ -689,6 +690,9 @@ type ControllerServiceClient interface {
 	// Returns once no coordinator of the build runs on this controller.
 	WaitForCoordinator(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (*Empty, error)
 	ListNodeSessions(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeSessionList, error)
+	// Keeps the request's state, if that is newer than the present copy, and returns the latter if the request has none.
+	// Fails if a request of a higher term has preceded it.
+	ExchangeDebugState(ctx context.Context, in *DebugStateCopy, opts ...grpc.CallOption) (*DebugStateCopy, error)
 }
 
 type controllerServiceClient struct {
@@ -729,6 +733,16 @@ func (c *controllerServiceClient) ListNodeSessions(ctx context.Context, in *Empt
 	return out, nil
 }
 
+func (c *controllerServiceClient) ExchangeDebugState(ctx context.Context, in *DebugStateCopy, opts ...grpc.CallOption) (*DebugStateCopy, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DebugStateCopy)
+	err := c.cc.Invoke(ctx, ControllerService_ExchangeDebugState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControllerServiceServer is the server API for ControllerService service.
 // All implementations must embed UnimplementedControllerServiceServer
 // for forward compatibility.
@@ -740,6 +754,9 @@ type ControllerServiceServer interface {
 	// Returns once no coordinator of the build runs on this controller.
 	WaitForCoordinator(context.Context, *BuildRequest) (*Empty, error)
 	ListNodeSessions(context.Context, *Empty) (*NodeSessionList, error)
+	// Keeps the request's state, if that is newer than the present copy, and returns the latter if the request has none.
+	// Fails if a request of a higher term has preceded it.
+	ExchangeDebugState(context.Context, *DebugStateCopy) (*DebugStateCopy, error)
 	mustEmbedUnimplementedControllerServiceServer()
 }
 
@@ -758,6 +775,9 @@ func (UnimplementedControllerServiceServer) WaitForCoordinator(context.Context, 
 }
 func (UnimplementedControllerServiceServer) ListNodeSessions(context.Context, *Empty) (*NodeSessionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNodeSessions not implemented")
+}
+func (UnimplementedControllerServiceServer) ExchangeDebugState(context.Context, *DebugStateCopy) (*DebugStateCopy, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeDebugState not implemented")
 }
 func (UnimplementedControllerServiceServer) mustEmbedUnimplementedControllerServiceServer() {}
 func (UnimplementedControllerServiceServer) testEmbeddedByValue()                           {}
@@ -834,6 +854,24 @@ func _ControllerService_ListNodeSessions_Handler(srv interface{}, ctx context.Co
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControllerService_ExchangeDebugState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DebugStateCopy)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControllerServiceServer).ExchangeDebugState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControllerService_ExchangeDebugState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControllerServiceServer).ExchangeDebugState(ctx, req.(*DebugStateCopy))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControllerService_ServiceDesc is the grpc.ServiceDesc for ControllerService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -852,6 +890,10 @@ var ControllerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListNodeSessions",
 			Handler:    _ControllerService_ListNodeSessions_Handler,
+		},
+		{
+			MethodName: "ExchangeDebugState",
+			Handler:    _ControllerService_ExchangeDebugState_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
