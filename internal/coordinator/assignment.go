@@ -36,13 +36,14 @@ func appendShardField(buffer []byte, record *pb.Shard) []byte {
 // newFrame returns the assignment for node. It is only for encoding, which must precede the next call.
 func (e *assignmentEncoder) newFrame(node string, program *pb.Program) *pb.ControllerFrame {
 	e.buffer = e.buffer[:0]
-	offset := 0
+	offset, isUrgent := 0, false
 	for _, index := range e.indexesByOwner[node] {
+		isUrgent = isUrgent || e.shards[index].Current.GetGeneration() > 1
 		e.buffer = appendShardField(append(e.buffer, e.summaries[offset:e.offsets[index]]...), e.shards[index])
 		offset = e.offsets[index+1]
 	}
 	e.buffer = append(e.buffer, e.summaries[offset:]...)
-	assignment := &pb.Assignment{Program: program}
+	assignment := &pb.Assignment{Program: program, IsUrgent: isUrgent}
 	// An encoder copies unknown fields verbatim, and the node decodes these as Assignment.shards.
 	assignment.ProtoReflect().SetUnknown(e.buffer)
 	return &pb.ControllerFrame{Kind: &pb.ControllerFrame_Assignment{Assignment: assignment}}

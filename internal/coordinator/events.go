@@ -82,6 +82,12 @@ func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 		}
 		c.pool.PingNode(node, lane)
 	}
+	for _, node := range effects.LateNodes {
+		// A report that waits for log lines has come in time.
+		if m := c.members[node]; m != nil && m.heldReport == nil {
+			c.sendFrame(&pb.ControllerFrame{Kind: &pb.ControllerFrame_MissedStop{MissedStop: true}}, node)
+		}
+	}
 	for _, outgoing := range effects.Frames {
 		c.sendFrame(outgoing.Frame, outgoing.Node)
 	}

@@ -59,9 +59,12 @@ func (c *Coordinator) revokeShardsOfOtherNodes() {
 func (c *Coordinator) publishShards(shards []*pb.Shard) {
 	var changed []*pb.Shard
 	owners, formerOwners := map[string]bool{}, map[string]bool{}
+	// Other nodes only route envelopes to a shard, so its backups and its activation concern its owners alone.
+	hasNewRoute, changedOwners := false, map[string]bool{}
 	for index, record := range shards {
 		if index >= len(c.shards) || c.shards[index] != record {
-			changed = append(changed, record)
+			changed, changedOwners[record.Current.GetOwner().GetName()] = append(changed, record), true
+			hasNewRoute = hasNewRoute || index >= len(c.shards) || !c.shards[index].Current.GetOwner().EqualVT(record.Current.GetOwner())
 			c.termination.updateShard(record)
 		}
 		if index < len(c.shards) {
@@ -85,7 +88,9 @@ func (c *Coordinator) publishShards(shards []*pb.Shard) {
 		}
 	}
 	for name := range c.members {
-		c.sendFrame(changes.newFrame(name, nil), name)
+		if hasNewRoute || changedOwners[name] || formerOwners[name] {
+			c.sendFrame(changes.newFrame(name, nil), name)
+		}
 		if !owners[name] {
 			delete(c.members, name)
 		}

@@ -57,22 +57,22 @@ func (p *placer) runRound(ctx context.Context) error {
 	var requests []leaseRequest
 	var readyGenerations map[ids.Shard]uint32
 	var shortages []shortage
-	var isStopped bool
+	var isInEpoch bool
 	c.loop.RunEvent(func() {
 		nodes := c.pool.ListNodes()
 		c.refreshTopology(nodes)
-		plan, isStopped = p.planner.newPlan(c.shards, nodes), c.debug.IsStopped()
+		plan, isInEpoch = p.planner.newPlan(c.shards, nodes), c.debug.IsInEpoch()
 		requests, readyGenerations, plan.recoveryErrors = c.leaseRequests, maps.Clone(c.readyGenerations), maps.Clone(c.recoveryErrors)
 		c.leaseRequests, c.nodes = nil, plan.nodes
-		c.checkTermination(isStopped)
+		c.checkTermination(c.debug.IsStopped())
 		c.slots.applyHeartbeats(plan.nodes)
 		c.balanceThreads()
-		if c.record.Options.GetMaxNodes() == 0 && !isStopped {
+		if c.record.Options.GetMaxNodes() == 0 && !isInEpoch {
 			shortages = c.slots.listShortages()
 		}
 	})
 
-	plan.repairShards(readyGenerations, isStopped, time.Now())
+	plan.repairShards(readyGenerations, isInEpoch, time.Now())
 	if plan.fatalError != "" {
 		slog.Error("a shard is unrecoverable", "build", c.record.Id, "error", plan.fatalError)
 		c.failBuild(plan.fatalError)

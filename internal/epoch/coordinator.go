@@ -31,6 +31,8 @@ const (
 	maxPingCount = 4
 	// maxPingedCount bounds the nodes in one round of pings.
 	maxPingedCount = 24
+	// A missed deadline counts against a node if at most one in lateNodeDivisor has missed it.
+	lateNodeDivisor = 8
 	// TakeoverTimeout bounds a successor's wait for answers to its probe, and then for reports,
 	// which follow each node's whole state.
 	TakeoverTimeout = time.Second
@@ -88,6 +90,8 @@ type Effects struct {
 	Directives []Broadcast
 	// Pings names the nodes whose report is outstanding, with which to exchange an empty frame.
 	Pings []string
+	// LateNodes names the nodes that have missed the deadline of a stop that nearly all others have met.
+	LateNodes []string
 	// Events go to every debug session.
 	Events []*pb.DebugEvent
 	// ExpiredEpoch, unless 0, has reached MaxStopDuration. The caller records that, and then calls ExpireStop.
@@ -160,6 +164,9 @@ func (c *Coordinator) GetPhase() Phase { return c.phase }
 // IsStopped reports whether a stop is published.
 func (c *Coordinator) IsStopped() bool { return c.phase == PhaseStopped }
 
+// IsInEpoch reports whether a stop is published or collects its reports.
+func (c *Coordinator) IsInEpoch() bool { return c.stop != nil }
+
 // GetEndedEpoch returns the last epoch that a step or resume ended.
 func (c *Coordinator) GetEndedEpoch() uint64 { return c.endedEpoch }
 
@@ -200,7 +207,9 @@ func (c *Coordinator) HandleTimeout(now time.Time) {
 			c.pingAwaitedMembers(now)
 			return
 		}
-		c.stop.overdue = true
+		if !c.stop.overdue {
+			c.stop.overdue, c.effects.LateNodes = true, c.listLateNodes()
+		}
 		c.publishIfReady(now)
 	default:
 		c.stop.expired, c.effects.ExpiredEpoch = true, c.stop.epoch

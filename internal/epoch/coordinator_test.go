@@ -326,6 +326,7 @@ func TestReportFromBeforeLostContactOrOwnershipIsNotShown(t *testing.T) {
 	f.shards[1].Current = &pb.LogConfiguration{Generation: 3, Owner: f.nodes[1].Record.Peer}
 	f.applyTopology()
 	f.confirmNodes(1, 2)
+	f.advanceTime(epoch.StopTimeout)
 	f.requireStop(1, 1, "uls")
 }
 
@@ -348,6 +349,7 @@ func TestUnreportedShardIsQueuedOnlyInFirstGeneration(t *testing.T) {
 	f.pauseBuild()
 	f.sendReport(0, &pb.Report{Sequence: f.getDirective(0).Sequence})
 	f.sendReport(1, &pb.Report{Sequence: f.getDirective(1).Sequence})
+	f.advanceTime(epoch.StopTimeout)
 	require.Equal(t, pb.Activity_ACTIVITY_QUEUED, f.requireStop(1, 1, "sl").Threads[0].Activity)
 }
 

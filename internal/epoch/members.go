@@ -25,6 +25,8 @@ type member struct {
 	nodeIncarnation
 	labels map[string]string
 	health pb.NodeHealth
+	// recoveredShards lists the member's shards that are past their first generation, and so may have threads before they open.
+	recoveredShards []ids.Shard
 
 	// mode is that of the last directive, and modeSequence the first sequence with that mode.
 	// Answers to earlier directives are stale.
@@ -40,7 +42,7 @@ type member struct {
 	unprobed bool
 	// report is present only while the node is in contact and has not been directed to run since.
 	report *snapshot.Report
-	// awaited is set while the open epoch waits for a report of the node that has no unconfirmed thread.
+	// awaited is set while the open epoch waits for a report of the node that has all its threads, stopped.
 	// It decides when the stop is published, not whether it is complete.
 	awaited bool
 }
@@ -169,13 +171,19 @@ func (c *Coordinator) updateMembers(nodes []*pb.NodeStatus) (contacted []*member
 			m = &member{nodeIncarnation: owner, unprobed: c.phase == PhaseProbing}
 		}
 		wasAlive := m.isAlive()
-		m.labels, m.health = status.Record.Labels, status.Health
+		m.labels, m.health, m.recoveredShards = status.Record.Labels, status.Health, nil
 		if !m.isAlive() {
 			m.report, m.awaited = nil, false
 		} else if !wasAlive {
 			contacted = append(contacted, m)
 		}
 		c.members, c.membersByName[owner.name] = append(c.members, m), m
+	}
+	for id, shard := range c.shards {
+		if m := c.findOwner(ids.Shard(id)); m != nil && shard.generation > 1 {
+			m.recoveredShards = append(m.recoveredShards, ids.Shard(id))
+			m.awaited = m.awaited || c.phase == PhaseStopping && m.report != nil && c.lacksRecoveredShard(m)
+		}
 	}
 	slices.SortFunc(c.members, func(a, b *member) int { return cmp.Compare(a.name, b.name) })
 	return contacted

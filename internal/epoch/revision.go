@@ -106,12 +106,18 @@ func (c *Coordinator) describeShard(id ids.Shard, nodeIndex uint32, node revisio
 	if node.report == nil {
 		return shard
 	}
-	if report := node.report.FindShard(id); report != nil && report.Generation >= c.shards[id].firstGeneration {
-		shard.Report = report
-	} else if c.shards[id].generation > 1 {
+	if shard.Report = c.findShardReport(id, node.report); shard.Report == nil && c.shards[id].generation > 1 {
 		shard.State = stateLost
 	}
 	return shard
+}
+
+// findShardReport returns nil unless report has the shard as of its present ownership.
+func (c *Coordinator) findShardReport(id ids.Shard, report *snapshot.Report) *snapshot.ShardReport {
+	if found := report.FindShard(id); found != nil && found.Generation >= c.shards[id].firstGeneration {
+		return found
+	}
+	return nil
 }
 
 // mergeReports completes r, except for its threads. The hits in publishedHits stay, whatever has become of their breakpoints and nodes.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"allstop/internal/ids"
 	"allstop/internal/pb"
 	"allstop/internal/snapshot"
 )
@@ -135,13 +136,31 @@ func (c *Coordinator) HandleReport(node string, report *snapshot.Report, now tim
 		return
 	}
 	m.report = report
-	if c.phase == PhaseStopping && m.awaited && report.UnconfirmedCount == 0 {
+	if c.phase == PhaseStopping && m.awaited && report.UnconfirmedCount == 0 && !c.lacksRecoveredShard(m) {
 		m.awaited = false
 		c.stop.recordReport(node, report, now)
 	}
 	c.publishIfReady(now)
 	c.announceLateReport(m, now)
 	c.announceLateClient(m)
+}
+
+// lacksRecoveredShard reports whether the member's report omits a shard that has moved to it. HandleShardState asks for another.
+func (c *Coordinator) lacksRecoveredShard(m *member) bool {
+	return slices.ContainsFunc(m.recoveredShards, func(id ids.Shard) bool { return c.findShardReport(id, m.report) == nil })
+}
+
+// listLateNodes returns the nodes that are in contact and have not reported. If many have not, the cause is elsewhere, and it returns none.
+func (c *Coordinator) listLateNodes() (names []string) {
+	for _, m := range c.members {
+		if m.awaited && m.report == nil {
+			names = append(names, m.name)
+		}
+	}
+	if c.stop.inherited || len(names) > max(len(c.members)/lateNodeDivisor, 1) {
+		return nil
+	}
+	return names
 }
 
 func (s *stop) recordReport(node string, report *snapshot.Report, now time.Time) {

@@ -58,6 +58,10 @@ func (c *Coordinator) HandleGateStatus(node string, status *pb.GateStatus, now t
 
 // HandleShardState notes that the shard has sent its whole state, with its threads and its unsaved log lines.
 func (c *Coordinator) HandleShardState(shard ids.Shard, now time.Time) {
+	if m := c.findOwner(shard); m != nil && m.mode == pb.Mode_MODE_STOP && c.shards[shard].generation > 1 && (m.report == nil || c.findShardReport(shard, m.report) == nil) {
+		// The shard has been recovered during a stop. A report that is on its way may lack it too.
+		c.directMembers([]*member{m}, now)
+	}
 	if c.unlistedShards[shard] {
 		delete(c.unlistedShards, shard)
 		c.publishIfReady(now)

@@ -79,6 +79,8 @@ type Thread struct {
 	sliceStart   time.Time
 	// isYieldDue makes the next statement yield, or the next poll inside a long statement.
 	isYieldDue bool
+	// ignoresStopRequests is the argument of IgnoreStopRequests.
+	ignoresStopRequests bool
 
 	// awaitedThreads is the last argument of wait_any_thread, if that was a list or tuple.
 	awaitedThreads []value.Thread
@@ -207,6 +209,13 @@ func (t *Thread) trapToHost(trap Trap) error {
 	return t.checkAborted()
 }
 
+// IgnoreStopRequests selects whether the thread keeps whole time slices despite Program.SetStopRequested. Only its own goroutine may call it.
+func (t *Thread) IgnoreStopRequests(ignores bool) { t.ignoresStopRequests = ignores }
+
+func (t *Thread) isStopRequested() bool {
+	return t.program.isStopRequested.Load() && !t.ignoresStopRequests
+}
+
 // threadObserver keeps the methods of guard.Observer out of the API of Thread.
 type threadObserver struct{ *Thread }
 
@@ -222,7 +231,7 @@ func (t threadObserver) ReachSite(site int) error {
 			return err
 		}
 	}
-	if t.isYieldDue || t.program.isStopRequested.Load() {
+	if t.isYieldDue || t.isStopRequested() {
 		return t.yieldToHost()
 	}
 	return nil
@@ -232,7 +241,7 @@ func (t threadObserver) PollThread() error {
 	if t.rerun != nil {
 		return cmp.Or(t.rerun.checkEnd(), t.checkAborted())
 	}
-	t.isYieldDue = t.isYieldDue || t.program.isStopRequested.Load() || time.Since(t.sliceStart) >= timeSlice || t.meter.GetAnnouncedSize() > 0
+	t.isYieldDue = t.isYieldDue || t.isStopRequested() || time.Since(t.sliceStart) >= timeSlice || t.meter.GetAnnouncedSize() > 0
 	if t.isYieldDue && t.meter.CanSuspend() {
 		return t.yieldToHost()
 	}

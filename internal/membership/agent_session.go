@@ -34,6 +34,7 @@ type Session struct {
 	ready                 bool
 	sinceBulkHeartbeat    time.Duration
 	skippedHeartbeatCount int
+	sentImpairment        *pb.Impairment
 }
 
 // SendFrame encodes frame and queues it on the link for its kind. It never blocks, and drops the frame if
@@ -83,8 +84,9 @@ func (s *Session) handleTick(elapsed time.Duration, heartbeat *pb.NodeSessionFra
 	// Other frames in both directions show that the link works, so they replace some heartbeats.
 	isBusy := s.hasSent.Swap(false)
 	isBusy = s.hasReceived.Swap(false) && isBusy
-	if s.skippedHeartbeatCount++; !isBusy || s.skippedHeartbeatCount > maxSkippedHeartbeatCount {
-		s.skippedHeartbeatCount = 0
+	impairment := heartbeat.GetHeartbeat().GetImpairment()
+	if s.skippedHeartbeatCount++; !isBusy || s.skippedHeartbeatCount > maxSkippedHeartbeatCount || !impairment.EqualVT(s.sentImpairment) {
+		s.skippedHeartbeatCount, s.sentImpairment = 0, impairment
 		s.control.SendMessage(heartbeat)
 	}
 	if s.sinceBulkHeartbeat += elapsed; s.sinceBulkHeartbeat >= bulkHeartbeatInterval {

@@ -29,7 +29,7 @@ const (
 	DeadTimeout = 4 * time.Second
 
 	heartbeatInterval = 400 * time.Millisecond
-	// maxSkippedHeartbeatCount bounds the age of the load and the impairment that heartbeats carry.
+	// maxSkippedHeartbeatCount bounds the age of the load that heartbeats carry.
 	maxSkippedHeartbeatCount = 3
 	// The bulk link has heartbeats only to detect its own failure. They can queue behind large frames.
 	bulkHeartbeatInterval = 5 * time.Second

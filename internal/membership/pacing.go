@@ -57,5 +57,5 @@ func (p *pacer) noteFrame(build uint64, now time.Time) {
 // isInteractive reports whether frame goes to one node, and a debugger or a thread waits for it. Such frames
 // limit their own rate, so they do not wait behind the programs and shard tables of builds that are starting.
 func isInteractive(frame *pb.ControllerFrame) bool {
-	return frame.GetRequest().GetQuery() != nil || frame.GetLease() != nil || frame.GetHitCountResponse() != nil
+	return frame.GetRequest().GetQuery() != nil || frame.GetLease() != nil || frame.GetHitCountResponse() != nil || frame.GetAssignment().GetIsUrgent()
 }

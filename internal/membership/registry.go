@@ -205,7 +205,7 @@ func (r *Registry) HasSession(node string) bool {
 func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
 	r.pacer.noteFrame(frame.Build, time.Now())
 	lane := transport.LaneBulk
-	if frame.GetDirective() != nil {
+	if frame.GetDirective() != nil || frame.GetMissedStop() {
 		lane = transport.LaneControl
 	}
 	var message transport.Message = &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}}

@@ -310,6 +310,8 @@ func (n *node) handleFrame(session *membership.Session, frame *pb.ControllerFram
 			}
 			session.SendFrame(reply)
 		}()
+	case frame.GetMissedStop():
+		n.health.NoteMissedStop()
 	case frame.GetTunnelOffer() != nil:
 		go n.server.AcceptTunnel(n.ctx, n.dialer, frame.GetTunnelOffer().ControllerAddress, frame.GetTunnelOffer().Token)
 	case frame.GetAssignment().GetRevokeShards() && n.findBuild(frame.Build) == nil:

@@ -33,7 +33,25 @@ func (t *threadRun) beginReplay() {
 	if t.replay.end > 0 {
 		t.replay.reader = tieredlog.NewReader(t.image.History, threadStore{t.thread})
 	}
-	t.isRecovering = t.isRecovering && t.replay.end > 0
+	t.setRecovering(t.isRecovering && t.replay.end > 0)
+	t.interpreter.IgnoreStopRequests(t.isRecovering)
+}
+
+func (t *thread) setRecovering(isRecovering bool) {
+	t.build.recoveringCount += toCount(isRecovering) - toCount(t.isRecovering)
+	t.isRecovering = isRecovering
+}
+
+// endRecovery makes the thread stop at its next statement if the gate is closed.
+func (t *threadRun) endRecovery() {
+	t.setRecovering(false)
+	t.interpreter.IgnoreStopRequests(false)
+}
+
+// mayReplayInStop reports whether the thread may pass a closed gate. Replay has no effects, and no stop shows
+// a recovering thread as stopped, so a build that is stopped most of the time recovers as fast as one that runs.
+func (t *thread) mayReplayInStop() bool {
+	return t.isRecovering && t.build.participant.IsStopOrdered() && !t.isInterrupted() && t.image.StartError == "" && t.image.CrashCount < maxCrashCount
 }
 
 func (t *threadRun) IsReplaying() bool {
@@ -64,7 +82,8 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 		// No other thread has seen these outputs. If they are lost, running the command again is
 		// right even if it then produces different ones.
 		if err := t.checkOutputs(outcome.Command.Outputs); errors.Is(err, artifact.ErrLost) && t.rewindHistory(&pb.RewindRecord{Offset: r.offset}, "") == nil {
-			t.replay, t.isRecovering = replay{}, false
+			t.replay = replay{}
+			t.endRecovery()
 			return t.performCall(request)
 		} else if err != nil {
 			return nil, errInterrupted
@@ -74,7 +93,8 @@ func (t *threadRun) replayCall(request *pb.Request) (*pb.Outcome, error) {
 		t.outputs.noteRecoveredStep(step)
 	}
 	if r.offset = nextOffset; r.offset == r.end {
-		t.isRecovering, r.reader = false, nil
+		r.reader = nil
+		t.endRecovery()
 	}
 	return outcome, err
 }

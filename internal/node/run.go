@@ -34,6 +34,13 @@ func (t *threadRun) runInterpreter() interpreter.Exit {
 	b.Lock()
 	t.waitSet.Close()
 	t.frames, t.replay, t.memoryError = t.frames[:0], replay{}, nil
+	if t.isUngated && !exit.Aborted {
+		// The replay has ended in the thread's last statement, and its end is an effect.
+		t.endRecovery()
+		if t.passGate(pb.Activity_ACTIVITY_CODE) != nil {
+			return interpreter.Exit{Aborted: true}
+		}
+	}
 	if t.isClosed || exit.Aborted || exit.Continued || exit.Error != "" {
 		return exit
 	}

@@ -69,6 +69,9 @@ func (t *thread) addHit(hit *pb.Hit) {
 func (b *build) applyDirective(term uint64, directive *pb.Directive, receiveTime time.Time) {
 	stepper := b.threads[ids.Thread(directive.Step.GetThread())]
 	b.gate.ApplyDirective(term, directive, stepper != nil, receiveTime)
+	if b.IsRecovering() {
+		b.scheduler.RetryDeferredTasks()
+	}
 	if stepper != nil && stepper.needsBuild && b.gate.IsStepping(stepper.id) {
 		b.gate.BlockStep()
 	}
@@ -112,6 +115,8 @@ type waker struct {
 }
 
 func (b *build) HasThreads() bool { return len(b.threads) > 0 }
+
+func (b *build) IsRecovering() bool { return b.recoveringCount > 0 }
 
 func (b *build) HostsShard(id ids.Shard) bool { return b.shards.findHost(id) != nil }
 

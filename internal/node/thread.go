@@ -53,8 +53,10 @@ type thread struct {
 	hasExceededMemory, isReplaySuspended bool
 	// loadedSize is the content that read_artifact has loaded, and has yet to return.
 	loadedSize int
-	// isRecovering is set until a recovered thread has replayed its history.
+	// isRecovering is set until a recovered thread has replayed its history. Only setRecovering changes it.
 	isRecovering bool
+	// isUngated is set if the thread was recovering when it last passed the gate, which may therefore have been closed.
+	isUngated bool
 	// replay and outputs belong to the thread's goroutine.
 	replay  replay
 	outputs outputState
@@ -86,8 +88,9 @@ type thread struct {
 func (b *build) startThread(host *shardHost, image *pb.ThreadImage, isRecovered bool) {
 	t := &thread{
 		build: b, host: host, id: shard.GetThreadID(image), image: image,
-		isRecovering: isRecovered, isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
+		isArriving: true, activity: pb.Activity_ACTIVITY_QUEUED,
 	}
+	t.setRecovering(isRecovered)
 	t.task = b.scheduler.NewTask(t.runGoroutine, t.wakeIfRunnable)
 	t.span = host.trace.StartThreadSpan(image.Info)
 	b.executor.BeginArrival(t.id)
@@ -106,6 +109,7 @@ func (t *thread) getEntry() *pb.Entry {
 // close removes the thread from its shard host. Its goroutine ends without any further effect.
 func (t *thread) close() {
 	t.isClosed = true
+	t.setRecovering(false)
 	t.endArrival()
 	t.setBlocked(false)
 	delete(t.host.threads, t.id)
@@ -175,7 +179,7 @@ func (t *thread) runAttempt() *pb.ThreadResult {
 // if the thread is interrupted during that stop.
 func (t *thread) failWithoutRunning(reason string) *pb.ThreadResult {
 	if t.build.breakpoints.GetStopOnFailure() {
-		t.isRecovering = false
+		t.setRecovering(false)
 		t.hit = &pb.Hit{Thread: t.image.Info.Id, Reason: pb.HitReason_HIT_REASON_FAILURE, Text: reason}
 		t.addHit(t.hit)
 		if t.passGate(pb.Activity_ACTIVITY_FAILED) != nil {

@@ -54,7 +54,7 @@ func (t *thread) mayRun() bool {
 }
 
 func (t *thread) isAdmittedByGate() bool {
-	return t.hit == nil && t.build.gate.AdmitsThread(t.id, t.task.IsFresh())
+	return t.hit == nil && (t.build.gate.AdmitsThread(t.id, t.task.IsFresh()) || t.mayReplayInStop())
 }
 
 // wakeIfRunnable makes the thread active if it has a reason to run, now or as soon as the gate lets it.
@@ -125,15 +125,17 @@ func (t *thread) waitUntil(activity pb.Activity, awaited condition) error {
 			t.beginStep()
 			t.interruptExecution()
 			return errInterrupted
+		case !t.task.HasPermit() && t.isRecovering:
+			t.task.AcquireBackgroundPermit()
 		case !t.task.HasPermit():
 			t.task.AcquirePermit()
-		case t.host.isCongested():
+		case t.host.isCongested() && !t.isRecovering:
 			t.noteWait(t.host.shard.IsOutboxFull())
 			t.host.congestionWaiters.AddTask(t.task)
 			t.parkGoroutine()
 		default:
 			t.beginStep()
-			t.frames = t.frames[:0]
+			t.frames, t.isUngated = t.frames[:0], t.isRecovering
 			return nil
 		}
 	}

@@ -311,7 +311,7 @@ func (*NodeFrame_ClientRequest) isNodeFrame_Kind() {}
 
 func (*NodeFrame_ClientAnswer) isNodeFrame_Kind() {}
 
-// ControllerFrame goes from a build's coordinator to a node. Directives use the control link, the others the bulk link.
+// ControllerFrame goes from a build's coordinator to a node. Fields 3 and 4 use the control link, the others the bulk link.
 type ControllerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Build uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -319,6 +319,7 @@ type ControllerFrame struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ControllerFrame_Directive
+	//	*ControllerFrame_MissedStop
 	//	*ControllerFrame_Assignment
 	//	*ControllerFrame_Lease
 	//	*ControllerFrame_Request
@@ -394,6 +395,15 @@ func (x *ControllerFrame) GetDirective() *Directive {
 		}
 	}
 	return nil
+}
+
+func (x *ControllerFrame) GetMissedStop() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*ControllerFrame_MissedStop); ok {
+			return x.MissedStop
+		}
+	}
+	return false
 }
 
 func (x *ControllerFrame) GetAssignment() *Assignment {
@@ -512,6 +522,11 @@ type ControllerFrame_Directive struct {
 	Directive *Directive `protobuf:"bytes,3,opt,name=directive,proto3,oneof"`
 }
 
+type ControllerFrame_MissedStop struct {
+	// The node has missed the deadline of a stop that nearly all others have met.
+	MissedStop bool `protobuf:"varint,4,opt,name=missed_stop,json=missedStop,proto3,oneof"`
+}
+
 type ControllerFrame_Assignment struct {
 	Assignment *Assignment `protobuf:"bytes,10,opt,name=assignment,proto3,oneof"`
 }
@@ -565,6 +580,8 @@ type ControllerFrame_EndedThreads struct {
 }
 
 func (*ControllerFrame_Directive) isControllerFrame_Kind() {}
+
+func (*ControllerFrame_MissedStop) isControllerFrame_Kind() {}
 
 func (*ControllerFrame_Assignment) isControllerFrame_Kind() {}
 
@@ -697,7 +714,9 @@ type Assignment struct {
 	Program *Program `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
 	Shards  []*Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Instead of a table: the node owns no shard, and closes any that it still runs.
-	RevokeShards  bool `protobuf:"varint,3,opt,name=revoke_shards,json=revokeShards,proto3" json:"revoke_shards,omitempty"`
+	RevokeShards bool `protobuf:"varint,3,opt,name=revoke_shards,json=revokeShards,proto3" json:"revoke_shards,omitempty"`
+	// The receiver is to start or activate another generation of a shard, whose threads wait for that.
+	IsUrgent      bool `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +768,13 @@ func (x *Assignment) GetShards() []*Shard {
 func (x *Assignment) GetRevokeShards() bool {
 	if x != nil {
 		return x.RevokeShards
+	}
+	return false
+}
+
+func (x *Assignment) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
 	}
 	return false
 }
@@ -1546,11 +1572,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\x03cut\x18\x19 \x01(\v2\x16.allstop.v1.StoredPartH\x00R\x03cut\x12B\n" +
 	"\x0eclient_request\x182 \x01(\v2\x19.allstop.v1.ClientRequestH\x00R\rclientRequest\x12?\n" +
 	"\rclient_answer\x183 \x01(\v2\x18.allstop.v1.ClientAnswerH\x00R\fclientAnswerB\x06\n" +
-	"\x04kind\"\x97\x06\n" +
+	"\x04kind\"\xba\x06\n" +
 	"\x0fControllerFrame\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x125\n" +
-	"\tdirective\x18\x03 \x01(\v2\x15.allstop.v1.DirectiveH\x00R\tdirective\x128\n" +
+	"\tdirective\x18\x03 \x01(\v2\x15.allstop.v1.DirectiveH\x00R\tdirective\x12!\n" +
+	"\vmissed_stop\x18\x04 \x01(\bH\x00R\n" +
+	"missedStop\x128\n" +
 	"\n" +
 	"assignment\x18\n" +
 	" \x01(\v2\x16.allstop.v1.AssignmentH\x00R\n" +
@@ -1571,12 +1599,13 @@ const file_allstop_v1_coordination_proto_rawDesc = "" +
 	"\athreads\x18\x01 \x03(\rR\athreads\"R\n" +
 	"\vTunnelOffer\x12-\n" +
 	"\x12controller_address\x18\x01 \x01(\tR\x11controllerAddress\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\x8b\x01\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xa8\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\aprogram\x18\x01 \x01(\v2\x13.allstop.v1.ProgramR\aprogram\x12)\n" +
 	"\x06shards\x18\x02 \x03(\v2\x11.allstop.v1.ShardR\x06shards\x12#\n" +
-	"\rrevoke_shards\x18\x03 \x01(\bR\frevokeShards\"\xc9\x01\n" +
+	"\rrevoke_shards\x18\x03 \x01(\bR\frevokeShards\x12\x1b\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\"\xc9\x01\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12B\n" +
 	"\bselector\x18\x02 \x03(\v2&.allstop.v1.LeaseRequest.SelectorEntryR\bselector\x12\x14\n" +
@@ -1774,6 +1803,7 @@ func file_allstop_v1_coordination_proto_init() {
 	}
 	file_allstop_v1_coordination_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerFrame_Directive)(nil),
+		(*ControllerFrame_MissedStop)(nil),
 		(*ControllerFrame_Assignment)(nil),
 		(*ControllerFrame_Lease)(nil),
 		(*ControllerFrame_Request)(nil),

@@ -192,6 +192,15 @@ func (m *ControllerFrame_Directive) CloneVT() isControllerFrame_Kind {
 	return r
 }
 
+func (m *ControllerFrame_MissedStop) CloneVT() isControllerFrame_Kind {
+	if m == nil {
+		return (*ControllerFrame_MissedStop)(nil)
+	}
+	r := new(ControllerFrame_MissedStop)
+	r.MissedStop = m.MissedStop
+	return r
+}
+
 func (m *ControllerFrame_Assignment) CloneVT() isControllerFrame_Kind {
 	if m == nil {
 		return (*ControllerFrame_Assignment)(nil)
@@ -346,6 +355,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	r := new(Assignment)
 	r.Program = m.Program.CloneVT()
 	r.RevokeShards = m.RevokeShards
+	r.IsUrgent = m.IsUrgent
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*Shard, len(rhs))
 		for k, v := range rhs {
@@ -1058,6 +1068,23 @@ func (this *ControllerFrame_Directive) EqualVT(thatIface isControllerFrame_Kind)
 	return true
 }
 
+func (this *ControllerFrame_MissedStop) EqualVT(thatIface isControllerFrame_Kind) bool {
+	that, ok := thatIface.(*ControllerFrame_MissedStop)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.MissedStop != that.MissedStop {
+		return false
+	}
+	return true
+}
+
 func (this *ControllerFrame_Assignment) EqualVT(thatIface isControllerFrame_Kind) bool {
 	that, ok := thatIface.(*ControllerFrame_Assignment)
 	if !ok {
@@ -1416,6 +1443,9 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 		}
 	}
 	if this.RevokeShards != that.RevokeShards {
+		return false
+	}
+	if this.IsUrgent != that.IsUrgent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2256,6 +2286,23 @@ func (m *ControllerFrame_Directive) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControllerFrame_MissedStop) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControllerFrame_MissedStop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.MissedStop {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x20
+	return len(dAtA) - i, nil
+}
 func (m *ControllerFrame_Assignment) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2621,6 +2668,16 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUrgent {
+		i--
+		if m.IsUrgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.RevokeShards {
 		i--
@@ -3625,6 +3682,15 @@ func (m *ControllerFrame_Directive) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ControllerFrame_MissedStop) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
+	return n
+}
 func (m *ControllerFrame_Assignment) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3815,6 +3881,9 @@ func (m *Assignment) SizeVT() (n int) {
 		}
 	}
 	if m.RevokeShards {
+		n += 2
+	}
+	if m.IsUrgent {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4862,6 +4931,27 @@ func (m *ControllerFrame) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &ControllerFrame_Directive{Directive: v}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedStop", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &ControllerFrame_MissedStop{MissedStop: b}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Assignment", wireType)
@@ -5697,6 +5787,26 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RevokeShards = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUrgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUrgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1152,7 +1152,7 @@ func (x *ShardReport) GetLineCount() uint64 {
 	return 0
 }
 
-// Report is a node's state at the cut. A node whose report has an UNCONFIRMED thread sends a second
+// Report is a node's state at the cut. A node whose report has an UNCONFIRMED or LOST thread sends a second
 // report once everything has stopped. A shard that the node has not yet opened or recovered is absent.
 type Report struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`

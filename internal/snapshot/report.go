@@ -22,7 +22,7 @@ import (
 // Report is a node's report, prepared for merging. It is immutable.
 type Report struct {
 	*pb.Report
-	// UnconfirmedCount is the number of threads that were slow to stop.
+	// UnconfirmedCount is the number of threads that were slow to stop, or were still replaying.
 	UnconfirmedCount int
 	shards           []ShardReport
 }
@@ -88,7 +88,7 @@ func PrepareReport(report *pb.Report) *Report {
 	for index, shard := range report.Shards {
 		prepared.shards[index] = prepareShard(shard)
 		for _, thread := range shard.Threads {
-			if thread.State == pb.ThreadState_THREAD_STATE_UNCONFIRMED {
+			if thread.State != pb.ThreadState_THREAD_STATE_STOPPED {
 				prepared.UnconfirmedCount++
 			}
 		}

@@ -41,6 +41,8 @@ type Host interface {
 	ApplyPhase(phase Phase)
 	// HasThreads reports whether any thread is on this node.
 	HasThreads() bool
+	// IsRecovering reports whether any thread has yet to replay its history, which it does also behind a closed gate.
+	IsRecovering() bool
 	// HostsShard reports whether the shard is on this node.
 	HostsShard(id ids.Shard) bool
 	// HasUnreleasedEnvelopes reports whether an envelope waits for the commit of its event log.

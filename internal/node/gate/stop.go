@@ -128,12 +128,12 @@ func (g *Gate) AdvanceStop() {
 		report.freezeTime = now
 	}
 	deadline := report.receiveTime.Add(reportTimeout)
-	isStopped := g.config.Scheduler.CountActiveTasks() == 0 && g.isFrozen
+	isStopped := g.config.Scheduler.CountActiveTasks() == 0 && g.isFrozen && !g.config.Host.IsRecovering()
 	switch {
 	case !isStopped && now.Before(deadline):
 		g.setTimer(deadline)
 	case !isStopped && report.hasBeenSent:
-		// The coordinator has a report with unconfirmed threads. The next one follows when all have stopped.
+		// The coordinator has a report with threads that have not stopped. The next one follows when all have stopped.
 	case g.config.Host.CanReport():
 		report.hasBeenSent = true
 		if isStopped {

@@ -34,6 +34,10 @@ type Monitor struct {
 
 	mu      sync.Mutex
 	reasons map[pb.ImpairmentKind]string
+
+	// lagMutex guards lag, and orders the calls of setImpairment for it.
+	lagMutex sync.Mutex
+	lag      lagMeter
 }
 
 // NewMonitor returns a monitor for the node whose data is in directory.
@@ -86,7 +90,6 @@ func (m *Monitor) GetImpairment() *pb.Impairment {
 func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	var lag lagMeter
 	for {
 		// A fixed interval could stay in phase with the period of a CPU quota.
 		dueTime := time.Now().Add(resourceCheckInterval/2 + rand.N(resourceCheckInterval))
@@ -96,12 +99,23 @@ func (m *Monitor) MonitorResources(ctx context.Context, reclaimSpace func()) {
 		if !wakeup.SleepFor(ctx, time.Until(dueTime)) {
 			return
 		}
-		m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_LAG, lag.addWakeupDelay(time.Since(dueTime)))
+		m.updateLag(func(now time.Time) { m.lag.addWakeupDelay(now.Sub(dueTime)) })
 		if m.CheckDisk() {
 			reclaimSpace()
 		}
 		m.checkMemory()
 	}
+}
+
+// NoteMissedStop records that a coordinator has published a stop without this node's report.
+func (m *Monitor) NoteMissedStop() { m.updateLag(m.lag.addMissedStop) }
+
+func (m *Monitor) updateLag(update func(now time.Time)) {
+	m.lagMutex.Lock()
+	defer m.lagMutex.Unlock()
+	now := time.Now()
+	update(now)
+	m.setImpairment(pb.ImpairmentKind_IMPAIRMENT_KIND_LAG, m.lag.getReason(now))
 }
 
 func (m *Monitor) checkMemory() {

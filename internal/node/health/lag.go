@@ -12,24 +12,53 @@ const (
 	minLateCount   = 8
 )
 
-var lagReason = fmt.Sprintf("the agent often waits over %v for the CPU", maxWakeupDelay)
+// A node also lags once it has missed stops at minMissCount separate times within missWindow, and then for missPenalty.
+// One stall makes it miss the stops of many builds, whose notices then arrive within missSeparation.
+const (
+	minMissCount   = 3
+	missSeparation = 250 * time.Millisecond
+	missWindow     = 10 * time.Second
+	missPenalty    = 30 * time.Second
+)
 
-// lagMeter detects a machine that starves the agent, as a CPU quota, swapping or another tenant does.
+const missReason = "the node repeatedly misses the deadline of stops"
+
+var wakeupReason = fmt.Sprintf("the agent often waits over %v for the CPU", maxWakeupDelay)
+
+// lagMeter detects a machine that starves the agent, as a CPU quota, swapping or another tenant does, and one that is late in stops for any reason.
 type lagMeter struct {
 	// lateChecks has a bit for each recent check, the latest in the lowest.
 	lateChecks uint16
-	reason     string
+	isStarved  bool
+	// missTimes holds the last separate misses, the latest first.
+	missTimes  [minMissCount]time.Time
+	penaltyEnd time.Time
 }
 
-// addWakeupDelay returns why the node lags, or "".
-func (m *lagMeter) addWakeupDelay(delay time.Duration) string {
+func (m *lagMeter) addWakeupDelay(delay time.Duration) {
 	if m.lateChecks <<= 1; delay > maxWakeupDelay {
 		m.lateChecks |= 1
 	}
-	if m.lateChecks == 0 {
-		m.reason = ""
-	} else if bits.OnesCount16(m.lateChecks) >= minLateCount {
-		m.reason = lagReason
+	m.isStarved = m.isStarved && m.lateChecks != 0 || bits.OnesCount16(m.lateChecks) >= minLateCount
+}
+
+func (m *lagMeter) addMissedStop(now time.Time) {
+	if now.Sub(m.missTimes[0]) < missSeparation {
+		return
 	}
-	return m.reason
+	copy(m.missTimes[1:], m.missTimes[:])
+	if m.missTimes[0] = now; now.Sub(m.missTimes[minMissCount-1]) <= missWindow {
+		m.penaltyEnd = now.Add(missPenalty)
+	}
+}
+
+// getReason returns why the node lags, or "".
+func (m *lagMeter) getReason(now time.Time) string {
+	switch {
+	case m.isStarved:
+		return wakeupReason
+	case now.Before(m.penaltyEnd):
+		return missReason
+	}
+	return ""
 }

@@ -209,13 +209,26 @@ func (t *Task) SetFresh(isFresh bool) {
 }
 
 // AcquirePermit waits, without the lock, until the task has a permit or the scheduler is halted.
-func (t *Task) AcquirePermit() {
+func (t *Task) AcquirePermit() { t.acquirePermit(false) }
+
+// AcquireBackgroundPermit is AcquirePermit for a task that goes on during a stop. It neither overtakes nor gives up.
+func (t *Task) AcquireBackgroundPermit() { t.acquirePermit(true) }
+
+func (t *Task) acquirePermit(ignoresStop bool) {
 	s := t.scheduler
+	// A nil latch never closes.
+	getLatches := func() (stopping, halted latch) {
+		if ignoresStop {
+			return nil, nil
+		}
+		return s.stopping, s.halted
+	}
 	select {
 	case t.grant = <-s.permits:
 		t.hasPermit = true
 	default:
-		t.grant, t.hasPermit = s.waitForPermit()
+		_, halted := getLatches()
+		t.grant, t.hasPermit = s.waitForPermit(halted)
 	}
 	if !t.hasPermit {
 		return
@@ -224,7 +237,7 @@ func (t *Task) AcquirePermit() {
 		t.grant = s.pool.tryAcquirePermit()
 	}
 	if t.grant.permit == nil {
-		stopping, halted := s.stopping, s.halted
+		stopping, halted := getLatches()
 		s.lock.Unlock()
 		grant := s.pool.waitForPermit(stopping, halted)
 		s.lock.Lock()
@@ -233,8 +246,7 @@ func (t *Task) AcquirePermit() {
 	t.endStart()
 }
 
-func (s *Scheduler) waitForPermit() (grant permitGrant, isAcquired bool) {
-	halted := s.halted
+func (s *Scheduler) waitForPermit(halted latch) (grant permitGrant, isAcquired bool) {
 	s.waiterCount++
 	s.lock.Unlock()
 	select {
