@@ -19,6 +19,8 @@ import (
 const (
 	poolProgram  = "pool.star"
 	mixedTraffic = "mixed"
+	// nativeTraffic is not in the mix, because it needs a C++ compiler on the nodes.
+	nativeTraffic = "native"
 	// buildsPerNode is the number of builds that share a node when 40 builds of 300 nodes run on 600 machines.
 	buildsPerNode = 20
 	// The link of a compile graph writes 300 MB, and a layer has 400 jobs, in a build of 4,000 threads.
@@ -72,10 +74,12 @@ func newPoolRun(flags *flag.FlagSet) *poolRun {
 	return run
 }
 
-func listTrafficKinds() []string { return slices.Compact(slices.Sorted(slices.Values(trafficMix))) }
+func listTrafficKinds() []string {
+	return slices.Compact(slices.Sorted(slices.Values(append([]string{nativeTraffic}, trafficMix...))))
+}
 
 func (r *poolRun) checkOptions() error {
-	if r.traffic != mixedTraffic && !slices.Contains(trafficMix, r.traffic) {
+	if r.traffic != mixedTraffic && !slices.Contains(listTrafficKinds(), r.traffic) {
 		return fmt.Errorf("--traffic is %q, expected mixed or one of %v", r.traffic, listTrafficKinds())
 	}
 	if r.timeout <= r.duration {
@@ -137,7 +141,7 @@ func (r *poolRun) planBuilds() []*poolBuild {
 		if r.traffic == mixedTraffic {
 			build.traffic = trafficMix[index%len(trafficMix)]
 		}
-		if build.traffic != "compile" && build.traffic != "hung" {
+		if build.traffic != "compile" && build.traffic != "hung" && build.traffic != nativeTraffic {
 			build.offeredRate = rate
 		}
 		build.params = parameters{

@@ -41,12 +41,22 @@ def run_hung_threads(thread_count, end_ms):
         send_message(thread, index)
     return thread_count, len([index for index, thread in enumerate(threads) if join_thread(thread) == index + depths[index]])
 
+def run_real_compiler():
+    source = '#include <regex>\nbool match(const char* text) { return std::regex_match(text, std::regex("a+")); }'
+    while True:
+        run_command(["sh", "-c", 'printf "%s" "$0" | c++ -O2 -x c++ -c -o unit.o -', source])
+
 def main():
     end_ms = get_time_ms() + DURATION_MS
     tickers = [spawn_thread(run_ticker, end_ms) for _ in range(TICKER_COUNT)]
     thread_count = max(4, THREAD_COUNT - TICKER_COUNT)
     if TRAFFIC == "hung":
         issued_count, checked_count = run_hung_threads(thread_count, end_ms)
+    elif TRAFFIC == "native":
+        compilers = [spawn_thread(run_real_compiler) for _ in range(COMPILER_COUNT)]
+        issued_count, checked_count = run_hung_threads(max(1, thread_count - COMPILER_COUNT), end_ms)
+        for compiler in compilers:
+            cancel_thread(compiler)
     elif TRAFFIC == "compile":
         issued_count, checked_count = run_compile_graph(end_ms, SEED)
     else:
