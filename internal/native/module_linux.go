@@ -2,17 +2,13 @@ package native
 
 import (
 	"bytes"
-	"cmp"
 	"debug/dwarf"
 	"debug/elf"
 	"os"
 	"slices"
-	"sort"
-	"strings"
 	"sync"
 
 	"github.com/go-delve/delve/pkg/dwarf/frame"
-	"github.com/ianlancetaylor/demangle"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,8 +17,7 @@ type module struct {
 	*mappedFile
 	// getExceptionFrames and getDebugFrames return the entries of .eh_frame and of .debug_frame.
 	getExceptionFrames, getDebugFrames func() frame.FrameDescriptionEntries
-	// getSymbols returns the functions, sorted by address.
-	getSymbols func() []elf.Symbol
+	getSymbols                         func() symbolTable
 	// getDebugInfo returns nil if there is none.
 	getDebugInfo func() *debugInfo
 }
@@ -89,7 +84,7 @@ func newModule(file, debugFile *mappedFile, files *debugFiles) *module {
 		getDebugFrames: sync.OnceValue(func() frame.FrameDescriptionEntries {
 			return parseFrameEntries(debugFile.readSection(".debug_frame"), 0)
 		}),
-		getSymbols: sync.OnceValue(func() []elf.Symbol { return listFunctions(file, debugFile) }),
+		getSymbols: sync.OnceValue(func() symbolTable { return readSymbols(file, debugFile) }),
 		getDebugInfo: sync.OnceValue(func() *debugInfo {
 			// The C library is in every stack, and its compressed lines would take five times as long as all the rest.
 			if names, _ := file.DynString(elf.DT_SONAME); slices.Contains(names, "libc.so.6") && debugFile != file {
@@ -98,12 +93,6 @@ func newModule(file, debugFile *mappedFile, files *debugFiles) *module {
 			return newDebugInfo(debugFile, files)
 		}),
 	}
-}
-
-// parseFrameEntries parses .eh_frame at sectionAddress, or .debug_frame if that is 0. A damaged section has no entries.
-func parseFrameEntries(content []byte, sectionAddress uint64) frame.FrameDescriptionEntries {
-	entries, _ := frame.Parse(content, byteOrder, 0, wordSize, sectionAddress)
-	return entries.Append(nil) // This sorts them.
 }
 
 // readDWARF returns nil if the file has no valid debug information. Unlike elf.File.DWARF, it copies no section.
@@ -117,57 +106,6 @@ func (f *mappedFile) readDWARF() *dwarf.Data {
 		_ = data.AddSection(name, f.readSection(name)) // It fails for no section.
 	}
 	return data
-}
-
-// listFunctions keeps one name for each address: an exported one if possible, and of those the shortest.
-func listFunctions(file, debugFile *mappedFile) []elf.Symbol {
-	// Either table may be missing.
-	symbols, _ := debugFile.Symbols()
-	if symbols == nil {
-		symbols, _ = file.DynamicSymbols()
-	}
-	symbols = slices.DeleteFunc(symbols, func(symbol elf.Symbol) bool {
-		return elf.ST_TYPE(symbol.Info) != elf.STT_FUNC || symbol.Section == elf.SHN_UNDEF || symbol.Size == 0
-	})
-	getRank := func(symbol elf.Symbol) int {
-		name, _, _ := strings.Cut(symbol.Name, "@")
-		if elf.ST_BIND(symbol.Info) == elf.STB_LOCAL {
-			return 1<<20 + len(name)
-		}
-		return len(name)
-	}
-	slices.SortFunc(symbols, func(a, b elf.Symbol) int {
-		if a.Value != b.Value {
-			return cmp.Compare(a.Value, b.Value)
-		}
-		return cmp.Or(getRank(a)-getRank(b), strings.Compare(a.Name, b.Name))
-	})
-	return slices.CompactFunc(symbols, func(a, b elf.Symbol) bool { return a.Value == b.Value })
-}
-
-// findFunction returns "" if no symbol covers address.
-func (m *module) findFunction(address uint64) string {
-	symbols := m.getSymbols()
-	index := sort.Search(len(symbols), func(index int) bool { return symbols[index].Value > address }) - 1
-	if index < 0 || address-symbols[index].Value >= symbols[index].Size {
-		return ""
-	}
-	name, _, _ := strings.Cut(symbols[index].Name, "@")
-	return demangleName(name)
-}
-
-func demangleName(name string) string {
-	const maxLengthExponent = 10
-	return demangle.Filter(name, demangle.NoParams, demangle.MaxLength(maxLengthExponent))
-}
-
-// findFrameEntry returns nil if no call frame information covers address.
-func (m *module) findFrameEntry(address uint64) *frame.FrameDescriptionEntry {
-	entry, err := m.getExceptionFrames().FDEForPC(address)
-	if err != nil {
-		entry, _ = m.getDebugFrames().FDEForPC(address)
-	}
-	return entry
 }
 
 // translateOffset returns the address at which the file loads its byte at offset.

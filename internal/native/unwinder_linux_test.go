@@ -19,18 +19,22 @@ import (
 
 // crashSubject compiles testdata/subject.cc, and lets GDB save its crash. It returns the core file and GDB's backtrace.
 func crashSubject(t testing.TB, flags string) (core *os.File, backtrace string) {
+	return runCoreScript(t, `c++ $1 -pthread testdata/subject.cc -o "$0/subject" &&
+		case $1 in *-DDEBUG_LINK*) objcopy --only-keep-debug "$0/subject" "$0/subject.debug" && objcopy -S --add-gnu-debuglink="$0/subject.debug" "$0/subject" ;; esac &&
+		gdb -nx -batch -ex run -ex "gcore $0/core" -ex bt "$0/subject"`, flags)
+}
+
+// runCoreScript runs a script that writes $0/core, and returns that file and the script's output.
+func runCoreScript(t testing.TB, script, argument string) (*os.File, string) {
 	for _, name := range []string{"c++", "gdb"} {
 		if _, err := exec.LookPath(name); err != nil {
 			t.Skip(err)
 		}
 	}
 	directory := t.TempDir()
-	script := `c++ $1 -pthread testdata/subject.cc -o "$0/subject" &&
-		case $1 in *-DDEBUG_LINK*) objcopy --only-keep-debug "$0/subject" "$0/subject.debug" && objcopy -S --add-gnu-debuglink="$0/subject.debug" "$0/subject" ;; esac &&
-		gdb -nx -batch -ex run -ex "gcore $0/core" -ex bt "$0/subject"`
-	output, err := exec.Command("sh", "-c", script, directory, flags).CombinedOutput()
+	output, err := exec.Command("sh", "-c", script, directory, argument).CombinedOutput()
 	require.NoError(t, err, string(output))
-	core, err = os.Open(filepath.Join(directory, "core"))
+	core, err := os.Open(filepath.Join(directory, "core"))
 	require.NoError(t, err, string(output))
 	t.Cleanup(func() { core.Close() })
 	return core, string(output)
@@ -106,5 +110,14 @@ func BenchmarkFirstProcess(b *testing.B) {
 	core, _ := crashSubject(b, "-g -O2")
 	for b.Loop() {
 		unwindCore(b, core)
+	}
+}
+
+// BenchmarkCompiler is BenchmarkFirstProcess for GCC's compiler, which has tens of thousands of functions.
+func BenchmarkCompiler(b *testing.B) {
+	core, _ := runCoreScript(b, `echo 'int main() {}' >"$0/main.cc" &&
+		gdb -nx -batch -ex "break _Z15finish_functionb" -ex run -ex "gcore $0/core" --args "$(c++ -print-prog-name=$1)" -nostdinc "$0/main.cc" -o /dev/null`, "cc1plus")
+	for b.Loop() {
+		require.Greater(b, len(unwindCore(b, core)[0].Frames), 3)
 	}
 }
