@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The packets a second that a controller writes on all control links, and on all bulk links.
+	// The packets a second that a controller writes for directives, and on all bulk links.
 	controlPacketRate = 6500
 	bulkPacketRate    = 2000
 	// Neither one broadcast to a build of the default size nor its start waits.
@@ -26,6 +26,7 @@ const (
 // journal/control-isolation.md has the measurements.
 type pacer struct {
 	controlBudget, bulkBudget *rate.Limiter
+	directives                directiveQueue
 
 	mu             sync.Mutex
 	lastBuild      uint64
@@ -34,7 +35,9 @@ type pacer struct {
 }
 
 func newPacer() *pacer {
-	return &pacer{controlBudget: rate.NewLimiter(rate.Inf, controlBurstSize), bulkBudget: rate.NewLimiter(rate.Inf, bulkBurstSize)}
+	p := &pacer{controlBudget: rate.NewLimiter(rate.Inf, controlBurstSize), bulkBudget: rate.NewLimiter(rate.Inf, bulkBurstSize)}
+	p.directives.budget, p.directives.byLink = p.controlBudget, map[messageSender]*pendingPacket{}
+	return p
 }
 
 // noteFrame precedes the sending of a frame of build.

@@ -204,21 +204,28 @@ func (r *Registry) HasSession(node string) bool {
 // and skips a node that has no session.
 func (r *Registry) SendFrame(frame *pb.ControllerFrame, nodes ...string) {
 	r.pacer.noteFrame(frame.Build, time.Now())
-	lane := transport.LaneBulk
-	if frame.GetDirective() != nil || frame.GetMissedStop() {
-		lane = transport.LaneControl
-	}
+	isControl := frame.GetDirective() != nil || frame.GetMissedStop()
 	var message transport.Message = &pb.ControllerSessionFrame{Kind: &pb.ControllerSessionFrame_Build{Build: frame}}
-	if len(nodes) > 1 {
+	if len(nodes) > 1 || isControl {
 		encoded, _ := transport.AppendMessage(nil, message) // The generated encoder has no failure path.
 		message = transport.RawMessage(encoded)
+	}
+	if isControl {
+		links := make([]messageSender, 0, len(nodes))
+		for _, node := range nodes {
+			if link := r.findLink(node, transport.LaneControl); link != nil {
+				links = append(links, link)
+			}
+		}
+		r.pacer.directives.sendBroadcast(message, links, frame.GetDirective().GetMode() != pb.Mode_MODE_RUN)
+		return
 	}
 	send := (*transport.Link).SendMessage
 	if isInteractive(frame) {
 		send = (*transport.Link).SendImmediately
 	}
 	for _, node := range nodes {
-		if link := r.findLink(node, lane); link != nil {
+		if link := r.findLink(node, transport.LaneBulk); link != nil {
 			send(link, message)
 		}
 	}

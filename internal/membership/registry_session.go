@@ -68,7 +68,6 @@ func (r *Registry) serveControlLink(link *transport.Link) {
 		slog.Warn("refused node session", "node", name, "error", err)
 		return
 	}
-	link.SetPacketBudget(r.pacer.controlBudget)
 	session := &nodeSession{id: hello.Session, control: link, started: make(chan struct{}), closed: make(chan struct{})}
 	entry := r.addSession(session, hello.Record)
 	err = readFrames(link, &entry.silence, func(frame *pb.NodeSessionFrame) { r.handleSessionFrame(name, session, frame) })
