@@ -96,6 +96,10 @@ func (c *Coordinator) ExecuteEffects() (deadline time.Time) {
 		if event.GetStopped() != nil {
 			c.flushLines()
 		}
+		if event.GetRunning() != 0 && c.nodes.unimpairedCount < len(c.nodes.usable) {
+			// Shards leave an impaired node only between epochs, and the next may open before the next round.
+			c.placementSignal.NotifyReceiver()
+		}
 		c.trace.AddDebugEvent(event)
 		c.traceSignal.NotifyReceiver()
 		c.progressVersion++

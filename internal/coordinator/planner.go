@@ -124,7 +124,7 @@ func (p *plan) repairShards(readyGenerations map[ids.Shard]uint32, isStopped boo
 		}
 		delete(p.unrecoverableTimes, ids.Shard(record.Id))
 		if p.nodes.isDead(current.GetOwner()) {
-			p.reassignShard(record, p.chooseOwner(record.Selector))
+			p.reassignShard(record, p.chooseNewOwner(record.Selector))
 			continue
 		}
 		owner := p.nodes.findStatus(current.Owner)

@@ -15,8 +15,9 @@ import (
 // The snapshot answers a stackTrace request in microseconds, and a node needs tens of milliseconds for native frames. DAP does
 // not say whether a person waits for the stack, or the client lists all of them. journal/native-stacks.md has the alternatives.
 const (
-	// maxNativeListingSize is the number of threads up to which a listing has native frames, which one request fetches.
-	maxNativeListingSize = 1000
+	// A listing has native frames, which one request fetches, up to these numbers of threads and of running commands.
+	// It then waits for the slowest of those commands' nodes.
+	maxNativeListingSize, maxNativeListingCommandCount = 1000, 64
 	// listingInterval is shorter than the time in which a person selects another thread.
 	listingInterval = 100 * time.Millisecond
 	// nativeFramesTimeout is below the 20 s after which Helix gives up on a request.
@@ -38,7 +39,8 @@ func (a *adapter) handleStackTrace(request *request, arguments stackTraceArgumen
 	}
 	isListing := !a.editor.requestsStacksOnDemand && last.thread != thread.ID && a.lastStackRequest.time.Sub(last.time) < listingInterval
 	// A later page must agree with the first one, which may have been part of a listing.
-	isSkipped := len(a.stop.GetSnapshot().Threads) > maxNativeListingSize && (isListing || arguments.StartFrame > 0)
+	isSkipped := (isListing || arguments.StartFrame > 0) &&
+		(len(a.stop.GetSnapshot().Threads) > maxNativeListingSize || a.stop.CountRunningCommands() > maxNativeListingCommandCount)
 	if frames, isKnown := a.stop.FindNativeFrames(thread); isKnown || isSkipped {
 		return a.sendStackTrace(request, arguments, frames)
 	}

@@ -63,11 +63,26 @@ type nativeStacks struct {
 	sources    sourceFinder
 	// frames maps a thread id to its []NativeFrame.
 	frames sync.Map
+
+	countOnce    sync.Once
+	runningCount int
+}
+
+// CountRunningCommands returns the number of stopped threads whose command has started.
+func (s *Stop) CountRunningCommands() int {
+	s.native.countOnce.Do(func() {
+		for _, thread := range s.ListThreads(Filter{}) {
+			if thread.MayHaveCommand() && !thread.WaitsForSlot {
+				s.native.runningCount++
+			}
+		}
+	})
+	return s.native.runningCount
 }
 
 // FindNativeFrames returns the result of ListNativeFrames if that needs no request.
 func (s *Stop) FindNativeFrames(thread *Thread) (frames []NativeFrame, isKnown bool) {
-	if !thread.MayHaveCommand() {
+	if !thread.MayHaveCommand() || thread.WaitsForSlot {
 		return nil, true
 	}
 	found, isKnown := s.native.frames.Load(thread.ID)
