@@ -43,7 +43,7 @@ type job struct {
 
 func (h *helper) beginJob(request *prepareRequest, streams []*os.File) *job {
 	j := &job{
-		helper: h, request: request, streams: streams, memory: memoryMonitor{limit: request.MemoryLimit},
+		helper: h, request: request, streams: streams, memory: memoryMonitor{limit: request.MemoryLimit, isIsolated: h.IsIsolated},
 		started: make(chan struct{}), killed: make(chan struct{}), done: make(chan struct{}),
 		finished: make(chan supervisorReply, 1),
 	}

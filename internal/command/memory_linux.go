@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,6 +26,7 @@ const (
 // drop: anonymous, shared and swapped pages. It needs no cgroup, so a limit means the same on every node.
 type memoryMonitor struct {
 	limit, usage   int64
+	isIsolated     bool
 	sampleDuration time.Duration
 	// sharedMemory is the command's own tmpfs, or nil.
 	sharedMemory *os.File
@@ -62,12 +64,33 @@ func (m *memoryMonitor) getInterval() time.Duration {
 // shares it. The proportional sizes are exact unless processes fork or exit meanwhile, so two readings must agree.
 func (m *memoryMonitor) isOverLimit() bool {
 	defer func(startTime time.Time) { m.sampleDuration = time.Since(startTime) }(time.Now())
+	if m.isIsolated {
+		if m.usage = measureUpperBound(); m.usage <= m.limit/2 {
+			return false
+		}
+	}
 	for _, isProportional := range []bool{false, true, true} {
 		if m.usage = m.measureUsage(isProportional); m.usage <= m.limit {
 			return false
 		}
 	}
 	return true
+}
+
+// measureUpperBound takes a tenth of the system calls of measureUsage. It needs a PID namespace, and counts all the
+// shared and swapped memory of the host as the command's.
+func measureUpperBound() int64 {
+	var host unix.Sysinfo_t
+	_ = unix.Sysinfo(&host) // The address is valid.
+	size := int64(host.Sharedram+host.Totalswap-host.Freeswap) * int64(host.Unit)
+	for _, name := range listNamespaceProcesses() {
+		content, _ := readKernelFile("/proc/" + name + "/status")
+		if content != nil && !bytes.Contains(content, []byte("\nRssAnon:")) {
+			return math.MaxInt64 // The first thread has exited, and others may have the memory.
+		}
+		size += parseField(content, "RssAnon:") << 10
+	}
+	return size
 }
 
 func (m *memoryMonitor) measureUsage(isProportional bool) int64 {

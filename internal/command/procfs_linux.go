@@ -88,17 +88,29 @@ func listDescendantThreads(rootPID int) ([]threadStatus, error) {
 	return threads, nil
 }
 
+// listNamespaceProcesses returns the directories in /proc of all processes but the first, for an isolated supervisor.
+func listNamespaceProcesses() []string {
+	names, _ := listNames("/proc") // The next sample follows a failed one.
+	return slices.DeleteFunc(names, func(name string) bool { return name == "1" || name[0] > '9' })
+}
+
 func isProcessGone(err error) bool {
 	return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH)
 }
 
-func listThreadIDs(pid int) ([]int, error) {
-	directory, err := os.OpenFile(fmt.Sprintf("/proc/%d/task", pid), os.O_RDONLY|unix.O_DIRECTORY, 0)
+// listNames is os.ReadDir without the system calls that register a file with the poller.
+func listNames(path string) ([]string, error) {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
+	directory := os.NewFile(uintptr(descriptor), path)
 	defer directory.Close()
-	names, err := directory.Readdirnames(0)
+	return directory.Readdirnames(0)
+}
+
+func listThreadIDs(pid int) ([]int, error) {
+	names, err := listNames(fmt.Sprintf("/proc/%d/task", pid))
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ type supervisor struct {
 	// cgroup holds the supervisor's descendants, but not itself. It is empty with the signal freezer.
 	cgroup  cgroup
 	freezer freezer
+	// innerTIDs maps the threads that findThread has seen to their ids in the PID namespace.
+	innerTIDs map[int]int
 }
 
 func (p *linuxPlatform) startSupervisor() (*supervisor, error) {
@@ -113,6 +115,22 @@ func startHelper(name string, attributes *syscall.SysProcAttr, env ...string) (*
 		return nil, nil, err
 	}
 	return process, socket, nil
+}
+
+// findThread returns the host's id of the supervisor's thread innerTID, or 0.
+func (s *supervisor) findThread(innerTID int) (found int) {
+	tids, _ := listThreadIDs(s.process.Process.Pid)
+	known := s.innerTIDs
+	s.innerTIDs = make(map[int]int, len(tids))
+	for _, tid := range tids {
+		if s.innerTIDs[tid] = known[tid]; known[tid] == 0 {
+			s.innerTIDs[tid] = parseInnerID(readThreadStatus(tid), "NSpid:")
+		}
+		if s.innerTIDs[tid] == innerTID {
+			found = tid
+		}
+	}
+	return found
 }
 
 func (s *supervisor) destroyCgroup() error {

@@ -100,13 +100,12 @@ func (j *job) countThreads() (count int) {
 		threads, _ := listDescendantThreads(os.Getpid())
 		return len(threads)
 	}
-	entries, _ := os.ReadDir("/proc")
-	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == "1" || entry.Name()[0] > '9' })
-	count = len(entries)
-	for _, entry := range entries {
+	names := listNamespaceProcesses()
+	count = len(names)
+	for _, name := range names {
 		// The directory has two links, and one for each thread.
 		var status unix.Stat_t
-		if count <= j.request.ThreadLimits.Command && unix.Stat("/proc/"+entry.Name()+"/task", &status) == nil {
+		if count <= j.request.ThreadLimits.Command && unix.Stat("/proc/"+name+"/task", &status) == nil {
 			count += int(status.Nlink) - 3
 		}
 	}

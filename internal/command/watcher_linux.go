@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +29,7 @@ const watchOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.P
 
 // startWatcher follows the preparation of a command, and serves its calls until its launcher thread has exited.
 func (t *supervisedTree) startWatcher(reply supervisorReply, workPath string, observer intercept.Handler) error {
-	w := &watcher{tracer: t.tracer, launcherTID: findThread(t.tracer.supervisorPID, reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
+	w := &watcher{tracer: t.tracer, launcherTID: t.supervisor.findThread(reply.LauncherTID), isObserved: observer != nil, hasListener: reply.HasListener}
 	w.server = intercept.NewServer(intercept.Config{WorkingDirectory: workPath, Handler: observer, ReleaseThread: w.releaseThread})
 	if reply.NeedsCrashRecorder {
 		t.crashes = newCrashRecorder(t.tracer, t.directory)
@@ -61,17 +60,6 @@ func (t *supervisedTree) startWatcher(reply supervisorReply, workPath string, ob
 		return fmt.Errorf("%w: %w", intercept.ErrUnavailable, err)
 	}
 	return nil
-}
-
-// findThread returns the host's id of the thread of process pid that has innerTID in its PID namespace, or 0.
-func findThread(pid, innerTID int) int {
-	tids, _ := listThreadIDs(pid)
-	for _, tid := range slices.Backward(tids) {
-		if parseInnerID(readThreadStatus(tid), "NSpid:") == innerTID {
-			return tid
-		}
-	}
-	return 0
 }
 
 func (w *watcher) getOptions() int {

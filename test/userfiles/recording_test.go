@@ -5,6 +5,7 @@ package userfiles_test
 import (
 	"flag"
 	"fmt"
+	"math"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"allstop/internal/userfiles"
+	"allstop/test/harness"
 )
 
 func TestUnusualProgramsRunAsOnTheClient(t *testing.T) {
@@ -36,25 +38,26 @@ func TestUnusualProgramsRunAsOnTheClient(t *testing.T) {
 
 var measuredProject = flag.String("project", "", "for TestRecordingCost: a directory with sources, and a finished Ninja build of them in build/")
 
-// cpuTimes are those of the agents, of their supervisors and of the commands that have ended.
-type cpuTimes struct{ agents, supervisors, commands time.Duration }
+// cpuTimes maps "controller", "agent", "supervisor" and "command" to milliseconds. A command counts once it has ended.
+type cpuTimes map[string]float64
 
-func (p *project) readCPUTimes() (times cpuTimes) {
-	const clockTick = 10 * time.Millisecond
-	agentPIDs := map[int]bool{}
-	for _, member := range p.cluster.ListMembers() {
-		agentPIDs[member.PID] = member.Role == "node"
+func readCPUTimes(t *testing.T, members []harness.Member) cpuTimes {
+	const clockTickMilliseconds = 10
+	roles, times := map[int]string{}, cpuTimes{}
+	for _, member := range members {
+		roles[member.PID] = strings.Replace(member.Role, "node", "agent", 1)
 	}
 	processes, err := procfs.AllProcs()
-	require.NoError(p, err)
+	require.NoError(t, err)
 	for _, process := range processes {
 		status, _ := process.Stat() // A process that has exited is no member.
-		ownTime, childTime := time.Duration(status.UTime+status.STime)*clockTick, time.Duration(status.CUTime+status.CSTime)*clockTick
-		switch {
-		case agentPIDs[status.PID]:
-			times.agents, times.commands = times.agents+ownTime, times.commands+childTime
-		case agentPIDs[status.PPID]:
-			times.supervisors, times.commands = times.supervisors+ownTime, times.commands+childTime
+		role := roles[status.PID]
+		if roles[status.PPID] == "agent" {
+			role = "supervisor"
+		}
+		if role != "" {
+			times[role] += float64(status.UTime+status.STime) * clockTickMilliseconds
+			times["command"] += float64(status.CUTime+status.CSTime) * clockTickMilliseconds
 		}
 	}
 	return times
@@ -82,28 +85,36 @@ func TestRecordingCost(t *testing.T) {
 		o := p.runScript(strings.Replace(script, " ", fmt.Sprintf(" -DRUN=%d ", runCount), 1), func(config *userfiles.JobConfig) { config.PreprocessorArgv = nil })
 		require.True(t, o.exitCode == 0 && !o.isCached && o.Obstacle == "", "%s: %+v", script, o)
 	}
-	measureEdges := func(edgeCount int, runEdge func(index int)) cpuTimes {
-		before := p.readCPUTimes()
+	members, idleRates := p.cluster.ListMembers(), cpuTimes{}
+	// measureEdges leaves out what the daemons would have used without any edge.
+	measureEdges := func(edgeCount int, runEdge func(index int)) (times cpuTimes, total float64) {
+		before, startTime := readCPUTimes(t, members), time.Now()
 		for index := range edgeCount {
 			runEdge(index)
 		}
-		after, count := p.readCPUTimes(), time.Duration(edgeCount)
-		return cpuTimes{(after.agents - before.agents) / count, (after.supervisors - before.supervisors) / count, (after.commands - before.commands) / count}
+		times = readCPUTimes(t, members)
+		for role := range times {
+			times[role] = math.Round((times[role]-before[role]-idleRates[role]*time.Since(startTime).Seconds())/float64(edgeCount)*10) / 10
+			total += times[role]
+		}
+		return times, total
 	}
+	p.startBuild()
+	idleRates, _ = measureEdges(5, func(int) { time.Sleep(time.Second) })
+	t.Logf("an idle second: %v", idleRates)
 	// The first round fills the nodes.
-	for round := range 4 {
-		empty := measureEdges(emptyEdgeCount, func(int) { runRemotely("/bin/true ") })
-		var plainTime time.Duration
-		compilation := measureEdges(compilationCount, func(index int) {
+	for round := range 3 {
+		empty, emptyTotal := measureEdges(emptyEdgeCount, func(int) { runRemotely("/bin/true ") })
+		var plainTime float64
+		compilation, total := measureEdges(compilationCount, func(index int) {
 			script := strings.ReplaceAll(scripts[index*len(scripts)/compilationCount], *measuredProject, p.getPath("src"))
 			runRemotely(script)
 			local := exec.Command("/bin/sh", "-c", p.beginJob(script).script)
 			local.Dir, local.Env = p.getPath(p.buildName), p.env
 			require.NoError(t, local.Run())
-			plainTime += (local.ProcessState.UserTime() + local.ProcessState.SystemTime()) / compilationCount
+			plainTime += (local.ProcessState.UserTime() + local.ProcessState.SystemTime()).Seconds() * 1000 / compilationCount
 		})
-		t.Logf("round %d: empty edge: agent %v, supervisor %v, command %v; compilation: agent %v, supervisor %v, command %v, here %v, ratio %.2f",
-			round, empty.agents, empty.supervisors, empty.commands, compilation.agents, compilation.supervisors, compilation.commands, plainTime,
-			float64(compilation.agents+compilation.supervisors+compilation.commands)/float64(plainTime))
+		t.Logf("round %d: an empty edge: %v; a compilation: %v, which is %.2f times the %.0f ms here, or %.2f without an empty edge's daemons",
+			round, empty, compilation, total/plainTime, plainTime, (total-emptyTotal+empty["command"])/plainTime)
 	}
 }
