@@ -41,7 +41,10 @@ func (r DepsRecord) CountInputs() int { return (len(r) - depsPrefixSize) / 4 }
 // ListInputs returns the ids of the inputs.
 func (r DepsRecord) ListInputs() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for rest := r[depsPrefixSize:]; len(rest) >= 4 && yield(binary.LittleEndian.Uint32(rest)); rest = rest[4:] {
+		for rest := r[depsPrefixSize:]; len(rest) >= 4; rest = rest[4:] {
+			if !yield(binary.LittleEndian.Uint32(rest)) {
+				return
+			}
 		}
 	}
 }

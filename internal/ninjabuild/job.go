@@ -25,6 +25,8 @@ type jobRun struct {
 	startTime, endTime time.Time
 	// isWatched is parallel to the outputs, and set for those whose later alteration makes the edge out of date.
 	isWatched []bool
+	// inheritedPaths are those that an earlier run on the pool has used or missed, for a run that is not observed.
+	inheritedPaths []string
 
 	// The goroutine of the job sets the rest before it sends eventReturned.
 	result *Result
@@ -93,6 +95,9 @@ func (r *scheduler) newJobRun(t *task) *jobRun {
 // startJob starts a task that has its slots, or resumes one that has switched to LocalQueue.
 func (r *scheduler) startJob(t *task) error {
 	run, job := t.run, &t.run.job
+	if t.queue == LocalQueue {
+		run.inheritedPaths = r.listObservedPaths(t.Edge)
+	}
 	if run.startTime = time.Now(); r.switching[t] {
 		delete(r.switching, t)
 		run.switched <- nil
@@ -231,7 +236,7 @@ func (r *scheduler) finishJob(t *task) error {
 
 // discardResult frees the memory that only the logs and the printer needed.
 func (r *jobRun) discardResult() {
-	r.result, r.discovered, r.outputs, r.versions = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil
+	r.result, r.discovered, r.outputs, r.versions, r.inheritedPaths = &Result{ExitCode: r.result.ExitCode}, nil, nil, nil, nil
 }
 
 // logJob writes .ninja_log last, so that the edge is out of date if the process is killed before all is written.

@@ -213,6 +213,8 @@ func (m *migration) migrateEdge(edge *ninja.Edge, record *pb.NinjaRecordV1, hasS
 			return err
 		}
 	}
-	m.encoded = m.state.encodeRun(m.encoded, m.newRun(edge, entry, statuses[0], outputs, versions))
+	run := m.newRun(edge, entry, statuses[0], outputs, versions)
+	run.IsObserved = true
+	m.encoded = m.state.encodeRun(m.encoded, run)
 	return m.logs.addEntries(edge.Outputs, entry)
 }

@@ -184,6 +184,7 @@ func (b *build) isGenerated(name string) bool {
 // recordRun adds a successful job, whose line in .ninja_log is entry, to the state.
 func (r *scheduler) recordRun(t *task, entry ninja.LogEntry) error {
 	run := r.newRun(t.Edge, entry, t.run.statuses[0], t.run.outputs, t.run.versions)
+	run.IsObserved = t.run.result.IsRemote || len(t.run.inheritedPaths) > 0
 	if !strings.HasSuffix(t.run.job.Reason, changedDuringRun) {
 		run.InputTimeNs = t.run.getInputTime()
 	}

@@ -178,7 +178,11 @@ func (s *scan) visitEdge(edge *ninja.Edge, state *edgeState) error {
 			return err
 		}
 	}
-	s.validations = append(s.validations, edge.Validations...)
+	for _, validation := range edge.Validations {
+		if validation.Producer != nil {
+			s.validations = append(s.validations, validation)
+		}
+	}
 	var dirtyInput *ninja.Node
 	inputCount := 0
 	for listIndex, inputs := range s.listInputs(edge) {

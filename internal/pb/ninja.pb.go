@@ -107,6 +107,8 @@ type NinjaRun struct {
 	NewVersions []*NinjaPathVersion `protobuf:"bytes,10,rep,name=new_versions,json=newVersions,proto3" json:"new_versions,omitempty"`
 	// The paths that the command used or missed, as the differences between ascending indexes into that list.
 	VersionDeltas []uint32 `protobuf:"varint,11,rep,packed,name=version_deltas,json=versionDeltas,proto3" json:"version_deltas,omitempty"`
+	// Set if those paths come from a run of this command on the pool, and not only from a depfile.
+	IsObserved    bool `protobuf:"varint,12,opt,name=is_observed,json=isObserved,proto3" json:"is_observed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *NinjaRun) GetVersionDeltas() []uint32 {
 		return x.VersionDeltas
 	}
 	return nil
+}
+
+func (x *NinjaRun) GetIsObserved() bool {
+	if x != nil {
+		return x.IsObserved
+	}
+	return false
 }
 
 // NinjaOutput is a declared output, or a file in one that is a directory.
@@ -601,7 +610,7 @@ var File_allstop_v1_ninja_proto protoreflect.FileDescriptor
 const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\n" +
 	"\x16allstop/v1/ninja.proto\x12\n" +
-	"allstop.v1\"\xa3\x03\n" +
+	"allstop.v1\"\xc4\x03\n" +
 	"\bNinjaRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x05R\astartMs\x12\x15\n" +
@@ -614,7 +623,9 @@ const file_allstop_v1_ninja_proto_rawDesc = "" +
 	"\aoutputs\x18\t \x03(\v2\x17.allstop.v1.NinjaOutputR\aoutputs\x12?\n" +
 	"\fnew_versions\x18\n" +
 	" \x03(\v2\x1c.allstop.v1.NinjaPathVersionR\vnewVersions\x12%\n" +
-	"\x0eversion_deltas\x18\v \x03(\rR\rversionDeltas\"\x97\x01\n" +
+	"\x0eversion_deltas\x18\v \x03(\rR\rversionDeltas\x12\x1f\n" +
+	"\vis_observed\x18\f \x01(\bR\n" +
+	"isObserved\"\x97\x01\n" +
 	"\vNinjaOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x17\n" +

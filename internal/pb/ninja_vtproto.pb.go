@@ -32,6 +32,7 @@ func (m *NinjaRun) CloneVT() *NinjaRun {
 	r.OutputTimeNs = m.OutputTimeNs
 	r.InputTimeNs = m.InputTimeNs
 	r.EnvironmentHash = m.EnvironmentHash
+	r.IsObserved = m.IsObserved
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -278,6 +279,9 @@ func (this *NinjaRun) EqualVT(that *NinjaRun) bool {
 			return false
 		}
 	}
+	if this.IsObserved != that.IsObserved {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -494,6 +498,16 @@ func (m *NinjaRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsObserved {
+		i--
+		if m.IsObserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.VersionDeltas) > 0 {
 		var pksize2 int
@@ -962,6 +976,9 @@ func (m *NinjaRun) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.IsObserved {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1397,6 +1414,26 @@ func (m *NinjaRun) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionDeltas", wireType)
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsObserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsObserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

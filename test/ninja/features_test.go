@@ -275,3 +275,16 @@ func TestInvalidBuildNeedsNoCluster(t *testing.T) {
 		require.NotContains(t, result.Stderr, "cluster")
 	}
 }
+
+func TestLocalRunKeepsWatchingWhatThePoolHasObserved(t *testing.T) {
+	t.Parallel()
+	p := newProject(t, harness.StartCluster(t, 3), "build o: run\n  script = cat ../undeclared > o\n", map[string]string{"undeclared": "1"})
+	p.requireEdges([]string{"o"})
+	p.cluster = nil
+	for _, content := range []string{"2", "3"} {
+		p.writeFile("undeclared", content)
+		p.requireEdges([]string{"o"})
+		p.requireFile("out/o", content)
+		p.requireEdges(nil)
+	}
+}
