@@ -146,8 +146,9 @@ func (s *pathSelector) probePaths(first Target, avoidsFirst bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	paths, timeout := s.listPaths(first)
+	triesTunnels := len(paths) > 1
 	if avoidsFirst {
-		paths = append(paths[1:], first)
+		paths = paths[1:]
 	}
 	results := make(chan result, len(paths))
 	var pending []Target
@@ -165,7 +166,7 @@ func (s *pathSelector) probePaths(first Target, avoidsFirst bool) error {
 			continue
 		}
 		if len(pending) == 0 || s.isDeclaredDead && isOverdue && slices.Equal(pending, []Target{s.direct}) {
-			return s.failProbe(len(paths) > 1)
+			return s.failProbe(triesTunnels)
 		}
 		select {
 		case next := <-results:
