@@ -50,6 +50,8 @@ type pathSelector struct {
 	mutex       sync.Mutex
 	path        Target
 	switchCount int
+	// avoidedPaths holds the paths that streams have left since a probe last found no other.
+	avoidedPaths []Target
 	// failureTime is zero once the node has answered.
 	failureTime, answerTime, tunnelRetryTime, directRetryTime time.Time
 }
@@ -107,7 +109,7 @@ func (s *pathSelector) retryDirectPath(tunnel Target) {
 }
 
 // checkPath returns errPathChanged if a call on path should be repeated, ErrNodeDead, the error of ctx, or nil.
-// With avoidsPath, any other path that answers replaces it.
+// With avoidsPath, a path that streams have not yet left replaces it.
 func (s *pathSelector) checkPath(ctx context.Context, path Target, avoidsPath bool) error {
 	select {
 	case result := <-s.probes.DoChan(fmt.Sprint(path.TunnelAddress, avoidsPath), func() (any, error) { return nil, s.probePaths(path, avoidsPath) }):
@@ -118,7 +120,7 @@ func (s *pathSelector) checkPath(ctx context.Context, path Target, avoidsPath bo
 }
 
 // listPaths returns first and its alternatives, and how long each may take before the next is tried.
-func (s *pathSelector) listPaths(first Target) (paths []Target, timeout time.Duration) {
+func (s *pathSelector) listPaths(first Target, avoidsFirst bool) (paths []Target, timeout time.Duration) {
 	addresses := s.peers.directory.ListControllerAddresses()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -128,8 +130,11 @@ func (s *pathSelector) listPaths(first Target) (paths []Target, timeout time.Dur
 			candidates = append(candidates, Target{s.direct.Address, s.direct.Role, s.direct.Name, addresses[index]})
 		}
 	}
+	if avoidsFirst {
+		s.avoidedPaths = append(s.avoidedPaths, first)
+	}
 	for _, path := range candidates {
-		if !slices.Contains(paths, path) {
+		if !slices.Contains(paths, path) && (!avoidsFirst || !slices.Contains(s.avoidedPaths, path)) {
 			paths = append(paths, path)
 		}
 	}
@@ -145,11 +150,7 @@ func (s *pathSelector) probePaths(first Target, avoidsFirst bool) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
-	paths, timeout := s.listPaths(first)
-	triesTunnels := len(paths) > 1
-	if avoidsFirst {
-		paths = paths[1:]
-	}
+	paths, timeout := s.listPaths(first, avoidsFirst)
 	results := make(chan result, len(paths))
 	var pending []Target
 	// A tunnel that waits for a node whose session has since ended would not tell the next probe so.
@@ -166,7 +167,7 @@ func (s *pathSelector) probePaths(first Target, avoidsFirst bool) error {
 			continue
 		}
 		if len(pending) == 0 || s.isDeclaredDead && isOverdue && slices.Equal(pending, []Target{s.direct}) {
-			return s.failProbe(triesTunnels)
+			return s.failProbe(len(paths) > 1)
 		}
 		select {
 		case next := <-results:
@@ -192,7 +193,7 @@ func (s *pathSelector) failProbe(hasTriedTunnels bool) (err error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.path, s.failureTime = s.direct, time.Now(); hasTriedTunnels {
+	if s.path, s.failureTime, s.avoidedPaths = s.direct, time.Now(), nil; hasTriedTunnels {
 		s.tunnelRetryTime = time.Now().Add(delay)
 	}
 	return err
