@@ -92,6 +92,15 @@ func TestUnusualManifestIsAccepted(t *testing.T) {
 	})
 }
 
+// Ninja accepts the depfile in the build that writes it, and reads it only in the next one.
+func TestCommentInADepfileThatStaysOnDisk(t *testing.T) {
+	runInModes(t, allModes, func(_ *testing.T, p *project) {
+		p.addEdge("result:", `printf 'result: build.ninja\n\n# env-dep:X=y\n' > result.d; echo text > result`, "depfile = result.d")
+		p.requireBuild()
+		p.requireFile("out/result", "text\n")
+	})
+}
+
 // invocation is a build whose standard output and success must be those of Ninja 1.13.
 type invocation struct {
 	script    string

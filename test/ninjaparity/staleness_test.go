@@ -12,7 +12,7 @@ import (
 // The header is a side output in the source directory. Something else builds version 2 of it, and the user reverts the input.
 func TestRevertedInputRegeneratesASideOutput(t *testing.T) {
 	runCases(t, allModes, map[string]func(*project){
-		"ninja": func(p *project) { p.runNinja() },
+		"realNinja": func(p *project) { p.runNinja() },
 		"otherDirectory": func(p *project) {
 			p.writeFile("other/build.ninja", p.manifest)
 			p.requireBuild("-C", p.getPath("other"))
@@ -64,6 +64,19 @@ func TestShadowingHeaderRebuilds(t *testing.T) {
 		p.requireBuild()
 		p.requireProgramOutput("shadow")
 		p.requireNoWork()
+	})
+}
+
+// An earlier compilation has missed the directory, and the user creates it before the next one starts.
+func TestShadowingHeaderBeforeTheCompilationIsUsed(t *testing.T) {
+	runInModes(t, defaultModes, func(_ *testing.T, p *project) {
+		p.runShell(`mkdir default; echo '#define TEXT "default"' > default/text.h; echo '#include "text.h"' > early.c`)
+		p.addProgram(`#include "text.h"`, "TEXT", "-I../over -I../default")
+		p.editManifest("cc ../main.c", "cc ../main.c || slow")
+		p.addStatements("build early.o: cc ../early.c\n  flags = -I../over -I../default\n")
+		p.addEdge("slow: early.o", waitAtGate+" && touch slow")
+		p.buildWithEdit(`mkdir over; echo '#define TEXT "shadow"' > over/text.h`)
+		p.requireProgramOutput("shadow")
 	})
 }
 

@@ -179,7 +179,8 @@ func TestClangModuleSurvivesATouch(t *testing.T) {
 func TestArchiveOfUndeclaredFiles(t *testing.T) {
 	runInModes(t, allModes, func(t *testing.T, p *project) {
 		p.runShell("mkdir -p data/nested; echo a > data/a; echo b > data/nested/b; touch -d @1000000000 data/a data/nested/b data/nested data")
-		p.addEdge("data.tar:", "tar --sort=name --owner=0 --group=0 -cf data.tar -C .. data")
+		p.writeFile("README", "")
+		p.addEdge("data.tar: ../README", "tar --sort=name --owner=0 --group=0 -cf data.tar -C .. data")
 		p.requireBuild()
 		require.Equal(t, p.runShell("tar --sort=name --owner=0 --group=0 -c data | tar tv --full-time"), p.runShell("tar tvf out/data.tar --full-time"))
 	})

@@ -58,7 +58,7 @@ func TestChangeOfTheUserDuringABuildSurvives(t *testing.T) {
 	runCases(t, allModes, map[string]race{
 		"default":        {"test -e ../config.h || echo default > ../config.h", "echo mine > config.h", "config.h", "mine\n"},
 		"noclobber":      {"cp -n ../notes/old ../config.h || true", "echo mine > config.h", "config.h", "mine\n"},
-		"rmdir":          {"rm ../notes/old; rmdir ../notes || true", "echo mine > notes/new", "notes/new", "mine\n"},
+		"rmdir":          {"rm ../notes/old ../notes/empty ../notes/a.tmp; rmdir ../notes || true", "echo mine > notes/new", "notes/new", "mine\n"},
 		"renameAdded":    {"mv ../notes ../moved", "echo mine > notes/new", "moved/new", "mine\n"},
 		"renameEdited":   {"mv ../notes ../moved", "echo mine > notes/old", "moved/old", "mine\n"},
 		"renameFile":     {"mv ../notes/old ../notes/new", "echo mine > notes/old", "notes/new", "mine\n"},
