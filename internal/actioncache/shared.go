@@ -221,6 +221,7 @@ func (a *SharedAction) storeRun(ctx context.Context, session *view.Session, outp
 	for _, change := range outputs.Changes {
 		run.FollowsUmask = run.FollowsUmask && change.Kind == pb.FileKind_FILE_KIND_REGULAR && change.Permissions == a.getNewPermissions()
 		copied := &pb.FileFact{Path: relocation.MarkRoots(change.Path), Kind: change.Kind, Permissions: change.Permissions, Size: change.Size, Text: relocation.MarkRoots(change.Text)}
+		copied.IsUpdate, copied.TimeRank = change.IsUpdate, change.TimeRank
 		if change.Content != nil {
 			copied.Content = []byte(relocation.MarkRoots(string(change.Content)))
 		} else if change.Artifact != nil {

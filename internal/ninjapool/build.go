@@ -68,6 +68,7 @@ type build struct {
 	pool, downloadPool *client.Client
 	agent              *clientagent.Agent
 	files              *userfiles.Server
+	writes             *writeTable
 	downloader         *client.Downloader
 	// While jobs run, only abortBuild uses status.
 	status *pb.BuildStatus
@@ -76,11 +77,7 @@ type build struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	// outputClock orders the starts of remote runs and the changes of outputs that have been released.
-	outputClock  atomic.Uint64
-	stagingCount atomic.Uint64
-	// pendingSize is the sum of jobRun.outputSize.
-	pendingSize          atomic.Int64
+	stagingCount         atomic.Uint64
 	logSize              atomic.Int64
 	lossNotice, abortion sync.Once
 
@@ -194,6 +191,7 @@ func (b *build) openFiles(roots []string) {
 		config.SharedStatePath = path.Join(directory, "allstop", "files")
 	}
 	b.files = userfiles.NewServer(config)
+	b.writes = &writeTable{files: b.files, paths: map[string]*pathWrites{}}
 	var outputs []string
 	for _, edge := range b.plan.Edges {
 		for _, output := range edge.Outputs {

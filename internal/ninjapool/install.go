@@ -120,70 +120,102 @@ func isSameFile(firstPath, secondPath string) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
-// installChanges gives files the modification time modified. It changes nothing if any of them has changed since the job began.
-// The declared outputs come last, so that an edge whose installation is cut short stays out of date.
-func (r *jobRun) installChanges(staged stagedChanges, modified time.Time) error {
-	var removedPaths []string
-	for _, change := range staged {
-		info, err := os.Lstat(change.Path)
-		if err != nil || info.IsDir() && change.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
-			continue
-		}
-		if err := checkUnchanged(change.Path, info, r.job.StartTime); err != nil {
-			return err
-		}
-		if info.IsDir() || change.stagingPath == "" {
-			removedPaths = append(removedPaths, change.Path)
-		}
-	}
-	for _, removedPath := range removedPaths {
-		if err := os.RemoveAll(removedPath); err != nil {
-			return err
-		}
-	}
-	isOutput := make(map[string]bool, len(r.job.Outputs))
+// installChanges takes the changes of a run that began at runTime. If the user has changed a path since, the run counts as having
+// come first, and that path stays as it is. Where that cannot be, because the path is a declared output or its new content
+// derives from the old, installChanges changes nothing and fails. The declared outputs come last, so that an edge whose installation
+// is cut short stays out of date.
+func (r *jobRun) installChanges(staged stagedChanges, runTime time.Time) error {
+	isOutput := map[string]bool{r.resolvePath(r.job.Depfile): true}
 	for _, output := range r.job.Outputs {
 		isOutput[r.resolvePath(output)] = true
 	}
-	for _, installsOutputs := range []bool{false, true} {
-		for index := range staged {
-			change := &staged[index]
-			if change.Kind == pb.FileKind_FILE_KIND_UNSPECIFIED || (change.stagingPath != "" && isOutput[change.Path]) != installsOutputs {
+	var removals []string
+	var sideChanges, outputChanges []*stagedChange
+	for index := range staged {
+		change := &staged[index]
+		isDeclared, isDirectory := isOutput[change.Path], change.Kind == pb.FileKind_FILE_KIND_DIRECTORY
+		if info, err := os.Lstat(change.Path); err == nil && !(info.IsDir() && isDirectory) {
+			switch changeTime := getChangeTime(info); {
+			case info.IsDir():
+			case changeTime.Before(runTime) || r.writes.hasInstalled(change.Path, info):
+				if change.Kind == pb.FileKind_FILE_KIND_REGULAR && countLinks(info) > 1 {
+					return fmt.Errorf("%s has further hard links", change.Path)
+				}
+			case isDeclared || isDirectory || change.IsUpdate || changeTime.Equal(runTime):
+				return fmt.Errorf("%s has changed on this machine meanwhile", change.Path)
+			default:
 				continue
 			}
-			if err := change.installEntry(modified); err != nil {
-				return err
+			if info.IsDir() || change.stagingPath == "" {
+				removals = append(removals, change.Path)
 			}
+		}
+		if isDeclared && change.Artifact != nil {
+			outputChanges = append(outputChanges, change)
+		} else if change.Kind != pb.FileKind_FILE_KIND_UNSPECIFIED {
+			sideChanges = append(sideChanges, change)
+		}
+	}
+	for _, removal := range removals {
+		if err := r.removeUnchanged(removal, runTime); err != nil {
+			return err
+		}
+	}
+	for _, change := range append(sideChanges, outputChanges...) {
+		if err := change.installEntry(); err != nil {
+			return err
+		}
+	}
+	return setDirectoryTimes(staged, isOutput, runTime)
+}
+
+// setDirectoryTimes makes the directories that belong to a run no newer than the outputs of the runs that have followed it.
+func setDirectoryTimes(staged stagedChanges, isOutput map[string]bool, runTime time.Time) error {
+	directories := map[string]bool{}
+	for _, change := range staged {
+		if change.Kind == pb.FileKind_FILE_KIND_DIRECTORY {
+			directories[change.Path] = true
+		}
+		if parent := path.Dir(change.Path); isOutput[parent] {
+			directories[parent] = true
+		}
+	}
+	for directory := range directories {
+		if err := os.Chtimes(directory, runTime, runTime); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// checkUnchanged fails if the file with info, or anything below it, may have changed since startTime.
-func checkUnchanged(filePath string, info fs.FileInfo, startTime time.Time) error {
-	if !getChangeTime(info).Before(startTime) {
-		return fmt.Errorf("%s has changed on this machine meanwhile", filePath)
-	}
-	if !info.IsDir() {
-		return nil
-	}
-	entries, err := os.ReadDir(filePath)
-	for index := 0; index < len(entries) && err == nil; index++ {
-		if info, err = entries[index].Info(); err == nil {
-			err = checkUnchanged(path.Join(filePath, info.Name()), info, startTime)
+// removeUnchanged is os.RemoveAll for what the user has not changed since runTime.
+func (r *jobRun) removeUnchanged(filePath string, runTime time.Time) error {
+	info, err := os.Lstat(filePath)
+	if err == nil && info.IsDir() {
+		var entries []fs.DirEntry
+		entries, err = os.ReadDir(filePath)
+		for index := 0; index < len(entries) && err == nil; index++ {
+			err = r.removeUnchanged(path.Join(filePath, entries[index].Name()), runTime)
 		}
+	}
+	if err == nil && (info.IsDir() || !getChangeTime(info).After(runTime) || r.writes.hasInstalled(filePath, info)) {
+		err = os.Remove(filePath)
+	}
+	// ErrExist stands for a directory that is not empty.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+		return nil
 	}
 	return err
 }
 
-func (c *stagedChange) installEntry(modified time.Time) error {
-	mode := fs.FileMode(c.Permissions).Perm()
+func (c *stagedChange) installEntry() error {
+	mode, modified := fs.FileMode(c.Permissions).Perm(), time.Unix(0, c.ModifiedNs)
 	switch c.Kind {
 	case pb.FileKind_FILE_KIND_DIRECTORY:
 		if err := os.Mkdir(c.Path, mode); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		return nil
+		return os.Chmod(c.Path, mode)
 	case pb.FileKind_FILE_KIND_REGULAR:
 		if err := cmp.Or(os.Chmod(c.stagingPath, mode), os.Chtimes(c.stagingPath, modified, modified)); err != nil {
 			return err

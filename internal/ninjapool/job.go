@@ -55,7 +55,7 @@ type jobRun struct {
 	node               string
 	startTime, endTime time.Duration
 
-	// outputTime is the outputClock at which the outputs last changed after the dependents had been released.
+	// outputTime is the clock of writeTable at which the outputs last changed after the dependents had been released.
 	outputTime atomic.Uint64
 	// outputSize is that of the outputs that are accepted and not yet installed.
 	outputSize atomic.Int64

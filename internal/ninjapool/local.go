@@ -33,7 +33,7 @@ func (r *jobRun) runInLocalSlot(ctx context.Context, run func() (*ninjabuild.Res
 		r.files.MarkInstalled(r.resolvePath(output))
 	}
 	if r.isReleased {
-		r.outputTime.Store(r.outputClock.Add(1))
+		r.outputTime.Store(r.writes.advanceClock())
 	}
 	return result, err
 }

@@ -74,5 +74,5 @@ func (r *jobRun) hasCloserInputs() bool {
 			inputSize += info.Size()
 		}
 	}
-	return inputSize >= max(largeInputSize, r.pendingSize.Load())
+	return inputSize >= max(largeInputSize, r.writes.getPendingSize())
 }

@@ -42,10 +42,12 @@ type remoteRun struct {
 	cpuCount int
 	// forceReason, if set, bypasses the cache.
 	forceReason string
-	// beginTime is the outputClock when fileJob began.
-	beginTime uint64
-	// pending is the verification whose changes count as present, or nil.
-	pending *userfiles.Verification
+	// beginTime and hintTime are the clock of writeTable when fileJob began, and before its last hints. runTime is the file system's
+	// clock before those hints.
+	beginTime, hintTime uint64
+	runTime             time.Time
+	// accepted is nil unless the changes of a run count as present.
+	accepted *acceptance
 }
 
 // runRemotely returns no result, and sets localReason, if the job must run on the client.
@@ -54,7 +56,7 @@ func (r *jobRun) runRemotely(ctx context.Context) (*ninjabuild.Result, error) {
 	if r.config.IgnoresCache {
 		run.forceReason = "--no-cache is set"
 	}
-	defer run.dropOutputs()
+	defer run.settleOutputs(false)
 	for runCount := 1; ; runCount++ {
 		result, err := run.runAndInstall(ctx)
 		repetition, isRepetition := errors.AsType[*repetitionError](err)
@@ -104,7 +106,10 @@ func (r *remoteRun) runAndInstall(ctx context.Context) (*ninjabuild.Result, erro
 	if err != nil {
 		return nil, err
 	}
-	r.acceptOutputs(verification)
+	if err := r.acceptOutputs(verification); err != nil {
+		return nil, err
+	}
+	verification = r.accepted.verification
 	staged, err := r.stageChanges(ctx, verification.Changes)
 	defer staged.removeFiles()
 	switch {
@@ -116,32 +121,43 @@ func (r *remoteRun) runAndInstall(ctx context.Context) (*ninjabuild.Result, erro
 	case err != nil:
 		return nil, newObstacle("its outputs cannot be downloaded: %v", err)
 	}
-	if err := r.job.WaitForPrerequisites(ctx); err != nil {
+	if err := r.waitForTurn(ctx); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(r.listPrerequisites(), func(other *jobRun) bool { return other.outputTime.Load() > r.beginTime }) {
-		r.dropOutputs()
-		r.fileJob = nil
-		return nil, &repetitionError{"an edge that it needs has run again"}
-	}
-	if gateErr := r.RunEffect(ctx, func() { err = r.installChanges(staged, verification.Time) }); gateErr != nil {
+	if gateErr := r.RunEffect(ctx, func() { err = r.installChanges(staged, r.runTime) }); gateErr != nil {
 		return nil, gateErr
 	} else if err != nil {
 		return nil, newObstacle("%v", err)
 	}
-	for _, change := range verification.Changes {
-		r.files.MarkInstalled(change.Path)
-	}
-	r.pending = nil
+	r.settleOutputs(true)
 	result.InputTime = verification.Time
 	result.UsedPaths, result.ListedPaths, result.MissedPaths = listInputs(verification), verification.ListedPaths, verification.MissedPaths
 	return result, nil
 }
 
+// waitForTurn returns nil once all that the accepted run was built on is on the disk.
+func (r *remoteRun) waitForTurn(ctx context.Context) error {
+	if err := r.job.WaitForPrerequisites(ctx); err != nil {
+		return err
+	}
+	isValid, err := r.accepted.waitForPredecessors(ctx)
+	if err == nil && (!isValid || slices.ContainsFunc(r.listPrerequisites(), func(other *jobRun) bool { return other.outputTime.Load() > r.beginTime })) {
+		return r.beginAgain("an edge that it needs has run again")
+	}
+	return err
+}
+
+// beginAgain discards all earlier runs, and returns the error that repeats the job.
+func (r *remoteRun) beginAgain(reason string) error {
+	r.settleOutputs(false)
+	r.fileJob = nil
+	return &repetitionError{reason}
+}
+
 // runAndVerify returns a successful run whose result is that of the user's machine.
 func (r *remoteRun) runAndVerify(ctx context.Context) (*ninjabuild.Result, *userfiles.Verification, error) {
 	if r.fileJob == nil {
-		r.beginTime = r.outputClock.Load()
+		r.beginTime = r.writes.readClock()
 		r.fileJob = r.files.BeginJob(r.config)
 	}
 	call, err := r.runCommand(ctx)
@@ -157,12 +173,8 @@ func (r *remoteRun) runAndVerify(ctx context.Context) (*ninjabuild.Result, *user
 	case verification.ChangedPath != "":
 		return nil, nil, &repetitionError{verification.ChangedPath + " differs on this machine"}
 	case verification.LostPath != "":
-		if err := r.waitForPrerequisites(ctx); err != nil {
-			return nil, nil, err
-		}
-		r.dropOutputs()
-		r.fileJob = nil
-		return nil, nil, &repetitionError{verification.LostPath + " was lost"}
+		repetition := r.beginAgain(verification.LostPath + " was lost")
+		return nil, nil, cmp.Or(r.waitForPrerequisites(ctx), repetition)
 	case exitCode != 0:
 		// Only the user's machine can tell whether the node was the cause, and leave the files that Ninja would.
 		return nil, nil, newObstacle("it exited with code %d on %s", exitCode, call.Node)
@@ -196,6 +208,7 @@ func (r *remoteRun) runCommand(ctx context.Context) (*threadCall, error) {
 		}
 	}
 	for {
+		r.hintTime, r.runTime = r.writes.readClock(), r.plan.ReadFileClock()
 		hints, err := r.fileJob.EncodeHints()
 		if err != nil {
 			return nil, newObstacle("%v", err)
@@ -222,43 +235,39 @@ func (r *remoteRun) runCommand(ctx context.Context) (*threadCall, error) {
 
 // acceptOutputs makes the changes of verification count as present. If they only replace lost copies, whatever has been built
 // on those remains valid.
-func (r *remoteRun) acceptOutputs(verification *userfiles.Verification) {
-	if r.pending != nil && slices.EqualFunc(r.pending.Changes, verification.Changes, isSameChange) {
-		verification.Time = r.pending.Time
-	} else {
-		r.dropOutputs()
-		if r.isReleased {
-			defer func() { r.outputTime.Store(r.outputClock.Add(1)) }()
+func (r *remoteRun) acceptOutputs(verification *userfiles.Verification) (err error) {
+	if r.accepted != nil && r.writes.replaceCopies(r.accepted, verification) {
+		return nil
+	}
+	r.settleOutputs(false)
+	// The time of the verification only follows the inputs that the command has used.
+	if verification.Time.Before(r.runTime) {
+		verification.Time = r.runTime
+	}
+	for _, change := range verification.Changes {
+		if change.Kind == pb.FileKind_FILE_KIND_REGULAR {
+			change.ModifiedNs = verification.Time.UnixNano() + int64(change.TimeRank)
 		}
 	}
-	r.pending = verification
-	r.files.AddPendingOutputs(verification)
-	var size int64
-	for _, change := range verification.Changes {
-		size += change.Artifact.GetSize()
+	if r.accepted, err = r.writes.acceptRun(verification, r.hintTime, r.isReleased); err != nil {
+		return err
 	}
-	r.setOutputSize(size)
-	if !r.isReleased {
+	if r.outputSize.Store(r.accepted.size); r.isReleased {
+		r.outputTime.Store(r.accepted.time)
+	} else {
 		r.isReleased = true
 		r.job.ReleaseDependents()
 	}
+	return nil
 }
 
-func (r *remoteRun) dropOutputs() {
-	if r.pending != nil {
-		for _, change := range r.pending.Changes {
-			r.files.DropPendingOutput(change.Path)
-		}
+// settleOutputs does nothing unless a run is accepted.
+func (r *remoteRun) settleOutputs(isInstalled bool) {
+	if r.accepted != nil {
+		r.writes.settleRun(r.accepted, isInstalled)
 	}
-	r.pending = nil
-	r.setOutputSize(0)
-}
-
-func (r *remoteRun) setOutputSize(size int64) { r.pendingSize.Add(size - r.outputSize.Swap(size)) }
-
-func isSameChange(a, b *pb.FileFact) bool {
-	return a.Path == b.Path && a.Kind == b.Kind && a.Permissions == b.Permissions && a.Text == b.Text &&
-		slices.Equal(a.Artifact.GetDigest(), b.Artifact.GetDigest()) && slices.Equal(a.Content, b.Content)
+	r.accepted = nil
+	r.outputSize.Store(0)
 }
 
 // listInputs returns the paths that a run has used, and has neither written nor removed.

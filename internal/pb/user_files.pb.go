@@ -159,7 +159,11 @@ type FileFact struct {
 	Artifact       *ArtifactRef `protobuf:"bytes,11,opt,name=artifact,proto3" json:"artifact,omitempty"`
 	ArtifactOffset uint32       `protobuf:"varint,12,opt,name=artifact_offset,json=artifactOffset,proto3" json:"artifact_offset,omitempty"`
 	// If set, the content itself.
-	Content       []byte `protobuf:"bytes,13,opt,name=content,proto3,oneof" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,13,opt,name=content,proto3,oneof" json:"content,omitempty"`
+	// The next two describe a change. is_update is set if the command has read the path or appended to it before it replaced it.
+	IsUpdate bool `protobuf:"varint,14,opt,name=is_update,json=isUpdate,proto3" json:"is_update,omitempty"`
+	// For a regular file, the number of distinct earlier modification times among the files that the command has written.
+	TimeRank      uint32 `protobuf:"varint,15,opt,name=time_rank,json=timeRank,proto3" json:"time_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +280,20 @@ func (x *FileFact) GetContent() []byte {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *FileFact) GetIsUpdate() bool {
+	if x != nil {
+		return x.IsUpdate
+	}
+	return false
+}
+
+func (x *FileFact) GetTimeRank() uint32 {
+	if x != nil {
+		return x.TimeRank
+	}
+	return 0
 }
 
 type DirectoryEntry struct {
@@ -1058,7 +1076,7 @@ var File_allstop_v1_user_files_proto protoreflect.FileDescriptor
 const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\n" +
 	"\x1ballstop/v1/user_files.proto\x12\n" +
-	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\x98\x03\n" +
+	"allstop.v1\x1a\x1callstop/v1/interpreter.proto\"\xd2\x03\n" +
 	"\bFileFact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12(\n" +
@@ -1073,7 +1091,9 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	" \x03(\v2\x1a.allstop.v1.DirectoryEntryR\aentries\x123\n" +
 	"\bartifact\x18\v \x01(\v2\x17.allstop.v1.ArtifactRefR\bartifact\x12'\n" +
 	"\x0fartifact_offset\x18\f \x01(\rR\x0eartifactOffset\x12\x1d\n" +
-	"\acontent\x18\r \x01(\fH\x00R\acontent\x88\x01\x01B\n" +
+	"\acontent\x18\r \x01(\fH\x00R\acontent\x88\x01\x01\x12\x1b\n" +
+	"\tis_update\x18\x0e \x01(\bR\bisUpdate\x12\x1b\n" +
+	"\ttime_rank\x18\x0f \x01(\rR\btimeRankB\n" +
 	"\n" +
 	"\b_content\"N\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +

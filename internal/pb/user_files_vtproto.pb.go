@@ -34,6 +34,8 @@ func (m *FileFact) CloneVT() *FileFact {
 	r.Text = m.Text
 	r.Artifact = m.Artifact.CloneVT()
 	r.ArtifactOffset = m.ArtifactOffset
+	r.IsUpdate = m.IsUpdate
+	r.TimeRank = m.TimeRank
 	if rhs := m.Proof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -398,6 +400,12 @@ func (this *FileFact) EqualVT(that *FileFact) bool {
 		return false
 	}
 	if p, q := this.Content, that.Content; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
+		return false
+	}
+	if this.IsUpdate != that.IsUpdate {
+		return false
+	}
+	if this.TimeRank != that.TimeRank {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -867,6 +875,21 @@ func (m *FileFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeRank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeRank))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.IsUpdate {
+		i--
+		if m.IsUpdate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Content != nil {
 		i -= len(m.Content)
@@ -1719,6 +1742,12 @@ func (m *FileFact) SizeVT() (n int) {
 		l = len(m.Content)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsUpdate {
+		n += 2
+	}
+	if m.TimeRank != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeRank))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2367,6 +2396,45 @@ func (m *FileFact) UnmarshalVT(dAtA []byte) error {
 				m.Content = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUpdate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUpdate = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeRank", wireType)
+			}
+			m.TimeRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeRank |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

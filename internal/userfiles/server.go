@@ -6,6 +6,7 @@
 package userfiles
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -147,12 +148,12 @@ func resolveDirectory(directory string) string {
 	return resolved
 }
 
-// AddPendingOutputs makes the Changes of an accepted verification count as present, with its Time as their modification time.
+// AddPendingOutputs makes the Changes of an accepted verification count as present, with its Time as the modification time of those that have none.
 func (s *Server) AddPendingOutputs(verification *Verification) {
 	for _, change := range verification.Changes {
 		node, fact := s.findNode(change.Path), change.CloneVT()
 		if fact.Kind == pb.FileKind_FILE_KIND_REGULAR {
-			fact.ModifiedNs = verification.Time.UnixNano()
+			fact.ModifiedNs = cmp.Or(fact.ModifiedNs, verification.Time.UnixNano())
 		}
 		if fact.Content != nil {
 			hasher := facts.NewHasher()

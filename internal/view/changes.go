@@ -2,6 +2,7 @@ package view
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -41,7 +42,7 @@ func (s *Session) ScanChanges(handleFile FileHandler) ([]*pb.FileFact, error) {
 	scanner := &changeScanner{upper: upper, handleFile: handleFile}
 	if s.tree == nil {
 		err := scanner.scanDirectory(".", "", s.top, false)
-		return scanner.changes, err
+		return scanner.changes, cmp.Or(err, s.describeWrites(scanner.changes))
 	}
 	for index, root := range s.tree.Roots {
 		if _, err := upper.Lstat(strconv.Itoa(index)); errors.Is(err, fs.ErrNotExist) {
@@ -120,7 +121,7 @@ func (c *changeScanner) addChange(layerPath, path string, child fs.DirEntry, pre
 			return err
 		}
 		defer file.Close()
-		change.Kind, change.Size = pb.FileKind_FILE_KIND_REGULAR, info.Size()
+		change.Kind, change.Size, change.ModifiedNs = pb.FileKind_FILE_KIND_REGULAR, info.Size(), info.ModTime().UnixNano()
 		if err := c.handleFile(change, file); err != nil || isUnmodifiedCopy(previous, change, info) {
 			return err
 		}

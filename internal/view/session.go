@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -42,6 +43,7 @@ type Session struct {
 	// directory holds the upper layer. It is empty without a source.
 	directory string
 	isClosed  atomic.Bool
+	startTime time.Time
 
 	mutex sync.Mutex
 	// layer is nil without a source, and if the session only replays a trace.
@@ -65,7 +67,7 @@ type Session struct {
 }
 
 func (s *Store) newSession(ctx context.Context) *Session {
-	session := &Session{store: s, directories: map[string]*entry{}, top: &entry{zone: zoneAncestor, isDirectory: true}}
+	session := &Session{store: s, startTime: time.Now(), directories: map[string]*entry{}, top: &entry{zone: zoneAncestor, isDirectory: true}}
 	session.ctx, session.cancel = context.WithCancel(ctx)
 	session.top.parent = session.top
 	return session

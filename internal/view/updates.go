@@ -1,6 +1,10 @@
 package view
 
 import (
+	"fmt"
+	"slices"
+	"time"
+
 	"allstop/internal/intercept"
 	"allstop/internal/pb"
 )
@@ -48,4 +52,30 @@ func (s *Session) ListUpdates(changes []*pb.TreeEntry) (updates []*pb.FileUpdate
 		updates = append(updates, update)
 	}
 	return updates
+}
+
+// describeWrites sets the fields that let a client merge changes with those of others, and replaces their times by ranks. It fails
+// if the command has set a time, which may derive from that of an input and so cannot be cached. It needs the lock of s.
+func (s *Session) describeWrites(changes []*pb.FileFact) (err error) {
+	// The times of files lag behind the clock by up to a tick.
+	const tick = 20 * time.Millisecond
+	var times []int64
+	for _, change := range changes {
+		e := s.findEntry(change.Path)
+		change.IsUpdate = e != nil && (e.contentUse == contentAppended || e.contentUse == contentRead)
+		if change.Kind != pb.FileKind_FILE_KIND_REGULAR {
+			continue
+		}
+		times = append(times, change.ModifiedNs)
+		if modified := time.Unix(0, change.ModifiedNs); modified.Before(s.startTime.Add(-tick)) || modified.After(time.Now()) {
+			err = fmt.Errorf("it has given %q a modification time other than the present", change.Path)
+		}
+	}
+	slices.Sort(times)
+	times = slices.Compact(times)
+	for _, change := range changes {
+		rank, _ := slices.BinarySearch(times, change.ModifiedNs)
+		change.ModifiedNs, change.TimeRank = 0, uint32(rank)
+	}
+	return err
 }

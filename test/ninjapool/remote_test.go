@@ -19,7 +19,7 @@ func TestRemoteEdges(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *harness.Cluster){
 		"compilation": testCompilation, "failure on the pool only": testFailureOnThePoolOnly, "failure": testRemoteFailure,
 		"many failures": testManyFailures, "file created meanwhile": testFileCreatedMeanwhile, "source edited meanwhile": testSourceEditedMeanwhile,
-		"side effects": testSideEffects, "labels": testLabels, "summary": testSummary, "interrupt": testInterrupt, "kill": testKill,
+		"shared files": testSharedFiles, "side effects": testSideEffects, "labels": testLabels, "summary": testSummary, "interrupt": testInterrupt, "kill": testKill,
 	})
 }
 
@@ -127,10 +127,10 @@ func testManyFailures(t *testing.T, cluster *harness.Cluster) {
 const slowManifest = "build a: run ../source\n  script = ../a.tool\nbuild trigger: run\n  script = sleep 1; $edit; touch trigger\n"
 
 func testFileCreatedMeanwhile(t *testing.T, cluster *harness.Cluster) {
-	p := newProject(t, cluster, slowManifest, map[string]string{"source": "", "a.tool": `echo default >side; [ "$IS_CLIENT" ] && echo merged >>side || sleep 3; touch a`})
+	p := newProject(t, cluster, slowManifest, map[string]string{"source": "", "a.tool": `echo appended >>side; [ "$IS_CLIENT" ] || sleep 3; touch a`})
 	p.writeFile("out/build.ninja", "edit = echo user >side\n"+p.readFile("out/build.ninja"))
 	p.requireRuns(map[string]string{"a": "client", "trigger": "client"})
-	require.Equal(t, "default\nmerged\n", p.readFile("out/side"))
+	require.Equal(t, "user\nappended\n", p.readFile("out/side"))
 }
 
 func testSourceEditedMeanwhile(t *testing.T, cluster *harness.Cluster) {
@@ -141,6 +141,24 @@ func testSourceEditedMeanwhile(t *testing.T, cluster *harness.Cluster) {
 	p.runNinja().RequireSuccess(t)
 	require.Equal(t, "new\n", p.readFile("out/a"))
 	p.requireNoWork()
+}
+
+func testSharedFiles(t *testing.T, cluster *harness.Cluster) {
+	const edgeCount = 10
+	// The second edge starts before the first is installed, and replaces one of its files.
+	manifest := "build first: run\n  script = ../last.tool first\nbuild second: run first\n  script = ../last.tool second\n"
+	var expected []string
+	for index := range edgeCount {
+		manifest, expected = manifest+fmt.Sprintf("build %d: run\n  script = ../log.tool %[1]d\n", index), append(expected, fmt.Sprint(index))
+	}
+	p := newProject(t, cluster, manifest, map[string]string{
+		"log.tool": "echo $1 >>log; head -c $((9 - $1))M /dev/urandom >$1", "last.tool": "echo $1 >last; head -c 20M /dev/urandom >$1",
+	})
+	result := p.runNinja()
+	result.RequireSuccess(t)
+	require.ElementsMatch(t, expected, strings.Fields(p.readFile("out/log")), result.Stderr)
+	require.Equal(t, "second\n", p.readFile("out/last"))
+	require.NotContains(t, result.Stderr, "second: it runs on this machine")
 }
 
 func testSideEffects(t *testing.T, cluster *harness.Cluster) {

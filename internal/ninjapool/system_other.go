@@ -8,3 +8,5 @@ import (
 )
 
 func getChangeTime(info fs.FileInfo) time.Time { return info.ModTime() }
+
+func countLinks(fs.FileInfo) int { return 1 }
