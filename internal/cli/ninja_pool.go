@@ -12,8 +12,8 @@ import (
 	"allstop/internal/client"
 	"allstop/internal/debugger"
 	"allstop/internal/ninjabuild"
-	"allstop/internal/ninjapool"
 	"allstop/internal/pb"
+	"allstop/internal/poolexecutor"
 	"allstop/internal/remotecommand"
 	"allstop/internal/safetext"
 	"allstop/internal/trace"
@@ -36,7 +36,7 @@ func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (n
 	var pool *client.Client
 	closePool, stopWatching := func() {}, func() {}
 	defer func() { closePool() }()
-	executor := ninjapool.NewExecutor(options, ninjapool.Config{
+	executor := poolexecutor.NewExecutor(options, poolexecutor.Config{
 		Options: &pb.BuildOptions{MaxNodes: flags.maxNodeCount}, Labels: flags.labels, RemotePatterns: flags.remotePatterns,
 		Workspaces: flags.workspaces, IgnoresCache: flags.ignoresCache, CapturesConsole: flags.isBackgroundCopy, LogsOutput: true,
 		OpenPool: func(ctx context.Context) (*client.Client, error) {
@@ -60,7 +60,7 @@ func (app *application) runNinjaBuild(ctx context.Context, flags *ninjaFlags) (n
 	if status != nil && isVerbose {
 		app.printNinjaSummary(status, executor.GetSummary())
 	}
-	if errors.Is(err, ninjapool.ErrBuildEnded) && status.GetState() == pb.BuildState_BUILD_STATE_FAILED {
+	if errors.Is(err, poolexecutor.ErrBuildEnded) && status.GetState() == pb.BuildState_BUILD_STATE_FAILED {
 		err = withExitCode(exitBuildFailed, fmt.Errorf("%w: %s", err, status.End.GetError()))
 	}
 	return summary, status, err
@@ -85,7 +85,7 @@ func (app *application) watchConditions(ctx context.Context, pool *client.Client
 	}
 }
 
-func (app *application) printNinjaSummary(status *pb.BuildStatus, summary ninjapool.Summary) {
+func (app *application) printNinjaSummary(status *pb.BuildStatus, summary poolexecutor.Summary) {
 	if status.End == nil {
 		return
 	}
@@ -100,7 +100,7 @@ func (app *application) printNinjaSummary(status *pb.BuildStatus, summary ninjap
 }
 
 // describeLocalPrograms names the programs that have taken the most time on the client, and the lines that would move them to the pool.
-func describeLocalPrograms(buildID string, programs []ninjapool.LocalProgram) string {
+func describeLocalPrograms(buildID string, programs []poolexecutor.LocalProgram) string {
 	var rows, patterns []string
 	for _, program := range programs[:min(len(programs), shownProgramCount)] {
 		if program.Duration < minShownLocalDuration {

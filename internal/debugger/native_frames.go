@@ -9,8 +9,8 @@ import (
 	"strings"
 	"sync"
 
-	"allstop/internal/native"
 	"allstop/internal/ids"
+	"allstop/internal/native"
 	"allstop/internal/pb"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"allstop/internal/client"
 	"allstop/internal/ninjabuild"
-	"allstop/internal/ninjapool"
 	"allstop/internal/pb"
+	"allstop/internal/poolexecutor"
 )
 
 // announcementWriter passes status lines and the output of commands to the user.
@@ -40,7 +40,7 @@ func (s *Session) submitNinjaBuild(ctx context.Context, submission client.Submis
 	buildCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
 	submitted, finished := make(chan struct{}), make(chan struct{})
-	executor := ninjapool.NewExecutor(options, ninjapool.Config{
+	executor := poolexecutor.NewExecutor(options, poolexecutor.Config{
 		OpenPool: func(context.Context) (*client.Client, error) { return pool, nil },
 		Options:  buildOptions, IsLocalOnly: submission.IsPoolTemporary, CapturesConsole: true,
 		OnSubmit: func(status *pb.BuildStatus, program *pb.Program) error {
@@ -69,7 +69,7 @@ func (s *Session) submitNinjaBuild(ctx context.Context, submission client.Submis
 	return func(event Event) {
 		if event.Kind == EventEnded {
 			<-finished
-			if _, isFailure := errors.AsType[*ninjabuild.FailureError](buildErr); buildErr != nil && !isFailure && !errors.Is(buildErr, ninjapool.ErrBuildEnded) {
+			if _, isFailure := errors.AsType[*ninjabuild.FailureError](buildErr); buildErr != nil && !isFailure && !errors.Is(buildErr, poolexecutor.ErrBuildEnded) {
 				handle(Event{Kind: EventNotice, Text: "ninja: build stopped: " + buildErr.Error()})
 			}
 		}

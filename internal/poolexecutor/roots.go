@@ -1,4 +1,4 @@
-package ninjapool
+package poolexecutor
 
 import (
 	"fmt"
@@ -38,12 +38,14 @@ func findRoots(plan *ninjabuild.Plan, addedDirectories []string) ([]string, erro
 		roots = append(roots, absolute)
 	}
 	tops, parent := map[string]string{}, path.Dir(plan.Directory)
-	for directory := range listSourceDirectories(plan.Graph) {
-		directory = ninja.ResolvePath(plan.Directory, directory)
+	for directory, hasSource := range listInputDirectories(plan.Graph) {
+		if directory = ninja.ResolvePath(plan.Directory, directory); isSystemDirectory(directory) {
+			continue
+		}
 		top := findTopDirectory(directory, tops)
 		switch {
 		case top != "":
-		case filetree.IsWithin(directory, plan.Directory), isSharedDirectory(directory), isSystemDirectory(directory):
+		case !hasSource, filetree.IsWithin(directory, plan.Directory), isSharedDirectory(directory):
 			continue
 		case filetree.IsWithin(directory, parent) && !isSharedDirectory(parent):
 			top = parent
@@ -68,14 +70,18 @@ func isSystemDirectory(directory string) bool {
 		func(system string) bool { return filetree.IsWithin(directory, system) })
 }
 
-// listSourceDirectories returns the directories of the explicit inputs that no edge generates, as the manifest spells them.
-func listSourceDirectories(graph *ninja.Graph) map[string]bool {
+// listInputDirectories returns the directories of the explicit inputs and of the generator's inputs, as the manifest spells them.
+// The value is true for the directory of an explicit input that no edge generates.
+func listInputDirectories(graph *ninja.Graph) map[string]bool {
 	directories := map[string]bool{}
 	for _, edge := range graph.Edges {
-		for _, input := range edge.Inputs {
-			if input.Producer == nil && !edge.IsPhony() && !edge.HasVariable("generator") {
-				directory, _ := path.Split(input.Path)
-				directories[directory] = true
+		inputs, isGenerator := edge.Inputs, !edge.IsPhony() && edge.HasVariable("generator")
+		if isGenerator {
+			inputs = slices.Concat(inputs, edge.ImplicitInputs)
+		}
+		for _, input := range inputs {
+			if directory, _ := path.Split(input.Path); isGenerator || input.Producer == nil && !edge.IsPhony() {
+				directories[directory] = directories[directory] || !isGenerator
 			}
 		}
 	}

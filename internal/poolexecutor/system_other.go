@@ -1,6 +1,6 @@
 //go:build !linux
 
-package ninjapool
+package poolexecutor
 
 import (
 	"io/fs"

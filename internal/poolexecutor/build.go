@@ -1,4 +1,4 @@
-package ninjapool
+package poolexecutor
 
 import (
 	"cmp"
@@ -32,11 +32,11 @@ import (
 	"allstop/internal/userfiles"
 )
 
-//go:embed ninja.star
+//go:embed threads.star
 var programSource []byte
 
 const (
-	programFile = "ninja.star"
+	programFile = "threads.star"
 	// stateDirectory is in the build directory.
 	stateDirectory = ".allstop"
 	// killTimeout bounds the wait for the pool to end an interrupted build. It ends a build whose client has gone in any case.

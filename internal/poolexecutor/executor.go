@@ -1,10 +1,10 @@
-// Package ninjapool runs the plan of a Ninja build as one build on the pool, in which every edge is a thread.
+// Package poolexecutor runs the plan of a Ninja build as one build on the pool, in which every edge is a thread.
 //
-// The client stays in charge: ninjabuild decides what runs, and ninja.star only spawns what this package hands it. An understood
+// The client stays in charge: ninjabuild decides what runs, and threads.star only spawns what this package hands it. An understood
 // command runs on its thread's node. The client accepts its result if all that it used is the same on the user's machine, releases
 // its dependents at once, and installs its outputs after those of its prerequisites. Every other command runs on the client,
 // and so does any that the pool cannot complete. journal/ninja-pool.md has the reasons.
-package ninjapool
+package poolexecutor
 
 import (
 	"context"

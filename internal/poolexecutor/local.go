@@ -1,4 +1,4 @@
-package ninjapool
+package poolexecutor
 
 import (
 	"context"
