@@ -24,7 +24,7 @@ func (t *Table) OpenView(encodedHints []byte) (*View, error) {
 	if err := DecodeMessage(encodedHints, v.Hints); err != nil {
 		return nil, err
 	}
-	v.hinted.addAnswer(&pb.FileAnswer{Facts: v.Hints.Facts})
+	v.hinted.addAnswer(&pb.FileAnswer{Facts: v.Hints.Facts, Filters: v.Hints.Filters})
 	t.applyInvalidations(v.Hints.Invalidations)
 	return v, nil
 }

@@ -473,7 +473,9 @@ type FileHints struct {
 	IsRelocatable    bool     `protobuf:"varint,8,opt,name=is_relocatable,json=isRelocatable,proto3" json:"is_relocatable,omitempty"`
 	PreprocessorArgv []string `protobuf:"bytes,9,rep,name=preprocessor_argv,json=preprocessorArgv,proto3" json:"preprocessor_argv,omitempty"`
 	// A hash of the content of the declared inputs, which selects among the entries of the cache.
-	InputHash     uint64 `protobuf:"fixed64,10,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
+	InputHash uint64 `protobuf:"fixed64,10,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
+	// That of the directory of a compilation's source, in which the compiler looks first.
+	Filters       []*NameFilter `protobuf:"bytes,11,rep,name=filters,proto3" json:"filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,13 @@ func (x *FileHints) GetInputHash() uint64 {
 		return x.InputHash
 	}
 	return 0
+}
+
+func (x *FileHints) GetFilters() []*NameFilter {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
 }
 
 // FileQuery goes from a node to the coordinator, and on to the client unless the coordinator has the answer.
@@ -1105,7 +1114,7 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"H\n" +
 	"\rInvalidations\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12!\n" +
-	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xf5\x02\n" +
+	"\frecent_paths\x18\x02 \x03(\tR\vrecentPaths\"\xa7\x03\n" +
 	"\tFileHints\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05umask\x18\x02 \x01(\rR\x05umask\x12*\n" +
@@ -1118,7 +1127,8 @@ const file_allstop_v1_user_files_proto_rawDesc = "" +
 	"\x11preprocessor_argv\x18\t \x03(\tR\x10preprocessorArgv\x12\x1d\n" +
 	"\n" +
 	"input_hash\x18\n" +
-	" \x01(\x06R\tinputHash\"\xd0\x02\n" +
+	" \x01(\x06R\tinputHash\x120\n" +
+	"\afilters\x18\v \x03(\v2\x16.allstop.v1.NameFilterR\afilters\"\xd0\x02\n" +
 	"\tFileQuery\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.allstop.v1.FileQueryKindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -1215,18 +1225,19 @@ var file_allstop_v1_user_files_proto_depIdxs = []int32{
 	0,  // 3: allstop.v1.DirectoryEntry.kind:type_name -> allstop.v1.FileKind
 	2,  // 4: allstop.v1.FileHints.facts:type_name -> allstop.v1.FileFact
 	5,  // 5: allstop.v1.FileHints.invalidations:type_name -> allstop.v1.Invalidations
-	1,  // 6: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
-	13, // 7: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
-	2,  // 8: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
-	4,  // 9: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
-	2,  // 10: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
-	12, // 11: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
-	13, // 12: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 6: allstop.v1.FileHints.filters:type_name -> allstop.v1.NameFilter
+	1,  // 7: allstop.v1.FileQuery.kind:type_name -> allstop.v1.FileQueryKind
+	13, // 8: allstop.v1.FileQuery.lost_artifact:type_name -> allstop.v1.ArtifactRef
+	2,  // 9: allstop.v1.FileAnswer.facts:type_name -> allstop.v1.FileFact
+	4,  // 10: allstop.v1.FileAnswer.filters:type_name -> allstop.v1.NameFilter
+	2,  // 11: allstop.v1.FileReport.changes:type_name -> allstop.v1.FileFact
+	12, // 12: allstop.v1.FileState.files:type_name -> allstop.v1.HashedFile
+	13, // 13: allstop.v1.HashedFile.artifact:type_name -> allstop.v1.ArtifactRef
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_allstop_v1_user_files_proto_init() }

@@ -21,6 +21,8 @@ const (
 	maxSiblingSize = 256 << 10
 	// maxSiblingCount excludes groups of which a command is likely to use a small part.
 	maxSiblingCount = 512
+	// maxRememberedFactCount bounds the first answer, which every node gets, to about 150 KB.
+	maxRememberedFactCount = 4096
 )
 
 // answer collects facts that have been true since startTime.
@@ -30,8 +32,8 @@ type answer struct {
 	startTime monotonicTime
 	// isPrivate is set if no cache will keep the answer.
 	isPrivate bool
-	// isAdded holds the nodes whose fact is in message, and isFiltered those whose filter is.
-	isAdded, isFiltered map[*pathNode]bool
+	// isAdded holds the nodes whose fact is in message, isFiltered those whose filter is, and isGrouped those whose siblings are.
+	isAdded, isFiltered, isGrouped map[*pathNode]bool
 }
 
 // AnswerQuery answers a query of a node.
@@ -40,7 +42,7 @@ func (s *Server) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, error
 	if err := query.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("decode a query: %w", err)
 	}
-	a := &answer{Server: s, isPrivate: query.IsPrivate, isAdded: map[*pathNode]bool{}, isFiltered: map[*pathNode]bool{}}
+	a := &answer{Server: s, isPrivate: query.IsPrivate, isAdded: map[*pathNode]bool{}, isFiltered: map[*pathNode]bool{}, isGrouped: map[*pathNode]bool{}}
 	a.message.InvalidationCount, a.startTime = s.getInvalidations().Count, readClock()
 	node := s.findNode(query.Path)
 	if node.path != query.Path {
@@ -61,6 +63,7 @@ func (s *Server) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, error
 	return facts.EncodeMessage(&a.message), nil
 }
 
+// addRememberedFacts adds what the first jobs have named, and what the nodes of earlier builds have asked for.
 func (a *answer) addRememberedFacts() {
 	var nodes []*pathNode
 	for _, name := range a.state.listQueriedPaths() {
@@ -69,10 +72,15 @@ func (a *answer) addRememberedFacts() {
 		}
 	}
 	a.observeNodes(nodes)
+	for _, name := range a.policy.listFirstDirectories() {
+		a.walkPath(a.top, name, a.startTime, a.addNode)
+	}
 	for _, node := range nodes {
 		// A remembered path may be below what is a link now.
-		if a.observeNode(node.parent, a.startTime).Kind == pb.FileKind_FILE_KIND_DIRECTORY {
-			a.addNode(node, a.observeNode(node, a.startTime))
+		if a.observeNode(node.parent, a.startTime).Kind == pb.FileKind_FILE_KIND_DIRECTORY && len(a.message.Facts) < maxRememberedFactCount {
+			fact := a.observeNode(node, a.startTime)
+			a.addNode(node, fact)
+			a.addSiblings(node, fact)
 		}
 	}
 }
@@ -96,13 +104,18 @@ func (a *answer) addLookup(node *pathNode, remainingPath string) {
 		return
 	}
 	a.addNode(node, a.observeNode(node, a.startTime))
-	last, fact := a.walkPath(node.parent, node.getName()+"/"+remainingPath, a.startTime, a.addNode)
-	if !isSibling(fact) {
+	a.addSiblings(a.walkPath(node.parent, node.getName()+"/"+remainingPath, a.startTime, a.addNode))
+}
+
+// addSiblings does nothing if fact is nil.
+func (a *answer) addSiblings(node *pathNode, fact *pb.FileFact) {
+	if !isSibling(fact) || a.isGrouped[node] {
 		return
 	}
-	siblings := a.listSiblings(last)
+	siblings := a.listSiblings(node)
 	a.observeNodes(siblings)
 	for _, sibling := range siblings {
+		a.isGrouped[sibling] = true
 		if fact := a.observeNode(sibling, a.startTime); isSibling(fact) {
 			a.addFact(sibling, fact)
 		}
@@ -147,30 +160,39 @@ func (n *pathNode) locateFact(fact *pb.FileFact) *pb.FileFact {
 }
 
 func (a *answer) addFilter(directory *pathNode) {
-	access := directory.getAccess()
-	if a.isFiltered[directory] || access == nil || !access.isRevealed && !access.isPublic {
+	if a.isFiltered[directory] {
 		return
 	}
 	a.isFiltered[directory] = true
-	filter := &pb.NameFilter{Directory: directory.path}
-	for _, child := range directory.children.Range {
-		if child := child.(*pathNode); child.isExpected.Load() || child.isOutput.Load() {
-			if filter.Hashes = append(filter.Hashes, facts.HashName(child.getName())); len(filter.Hashes) > maxFilterNameCount {
-				return
-			}
-		}
+	if filter := directory.createFilter(maxFilterNameCount); filter != nil {
+		directory.hasCachedFilter.Store(true)
+		a.message.Filters = append(a.message.Filters, filter)
 	}
-	names := directory.readNames()
-	if names.err != nil || len(names.entries) > maxFilterNameCount {
-		return
+}
+
+// createFilter returns nil unless n, which has been observed, is a directory that nodes may list, with up to maxNameCount names.
+func (n *pathNode) createFilter(maxNameCount int) *pb.NameFilter {
+	if access := n.getAccess(); access == nil || !access.isRevealed && !access.isPublic || n.outputCount.Load() > int64(maxNameCount) {
+		return nil
 	}
+	names := n.readNames()
+	if names.err != nil || len(names.entries) > maxNameCount {
+		return nil
+	}
+	filter := &pb.NameFilter{Directory: n.path}
 	for _, entry := range names.entries {
 		filter.Hashes = append(filter.Hashes, facts.HashName(entry.Name()))
 	}
+	if n.outputCount.Load() > 0 {
+		for _, child := range n.children.Range {
+			if child := child.(*pathNode); child.isExpected.Load() || child.isOutput.Load() {
+				filter.Hashes = append(filter.Hashes, facts.HashName(child.getName()))
+			}
+		}
+	}
 	slices.Sort(filter.Hashes)
 	filter.Hashes = slices.Compact(filter.Hashes)
-	directory.hasCachedFilter.Store(true)
-	a.message.Filters = append(a.message.Filters, filter)
+	return filter
 }
 
 func (n *pathNode) readNames() *directoryNames {

@@ -16,6 +16,9 @@ import (
 	"allstop/internal/pb"
 )
 
+// maxHintedNameCount bounds the filter in the hints of a job, which go into event logs.
+const maxHintedNameCount = 256
+
 // JobConfig describes a command. Its paths may also be relative to Directory.
 type JobConfig struct {
 	Directory string
@@ -104,7 +107,11 @@ func (j *Job) EncodeHints() ([]byte, error) {
 	for index, name := range slices.Concat(config.Inputs, config.Outputs, []string{"."}) {
 		node, fact := s.walkPath(s.top, j.getAbsolutePath(name), j.startTime, addFact)
 		if index < len(config.Inputs) && fact != nil {
-			j.noteInputTime(fact)
+			if j.noteInputTime(fact); index == 0 && len(config.PreprocessorArgv) > 0 && node != s.top {
+				if filter := node.parent.createFilter(maxHintedNameCount); filter != nil {
+					hints.Filters = append(hints.Filters, filter)
+				}
+			}
 			inputHash.Write(binary.AppendVarint(node.getDigest(), fact.Size))
 		}
 	}

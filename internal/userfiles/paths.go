@@ -63,6 +63,8 @@ type pathNode struct {
 	children sync.Map
 	// isExpected is set if the build may create the path or one below it, and isOutput once it has.
 	isExpected, isOutput atomic.Bool
+	// outputCount is at least the number of children with either flag, and at most twice that.
+	outputCount atomic.Int64
 	// hasCachedFilter is set if a cache may have a filter of this directory that has not been invalidated.
 	hasCachedFilter atomic.Bool
 	// access is nil unless the path was a directory at the last observation.
@@ -102,6 +104,15 @@ func (n *pathNode) getChild(name string) *pathNode {
 		child, _ = n.children.LoadOrStore(created.getName(), created)
 	}
 	return child.(*pathNode)
+}
+
+// setOutputFlag sets flag, which is isExpected or isOutput of n, and reports whether that has changed it.
+func (n *pathNode) setOutputFlag(flag *atomic.Bool) bool {
+	isNew := n.parent != nil && !flag.Swap(true)
+	if isNew {
+		n.parent.outputCount.Add(1)
+	}
+	return isNew
 }
 
 func (n *pathNode) getAccess() *directoryAccess { return n.access.Load() }

@@ -28,6 +28,10 @@ type policy struct {
 	revealedPaths sync.Map
 	// examinedWords is the set of the words and programs, each with its context, whose paths have been revealed.
 	examinedWords sync.Map
+
+	mutex sync.Mutex
+	// firstDirectories are the first ones that jobs have named, as they have spelled them.
+	firstDirectories []string
 }
 
 func newPolicy() *policy {
@@ -103,9 +107,27 @@ func (p *policy) revealNamedPaths(config JobConfig) {
 	}
 	for _, word := range slices.Concat(config.Arguments, config.Env, config.Inputs, config.Outputs, config.ReplacedOutputs) {
 		for _, name := range listNamedPaths(word) {
-			p.examineWord(config.Directory, name, func() { p.revealNamedPath(getAbsolutePath(name), false) })
+			p.examineWord(config.Directory, name, func() {
+				p.revealNamedPath(getAbsolutePath(name), false)
+				p.noteDirectory(getAbsolutePath(name))
+			})
 		}
 	}
+}
+
+func (p *policy) noteDirectory(name string) {
+	const maxDirectoryCount = 64
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if info, err := os.Stat(name); len(p.firstDirectories) < maxDirectoryCount && err == nil && info.IsDir() {
+		p.firstDirectories = append(p.firstDirectories, name)
+	}
+}
+
+func (p *policy) listFirstDirectories() []string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.firstDirectories
 }
 
 func isProgram(name string) bool {

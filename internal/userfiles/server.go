@@ -126,7 +126,7 @@ func (s *Server) ExpectOutputs(paths []string) {
 		if directories[directory] == nil {
 			directories[directory] = s.findNode(resolveDirectory(directory))
 		}
-		for node := directories[directory].getChild(name); node != s.top && !node.isExpected.Swap(true); {
+		for node := directories[directory].getChild(name); node.setOutputFlag(&node.isExpected); {
 			node = node.parent
 		}
 	}
@@ -161,7 +161,7 @@ func (s *Server) AddPendingOutputs(verification *Verification) {
 			_, secret := hasher.FinishContent()
 			fact.Proof = secret.ComputeProof(s.config.User)
 		}
-		node.isOutput.Store(true)
+		node.setOutputFlag(&node.isOutput)
 		node.mutex.Lock()
 		s.replaceFact(node, fact)
 		node.isPending, node.stamp, node.observationTime = true, fileStamp{}, 0
@@ -172,7 +172,7 @@ func (s *Server) AddPendingOutputs(verification *Verification) {
 // MarkInstalled declares that a pending output, or an output of a local command, is on the disk now.
 func (s *Server) MarkInstalled(name string) {
 	node := s.findOutput(name)
-	node.isOutput.Store(true)
+	node.setOutputFlag(&node.isOutput)
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	if node.isPending && node.fact.Kind == pb.FileKind_FILE_KIND_REGULAR {
