@@ -18,13 +18,15 @@ import (
 
 const smallDiskSize = 8 << 20
 
-// moveToSmallDisk restarts the daemon with its data on a file system of smallDiskSize bytes.
-func (d *daemon) moveToSmallDisk() {
+func (d *daemon) moveToSmallDisk() { d.moveToDisk(smallDiskSize) }
+
+// moveToDisk restarts the daemon with its data on a file system of size bytes.
+func (d *daemon) moveToDisk(size int) {
 	t, savedPath := d.pool.t, d.getDataPath()+".saved"
 	d.stopProcess()
 	require.NoError(t, os.Rename(d.getDataPath(), savedPath))
 	require.NoError(t, os.Mkdir(d.getDataPath(), 0o755))
-	if err := unix.Mount("tmpfs", d.getDataPath(), "tmpfs", 0, fmt.Sprintf("size=%d,mode=755", smallDiskSize)); err != nil {
+	if err := unix.Mount("tmpfs", d.getDataPath(), "tmpfs", 0, fmt.Sprintf("size=%d,mode=755", size)); err != nil {
 		t.Skipf("mounting a tmpfs needs privilege: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(d.getDataPath(), unix.MNT_DETACH)) })
