@@ -40,6 +40,8 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [build-limits](build-limits.md) | Refusing a build at its limits |
 | [artifact-store](artifact-store.md) | Replication, repair and transfer speed |
 | [impaired-nodes](impaired-nodes.md) | Nodes that are short of disk or memory, or reach no other node |
+| [recomputable-artifacts](recomputable-artifacts.md) | One unsynced copy, compression, trees and routers for the files of a Ninja build; eviction and sparse files |
+| [peer-layer](peer-layer.md) | One way to reach a node, and what the simulation found in it |
 | [artifact-routes](artifact-routes.md) | Tunnels, proofs of absence, and the load on a holder |
 | [workspace-selection](workspace-selection.md) | Asking Git for the files, matching its patterns, and writing every output |
 | [build-time](build-time.md) | The order of commands, and which threads move |
