@@ -61,6 +61,7 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [preloaded-library](preloaded-library.md) | Recording lookups inside the compiler: its gain, and why it was removed |
 | [ninja-rebuilds](ninja-rebuilds.md) | Stale outputs of Ninja builds, and the time of one edit and of a cached checkout |
 | [ninja-fidelity](ninja-fidelity.md) | Concurrent writes, permissions and ignored files in Ninja builds |
+| [client-agent](client-agent.md) | The client as a member of its build: calls that run once, its part in stops, and its death |
 | [action-cache](action-cache.md) | Keys, dependencies and storage of cached results |
 | [security-model](security-model.md) | Identity, authorization and limits |
 | [deployment](deployment.md) | Following the deployment page |
@@ -76,5 +77,6 @@ Figures here date from their entry; [Performance](../docs/performance.md) has th
 | [outside-assumptions](outside-assumptions.md) | The code against the documents that it relies on |
 | [design-review](design-review.md) | The review of structure and vocabulary |
 | [test-reliability](test-reliability.md) | Intermittent test failures and their causes |
+| [ends-and-listings](ends-and-listings.md) | `wait` before the commands were dead, and the threads of a silent node that a stop omitted |
 | [suite-time](suite-time.md) | The time of `go test ./...` on two cores |
 | [client-exits](client-exits.md) | Cleanup after a dead client, slow links, and what editors send |

@@ -17,7 +17,9 @@ func checkPeer(connection net.Conn) error {
 		return err
 	}
 	var peer *unix.Ucred
-	controlErr := socket.Control(func(descriptor uintptr) { peer, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	controlErr := socket.Control(func(descriptor uintptr) {
+		peer, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	})
 	if err := errors.Join(controlErr, err); err != nil {
 		return err
 	}

@@ -18,8 +18,11 @@ import (
 // This file relays requests to the build's client agent, outside the event loop. It keeps nothing that a successor needs,
 // because the nodes repeat their requests and the client recognizes a repeated call.
 
-// frameQueue holds the frames for one stream of the client agent.
-type frameQueue = transport.SendQueue[*pb.ControllerFrame]
+// clientStream is the sending side of one stream of the client agent. The zero value discards frames.
+type clientStream struct {
+	queue  *transport.SendQueue[*pb.ControllerFrame]
+	cancel context.CancelFunc
+}
 
 // clientLink is the coordinator's end of the two streams of the client agent.
 type clientLink struct {
@@ -29,9 +32,9 @@ type clientLink struct {
 	// isDisconnected is set from the time that a client which was in contact closes its control stream until it opens another.
 	isDisconnected atomic.Bool
 
-	// mutex guards the following fields. A queue is nil while the client has no such stream.
+	// mutex guards the following fields.
 	mutex         sync.Mutex
-	control, bulk *frameQueue
+	control, bulk clientStream
 	lastRequestID uint64
 	requests      map[uint64]relayedRequest
 
@@ -63,9 +66,9 @@ func (l *clientLink) sendFrame(frame *pb.ControllerFrame) {
 	defer l.mutex.Unlock()
 	switch frame.Kind.(type) {
 	case *pb.ControllerFrame_Directive, *pb.ControllerFrame_TakeCut, *pb.ControllerFrame_End:
-		l.control.AddElement(frame)
+		l.control.queue.AddElement(frame)
 	default:
-		l.bulk.AddElement(frame)
+		l.bulk.queue.AddElement(frame)
 	}
 }
 
@@ -83,7 +86,7 @@ func (c *Coordinator) askClient(request *pb.ClientRequest, handleAnswer func(*pb
 	request.Id = l.lastRequestID
 	frame := &pb.ControllerFrame{Build: l.build, Term: l.term, Kind: &pb.ControllerFrame_ClientRequest{ClientRequest: request}}
 	l.requests[request.Id] = relayedRequest{frame, handleAnswer}
-	l.bulk.AddElement(frame)
+	l.bulk.queue.AddElement(frame)
 	return func() { l.takeRequest(request.Id) }
 }
 
@@ -145,20 +148,13 @@ func (c *Coordinator) announceEndedThreads(threads []uint32) {
 	}
 }
 
-// ClientStream is the server's end of pb.ClientAgentService.JoinBuild, after its hello.
-type ClientStream interface {
-	Context() context.Context
-	Recv() (*pb.ClientFrameBatch, error)
-	Send(*pb.ControllerFrameBatch) error
-}
-
-// ServeClient serves an authorized stream of the client agent, in place of any earlier one, until it or the term ends.
-func (c *Coordinator) ServeClient(stream ClientStream, isControl bool) error {
+// ServeClient serves an authorized stream of the client agent after its hello, in place of any earlier one, until it or the term ends.
+func (c *Coordinator) ServeClient(stream pb.ClientAgentService_JoinBuildServer, isControl bool) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	defer context.AfterFunc(c.done, cancel)()
 	queue := transport.NewSendQueue[*pb.ControllerFrame]()
-	defer c.client.installQueue(queue, isControl)()
+	defer c.client.installStream(clientStream{queue, cancel}, isControl)()
 	c.loop.PostEvent(eventloop.Control, func() { c.resendClientState(isControl) })
 	go func() {
 		defer cancel()
@@ -182,8 +178,8 @@ func (c *Coordinator) ServeClient(stream ClientStream, isControl bool) error {
 	return eventloop.ErrStopped
 }
 
-// installQueue makes queue that of the control or the bulk stream until remove is called. A bulk stream begins with the unanswered requests.
-func (l *clientLink) installQueue(queue *frameQueue, isControl bool) (remove func()) {
+// installStream makes added the control or the bulk stream until remove is called. A bulk stream begins with the unanswered requests.
+func (l *clientLink) installStream(added clientStream, isControl bool) (remove func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	current := &l.bulk
@@ -192,17 +188,21 @@ func (l *clientLink) installQueue(queue *frameQueue, isControl bool) (remove fun
 		l.isDisconnected.Store(false)
 	} else {
 		for _, id := range slices.Sorted(maps.Keys(l.requests)) {
-			queue.AddElement(l.requests[id].frame)
+			added.queue.AddElement(l.requests[id].frame)
 		}
 	}
-	*current = queue
+	// A stream that the client has abandoned can arrive after its replacement. The client must then open another.
+	if current.queue != nil {
+		current.cancel()
+	}
+	*current = added
 	return func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if *current != queue {
+		if current.queue != added.queue {
 			return
 		}
-		if *current = nil; isControl {
+		if *current = (clientStream{}); isControl {
 			l.isDisconnected.Store(l.silentTickCount.Load() < unreachableTickCount)
 		}
 	}

@@ -114,7 +114,9 @@ func TestCommandRunsOnceAcrossFailures(t *testing.T) {
 func (b *testBuild) findCoordinator() string {
 	b.t.Helper()
 	listing := b.RunAllstop("ps", "--json").RequireSuccess(b.t)
-	return harness.DecodeJSON[struct{ Builds []struct{ Coordinator string } }](b.t, listing).Builds[0].Coordinator
+	return harness.DecodeJSON[struct {
+		Builds []struct{ Coordinator string }
+	}](b.t, listing).Builds[0].Coordinator
 }
 
 func TestRestartReplacesTheCommand(t *testing.T) {

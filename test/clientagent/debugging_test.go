@@ -59,7 +59,9 @@ func requireSleeper(t *testing.T, output string) {
 	require.Contains(t, output, `going to sleep\n`)
 }
 
-func getInspectionInput(thread string) string { return "thread " + thread + "\nbt\nprint name\ninfo command\n" }
+func getInspectionInput(thread string) string {
+	return "thread " + thread + "\nbt\nprint name\ninfo command\n"
+}
 
 func TestFrozenCommandCanBeInspected(t *testing.T) {
 	t.Parallel()

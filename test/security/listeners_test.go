@@ -147,6 +147,7 @@ func TestServersRefuseEveryMethodAndLaneToOtherRoles(t *testing.T) {
 		"RegenerationService":   nodeRule,
 		"ActionCacheService":    nodeRule,
 		"DumpService":           clientRule,
+		"ClientAgentService":    clientRule,
 	}
 	methodsByService := listMethods()
 	serviceRules["NativeService"], serviceRules["NativeService of a node"] = clientRule, serviceRules["ProfileService"]

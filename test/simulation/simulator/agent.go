@@ -40,6 +40,7 @@ type agentTruth struct {
 	callCounts, restartCounts map[string]int
 	// activeThreads holds the threads whose handler has not returned.
 	activeThreads map[string]bool
+	hasGivenUp    bool
 }
 
 // submitWithAgent submits prepared, with a client agent if the workload of b has local threads.
@@ -81,7 +82,7 @@ func (b *build) runAgent(digests chan<- []byte, statuses <-chan *pb.BuildStatus)
 		cancel()
 		time.Sleep(commandTickInterval)
 	}
-	if b.agent.process.IsKilled {
+	if b.agent.hasGivenUp = agent.Err() != nil && b.mayLackCoordinator(); b.hasDeadAgent() {
 		// This is the job of the client's watchdog.
 		b.pool.clientProcess.StartGoroutine(func() {
 			time.Sleep(rand.N(2 * verdictTimeout))
@@ -137,7 +138,14 @@ func (b *build) checkAgentMayRun(name, action string) {
 }
 
 // hasDeadAgent reports whether the build may end as cancelled.
-func (b *build) hasDeadAgent() bool { return b.agent != nil && b.agent.process.IsKilled }
+func (b *build) hasDeadAgent() bool {
+	return b.agent != nil && (b.agent.process.IsKilled || b.agent.hasGivenUp)
+}
+
+// mayLackCoordinator reports whether the build has an agent that may be cut off from a working coordinator, which the pool does not repair.
+func (b *build) mayLackCoordinator() bool {
+	return b.agent != nil && b.pool.agentOutageEndTime.After(b.launchTime)
+}
 
 // killAgents is SIGKILL for the present agents. Later builds get a new process.
 func (f *fault) killAgents() {

@@ -68,7 +68,7 @@ var failures = []faultKind{
 	{"cut from controllers", func(f *fault) { f.cutRoutes(f.pool.controllers) }},
 	{"cut from random members", (*fault).cutRandomRoutes},
 	{"cut from some connections", (*fault).stallConnections},
-	{"block dials", func(f *fault) { f.target.AcceptResumeTime = f.endTime }},
+	{"block dials", (*fault).blockDials},
 }
 
 // diskFailures are drawn less often than failures, because a node's takes artifactRepairDuration to repair.
@@ -203,6 +203,12 @@ func (f *fault) cutRoutes(others []*member) {
 		if direction != "outgoing" {
 			extendTime(&other.GetRoute(f.target.Host).ResumeTime, f.endTime)
 		}
+	}
+}
+
+func (f *fault) blockDials() {
+	if f.target.AcceptResumeTime = f.endTime; f.target.isController && f.duration == lastingFailureDuration {
+		f.pool.agentOutageEndTime = f.endTime
 	}
 }
 

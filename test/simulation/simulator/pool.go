@@ -100,6 +100,8 @@ type pool struct {
 	client             *client.Client
 	// agentHost runs the client agents. It has no daemon.
 	agentHost *member
+	// agentOutageEndTime ends the last period in which an agent may have been unable to connect for longer than it tries.
+	agentOutageEndTime time.Time
 	// controlRecoveryTime is when the controllers and their links to the client have recovered from all faults so far.
 	controlRecoveryTime time.Time
 	// clockStepEndTime is when all wall clocks are right again.

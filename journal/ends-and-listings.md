@@ -1,0 +1,32 @@
+# An early `wait`, and unlisted threads
+
+## `wait` returned before the commands were dead
+
+The end of a build goes into Raft before the nodes drop their state, because a successor must find either the end or the shards.
+A follower that was already connected got the end from the coordinator, after the nodes had confirmed. One that connected later got it from the record, on any controller.
+A test had been changed to connect early.
+
+| Option | Verdict |
+|---|---|
+| Kill the commands before the Raft write | A successor may not know of a user's `kill`, and would go on with a build whose commands had all exited with 137. |
+| A second Raft write, "commands are dead" | One more disk write at the end of every build, and somebody must make it if the coordinator has failed. |
+| **The controller that serves an ended build waits for that build's last coordinator** | Chosen. One call between controllers, and nothing is stored. |
+
+To check it, I suspended a client agent, killed its build, called `wait` 400 ms later, and resumed the client after another 500 ms.
+On three controllers, all 6 calls returned after 557 to 690 ms, with the command dead. The original test is back.
+If the coordinator dies between its write and its order to kill, `wait` does not wait. The nodes then kill the commands on their next pool view.
+
+## 11 of 13 threads
+
+The fencing test suspended the node of `main`, paused the build, and once saw 11 threads. There were two separate things.
+
+**The test was wrong.** The two workers on the node of `main` need no commit for their messages, so they finish first. I paused the same program repeatedly, without any fault,
+until it had fewer than 13 threads. In 4 of 4 runs that was a complete stop of 11 threads, with `main` alone on its node. The workers now end only when the test lets them, and the assertions are the same.
+
+**The product could omit threads too**, in two ways that I found by reading, and reproduced in unit tests:
+
+- A parent's report uses the control link, and can overtake its event of the spawn. If the child's node has acknowledged the spawn and then falls silent, no report lists the child.
+- A silent node may have spawned a thread on itself, which only its recovery reveals.
+
+Later revisions took the thread table again only after a failover or with a late report. They now do so whenever it has a thread of an unreachable or lost shard that the stop lacks.
+Holding each report until its spawn events have arrived would fix the first revision too. I rejected that, because it would make complete stops wait for the bulk link, and only partial ones need the events.
