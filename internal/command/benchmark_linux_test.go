@@ -22,9 +22,10 @@ func BenchmarkFreeze(b *testing.B) {
 		"long":  `sh -c 'while :; do :; done'; :`,
 		"deep":  `export STEP='if [ $0 = 0 ]; then while :; do :; done; fi; sh -c "$STEP" $(($0-1)); :'; sh -c "$STEP" 4; :`,
 		"short": `sh -c 'i=0; while [ $i -lt 20000 ]; do i=$((i+1)); done'; :`,
+		"tiny":  `:`,
 	}
 	for _, freezer := range []string{FreezerCgroup, FreezerSignal} {
-		for _, workload := range []string{"long", "short", "deep"} {
+		for _, workload := range []string{"long", "short", "tiny", "deep"} {
 			for _, otherCount := range []int{0, 2, 4} {
 				b.Run(fmt.Sprintf("%s/%s/others=%d", freezer, workload, otherCount), func(b *testing.B) {
 					measureFreeze(b, newTestRunner(b, Config{Freezer: freezer, Slots: 8}), workloads[workload], otherCount)

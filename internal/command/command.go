@@ -218,7 +218,7 @@ func (c *Command) startTree(ctx context.Context, process Process) (processTree, 
 		process.HandlePrepared()
 	}
 	if err = c.group.admitCommand(ctx, c); err == nil {
-		err = tree.startProcess(c.killed)
+		err = tree.startProcess(c.killed, c.freezeRequested)
 	}
 	if err != nil {
 		tree.releaseResources()

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"allstop/internal/pb"
+	"allstop/internal/wakeup"
 )
 
 // platform is the operating system's part of a Runner.
@@ -34,7 +35,8 @@ type platform interface {
 // measureUnlinkedFiles are safe for concurrent use.
 type processTree interface {
 	// startProcess returns once the first process has executed its program, or has been killed because killed closed.
-	startProcess(killed <-chan struct{}) error
+	// A notification of freezeRequested hastens it, and stays pending.
+	startProcess(killed <-chan struct{}, freezeRequested wakeup.Signal) error
 	// getExit returns the channel that delivers the exit once no process can run any more.
 	getExit() <-chan Exit
 	// freezeProcesses calls confirm once the kernel has confirmed that no process runs. It may return without

@@ -53,8 +53,9 @@ func lowerPriority(tid int, isPreferred bool) error {
 }
 
 // priorityBoost moves threads that must stop to the front of the run queue. It does nothing unless the
-// agent has CAP_SYS_NICE or an RLIMIT_NICE of 40. The zero value is ready for one freeze.
+// agent has CAP_SYS_NICE or an RLIMIT_NICE of 40. It serves one freeze or one start.
 type priorityBoost struct {
+	nice int
 	// originalNices maps each raised thread to the nice value that it had.
 	originalNices map[int]int
 }
@@ -68,12 +69,12 @@ func (b *priorityBoost) raisePriorities(tids []int) {
 		b.originalNices = make(map[int]int, len(tids))
 	}
 	for _, tid := range tids {
-		// A thread that already has boostNice has been raised, or has inherited it.
+		// A thread that already has b.nice has been raised, or has inherited it.
 		nice := readNice(tid)
-		if nice == boostNice {
+		if nice <= b.nice {
 			continue
 		}
-		if err := unix.Setpriority(unix.PRIO_PROCESS, tid, boostNice); err == nil {
+		if err := unix.Setpriority(unix.PRIO_PROCESS, tid, b.nice); err == nil {
 			b.originalNices[tid] = nice
 		} else if !isProcessGone(err) {
 			return
@@ -103,7 +104,7 @@ func (b *priorityBoost) restorePriorities(supervisorPID int, isInPlace bool) {
 		}
 	}
 	for tid, nice := range b.originalNices {
-		if readNice(tid) == boostNice {
+		if readNice(tid) == b.nice {
 			// An agent that could raise the priority fails to lower it only if the thread has exited.
 			_ = unix.Setpriority(unix.PRIO_PROCESS, tid, nice)
 		}

@@ -133,7 +133,7 @@ func (t *supervisedTree) prepareSandboxed(process Process) error {
 	return nil
 }
 
-func (t *supervisedTree) startProcess(killed <-chan struct{}) error {
+func (t *supervisedTree) startProcess(killed <-chan struct{}, freezeRequested wakeup.Signal) error {
 	// If the supervisor is gone, receiveReplies notices.
 	_ = t.supervisor.socket.sendMessage(supervisorRequest{Start: true})
 	started := make(chan error, 1)
@@ -141,9 +141,34 @@ func (t *supervisedTree) startProcess(killed <-chan struct{}) error {
 	select {
 	case err := <-started:
 		return err
+	case <-freezeRequested:
+		freezeRequested.NotifyReceiver() // The caller freezes the command once it has started.
+		t.boostStart(func() bool { return len(started) > 0 || wakeup.IsClosed(killed) })
+	case <-killed:
+	}
+	select {
+	case err := <-started:
+		return err
 	case <-killed:
 		t.killProcesses()
 		return <-started
+	}
+}
+
+// boostStart gives the fork and the exec the agent's priority until isDone, because a freeze waits for them.
+// The program runs for a moment afterwards, so boostNice would let it starve the agent.
+func (t *supervisedTree) boostStart(isDone func() bool) {
+	pid := t.supervisor.process.Process.Pid
+	boost := priorityBoost{nice: readNice(pid)}
+	defer boost.restorePriorities(pid, t.platform.isInPlace)
+	for startTime := time.Now(); !isDone(); sleepBetweenPolls(time.Since(startTime)) {
+		// The next iteration finds what a failed listing has missed.
+		tids, _ := listThreadIDs(pid)
+		threads, _ := listDescendantThreads(pid)
+		for _, thread := range threads {
+			tids = append(tids, thread.tid)
+		}
+		boost.raisePriorities(tids)
 	}
 }
 
@@ -223,7 +248,7 @@ func (t *supervisedTree) freezeProcesses(thawed, killed <-chan struct{}, confirm
 		}
 	}
 	t.tracer.holdStops()
-	var boost priorityBoost
+	boost := priorityBoost{nice: boostNice}
 	defer boost.restorePriorities(t.supervisor.process.Process.Pid, t.platform.isInPlace)
 	hasLogged := false
 	for startTime := time.Now(); ; {
