@@ -9,25 +9,30 @@ import (
 	"allstop/internal/transport"
 )
 
-// deferrableShare gives one packet in this many to the deferrable frames, so that stops cannot starve resumes.
-const deferrableShare = 8
+const (
+	// deferrableShare lets one deferrable packet follow this many urgent ones, so that stops cannot starve resumes.
+	deferrableShare = 8
+	drainInterval   = time.Millisecond
+)
 
 // messageSender is the part of transport.Link that a directiveQueue uses.
 type messageSender interface{ SendMessage(transport.Message) }
 
-// directiveQueue spends a packet budget on the control links, on stops first. Stops go in order, since each ends with its last packet.
-// Resumes and breakpoints take turns, since the first node that has one may cause the next stop, whose packets then carry the rest.
-// The frames of one link stay in order, and share a packet.
+// directiveQueue paces the control links. Stops are urgent: they have a budget of their own, so that resumes and
+// breakpoints never use up their burst. Those are deferrable, and get what remains of the total budget.
+// The frames of one link stay in order, and share a packet. journal/directive-pacing.md has the measurements.
 type directiveQueue struct {
-	budget *rate.Limiter
+	totalBudget, urgentBudget *rate.Limiter
+	// headBudget lets the first packet of a deferrable broadcast skip the queue. A node whose hit was consumed has
+	// a resume of its own, and is the likeliest to cause the next stop, whose packets then carry the other resumes.
+	headBudget *rate.Limiter
 
 	mutex  sync.Mutex
 	byLink map[messageSender]*pendingPacket
-	// urgent and each element of deferrable may hold packets that have been sent through the other.
-	urgent     []*pendingPacket
-	deferrable [][]*pendingPacket
-	sentCount  int
-	isDraining bool
+	// Each of these may hold packets that have been sent through the other.
+	urgent, deferrable []*pendingPacket
+	urgentSentCount    int
+	isDraining         bool
 }
 
 // pendingPacket holds the frames that wait for one link; none once it has been sent.
@@ -36,72 +41,86 @@ type pendingPacket struct {
 	frames []transport.Message
 }
 
+// newDirectiveQueue returns a queue without a limit.
+func newDirectiveQueue(burstSize int) *directiveQueue {
+	return &directiveQueue{
+		totalBudget: rate.NewLimiter(rate.Inf, burstSize), urgentBudget: rate.NewLimiter(rate.Inf, burstSize),
+		headBudget: rate.NewLimiter(rate.Inf, deferrableShare), byLink: map[messageSender]*pendingPacket{},
+	}
+}
+
+func (q *directiveQueue) setRate(packetRate rate.Limit) {
+	q.totalBudget.SetLimit(packetRate)
+	q.urgentBudget.SetLimit(packetRate)
+	q.headBudget.SetLimit(packetRate / deferrableShare)
+}
+
 // sendBroadcast never blocks. frame must not change afterwards.
 func (q *directiveQueue) sendBroadcast(frame transport.Message, links []messageSender, isUrgent bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	var packets []*pendingPacket
-	for _, link := range links {
-		if !q.isDraining && packets == nil && q.budget.Allow() {
-			link.SendMessage(frame)
-			continue
-		}
+	for index, link := range links {
 		if q.byLink[link] == nil {
 			q.byLink[link] = &pendingPacket{link: link}
 		}
 		packet := q.byLink[link]
-		packet.frames, packets = append(packet.frames, frame), append(packets, packet)
+		packet.frames = append(packet.frames, frame)
+		switch {
+		case isUrgent:
+			q.urgent = append(q.urgent, packet)
+		case index == 0 && q.headBudget.Allow():
+			q.sendAhead(packet)
+		default:
+			q.deferrable = append(q.deferrable, packet)
+		}
 	}
-	switch {
-	case packets == nil:
-		return
-	case isUrgent:
-		q.urgent = append(q.urgent, packets...)
-	default:
-		q.deferrable = append(q.deferrable, packets)
-	}
-	if !q.isDraining {
+	if q.sendAllowedPackets(); len(q.byLink) > 0 && !q.isDraining {
 		q.isDraining = true
-		go q.drainQueue()
+		time.AfterFunc(drainInterval, q.drainQueue)
 	}
 }
 
 func (q *directiveQueue) drainQueue() {
-	for {
-		time.Sleep(q.budget.Reserve().Delay())
-		if !q.sendNextPacket() {
-			return
-		}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.sendAllowedPackets()
+	if q.isDraining = len(q.byLink) > 0; q.isDraining {
+		time.AfterFunc(drainInterval, q.drainQueue)
 	}
 }
 
-// sendNextPacket reports whether any packet remains.
-func (q *directiveQueue) sendNextPacket() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	packet := q.takePacket()
-	for packet.frames == nil {
-		packet = q.takePacket()
+func (q *directiveQueue) sendAllowedPackets() {
+	for dropSentPackets(&q.urgent) && q.urgentBudget.Allow() {
+		q.sendAhead(q.urgent[0])
+		if q.urgentSentCount++; q.urgentSentCount%deferrableShare == 0 && dropSentPackets(&q.deferrable) {
+			q.sendAhead(q.deferrable[0])
+		}
 	}
+	for dropSentPackets(&q.deferrable) && q.totalBudget.Allow() {
+		q.sendPacket(q.deferrable[0])
+	}
+}
+
+// dropSentPackets reports whether queue, whose first packet is then unsent, has any left.
+func dropSentPackets(queue *[]*pendingPacket) bool {
+	for len(*queue) > 0 && (*queue)[0].frames == nil {
+		(*queue)[0], *queue = nil, (*queue)[1:]
+	}
+	return len(*queue) > 0
+}
+
+// sendAhead charges totalBudget without waiting for it, down to a debt of one burst.
+func (q *directiveQueue) sendAhead(packet *pendingPacket) {
+	if q.totalBudget.Tokens() > -float64(q.totalBudget.Burst()) {
+		q.totalBudget.Reserve()
+	}
+	q.sendPacket(packet)
+}
+
+func (q *directiveQueue) sendPacket(packet *pendingPacket) {
 	for _, frame := range packet.frames {
 		packet.link.SendMessage(frame)
 	}
 	packet.frames = nil
 	delete(q.byLink, packet.link)
-	if q.sentCount++; len(q.byLink) == 0 {
-		q.urgent, q.deferrable, q.isDraining = nil, nil, false
-	}
-	return q.isDraining
-}
-
-func (q *directiveQueue) takePacket() (packet *pendingPacket) {
-	if len(q.urgent) > 0 && (len(q.deferrable) == 0 || q.sentCount%deferrableShare != 0) {
-		packet, q.urgent = q.urgent[0], q.urgent[1:]
-		return packet
-	}
-	broadcast := q.deferrable[0]
-	if q.deferrable = q.deferrable[1:]; len(broadcast) > 1 {
-		q.deferrable = append(q.deferrable, broadcast[1:])
-	}
-	return broadcast[0]
 }

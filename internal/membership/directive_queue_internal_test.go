@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"allstop/internal/transport"
 )
@@ -26,7 +25,8 @@ func (l recordingLink) SendMessage(frame transport.Message) {
 func recordBroadcasts(t *testing.T, broadcasts ...[2]string) (order string) {
 	synctest.Test(t, func(*testing.T) {
 		var record []string
-		q := &directiveQueue{budget: rate.NewLimiter(1000, 1), byLink: map[messageSender]*pendingPacket{}}
+		q := newDirectiveQueue(2)
+		q.setRate(100)
 		for _, broadcast := range broadcasts {
 			var links []messageSender
 			for _, name := range broadcast[1] {
@@ -43,10 +43,10 @@ func recordBroadcasts(t *testing.T, broadcasts ...[2]string) (order string) {
 
 func TestStopsOvertakeResumesOfOtherLinksOnly(t *testing.T) {
 	order := recordBroadcasts(t, [2]string{"1", "abcde"}, [2]string{"2", "fg"}, [2]string{"!", "hd"})
-	require.Equal(t, "a1 b1 h! d1 d! f2 c1 g2 e1", order)
+	require.Equal(t, "a1 b1 f2 h! d1 d! c1 e1 g2", order)
 }
 
 func TestStopsDoNotStarveResumes(t *testing.T) {
 	order := recordBroadcasts(t, [2]string{"!", "abcdefghijklmnop"}, [2]string{"1", "xy"})
-	require.Equal(t, "a! x1 b! c! d! e! f! g! h! y1 i! j! k! l! m! n! o! p!", order)
+	require.Equal(t, "a! b! x1 c! d! e! f! g! h! y1 i! j! k! l! m! n! o! p!", order)
 }

@@ -25,8 +25,8 @@ const (
 // lost directive costs a stop 200 ms. One build alone needs no limit, because it waits for its nodes' reports.
 // journal/control-isolation.md has the measurements.
 type pacer struct {
-	controlBudget, bulkBudget *rate.Limiter
-	directives                directiveQueue
+	directives *directiveQueue
+	bulkBudget *rate.Limiter
 
 	mu             sync.Mutex
 	lastBuild      uint64
@@ -35,9 +35,7 @@ type pacer struct {
 }
 
 func newPacer() *pacer {
-	p := &pacer{controlBudget: rate.NewLimiter(rate.Inf, controlBurstSize), bulkBudget: rate.NewLimiter(rate.Inf, bulkBurstSize)}
-	p.directives.budget, p.directives.byLink = p.controlBudget, map[messageSender]*pendingPacket{}
-	return p
+	return &pacer{directives: newDirectiveQueue(controlBurstSize), bulkBudget: rate.NewLimiter(rate.Inf, bulkBurstSize)}
 }
 
 // noteFrame precedes the sending of a frame of build.
@@ -52,7 +50,7 @@ func (p *pacer) noteFrame(build uint64, now time.Time) {
 		if p.isLimiting = isContended; isContended {
 			controlRate, bulkRate = controlPacketRate, bulkPacketRate
 		}
-		p.controlBudget.SetLimit(controlRate)
+		p.directives.setRate(controlRate)
 		p.bulkBudget.SetLimit(bulkRate)
 	}
 }

@@ -12,7 +12,7 @@ func TestOnlyCompetingBuildsArePaced(t *testing.T) {
 	allowsThreeBroadcasts := func() bool {
 		sendTime := time.Now()
 		for range 3 {
-			if !p.controlBudget.AllowN(sendTime, controlBurstSize) {
+			if !p.directives.urgentBudget.AllowN(sendTime, controlBurstSize) {
 				return false
 			}
 		}
