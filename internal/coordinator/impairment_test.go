@@ -83,3 +83,20 @@ func TestShardsStayIfManyNodesLag(t *testing.T) {
 	pool.nodes[1].Impairment = nil
 	require.NotEmpty(t, pool.repairShards(false).changed)
 }
+
+func TestBuildsThatLeaveANodeTogetherChooseDifferentOwners(t *testing.T) {
+	owners := map[string]bool{}
+	for range 40 {
+		pool := newTestPool(41, 1)
+		for index, node := range pool.nodes {
+			node.Load = &pb.NodeLoad{BuildCount: uint32(index)}
+		}
+		pool.placeThreads(nil, 1)
+		pool.nodes[0].Health = healthDead
+		pool.repairShards(false)
+		owner := pool.findNode(pool.shards[0].Current.Owner)
+		require.Contains(t, pool.nodes[1:11], owner, "the least loaded quarter")
+		owners[owner.Record.Peer.Name] = true
+	}
+	require.Greater(t, len(owners), 3)
+}

@@ -4,6 +4,7 @@ package native_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-dap"
@@ -45,10 +46,18 @@ def main():
 
 func TestOnlySmallListingHasNativeFrames(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, 3, "--controllers", "1")
-	for param, isLarge := range map[string]bool{"idle=10": false, "idle=1000": true} {
+	cluster := harness.StartCluster(t, 3, "--controllers", "1", "--slots", "32")
+	for param, isLarge := range map[string]bool{"idle=10": false, "idle=1000": true, "commands=65": true} {
 		build := cluster.SubmitProgram(listingProgram, param)
-		pauseAtReport(t, cluster, build, "processes", "sleep 3600")
+		harness.WaitUntil(t, "all commands have started", func() bool {
+			pauseAtReport(t, cluster, build, "processes", "sleep 3600")
+			threads := cluster.RunAllstop("inspect", build, "--json").RequireSuccess(t)
+			hasStarted := !strings.Contains(threads, "waits_for_slot") && !strings.Contains(threads, `"queued"`) && harness.DecodeJSON[dapclient.Snapshot](t, threads).Threads[0].Activity == "receive"
+			if !hasStarted {
+				cluster.RunAllstop("resume", build).RequireSuccess(t)
+			}
+			return hasStarted
+		})
 		snapshot, client := cluster.InspectBuild(build), attachEditor(t, cluster, build, t.TempDir())
 		thread := e2e.FindThread(t, snapshot, "run_sleep").ID
 		var pending dapclient.Pending

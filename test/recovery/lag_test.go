@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +15,16 @@ import (
 )
 
 func TestThreadsLeaveALaggingNodeWhileItIsAlive(t *testing.T) {
+	// The agent runs for a tenth of the time, as under a CPU quota.
+	requireThreadsLeave(t, 270*time.Millisecond, 30*time.Millisecond, "the agent often waits")
+}
+
+func TestThreadsLeaveANodeThatRepeatedlyMissesStops(t *testing.T) {
+	// Most of the agent's own timers are on time.
+	requireThreadsLeave(t, 700*time.Millisecond, 1500*time.Millisecond, "the node repeatedly misses")
+}
+
+func requireThreadsLeave(t *testing.T, stallDuration, runDuration time.Duration, expectedReason string) {
 	harness.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := harness.StartCluster(t, 5)
@@ -35,17 +46,18 @@ def main():
 	}
 	require.False(t, hasLeft())
 
-	// The agent runs for a tenth of the time, as under a CPU quota.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() {
 		for ctx.Err() == nil {
 			_ = syscall.Kill(member.PID, syscall.SIGSTOP)
-			time.Sleep(270 * time.Millisecond)
+			time.Sleep(stallDuration)
 			_ = syscall.Kill(member.PID, syscall.SIGCONT)
-			time.Sleep(30 * time.Millisecond)
+			time.Sleep(runDuration)
 		}
 	}()
 	harness.WaitUntil(t, "no thread is on "+member.Name, hasLeft)
-	require.Contains(t, cluster.RunAllstop("nodes").RequireSuccess(t), "alive, impaired: the agent often waits")
+	harness.WaitUntil(t, "the node gives the reason", func() bool {
+		return strings.Contains(cluster.RunAllstop("nodes").RequireSuccess(t), "alive, impaired: "+expectedReason)
+	})
 }
