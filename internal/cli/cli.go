@@ -84,7 +84,7 @@ inspect and resume on all machines at once.`,
 	root.SetOut(app.Stdout)
 	root.SetErr(app.Stderr)
 	root.PersistentFlags().StringVar(&app.configFlag, "config", "", "client configuration `FILE` (default $"+client.ConfigVariable+")")
-	addGroup(root, "Builds", app.newRunCommand(), app.newNinjaCommand(), app.newPsCommand(), app.newWaitCommand(), app.newLogsCommand(), app.newTraceCommand(),
+	addGroup(root, "Builds", app.newRunCommand(), app.newNinjaCommand(), app.newTestCommand(), app.newPsCommand(), app.newWaitCommand(), app.newLogsCommand(), app.newTraceCommand(),
 		app.newKillCommand(), app.newShareCommand(), app.newAuditCommand(), app.newArtifactCommand(), app.newWorkspaceCommand())
 	addGroup(root, "Debugging", app.newDebugCommand(), app.newDAPCommand(), app.newPauseCommand(), app.newInspectCommand(), app.newDumpCommand(),
 		app.newShellCommand(), app.newGDBCommand(), app.newExportCommand(),

@@ -31,12 +31,12 @@ type ninjaFlags struct {
 	detach, isBackgroundCopy, showsVersion                     bool
 }
 
-// ninjaSummary is the output of `ninja --json`. Build is null if no build ran on a pool.
+// ninjaSummary is the output of `ninja --json` and `test --json`. Build is null if no build ran on a pool.
 type ninjaSummary struct {
-	Build  *string      `json:"build"`
-	State  string       `json:"state"`
-	Result *ninjaResult `json:"result"`
-	Error  *string      `json:"error"`
+	Build  *string `json:"build"`
+	State  string  `json:"state"`
+	Result any     `json:"result"`
+	Error  *string `json:"error"`
 }
 
 type ninjaResult struct {
@@ -187,6 +187,10 @@ func (app *application) reportNinjaResult(flags *ninjaFlags, counts ninjabuild.S
 	if err != nil && summary.Error == nil {
 		summary.Error = new(err.Error())
 	}
+	return app.exitWithSummary(summary, exitCode)
+}
+
+func (app *application) exitWithSummary(summary ninjaSummary, exitCode int) error {
 	var printErr error
 	if app.json {
 		printErr = writeJSON(app.Stdout, summary)

@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"syscall"
 	"time"
+
+	"allstop/internal/processgroup"
 )
 
 // SignalError is the cause of a context that a signal has ended. Local commands get the same signal, as under Ninja.
@@ -83,13 +85,13 @@ func (e *LocalExecutor) runInBackground(ctx context.Context, argv []string, resu
 	}
 	defer reader.Close()
 	process, err := os.StartProcess(argv[0], argv, &os.ProcAttr{
-		Dir: e.plan.Directory, Env: e.plan.Environment, Files: []*os.File{e.null, writer, writer}, Sys: newProcessGroupAttributes(),
+		Dir: e.plan.Directory, Env: e.plan.Environment, Files: []*os.File{e.null, writer, writer}, Sys: processgroup.NewAttributes(),
 	})
 	if _ = writer.Close(); err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() {
-		_ = signalProcessGroup(process.Pid, GetInterruptSignal(ctx)) // The processes may have ended.
+		_ = processgroup.SendSignal(process.Pid, GetInterruptSignal(ctx)) // The processes may have ended.
 		_ = reader.SetReadDeadline(time.Now())
 	})()
 	if result.Output, err = io.ReadAll(reader); err != nil {

@@ -3,7 +3,6 @@ package ninjabuild
 import (
 	"errors"
 	"os"
-	"syscall"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -60,10 +59,6 @@ func readAvailable(file *os.File, buffer []byte) (count int) {
 	}
 	return max(count, 0)
 }
-
-func newProcessGroupAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
-
-func signalProcessGroup(leader int, signal syscall.Signal) error { return unix.Kill(-leader, signal) }
 
 // isAncestor reports whether this process descends from the process pid.
 func isAncestor(pid int) bool {

@@ -5,14 +5,11 @@ package ninjabuild
 import (
 	"errors"
 	"os"
-	"syscall"
 )
 
 // openDirectory refuses other systems, so these functions are never called.
 
-func statAt(int, string, bool) fileStatus             { return fileStatus{} }
-func touchFile(*os.File) (int64, error)               { return 0, errors.ErrUnsupported }
-func readAvailable(*os.File, []byte) int              { return 0 }
-func newProcessGroupAttributes() *syscall.SysProcAttr { return nil }
-func signalProcessGroup(int, syscall.Signal) error    { return errors.ErrUnsupported }
-func isAncestor(int) bool                             { return false }
+func statAt(int, string, bool) fileStatus { return fileStatus{} }
+func touchFile(*os.File) (int64, error)   { return 0, errors.ErrUnsupported }
+func readAvailable(*os.File, []byte) int  { return 0 }
+func isAncestor(int) bool                 { return false }

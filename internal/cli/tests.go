@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"allstop/internal/client"
+	"allstop/internal/ninjabuild"
+	"allstop/internal/pb"
+	"allstop/internal/testsuite"
+)
+
+type testFlags struct {
+	// ninjaFlags has the flags that concern the pool.
+	ninjaFlags
+	selection  testsuite.Selection
+	retryCount int
+	junitPath  string
+}
+
+func (app *application) newTestCommand() *cobra.Command {
+	var flags testFlags
+	command := &cobra.Command{
+		Use:   "test",
+		Short: "Run the tests of a CMake or Meson build directory",
+		Long: `Run the tests that ctest or meson test would run, the longest first, and give their verdicts. With a client
+configuration, each is a thread on the pool, and one that hangs or crashes can be debugged afterwards.
+
+With --json, the lines for the tests go to stderr, and the output is that of run. Its result is
+{"passed", "failed", "skipped", "flaky", "tests"}, also if a test has failed.`,
+		Example: `  allstop test -C build
+  allstop test -C build -R '^parser' --timeout 30s --retries 2 --junit results.xml`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			app.hasStarted = true
+			ctx, stop := notifyOfInterrupts(command.Context())
+			defer stop()
+			return app.runTestCommand(ctx, &flags)
+		},
+	}
+	set := command.Flags()
+	set.StringVarP(&flags.selection.Directory, "directory", "C", ".", "the build directory `DIR`")
+	set.StringVarP(&flags.selection.Pattern, "tests-regex", "R", "", "run the tests whose names match `REGEX`, and their fixtures")
+	set.DurationVar(&flags.selection.Timeout, "timeout", 0, "the timeout `DURATION` of tests that have none of their own")
+	set.IntVar(&flags.retryCount, "retries", 0, "run a test that fails up to `N` more times")
+	set.StringVar(&flags.junitPath, "junit", "", "write the results to `FILE` as JUnit XML")
+	set.StringArrayVar(&flags.labelAssignments, "label", nil, "use only nodes with the label `KEY=VALUE`; repeatable")
+	set.StringArrayVar(&flags.workspaces, "workspace", nil, "let nodes read the files below `DIR` too; repeatable")
+	set.BoolVar(&flags.options.Explains, "explain", false, "say where each test runs, and why")
+	set.BoolVar(&flags.detach, "detach", false, "print the JSON object of the started build, and leave it running")
+	set.BoolVar(&flags.isBackgroundCopy, backgroundCopyFlag, false, "")
+	flags.registerPoolFlags(command)
+	app.addJSONFlag(command)
+	_ = set.MarkHidden(backgroundCopyFlag)
+	_ = command.MarkFlagDirname("directory")
+	return command
+}
+
+func (app *application) runTestCommand(ctx context.Context, flags *testFlags) (err error) {
+	flags.labels, err = parseAssignments("label", flags.labelAssignments)
+	if err := cmp.Or(err, flags.validatePoolFlags(), app.validateRunFlags(&runFlags{detach: flags.detach})); err != nil {
+		return err
+	}
+	if flags.retryCount < 0 || flags.selection.Timeout < 0 {
+		return newUsageError("--retries is %d and --timeout is %v, expected at least 0", flags.retryCount, flags.selection.Timeout)
+	}
+	if _, err := os.Stat(filepath.Dir(flags.junitPath)); err != nil {
+		return newUsageError("--junit: %v", err)
+	}
+	if flags.detach && !flags.isBackgroundCopy {
+		return app.startBackgroundCopy(ctx)
+	}
+	output := app.Stdout
+	if app.json = app.json || flags.detach; app.json {
+		output = app.Stderr
+	}
+	if err := app.buildMesonTests(ctx, flags); err != nil {
+		return err
+	}
+	start := time.Now()
+	suite, err := testsuite.LoadSuite(ctx, flags.selection)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	resultCount := 0
+	results, status, err := app.runTestSuite(ctx, flags, suite, testsuite.Options{RetryCount: flags.retryCount, HandleResult: func(result *testsuite.Result) {
+		resultCount++
+		_, _ = io.WriteString(output, testsuite.FormatResult(result, resultCount, len(suite.Tests)))
+	}})
+	summary, elapsed := testsuite.SummarizeResults(results), time.Since(start)
+	_, _ = io.WriteString(output, summary.FormatText(elapsed))
+	if flags.junitPath != "" {
+		document, junitErr := suite.FormatJUnit(results, elapsed)
+		if junitErr = cmp.Or(junitErr, os.WriteFile(flags.junitPath, document, 0o666)); junitErr != nil {
+			return withExitCode(exitUsage, junitErr)
+		}
+	}
+	return app.reportTestResult(ctx, summary, status, err)
+}
+
+// buildMesonTests brings the tests' programs up to date first, as meson test does and ctest does not.
+func (app *application) buildMesonTests(ctx context.Context, flags *testFlags) error {
+	if !testsuite.IsMesonDirectory(flags.selection.Directory) {
+		return nil
+	}
+	build := flags.ninjaFlags
+	build.isBackgroundCopy, build.options = false, ninjabuild.Options{
+		Directory: flags.selection.Directory, File: "build.ninja", Targets: []string{"all", "meson-test-prereq"}, FailureLimit: 1, Stdout: app.Stderr, Stderr: app.Stderr,
+	}
+	_, _, err := app.runNinjaBuild(ctx, &build)
+	if _, isFailure := errors.AsType[*ninjabuild.FailureError](err); isFailure {
+		return withExitCode(exitBuildFailed, fmt.Errorf("cannot build the tests: %w", err))
+	}
+	return err
+}
+
+// runTestSuite also returns the last status of the build on the pool, or nil if there was none.
+func (app *application) runTestSuite(ctx context.Context, _ *testFlags, suite *testsuite.Suite, options testsuite.Options) ([]*testsuite.Result, *pb.BuildStatus, error) {
+	results, err := testsuite.RunSuite(ctx, suite, testsuite.LocalExecutor{}, options)
+	return results, nil, err
+}
+
+func (app *application) reportTestResult(ctx context.Context, result *testsuite.Summary, status *pb.BuildStatus, err error) error {
+	summary, state, exitCode := ninjaSummary{Result: result}, pb.BuildState_BUILD_STATE_FAILED, exitBuildFailed
+	switch _, isFailure := errors.AsType[*testsuite.FailureError](err); {
+	case err == nil:
+		state, exitCode = pb.BuildState_BUILD_STATE_SUCCEEDED, exitSuccess
+	case isFailure:
+	case ctx.Err() != nil:
+		state, exitCode = pb.BuildState_BUILD_STATE_CANCELLED, exitInterrupted
+	case status.GetState() == pb.BuildState_BUILD_STATE_CANCELLED:
+		state = status.State
+	default:
+		return err
+	}
+	if summary.State = client.FormatBuildState(state); status != nil {
+		summary.Build = new(client.FormatBuildID(status.Build))
+		app.printCutHint(status)
+	}
+	if err != nil {
+		summary.Error = new(err.Error())
+	}
+	return app.exitWithSummary(summary, exitCode)
+}

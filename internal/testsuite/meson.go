@@ -1,0 +1,175 @@
+package testsuite
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// mesonDefaultTimeout is in seconds. Meson does not say whether a test has set it.
+	mesonDefaultTimeout = 30
+	mesonSkipCode       = 77
+	mesonErrorCode      = 99
+)
+
+// mesonDetailsScript prints a mesonDetails for each test. `meson introspect` omits should_fail and the default test setup,
+// and applies additions to a variable to an empty environment.
+const mesonDetailsScript = `
+import json, os, pickle
+from mesonbuild import build
+project = build.load('.')
+details = []
+for test in pickle.load(open('meson-private/meson_test_setup.dat', 'rb')):
+    name = project.test_setup_default_name
+    setup = name and project.test_setups.get(name if ':' in name else test.project_name + ':' + name)
+    env = dict(os.environ)
+    for source in [setup, test] if setup else [test]:
+        env = source.env.get_env(env)
+    details.append({
+        'name': test.name, 'should_fail': getattr(test, 'should_fail', False) or getattr(test, 'expected_fail', False),
+        'env': {**dict.fromkeys(os.environ.keys() - env.keys()), **dict(env.items() - os.environ.items())},
+        'timeout_multiplier': setup.timeout_multiplier if setup else 1, 'wrapper': setup and setup.exe_wrapper or [],
+        'excluded_suites': setup and getattr(setup, 'exclude_suites', None) or [],
+    })
+print(json.dumps(details))
+`
+
+// mesonTest is an element of the output of meson introspect --tests.
+type mesonTest struct {
+	Name, Workdir, Protocol string
+	Cmd, Suite              []string
+	Timeout, Priority       float64
+	IsParallel              bool `json:"is_parallel"`
+}
+
+type mesonDetails struct {
+	Name              string
+	Env               map[string]*string
+	Wrapper           []string
+	ShouldFail        bool     `json:"should_fail"`
+	TimeoutMultiplier float64  `json:"timeout_multiplier"`
+	ExcludedSuites    []string `json:"excluded_suites"`
+}
+
+func readMesonJSON(ctx context.Context, directory string, result any, arguments ...string) error {
+	output, err := readToolOutput(ctx, directory, append([]string{"meson"}, arguments...)...)
+	if err == nil {
+		err = json.Unmarshal(output, result)
+	}
+	return err
+}
+
+func loadMesonTests(ctx context.Context, selection Selection) (tests []*Test, err error) {
+	pattern, err := regexp.Compile(selection.Pattern)
+	if err != nil {
+		return nil, err
+	}
+	var listing []mesonTest
+	var details []mesonDetails
+	detailsErr := make(chan error, 1)
+	go func() {
+		detailsErr <- readMesonJSON(ctx, selection.Directory, &details, "runpython", "-c", mesonDetailsScript)
+	}()
+	if err := cmp.Or(readMesonJSON(ctx, selection.Directory, &listing, "introspect", "--tests", "."), <-detailsErr); err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(listing, details, func(test mesonTest, detail mesonDetails) bool { return test.Name == detail.Name }) {
+		return nil, fmt.Errorf("the two lists of tests in %s differ; run `meson setup --reconfigure` there", selection.Directory)
+	}
+	for index, listed := range listing {
+		if pattern.MatchString(listed.Name) && !slices.ContainsFunc(details[index].ExcludedSuites, listed.isInSuite) {
+			tests = append(tests, newMesonTest(listed, details[index], selection))
+		}
+	}
+	return tests, nil
+}
+
+// isInSuite takes NAME, which is a project or a suite, or PROJECT:SUITE, where either may be empty.
+func (m mesonTest) isInSuite(selector string) bool {
+	expectedProject, expectedSuite, _ := strings.Cut(selector, ":")
+	return slices.ContainsFunc(m.Suite, func(name string) bool {
+		project, suite, _ := strings.Cut(name, ":")
+		if expectedSuite == "" {
+			return expectedProject == project || expectedProject == suite
+		}
+		return expectedSuite == suite && cmp.Or(expectedProject, project) == project
+	})
+}
+
+func newMesonTest(listed mesonTest, details mesonDetails, selection Selection) *Test {
+	test := &Test{
+		Name: listed.Name, Argv: slices.Concat(details.Wrapper, listed.Cmd), Directory: cmp.Or(listed.Workdir, selection.Directory), CPUCount: 1,
+		Timeout: convertSeconds(max(listed.Timeout, 0) * max(details.TimeoutMultiplier, 0)), priority: listed.Priority, isSerial: !listed.IsParallel,
+	}
+	if selection.Timeout > 0 && listed.Timeout == mesonDefaultTimeout {
+		test.Timeout = selection.Timeout
+	}
+	// Meson makes the C library fill allocated and freed memory, so that a use of it fails.
+	if _, isSet := details.Env["MALLOC_PERTURB_"]; !isSet && os.Getenv("MALLOC_PERTURB_") == "" {
+		details.Env["MALLOC_PERTURB_"] = new(strconv.Itoa(1 + rand.IntN(255)))
+	}
+	test.setEnvironment(details.Env)
+	test.judgeRun = func(run *Run) Verdict {
+		verdict, isError := judgeMesonRun(run, listed.Protocol)
+		if details.ShouldFail && !isError {
+			return invertVerdict(verdict)
+		}
+		return verdict
+	}
+	return test
+}
+
+// judgeMesonRun also reports an error, which is a failure that should_fail does not cover.
+func judgeMesonRun(run *Run, protocol string) (verdict Verdict, isError bool) {
+	switch {
+	case protocol == "tap":
+		if verdict, isError = judgeTAPOutput(string(run.Output)); run.ExitCode != 0 && verdict.Status != StatusFailed {
+			return newFailure("%s", run.describeExit()), true
+		}
+		return verdict, isError
+	case run.ExitCode == 0:
+		return Verdict{Status: StatusPassed}, false
+	case run.ExitCode == mesonSkipCode:
+		return Verdict{StatusSkipped, run.describeExit()}, false
+	}
+	return newFailure("%s", run.describeExit()), run.ExitCode == mesonErrorCode
+}
+
+var (
+	tapResultPattern = regexp.MustCompile(`^(not )?ok\b[^#]*(?:#\s*((?i:skip|todo)))?`)
+	tapPlanPattern   = regexp.MustCompile(`^1\.\.(\d+)`)
+)
+
+// judgeTAPOutput reads the Test Anything Protocol, and ignores other lines.
+func judgeTAPOutput(output string) (verdict Verdict, isError bool) {
+	verdict = Verdict{StatusSkipped, "it has skipped all its cases"}
+	resultCount, plannedCount := 0, -1
+	for line := range strings.Lines(output) {
+		line = strings.TrimRight(line, "\r\n")
+		if plan := tapPlanPattern.FindStringSubmatch(line); plan != nil {
+			plannedCount, _ = strconv.Atoi(plan[1])
+		} else if strings.HasPrefix(line, "Bail out!") {
+			return newFailure("%s", line), true
+		} else if result := tapResultPattern.FindStringSubmatch(line); result != nil {
+			resultCount++
+			isOK, directive := result[1] == "", strings.ToLower(result[2])
+			if verdict.Status != StatusFailed && isOK == (directive == "todo") {
+				verdict = newFailure("%s", line)
+			} else if verdict.Status == StatusSkipped && directive != "skip" {
+				verdict = Verdict{Status: StatusPassed}
+			}
+		}
+	}
+	if plannedCount >= 0 && plannedCount != resultCount {
+		return newFailure("it has reported %d cases, expected the %d of its plan", resultCount, plannedCount), true
+	}
+	return verdict, false
+}

@@ -1,0 +1,180 @@
+package testsuite
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// Result is the end of one test.
+type Result struct {
+	Test *Test
+	Verdict
+	// Runs is empty for a test that has not run. Failures has the reason of each run that was repeated.
+	Runs     []*Run
+	Failures []string
+}
+
+// IsFlaky reports whether the test has passed after a failure.
+func (r *Result) IsFlaky() bool { return r.Status == StatusPassed && len(r.Failures) > 0 }
+
+// GetLastRun returns an empty run for a test that has none.
+func (r *Result) GetLastRun() *Run {
+	if len(r.Runs) == 0 {
+		return &Run{}
+	}
+	return r.Runs[len(r.Runs)-1]
+}
+
+// Options configure RunSuite.
+type Options struct {
+	// RetryCount is how often a test that fails runs again.
+	RetryCount int
+	// HandleResult is called for one result at a time, and never during a stop.
+	HandleResult func(*Result)
+}
+
+// scheduler starts each test once its predecessors, its locks and the capacity allow. One goroutine owns it.
+type scheduler struct {
+	Options
+	executor Executor
+	waiting  []*Test
+	// results is indexed by Test.Index, and has nil until a test has ended.
+	results                    []*Result
+	heldLocks                  map[string]bool
+	runningCount, usedCPUCount int
+	isSerialRunning            bool
+	ends                       chan testEnd
+}
+
+type testEnd struct {
+	result *Result
+	err    error
+}
+
+// RunSuite returns the results of the tests that have ended, in the order of their starts. The error is a *FailureError if
+// all have ended and some have failed.
+func RunSuite(ctx context.Context, suite *Suite, executor Executor, options Options) ([]*Result, error) {
+	if err := executor.BeginSuite(ctx, suite); err != nil {
+		return nil, err
+	}
+	s := &scheduler{
+		Options: options, executor: executor, waiting: slices.Clone(suite.Tests), results: make([]*Result, len(suite.Tests)),
+		heldLocks: map[string]bool{}, ends: make(chan testEnd),
+	}
+	outcome := s.runTests(ctx)
+	results := slices.DeleteFunc(s.results, func(result *Result) bool { return result == nil })
+	failure := &FailureError{TestCount: len(results)}
+	for _, result := range results {
+		if result.Status == StatusFailed {
+			failure.Names = append(failure.Names, result.Test.Name)
+		}
+	}
+	if outcome == nil && len(failure.Names) > 0 {
+		outcome = failure
+	}
+	// The durations only order the next run, and a build directory may be read-only.
+	_ = suite.saveDurations(results)
+	endErr := executor.EndSuite(context.WithoutCancel(ctx), outcome)
+	return results, cmp.Or(outcome, endErr)
+}
+
+func (s *scheduler) runTests(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for s.startTests(ctx); s.runningCount > 0; s.startTests(ctx) {
+		end := <-s.ends
+		s.changeUse(end.result.Test, -1)
+		if end.err == nil {
+			s.results[end.result.Test.Index] = end.result
+			end.err = s.executor.RunEffect(ctx, func() { s.HandleResult(end.result) })
+		}
+		if end.err != nil {
+			cancel(end.err)
+		}
+	}
+	if ctx.Err() == nil && len(s.waiting) > 0 {
+		return fmt.Errorf("the dependencies of test %s have a cycle", s.waiting[0].Name)
+	}
+	return context.Cause(ctx)
+}
+
+func (s *scheduler) startTests(ctx context.Context) {
+	capacity := s.executor.GetCapacity()
+	for index := 0; index < len(s.waiting) && s.usedCPUCount < capacity && !s.isSerialRunning && ctx.Err() == nil; {
+		test := s.waiting[index]
+		fitsBesideOthers := !test.isSerial && s.usedCPUCount+test.CPUCount <= capacity
+		if s.runningCount > 0 && !fitsBesideOthers || slices.ContainsFunc(test.locks, func(lock string) bool { return s.heldLocks[lock] }) ||
+			slices.ContainsFunc(test.predecessors, func(other *Test) bool { return s.results[other.Index] == nil }) {
+			index++
+			continue
+		}
+		s.waiting = slices.Delete(s.waiting, index, index+1)
+		s.changeUse(test, 1)
+		result := &Result{Test: test, Verdict: s.findObstacle(test)}
+		go func() { s.ends <- testEnd{result, s.runTest(ctx, result)} }()
+	}
+}
+
+// changeUse takes the resources of test if change is 1, and releases them if it is -1.
+func (s *scheduler) changeUse(test *Test, change int) {
+	s.runningCount, s.usedCPUCount, s.isSerialRunning = s.runningCount+change, s.usedCPUCount+change*test.CPUCount, test.isSerial && change > 0
+	for _, lock := range test.locks {
+		s.heldLocks[lock] = change > 0
+	}
+}
+
+// findObstacle returns the verdict on a test that must not run, and otherwise the zero value.
+func (s *scheduler) findObstacle(test *Test) Verdict {
+	if test.isDisabled {
+		return Verdict{StatusSkipped, "it is disabled"}
+	}
+	for _, setup := range test.setups {
+		if result := s.results[setup.Index]; result != nil && result.Status == StatusFailed {
+			return newFailure("it has not run, because its fixture %s has failed", setup.Name)
+		}
+	}
+	for _, path := range test.requiredFiles {
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(test.Directory, path)
+		}
+		if _, err := os.Stat(path); err != nil {
+			return newFailure("it has not run, because it requires %s", path)
+		}
+	}
+	if len(test.Argv) == 0 {
+		return newFailure("it has not run, because its program was not found; build it first")
+	}
+	return Verdict{}
+}
+
+// runTest completes result, unless that has a verdict already.
+func (s *scheduler) runTest(ctx context.Context, result *Result) error {
+	if result.Status != "" {
+		return nil
+	}
+	test := result.Test
+	return s.executor.RunTest(ctx, test, func(run *Run) Decision {
+		if result.Status == StatusFailed {
+			result.Failures = append(result.Failures, result.Reason)
+		}
+		result.Runs = append(result.Runs, run)
+		switch {
+		case run.StartError != "":
+			result.Verdict = newFailure("it cannot be started: %s", run.StartError)
+		case run.TimedOut:
+			result.Verdict = newFailure("timed out after %v", test.Timeout)
+		default:
+			result.Verdict = test.judgeRun(run)
+		}
+		if result.Status != StatusFailed {
+			return Decision{}
+		} else if len(result.Runs) <= s.RetryCount {
+			return Decision{Repeats: true}
+		}
+		return Decision{Failure: result.Reason}
+	})
+}
